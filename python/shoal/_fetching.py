@@ -7,19 +7,22 @@ after an error or a `fork`, and leaves out unknown seeds if it is asked to.
 import itertools
 import os
 import time
+from abc import abstractmethod
 from collections import deque
 from collections.abc import Iterator
-from dataclasses import dataclass, replace
-from typing import Any
+from dataclasses import dataclass, field, replace
+from typing import Any, TypeVar
 
 import numpy as np
 
 from . import _native, _prefetch
 from ._inputs import Nodes, Request
-from ._plan import Place, Plan, Step, Timing
+from ._plan import Plan, Step, Timing
 from .errors import ClampWarning, RetryWarning, Unavailable, UnknownNode, warn
 from .graph import live_graph
 from .results import LoaderBatch
+
+T = TypeVar("T")
 
 RETRY_PAUSE_SECONDS = 0.5
 # With `skip_unknown`, a batch that fails on an unknown node is asked for again without that node.
@@ -107,64 +110,107 @@ class Fetcher:
             problem = "some features reach ±448, and 8-bit rows clamp larger ones to that"
             warn(ClampWarning(f'{problem}: scale the features, or use dtype="bfloat16"'))
         scale = 1.0 if step.weight is None else step.weight * len(request.positions)
-        return inputs.assemble(fields | {"padding": step.padding, "loss_scale": scale}, request)
+        # The padding is the step's last input, which may have been left out as unknown.
+        has_padding = step.padding and step.positions[-1] in request.positions[-1:]
+        padding = step.padding if has_padding else 0
+        return inputs.assemble(fields | {"padding": padding, "loss_scale": scale}, request)
 
 
-class Loop(Iterator[LoaderBatch]):
+class Steps(Iterator[T]):
+    """An iterator that stays at a step until its batch has been handed over.
+
+    Whatever goes wrong between `peek` and `advance`, the next `peek` gives the same step again.
+    """
+
+    @abstractmethod
+    def peek(self) -> T:
+        """Fetches the batch of the current step, or raises `StopIteration`."""
+
+    @abstractmethod
+    def advance(self) -> None:
+        """Counts the batch that `peek` has just returned as handed over."""
+
+    def __next__(self) -> T:
+        batch = self.peek()
+        self.advance()
+        return batch
+
+
+@dataclass
+class _Ahead:
+    """The batches in flight."""
+
+    queue: _native.Loader
+    first: int
+    """The step that the first of them is for."""
+    asked: deque[tuple[Step, Request, float]] = field(default_factory=deque)
+    """Each of them, with the time at which it was asked for."""
+    has_taken: bool = False
+    pid: int = field(default_factory=os.getpid)
+
+
+class Loop(Steps[LoaderBatch]):
     """One loop over a loader. After an error, `next` tries the same batch again."""
 
-    _queue: _native.Loader | None
-
     def __init__(self, plan: Plan, fetcher: Fetcher) -> None:
-        self._plan, self._fetcher, self._has_begun = plan, fetcher, False
+        self._plan, self._fetcher, self.has_begun = plan, fetcher, False
         self._handed_at: float | None = None
-        self._prepare()
+        self._peeked: tuple[Step, int, Timing]
+        self.planned = plan.next_pass()
+        self._ahead: _Ahead | None = self._start()
 
     def __len__(self) -> int:
-        return self._pass.length
+        return self.planned.length
 
-    def __next__(self) -> LoaderBatch:
-        # The pass begins only here, because Lightning creates iterators that it never reads.
-        if not self._has_begun:
-            while not self._plan.begin(self._pass):
-                self._prepare()
-            self._has_begun, self._fetcher.totals = True, Totals()
-        number = self._pass.start.number
-        if self._handed >= len(self):
-            self._queue = None
-            self._plan.advance(self._pass, Place(number + 1, 0))
+    def begin(self) -> None:
+        """Begins the pass.
+
+        Creating the iterator does not, because Lightning creates some that it never reads.
+        """
+        if not self.has_begun:
+            while not self._plan.begin(self.planned):
+                self._ahead = None
+                self.planned = self._plan.next_pass()
+            self._fetcher.totals, self.has_begun = Totals(), True
+
+    def peek(self) -> LoaderBatch:
+        self.begin()
+        if self.planned.is_finished:
+            self._ahead, self.planned.has_ended = None, True
             raise StopIteration
-        self._fetcher.waiting_since = began = time.monotonic()
         try:
+            self._fetcher.waiting_since = began = time.monotonic()
             step, batch = self._fetch_patiently()
         finally:
             self._fetcher.waiting_since = None
-        self._record(step, batch, began)
-        self._handed += 1
-        self._plan.advance(self._pass, Place(number, self._handed))
+        waited = time.monotonic() - began
+        training = None if self._handed_at is None else began - self._handed_at
+        # After a retry, the trainer has waited for longer than the last attempt took.
+        timing = Timing(max(batch.stats["fetch_us"] / 1e6, waited), waited, training)
+        batch.stats["waited_us"] = int(waited * 1e6)
+        self._peeked = step, batch.batch_size, timing
         return batch
 
-    def _prepare(self) -> None:
-        """Starts to fetch the loader's next pass."""
-        self._pass = self._plan.next_pass()
-        self._handed = self._pass.start.step
-        self._start()
+    def advance(self) -> None:
+        (step, seeds, timing), totals = self._peeked, self._fetcher.totals
+        self.planned.report(self.planned.handed, step, timing)
+        self._handed_at = time.monotonic()
+        totals.batches += 1
+        totals.seeds += seeds
+        totals.fetching += timing.fetching
+        totals.waiting += timing.waiting
+        self.planned.handed += 1
 
-    def _start(self) -> _native.Loader:
-        queue = self._fetcher.new_queue()
-        # The batches in flight, each with the time at which it was asked for.
-        self._asked: deque[tuple[Step, Request, float]] = deque()
-        self._pid, self._has_taken = os.getpid(), False
-        self._ask(queue, self._handed)
-        self._queue = queue
-        return queue
+    def _start(self) -> _Ahead:
+        ahead = _Ahead(self._fetcher.new_queue(), self.planned.handed)
+        self._fill(ahead)
+        return ahead
 
-    def _ask(self, queue: _native.Loader, first: int) -> None:
-        """Fills the queue, whose first batch is that of step `first`."""
-        end = min(first + self._fetcher.depth.batches, len(self))
-        for number in range(first + len(self._asked), end):
-            step = self._pass.step(number)
-            self._asked.append((step, self._fetcher.ask(queue, step), time.monotonic()))
+    def _fill(self, ahead: _Ahead) -> None:
+        end = min(ahead.first + self._fetcher.depth.batches, len(self))
+        for number in range(ahead.first + len(ahead.asked), end):
+            step = self.planned.step(number)
+            ahead.asked.append((step, self._fetcher.ask(ahead.queue, step), time.monotonic()))
 
     def _fetch_patiently(self) -> tuple[Step, LoaderBatch]:
         seconds = self._fetcher.retry_for
@@ -186,32 +232,18 @@ class Loop(Iterator[LoaderBatch]):
                     raise
 
     def _fetch(self) -> tuple[Step, LoaderBatch]:
-        queue = self._queue if self._queue and self._pid == os.getpid() else self._start()
-        try:
-            (step, request, asked_at), began = self._asked.popleft(), time.monotonic()
-            batch = self._fetcher.take(queue, step, request)
-            # The wait for the first batch is ignored, since fetching more batches ahead would not
-            # shorten it.
-            waited = time.monotonic() - began if self._has_taken else 0.0
-            size = sum(it.nbytes for it in vars(batch).values() if isinstance(it, np.ndarray))
-            self._fetcher.depth.observe(waited, began - asked_at, size)
-            self._has_taken = True
-            self._ask(queue, self._handed + 1)
-            return step, batch
-        except BaseException:
-            self._queue = None
-            raise
-
-    def _record(self, step: Step, batch: LoaderBatch, began: float) -> None:
-        """Measures a batch that the trainer has been waiting for since `began`."""
-        now, totals = time.monotonic(), self._fetcher.totals
-        training = None if self._handed_at is None else began - self._handed_at
-        # After a retry, the trainer has waited for longer than the last attempt took.
-        timing = Timing(max(batch.stats["fetch_us"] / 1e6, now - began), now - began, training)
-        batch.stats["waited_us"] = int(timing.waiting * 1e6)
-        self._pass.report(self._handed, step, timing)
-        self._handed_at = now
-        totals.batches += 1
-        totals.seeds += batch.batch_size
-        totals.fetching += timing.fetching
-        totals.waiting += timing.waiting
+        # The queue is put back only at the end, so that an error or an interrupt discards it.
+        ahead, self._ahead = self._ahead, None
+        if ahead is None or (ahead.first, ahead.pid) != (self.planned.handed, os.getpid()):
+            ahead = self._start()
+        (step, request, asked_at), began = ahead.asked.popleft(), time.monotonic()
+        batch = self._fetcher.take(ahead.queue, step, request)
+        # The wait for the first batch is ignored, since fetching more batches ahead would not
+        # shorten it.
+        waited = time.monotonic() - began if ahead.has_taken else 0.0
+        size = sum(it.nbytes for it in vars(batch).values() if isinstance(it, np.ndarray))
+        self._fetcher.depth.observe(waited, began - asked_at, size)
+        ahead.first, ahead.has_taken = ahead.first + 1, True
+        self._fill(ahead)
+        self._ahead = ahead
+        return step, batch

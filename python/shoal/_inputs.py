@@ -59,7 +59,9 @@ class Nodes:
         if is_named is None:
             is_named = input_nodes is None or _seeds.are_strings(graph, input_nodes)
         self._is_named = is_named
-        self._times = None if input_time is None else self._read_times(input_time)
+        # Whether the seeds are whichever nodes the live graph had when they were listed.
+        self.are_listed = input_nodes is None and isinstance(graph, Graph)
+        self.times = None if input_time is None else self._read_times(input_time)
         self._labels = None if labels is None else _checks.array("labels", labels)
         if self._labels is not None:
             self.check_labels(self._labels.shape)
@@ -68,21 +70,31 @@ class Nodes:
         return len(self.seeds)
 
     def fingerprints(self) -> Ids:
-        """A number for each input, by which ranks tell whether they have the same ones."""
-        return self.seeds if self._times is None else self.seeds * 0x369DEA0F31A53F85 + self._times
+        """A number for each input's nodes, by which ranks tell whether they have the same ones."""
+        return self.seeds
 
-    def communities(self) -> NDArray[np.uint32]:
-        """Asks the graph for the community of each seed."""
-        communities = np.zeros(len(self), np.uint32)
+    def has_one_time(self) -> bool:
+        """Whether all inputs have the same time, or none has any."""
+        return self.times is None or bool((self.times == self.times[:1]).all())
+
+    def list_again(self, snapshot: Snapshot) -> None:
+        """Makes the seeds all the nodes of a snapshot. They must have no labels, and one time."""
+        self.seeds = _seeds.all_ids(snapshot)
+        self.times = None if self.times is None else np.resize(self.times[:1], len(self.seeds))
+
+    def communities(self, graph: Graph | Snapshot) -> tuple[NDArray[np.uint32], bool]:
+        """The community of each seed in `graph`, and whether all seeds have one."""
+        communities, known = np.zeros(len(self), np.uint32), 0
         for some in _seeds.pages(np.arange(len(self))):
             if self.skips_unknown:
-                some = some[_seeds.exist(self.graph, self.seeds[some], None, self._timeout)]
+                some = some[_seeds.exist(graph, self.seeds[some], None, self._timeout)]
             try:
-                communities[some] = self.graph.community(self.seeds[some], timeout=self._timeout)
+                communities[some] = graph.community(self.seeds[some], timeout=self._timeout)
             except UnknownNode as error:
                 self.explain(error)
                 raise
-        return communities
+            known += len(some)
+        return communities, known == len(self)
 
     def explain(self, error: UnknownNode) -> None:
         """Makes an error name nodes by their strings, unless the inputs were given as integers."""
@@ -91,7 +103,7 @@ class Nodes:
 
     def request(self, positions: Ids, seed: int) -> Request:
         """The request for the inputs at these positions."""
-        times = None if self._times is None else self._times[positions]
+        times = None if self.times is None else self.times[positions]
         return self._request_seeds(positions, self.seeds[positions], times, seed)
 
     def keep_known(self, request: Request) -> Ids:

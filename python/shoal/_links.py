@@ -72,8 +72,8 @@ class Pairs(Nodes):
         src, self._dst, negatives, is_named = links
         super().__init__(graph, src, is_named=is_named, **options)
         self._negatives = negatives
-        self.is_just_before = self._times is not None
-        if negatives is not None and (self._times is not None or self.skips_unknown):
+        self.is_just_before = self.times is not None
+        if negatives is not None and (self.times is not None or self.skips_unknown):
             self._negatives = self._look_up(negatives, np.arange(len(negatives.ids)))
 
     def fingerprints(self) -> Ids:
@@ -86,7 +86,7 @@ class Pairs(Nodes):
         at a time come first.
         """
         ids, kept = how.ids[places], np.ones(len(how.ids), np.bool_)
-        if self._times is None:
+        if self.times is None:
             kept[places] = _seeds.exist(self.graph, ids, None, self._timeout)
             return how.select(np.flatnonzero(kept))
         created = np.empty(len(how.ids), np.int64) if how.created is None else how.created.copy()
@@ -103,7 +103,7 @@ class Pairs(Nodes):
 
     def request(self, positions: Ids, seed: int) -> Request:
         src, dst = [self.seeds[positions]], [self._dst[positions]]
-        times = None if self._times is None else self._times[positions]
+        times = None if self.times is None else self.times[positions]
         if how := self._negatives:
             random = np.random.RandomState(divmod(seed, 2**32))
             count = math.ceil(len(positions) * how.amount)
@@ -128,7 +128,7 @@ class Pairs(Nodes):
         if (how := self._negatives) and isinstance(self.graph, Graph):
             self._negatives = self._look_up(how, np.flatnonzero(np.isin(how.ids, request.seeds)))
         pairs = request.positions
-        times = None if self._times is None else np.tile(self._times[pairs], 2)
+        times = None if self.times is None else np.tile(self.times[pairs], 2)
         ends = np.concatenate([self.seeds[pairs], self._dst[pairs]])
         return pairs[
             _seeds.exist(self.graph, ends, times, self._timeout).reshape(2, -1).all(axis=0)

@@ -21,7 +21,7 @@ from . import _checks, _dealing, _native, _seeds
 from ._checks import Ids
 from ._inputs import Nodes, digest
 from .errors import InvalidArgument
-from .graph import live_graph
+from .graph import Graph, Snapshot, live_graph
 
 
 class Timing(NamedTuple):
@@ -83,6 +83,17 @@ class Place(NamedTuple):
     step: int
 
 
+class Course(NamedTuple):
+    """Where a loader is in its run. It is replaced whole, so an interrupt cannot tear it."""
+
+    next: Place
+    """Where the next loop starts."""
+    is_chosen: bool
+    """Whether the user has chosen that place, which otherwise follows from the loops so far."""
+    latest: "Pass | None"
+    """The pass of the latest loop, unless the loader has been moved elsewhere since."""
+
+
 class Plan:
     """The passes of one loader. The arguments are the loader's."""
 
@@ -111,14 +122,13 @@ class Plan:
         if not isinstance(locality, bool | np.bool_) and locality != "community":
             raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
         self.locality = locality if isinstance(locality, str) else bool(locality)
-        self._communities = inputs.communities() if self.locality else None
-        # For a pass that is resumed from a saved state, the value of `Job.hosts` when that pass
-        # first began. The pass must go on with the same shares, even if the ranks are now on other
-        # hosts.
-        self._resumed_hosts: dict[int, list[list[int]] | None] = {}
-
-        self._next = Place(0, 0)  # Where the next loop starts.
-        self._place = self._next  # The first batch that the latest loop has not handed over.
+        self._read_communities(inputs.graph)
+        if job.world_size > 1:
+            self._refuse_a_deal_that_may_change()
+        # If a pass is resumed part of the way through, the state that it is resumed from. The pass
+        # must go on with the same shares, even if the ranks are now on other hosts.
+        self._resumed: Mapping[str, Any] = {}
+        self._course = Course(Place(0, 0), is_chosen=False, latest=None)
 
     def __len__(self) -> int:
         """The number of steps in a pass."""
@@ -129,40 +139,62 @@ class Plan:
         """The number of steps in which a rank takes `share` inputs."""
         return share // self.batch_size if self.drop_last else -(-share // self.batch_size)
 
+    @property
+    def course(self) -> Course:
+        return self._course
+
+    @property
+    def deals_by_pass(self) -> bool:
+        """Whether ranks that share the inputs would lose some if they were in different passes."""
+        return self.shuffle or self.sampler is not None or self.job.balance is not None
+
     def next_pass(self) -> "Pass":
         """The pass of the next loop, which has not begun until it is given to `begin`."""
-        number, job = self._next.number, self.job
-        order = self.order(number)
+        start, job = self._course.next, self.job
+        order = self.order(start.number)
+        drawn = None if self.sampler is None else digest(order)
+        self._check_resumed_order(start, drawn)
         ranks = range(job.world_size) if job.balance else [job.rank]
-        shares = self._shares(order, number, ranks)
+        shares = self._shares(order, start.number, ranks)
         if job.balance is None:
-            return Pass(self, self._next, shares[0])
-        homes = [self._home(share) for share in shares]
-        return BalancedPass(self, self._next, shares, homes, job.balance)
+            planned = Pass(self, start, shares[0])
+        else:
+            homes = [self._home(share) for share in shares]
+            planned = BalancedPass(self, start, shares, homes, job.balance)
+        planned.drawn, planned.deal = drawn, self._identify_deal(start.number, drawn)
+        return planned
 
     def begin(self, planned: "Pass") -> bool:
         """Begins a pass, unless the next loop's starting place has changed since `next_pass`."""
-        if (planned.start, planned.seed) != (self._next, self.seed):
-            return False
-        self._place, self._next = self._next, Place(self._next.number + 1, 0)
+        if planned is not self._course.latest:
+            if (planned.start, planned.seed) != (self._course.next, self.seed):
+                return False
+            self._course = Course(Place(planned.start.number + 1, 0), False, planned)
         return True
 
-    def advance(self, begun: "Pass", place: Place) -> None:
-        """Records how far a pass has come, unless a later loop has begun."""
-        if self._next == (begun.start.number + 1, 0):
-            self._place = place
-
     def set_pass(self, number: int) -> None:
-        if _checks.integer("the number of a pass", number) != self._next.number:
-            self._next = self._place = Place(number, 0)
+        if _checks.integer("the number of a pass", number) == self._course.next.number:
+            self._course = self._course._replace(is_chosen=True)
+        else:
+            self.move_to(Place(number, 0))
+
+    def move_to(self, place: Place) -> None:
+        """Makes the next loop start at a place."""
+        self._course = Course(place, is_chosen=True, latest=None)
 
     def state(self) -> dict[str, Any]:
+        place, _, latest = self._course
+        drawn = self._resumed_in(place.number).get("drawn") if place.step else None
+        if latest is not None and not latest.has_ended:
+            place, drawn = Place(latest.start.number, latest.handed), latest.drawn
+            drawn = drawn and [self.job.rank, drawn]
         return {
-            "pass": self._place.number,
-            "batch": self._place.step,
+            "pass": place.number,
+            "batch": place.step,
             "seed": self.seed,
             "deal": self._describe_deal(),
-            "hosts": self._hosts_in(self._place.number),
+            "hosts": self._hosts_in(place.number),
+            "drawn": drawn,
         }
 
     def restore(self, state: Mapping[str, Any]) -> None:
@@ -172,9 +204,18 @@ class Plan:
                     f"the state is of a loader with other {name} ({state['deal'][name]}, not"
                     f" {ours}): build this one alike, or start a whole pass with set_epoch()"
                 )
-        self.seed = state["seed"]
-        self._resumed_hosts = {state["pass"]: state["hosts"]} if state["batch"] else {}
-        self._next = self._place = Place(state["pass"], state["batch"])
+        self.seed, self._resumed = state["seed"], dict(state) if state["batch"] else {}
+        self.move_to(Place(state["pass"], state["batch"]))
+
+    def layout(self) -> list[str | None]:
+        """Digests of what the graph has said that the deal depends on."""
+        return [digest(self.inputs.seeds) if self.inputs.are_listed else None, self._layout]
+
+    def deal_as_of(self, snapshot: Snapshot) -> None:
+        """Asks the graph again for what the deal depends on, at an epoch that all ranks use."""
+        if self.inputs.are_listed:
+            self.inputs.list_again(snapshot)
+        self._read_communities(snapshot)
 
     def order(self, number: int) -> Ids:
         """The positions of the inputs of all ranks in one pass."""
@@ -212,20 +253,77 @@ class Plan:
     def _owners(self, communities: NDArray[np.uint32]) -> NDArray[np.uint16]:
         return (communities // live_graph(self.inputs.graph)._communities).astype(np.uint16)
 
+    def _read_communities(self, graph: Graph | Snapshot) -> None:
+        self._communities, self._are_all_placed = None, True
+        if self.locality:
+            self._communities, self._are_all_placed = self.inputs.communities(graph)
+        self._layout = None if self._communities is None else digest(self._communities)
+
+    def _refuse_a_deal_that_may_change(self) -> None:
+        """Raises if ranks that ask the live graph at different moments may get different answers.
+
+        Ranks that are given `rank=` cannot compare their answers. All nodes are the same for each
+        of them only while those are the imported ones.
+        """
+        graph = self.inputs.graph
+        if not isinstance(graph, Graph):
+            return
+        is_as_imported = graph._client.seen() <= 1 or (
+            len(self.inputs) == graph._imported_nodes and not graph._drops_idle
+        )
+        if self.inputs.are_listed and not is_as_imported:
+            problem = "this graph's nodes change, so the ranks may list different ones"
+            remedy = "pass input_nodes, such as the ids of a snapshot that all ranks share"
+        elif not self._are_all_placed:
+            problem = "with locality, a rank that starts after a seed is created deals differently"
+            remedy = (
+                "leave out the seeds that do not exist, or read a snapshot that all ranks share"
+            )
+        else:
+            return
+        raise InvalidArgument(
+            f"{problem}: {remedy}. Under torch.distributed, the PyTorch loaders settle this by"
+            " themselves if you leave rank and world_size out"
+        )
+
+    def _resumed_in(self, number: int) -> Mapping[str, Any]:
+        return self._resumed if self._resumed.get("pass") == number else {}
+
+    def _check_resumed_order(self, start: Place, drawn: str | None) -> None:
+        rank, saved = self._resumed_in(start.number).get("drawn") or (None, None)
+        is_ours = saved and (self.job.shares_inputs or rank == self.job.rank)
+        if start.step and is_ours and saved != drawn:
+            raise InvalidArgument(
+                "the sampler gives another order than when the state was saved, so seeds would be"
+                " lost: put it in the state that it had, or start a whole pass with set_epoch()"
+            )
+
     def _hosts_in(self, number: int) -> list[list[int]] | None:
-        return self._resumed_hosts.get(number, self.job.hosts)
+        hosts: list[list[int]] | None = self._resumed_in(number).get("hosts", self.job.hosts)
+        return hosts
+
+    def _identify_deal(self, number: int, drawn: str | None) -> int:
+        """A number that ranks have in common if their shares of a pass fit together.
+
+        It is 0 if the inputs are not shared.
+        """
+        if self.job.world_size == 1 or not self.job.shares_inputs:
+            return 0
+        order = drawn or ((self.seed, number) if self.shuffle else None)
+        sizes = (len(self.inputs), self.job.world_size, number if self.job.balance else None)
+        facts = repr([order, sizes, self.layout(), self._hosts_in(number)]).encode()
+        return int(digest(np.frombuffer(facts, np.uint8)), 16)
 
     def _describe_deal(self) -> dict[str, Any]:
         """The settings that decide which inputs a step holds, except the random seed."""
         is_shared = self.job.shares_inputs
-        communities = self._communities if is_shared else None
         return {
             "input_nodes": digest(self.inputs.seeds) if is_shared else "each rank's own",
             "batch_size": self.batch_size,
             "shuffle": self.shuffle if self.sampler is None else "sampler",
             "drop_last": self.drop_last,
             "world_size": self.job.world_size,
-            "locality": f"{self.locality} {None if communities is None else digest(communities)}",
+            "locality": f"{self.locality} {self._layout if is_shared else None}",
         }
 
 
@@ -235,6 +333,14 @@ class Pass:
     def __init__(self, plan: Plan, start: Place, share: _dealing.Share) -> None:
         self.start, self.seed, self.length = start, plan.seed, plan.steps_for(len(share.positions))
         self._rank, self._batch_size, self._share = plan.job.rank, plan.batch_size, share
+        self.handed = start.step  # The first step that has not been handed over.
+        self.has_ended = False  # Whether the loop has asked for a batch after the last one.
+        self.drawn: str | None = None  # A digest of the order, if a sampler drew it.
+        self.deal = 0  # See `Plan._identify_deal`.
+
+    @property
+    def is_finished(self) -> bool:
+        return self.handed >= self.length
 
     def step(self, number: int) -> Step:
         """The step with this number, which is the same however often it is asked for."""

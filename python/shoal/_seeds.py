@@ -1,13 +1,15 @@
 """Where a loader's seeds come from, and what is done when a batch holds one of them twice."""
 
+import random
 import sys
 from collections.abc import Callable, Iterable
+from contextlib import ExitStack
 from typing import Any
 
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _checks
+from . import _checks, _dealing
 from ._checks import Ids
 from ._names import NO_ID
 from ._times import Times
@@ -113,16 +115,23 @@ def check_sampler(sampler: Any) -> None:
 def run_sampler(sampler: Iterable[int], count: int, seed: int) -> Ids:
     """One pass of a sampler over `count` inputs.
 
-    PyTorch's generator is seeded meanwhile, and restored afterwards. So every rank draws the same
-    order, and a pass that is resumed goes on in the order that it began in.
+    The generators of PyTorch, NumPy and Python are seeded meanwhile, and restored afterwards. So is
+    the sampler's `generator`, if it has one as PyTorch's samplers do. Every rank thus draws the
+    same order, and a pass that is resumed goes on in the order that it began in.
     """
-    if torch := sys.modules.get("torch"):
-        with torch.random.fork_rng(devices=[]):
+    with ExitStack() as restore:
+        restore.callback(random.setstate, random.getstate())
+        restore.callback(np.random.set_state, np.random.get_state())
+        random.seed(seed)
+        np.random.seed(divmod(seed, 2**32))
+        if torch := sys.modules.get("torch"):
+            restore.enter_context(torch.random.fork_rng(devices=[]))
             torch.default_generator.manual_seed(seed)
-            drawn = list(sampler)
-    else:
-        drawn = list(sampler)
-    return positions("sampler", drawn, count)
+            own = getattr(sampler, "generator", None)
+            if isinstance(own, torch.Generator) and own is not torch.default_generator:
+                restore.callback(own.set_state, own.get_state())
+                own.manual_seed(_dealing.derive(seed, own.initial_seed()))
+        return positions("sampler", list(sampler), count)
 
 
 def positions(name: str, value: Any, count: int) -> Ids:

@@ -104,6 +104,7 @@ class Graph(Reader):
         self.dim, self.dtype = schema["dim"], schema["dtype"]
         self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
         self._communities, self._merges_repeats = schema["communities"], schema["merges_repeats"]
+        self._imported_nodes, self._drops_idle = schema["imported_nodes"], schema["drops_idle"]
         self._has_time, self.window = schema["has_time"], schema["window"]
         self.num_partitions, self.directed = schema["partitions"], schema["directed"]
 

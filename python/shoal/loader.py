@@ -4,7 +4,7 @@ A loader checks its arguments and joins two parts: `_plan` says what each step h
 `_fetching` gets it. The PyTorch loaders use the same two.
 """
 
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from typing import Any, Literal
 
 from numpy.typing import ArrayLike
@@ -152,7 +152,7 @@ class Loader:
         """The number of batches in a pass. It is the same on all ranks that share the seeds."""
         return len(self.plan)
 
-    def __iter__(self) -> Iterator[LoaderBatch]:
+    def __iter__(self) -> Loop:
         return Loop(self.plan, self.fetcher)
 
     def __call__(self, index: ArrayLike) -> LoaderBatch:

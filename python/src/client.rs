@@ -100,6 +100,8 @@ impl Client {
         fields.set_item("dtype", schema.dtype.to_string())?;
         fields.set_item("directed", schema.directed)?;
         fields.set_item("merges_repeats", schema.repeats == Repeats::Merge)?;
+        fields.set_item("imported_nodes", schema.imported_nodes)?;
+        fields.set_item("drops_idle", schema.drops_idle())?;
         fields.set_item("edge_dim", schema.attr_dim)?;
         fields.set_item("has_time", schema.timed.is_some())?;
         fields

@@ -6,12 +6,17 @@ Each appends its report on a step to that step's key. Some steps before a batch 
 rank proposes the batch sizes of that step from the reports that have arrived, and the first
 proposal to reach the store holds for all. So the ranks agree even if one is late, or has seen other
 reports.
+
+A script may go over a pass again. It then uses the same keys, whose sizes are as good as new ones,
+unless those keys may be in the course of being deleted. Each rank logs its visits to a pass in the
+store, so that all ranks come to the same answer about that.
 """
 
 import os
 import struct
-from collections import Counter, deque
+from collections import deque
 from concurrent.futures import Future, ThreadPoolExecutor
+from typing import NamedTuple
 
 from .. import _native
 from .._plan import Timing
@@ -35,27 +40,23 @@ class Balance:
         self._balancer = _native.Balancer(ranks, batch_size, prefetch)
         self.lead = self._balancer.lead()
         self.thread, self.pid = ThreadPoolExecutor(1, "shoal-balance"), os.getpid()
-        # How often each pass has been finished. `set_epoch` can repeat a pass while its old keys
-        # are being deleted, so this count is part of the keys' names.
-        self._finished = Counter[int]()
         self._stale = deque[str]()  # Keys that no rank will read again.
 
     def begin(self, number: int, full_steps: int, length: int) -> "Sizes":
-        return Sizes(
-            self, number, f"{self._name}/{number}.{self._finished[number]}", full_steps, length
-        )
+        generation = self.thread.submit(self._log_visit, number, "begins")
+        return Sizes(self, Keys(self._name, number, generation), full_steps, length)
 
-    def agree(self, key: str) -> list[int]:
+    def agree(self, keys: "Keys", step: int) -> list[int]:
         """Proposes sizes for a step, and returns those of the first rank that did."""
-        proposal = " ".join(map(str, self._balancer.sizes()))
+        key, proposal = f"{keys.prefix()}/sizes/{step}", " ".join(map(str, self._balancer.sizes()))
         return list(map(int, store().compare_set(key, "", proposal).split()))
 
-    def share(self, prefix: str, step: int, size: int, fetching: float, training: float) -> None:
+    def share(self, keys: "Keys", step: int, size: int, fetching: float, training: float) -> None:
         """Publishes this rank's report on a step, and reads the reports on the step before.
 
         All ranks should have published those by now.
         """
-        report = REPORT.pack(self._rank, size, fetching, training)
+        prefix, report = keys.prefix(), REPORT.pack(self._rank, size, fetching, training)
         store().append(f"{prefix}/reports/{step}", report.hex())
         # Unlike `get`, this does not wait if the key is missing.
         found = store().compare_set(f"{prefix}/reports/{step - 1}", "", "") if step else b""
@@ -66,25 +67,50 @@ class Balance:
         for _ in range(min(len(self._stale), 3)):
             store().delete_key(self._stale.popleft())
 
-    def finish(self, number: int, prefix: str, steps: int) -> None:
+    def finish(self, keys: "Keys", steps: int) -> None:
         """Ends a pass.
 
         The last rank to do so deletes the pass's keys, a few during each later step.
         """
-        self._finished[number] += 1
-        if store().add(f"{prefix}/finished", 1) == self._ranks:
-            kinds = "sizes", "reports"
+        if self._log_visit(keys.number, "finishes") > keys.generation.result():
+            kinds, prefix = ("sizes", "reports"), keys.prefix()
             self._stale += (f"{prefix}/{kind}/{step}" for kind in kinds for step in range(steps))
-            self._stale.append(f"{prefix}/finished")
+
+    def _log_visit(self, number: int, event: str) -> int:
+        """Logs that this rank begins or finishes a pass, and returns the generation of its keys.
+
+        A generation ends when no rank is in the pass, and all have finished it equally often.
+        """
+        key = f"{self._name}/{number}/visits"
+        store().append(key, f"{self._rank}:{event} ")
+        generation, inside, finished = 0, set[int](), [0] * self._ranks
+        for entry in store().get(key).decode().split():
+            rank = int(entry.partition(":")[0])
+            if entry.endswith("begins"):
+                inside.add(rank)
+            elif rank in inside:
+                inside.remove(rank)
+                finished[rank] += 1
+                generation += not inside and len(set(finished)) == 1
+        return generation
+
+
+class Keys(NamedTuple):
+    """Where the keys of one pass are in the store."""
+
+    loader: str
+    number: int
+    generation: Future[int]
+
+    def prefix(self) -> str:
+        return f"{self.loader}/{self.number}.{self.generation.result()}"
 
 
 class Sizes:
     """The sizes of the batches in one pass."""
 
-    def __init__(
-        self, balance: Balance, number: int, prefix: str, full_steps: int, length: int
-    ) -> None:
-        self._balance, self._number, self._prefix = balance, number, prefix
+    def __init__(self, balance: Balance, keys: Keys, full_steps: int, length: int) -> None:
+        self._balance, self._keys = balance, keys
         self._full_steps, self._length = full_steps, length
         self._agreed: dict[int, Future[list[int]]] = {}
         self._size = 1  # The size of the batch that was last handed over.
@@ -104,19 +130,16 @@ class Sizes:
 
     def report(self, step: int, size: int, timing: Timing) -> None:
         balance = self._balance
-        self._agreed.pop(step, None)
+        self._agreed.pop(step - 1, None)
         if step + 1 == self._length:
             # Wait for this call, since rank 0 may host the store and exit after the last step.
-            balance.thread.submit(
-                balance.finish, self._number, self._prefix, self._full_steps
-            ).exception()
+            balance.thread.submit(balance.finish, self._keys, self._full_steps).exception()
             return
         training = 0.0 if timing.training is None else timing.training / self._size
         self._size = size
-        balance.thread.submit(balance.share, self._prefix, step, size, timing.fetching, training)
+        balance.thread.submit(balance.share, self._keys, step, size, timing.fetching, training)
         self._agree(step - 1 + balance.lead)
 
     def _agree(self, step: int) -> None:
         if step < self._full_steps and step not in self._agreed:
-            key = f"{self._prefix}/sizes/{step}"
-            self._agreed[step] = self._balance.thread.submit(self._balance.agree, key)
+            self._agreed[step] = self._balance.thread.submit(self._balance.agree, self._keys, step)

@@ -9,9 +9,10 @@ from numpy.typing import ArrayLike
 from torch_geometric.data import Data
 
 from .. import _checks
-from .._fetching import Totals
+from .._checks import Ids
+from .._fetching import Loop, Steps, Totals
 from .._inputs import digest
-from .._plan import Job
+from .._plan import Job, Plan
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
 from ..loader import Loader
@@ -74,10 +75,12 @@ class BaseLoader:
             raise InvalidArgument("rank and world_size go together: pass both or neither")
         return options if ranks["rank"] is None else options | ranks
 
-    def _wrap(self, loader: Loader, options: dict[str, Any]) -> None:
-        self._loader, plan = loader, loader.plan
+    def _wrap(self, loader: Loader, options: dict[str, Any], has_labels: bool = False) -> None:
+        self._loader, plan, inputs = loader, loader.plan, loader.plan.inputs
+        # Seeds cannot be listed anew if the script has given something for each by its position.
+        is_positional = has_labels or plan.sampler is not None or not inputs.has_one_time()
+        self._may_list_again = inputs.are_listed and not is_positional
         self.batch_size, self.sampler = plan.batch_size, plan.sampler
-        self.dataset = range(len(plan.inputs))
         self._comparison: _ranks.Comparison | None = None
         self._given_job = (loader.rank, loader.world_size) if "rank" in options else None
         self._is_on_its_own = "rank" in options and not (
@@ -94,6 +97,11 @@ class BaseLoader:
     def world_size(self) -> int:
         """The number of ranks."""
         return (self._given_job or _presence.job())[1]
+
+    @property
+    def dataset(self) -> range:
+        """The positions of the inputs."""
+        return range(len(self._loader.plan.inputs))
 
     @property
     def stats(self) -> dict[str, Any]:
@@ -123,10 +131,7 @@ class BaseLoader:
         return len(self._ready())
 
     def __iter__(self) -> Iterator[Data]:
-        batches = iter(self._ready())
-        if self._comparison is not None:
-            self._comparison.begin_pass()
-        return _Pass(self, batches)
+        return DataLoop(self, iter(self._ready()))
 
     def __call__(self, index: torch.Tensor | ArrayLike) -> Data:
         """Draws one batch, outside any pass, for these positions among the inputs."""
@@ -153,25 +158,30 @@ class BaseLoader:
 
     def _publish(self) -> None:
         """Tells the other ranks which inputs this loader has, if there is a process group yet."""
-        if self._is_on_its_own or self._comparison is not None or _presence.job()[1] == 1:
+        if _presence.job()[1] == 1:
             return
-        plan = self._loader.plan
-        inputs = plan.inputs.fingerprints()
-        if plan.sampler is not None:
-            inputs = inputs[plan.order(0)]
+        # Even a rank that compares no loader gives signs of life, for the sake of those that do.
+        _presence.Presence.current()
+        if self._is_on_its_own or self._comparison is not None:
+            return
+        plan, graph = self._loader.plan, live_graph(self.graph)
+        inputs, settings = _describe_inputs(plan, self._may_list_again)
         names = ("batch_size", "shuffle", "drop_last", "locality", "seed")
-        settings = {"their inputs": digest(inputs), "balance": self._is_balanced}
-        settings |= {name: getattr(plan, name) for name in names}
-        local = live_graph(self.graph).local_partitions() if plan.locality else []
-        inputs = np.ascontiguousarray(inputs)
+        settings |= {"balance": self._is_balanced, **{name: getattr(plan, name) for name in names}}
+        local = graph.local_partitions() if plan.locality else []
+        epoch = self.graph.epoch if isinstance(self.graph, Snapshot) else graph._client.seen()
+        findings = _ranks.Findings(local, epoch, plan.layout())
         plan.job = Job(0, 1)  # `_ready` sets the real job, once the other ranks have answered.
-        self._comparison = _ranks.Comparison(inputs, settings, local, self._loader.fetcher)
+        self._comparison = _ranks.Comparison(inputs, settings, findings, self._loader.fetcher)
 
     def _ready(self) -> Loader:
         """Returns the underlying `shoal.Loader`, set up for the ranks that exist now.
 
         A loader may be made before the process group is, as under Lightning.
         """
+        if self._comparison and not self._comparison.presence.is_current():
+            self._comparison = None
+        self._publish()
         if self._is_on_its_own:
             return self._loader
         job, plan = _presence.job(), self._loader.plan
@@ -180,9 +190,6 @@ class BaseLoader:
                 "with balance=True the ranks talk through torch.distributed: call"
                 " init_process_group, and leave rank and world_size out"
             )
-        if self._comparison and (self._comparison.rank, self._comparison.world_size) != job:
-            self._comparison = None
-        self._publish()
         if self._comparison is None:
             plan.job = Job(*job)
         elif plan.job[:2] != job:
@@ -198,10 +205,13 @@ class BaseLoader:
             )
         if verdict != "shared":
             return Job(*job, shares_inputs=False)
+        hosts, epochs, layouts = zip(*comparison.findings, strict=True)
+        if any(layout != layouts[0] for layout in layouts):
+            loader.plan.deal_as_of(live_graph(self.graph).snapshot(max(epochs)))
         balance = None
         if self._is_balanced:
             balance = _balance.Balance(comparison.name, *job, loader.batch_size, loader.prefetch)
-        return Job(*job, hosts=comparison.hosts if loader.plan.locality else None, balance=balance)
+        return Job(*job, hosts=list(hosts) if loader.plan.locality else None, balance=balance)
 
     def _finish(self, batch: LoaderBatch) -> Any:
         data = _batches.to_data(batch)
@@ -214,18 +224,56 @@ class BaseLoader:
         return data if self.transform is None else self.transform(data)
 
 
-class _Pass(Iterator[Data]):
+def _describe_inputs(plan: Plan, may_list_again: bool) -> tuple[Ids, dict[str, Any]]:
+    """A number for each of a loader's inputs, and what ranks must have in common to share them."""
+    inputs = plan.inputs
+    drawn = slice(None) if plan.sampler is None else plan.order(0)
+    numbers = inputs.fingerprints()[drawn]
+    nodes = "all nodes" if may_list_again else digest(numbers)
+    if inputs.times is None:
+        times = None
+    elif inputs.has_one_time():
+        times = str(inputs.times[:1])
+    else:
+        # Ranks that have split their inputs by time may well have many nodes in common.
+        numbers = numbers * 0x369DEA0F31A53F85 + inputs.times[drawn]
+        times = digest(numbers)
+    return np.ascontiguousarray(numbers), {"their inputs": nodes, "their times": times}
+
+
+class DataLoop(Steps[Data]):
     """One loop over a loader. Unlike a generator, it can go on after an error."""
 
-    def __init__(self, loader: BaseLoader, batches: Iterator[LoaderBatch]) -> None:
-        self._loader, self._batches = loader, batches
+    def __init__(self, loader: BaseLoader, loop: Loop) -> None:
+        self._loader, self.loop, self._comparison = loader, loop, loader._comparison
 
     def __len__(self) -> int:
         return len(self._loader)
 
-    def __next__(self) -> Data:
-        if (batch := next(self._batches, None)) is not None:
+    def peek(self) -> Data:
+        if not self.loop.has_begun:
+            self._stay_with_the_other_ranks()
+            self.loop.begin()
+        if self._comparison is not None:
+            self._comparison.report(self.loop.planned)
+            if self.loop.planned.is_finished:
+                self._comparison.end_pass(self.loop.planned)
+        batch = self.loop.peek()
+        try:
             return self._loader._finish(batch)
-        if self._loader._comparison is not None:
-            self._loader._comparison.end_pass()
-        raise StopIteration
+        except StopIteration as error:
+            raise RuntimeError("the loader's transform raised StopIteration") from error
+
+    def advance(self) -> None:
+        self.loop.advance()
+        if self._comparison is not None and self.loop.planned.is_finished:
+            self._comparison.report(self.loop.planned)
+
+    def _stay_with_the_other_ranks(self) -> None:
+        """Begins the last pass again, if the loop over it was this rank's alone."""
+        plan = self._loader._loader.plan
+        _, is_chosen, latest = plan.course
+        if self._comparison is None or is_chosen or latest is None or not plan.deals_by_pass:
+            return
+        if not self._comparison.is_over(latest):
+            plan.move_to(latest.start)

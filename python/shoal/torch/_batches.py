@@ -13,6 +13,9 @@ from ..errors import InvalidArgument
 from ..results import Batch
 from ._tensors import rows_tensor
 
+# The fields of a batch that an attribute of the user's own `Data` takes the place of.
+REPLACEABLE = ("n_id", "e_id", "time")
+
 
 def to_data(batch: Batch) -> Data:
     """Every field of the batch, with tensors that share its memory."""
@@ -41,15 +44,16 @@ def add_local_attributes(data: Data, local: Data) -> None:
 
     The batch's tensors are moved to the devices that `local` uses.
 
-    The edges and the feature rows always come from the cluster, if it has any.
+    What the batch has of its own stays, such as the edges, the feature rows and the attributes of
+    the edges. Only the fields in `REPLACEABLE` give way, as they do in PyG.
     """
     n_id, e_id = data.n_id, data.e_id if "e_id" in data else None
     for name, value in local.items():
-        if name in ("x", "edge_index") and name in data:
-            if isinstance(value, torch.Tensor):
-                data[name] = data[name].to(value.device)
-        elif name == "num_nodes":
+        if name == "num_nodes":
             continue
+        if name in data and name not in REPLACEABLE:
+            if name in ("x", "edge_index", "edge_attr") and isinstance(value, torch.Tensor):
+                data[name] = data[name].to(value.device)
         elif local.is_node_attr(name):
             data[name] = _select(name, value, n_id, local)
         elif not local.is_edge_attr(name):

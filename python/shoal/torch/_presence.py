@@ -3,10 +3,14 @@
 Once a second, a thread writes this rank's status to the process group's key-value store. From these
 statuses, a rank that is kept waiting can tell which rank it is waiting for and why, and whether the
 wait can end.
+
+The store may outlive the ranks, as when `torchrun` restarts them. So each rank puts its keys under
+a random name, its *life*, which its status gives. A status is believed only once it has changed.
 """
 
 import atexit
 import json
+import secrets
 import threading
 import time
 import warnings
@@ -25,6 +29,7 @@ WARN_AFTER_SECONDS = 10.0
 STILL_SECONDS = 2.0
 # A rank whose status has not changed for this long has ended, or is frozen.
 SILENT_SECONDS = 30.0
+BLOCKED = "waits in a collective for this rank"
 
 
 def job() -> tuple[int, int]:
@@ -37,6 +42,7 @@ def job() -> tuple[int, int]:
 class Status(NamedTuple):
     """What one rank last said of itself. Times are in seconds."""
 
+    life: str
     beat: int
     collectives: int
     """How many collectives it has begun in the default group."""
@@ -64,17 +70,30 @@ class Presence:
 
     def __init__(self) -> None:
         self.rank, self.world_size = job()
-        self.fetchers = weakref.WeakValueDictionary[str, Fetcher]()
+        self.life = secrets.token_hex(8)
+        self.loaders = 0  # How many loaders this rank has offered for comparison.
+        self._fetchers = weakref.WeakValueDictionary[str, Fetcher]()
+        self._lock = threading.Lock()
         # A strong reference would keep the group's threads and sockets after it is destroyed.
         self._group = weakref.ref(dist.group.WORLD)
         self._beat, self._collectives = 0, (0, time.monotonic())
-        # For each rank, the number of its latest status, and when that was first seen here.
-        self._heard: dict[int, tuple[int, float]] = {}
+        # For each rank, its latest status, and when that was first seen here.
+        self._heard: dict[int, tuple[str, float]] = {}
+        # The statuses from before this rank had one. Ranks that have ended may have left them.
+        self._inherited = read({rank: _key(rank) for rank in range(self.world_size)})
         self._stop = threading.Event()
-        self._publish()
+        self.publish()
         self._thread = threading.Thread(target=self._run, name="shoal-presence", daemon=True)
         self._thread.start()
         atexit.register(self._end)
+
+    def watch(self, name: str, fetcher: Fetcher | None) -> None:
+        """Puts a loader's figures in this rank's status, or with None leaves them out again."""
+        with self._lock:
+            if fetcher is None:
+                self._fetchers.pop(name, None)
+            else:
+                self._fetchers[name] = fetcher
 
     def status(self) -> Status:
         """This rank's status now."""
@@ -87,21 +106,23 @@ class Presence:
         now = time.monotonic()
         if collectives != self._collectives[0]:
             self._collectives = collectives, now
-        fetchers = self.fetchers.copy()
+        with self._lock:
+            fetchers = dict(self._fetchers.items())
         since = min((it.waiting_since or now for it in fetchers.values()), default=now)
         totals = {name: list(astuple(it.totals)) for name, it in fetchers.items()}
-        return Status(self._beat, collectives, now - self._collectives[1], now - since, totals)
+        still_for = now - self._collectives[1]
+        return Status(self.life, self._beat, collectives, still_for, now - since, totals)
 
     def others(self) -> dict[int, Status]:
         """The statuses of the other ranks that have made a loader."""
-        ranks = [rank for rank in range(self.world_size) if rank != self.rank]
-        ranks = [rank for rank in ranks if rank in self._heard or store().check([_key(rank)])]
-        found, now = store().multi_get(list(map(_key, ranks))) if ranks else [], time.monotonic()
-        statuses = {}
-        for rank, text in zip(ranks, found, strict=True):
+        found = read({rank: _key(rank) for rank in range(self.world_size) if rank != self.rank})
+        statuses, now = {}, time.monotonic()
+        for rank, text in found.items():
+            if text == self._inherited.get(rank):
+                continue
+            if rank not in self._heard or self._heard[rank][0] != text:
+                self._heard[rank] = text, now
             status = Status(*json.loads(text))
-            if rank not in self._heard or self._heard[rank][0] != status.beat:
-                self._heard[rank] = status.beat, now
             statuses[rank] = status._replace(silent_for=now - self._heard[rank][1])
         return statuses
 
@@ -110,10 +131,11 @@ class Presence:
         if other is None:
             return None
         if other.collectives > self.status().collectives and other.still_for >= STILL_SECONDS:
-            return "waits in a collective for this rank"
+            return BLOCKED
         return "has ended or is frozen" if other.silent_for >= SILENT_SECONDS else None
 
-    def _publish(self) -> Status:
+    def publish(self) -> Status:
+        """Gives the other ranks a sign of life."""
         self._beat += 1
         status = self.status()
         store().set(_key(self.rank), json.dumps(status))
@@ -121,9 +143,9 @@ class Presence:
 
     def _run(self) -> None:
         explained = None  # The collective about which a warning has been given.
-        while not self._stop.wait(BEAT_SECONDS) and self._is_current():
+        while not self._stop.wait(BEAT_SECONDS) and self.is_current():
             try:
-                own = self._publish()
+                own = self.publish()
                 # Reading every rank's status costs more than publishing one, so it is done only
                 # during a long wait, and only every fifth time.
                 is_due = own.still_for >= WARN_AFTER_SECONDS and own.beat % 5 == 0
@@ -143,7 +165,8 @@ class Presence:
         self._stop.set()
         self._thread.join(WARN_AFTER_SECONDS)
 
-    def _is_current(self) -> bool:
+    def is_current(self) -> bool:
+        """Whether its process group is still the default one."""
         return dist.is_initialized() and self._group() is dist.group.WORLD
 
     def _delays(self, own: Status) -> dict[int, str]:
@@ -163,6 +186,14 @@ class Presence:
 def store() -> Any:
     """The default process group's key-value store."""
     return dist.distributed_c10d._get_default_store()
+
+
+def read(keys: dict[int, str]) -> dict[int, str]:
+    """For each rank whose key is in the store, its value. Unlike `get`, this never waits."""
+    if keys and not store().check(list(keys.values())):
+        keys = {rank: key for rank, key in keys.items() if store().check([key])}
+    values = store().multi_get(list(keys.values())) if keys else []
+    return {rank: value.decode() for rank, value in zip(keys, values, strict=True)}
 
 
 def describe(reasons: dict[int, str]) -> str:

@@ -1,4 +1,5 @@
-"""Decides whether a loader shares its seeds among the ranks of `torch.distributed`.
+"""Decides whether a loader shares its seeds among the ranks of `torch.distributed`, and keeps the
+ranks that share them in the same pass.
 
 Some scripts give every rank all the seeds and expect the loader to split them. Others, as in PyG's
 examples, split the seeds first, or evaluate on rank 0 alone. Guessing wrong would silently repeat
@@ -9,14 +10,16 @@ key-value store and not with a collective, so a loader that only one rank uses c
 import json
 import time
 import weakref
-from collections.abc import Sequence
-from typing import Any, ClassVar, Literal
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from typing import Any, ClassVar, Literal, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from .._fetching import Fetcher, Totals
 from .._inputs import digest
+from .._plan import Pass
 from ..errors import InvalidArgument, warn
 from . import _presence
 from ._presence import Presence, describe, store
@@ -32,6 +35,26 @@ Verdict = Literal["shared", "own", "alone"]
 """All ranks have the same seeds, or each has its own, or some ranks do not have this loader."""
 
 
+class Findings(NamedTuple):
+    """What the graph told one rank as it made a loader."""
+
+    local_partitions: list[int]
+    epoch: int
+    """An epoch at least as new as any that the rank read."""
+    layout: list[str | None]
+    """See `Plan.layout`."""
+
+
+class Progress(NamedTuple):
+    """Which pass one rank's latest loop is over."""
+
+    number: int
+    deal: int
+    state: Literal["begun", "finished", "abandoned"]
+    finished: int | None
+    """The last pass that the rank has finished, unless it has begun that one again."""
+
+
 class Comparison:
     """Compares one loader among the ranks.
 
@@ -39,75 +62,120 @@ class Comparison:
     of every other rank.
     """
 
-    hosts: list[list[int]] | None = None
-    """The partitions on each rank's host, once all ranks have published theirs."""
+    findings: list[Findings]
+    """Those of each rank, once all ranks have published theirs."""
+    name: str
+    """From then on, a name under which the ranks can keep keys that they have in common."""
     _existing: ClassVar[weakref.WeakSet["Comparison"]] = weakref.WeakSet()
 
     def __init__(
         self,
         inputs: NDArray[np.int64],
         settings: dict[str, Any],
-        local_partitions: list[int],
+        findings: Findings,
         fetcher: Fetcher,
     ) -> None:
         """Publishes this rank's inputs without waiting. `settings` includes a digest of them."""
-        presence = Presence.current()
-        self.rank, self.world_size = presence.rank, presence.world_size
+        self.presence = presence = Presence.current()
         self._verdict: Verdict | None = None
-        self._has_begun = False
-        self._number = store().add(f"shoal/loaders-of-{self.rank}", 1)
-        self.name = f"shoal/loader-{self._number}"
-        self._unshared = (
-            f"shoal/unshared-{digest(np.frombuffer(json.dumps(settings).encode(), np.uint8))}"
-        )
-        presence.fetchers[self.name] = fetcher
+        self._progress: Progress | None = None
+        self._is_used_by_all = False
+        presence.loaders += 1
+        self._number, self._lives = presence.loaders, {presence.rank: presence.life}
+        self._unshared = f"unshared-{digest(np.frombuffer(json.dumps(settings).encode(), 'u1'))}"
+        presence.watch(self._loader, fetcher)
         self._existing.add(self)
         # The sample is chosen by hashing the inputs, so equal sets of inputs give equal samples,
         # and disjoint sets give disjoint samples.
         hashes = inputs.view(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
         if len(hashes) > SAMPLE_SIZE:
             hashes = np.partition(hashes, SAMPLE_SIZE)[:SAMPLE_SIZE]
-        store().set(f"{self._unshared}/{self.rank}", "")
-        self._tell("made", json.dumps([settings, hashes.tolist(), local_partitions]))
+        self._tell(self._unshared, "")
+        self._tell(f"{self._loader}/made", [settings, hashes.tolist(), findings])
 
     def verdict(self) -> Verdict:
         """Waits until the other ranks have made this loader, or are known not to."""
         if self._verdict is None:
-            if obstacles := self._wait_until_all_have("made"):
+            made, obstacles = self._wait_for("made", "made this loader")
+            if obstacles:
                 self._go_alone(obstacles)
                 return "alone"
-            found = store().multi_get([self._key("made", rank) for rank in range(self.world_size)])
-            settings, samples, hosts = zip(*map(json.loads, found), strict=True)
+            settings, samples, findings = zip(*(made[rank] for rank in sorted(made)), strict=True)
+            self.findings = [Findings(*it) for it in findings]
+            self.name = self._key(0, self._loader)
             self._verdict = "shared" if _are_same(settings, samples) else "own"
-            self.hosts = list(hosts)
             if self._verdict == "shared":
-                store().delete_key(f"{self._unshared}/{self.rank}")
+                store().delete_key(self._key(self.presence.rank, self._unshared))
         return self._verdict
 
-    def begin_pass(self) -> None:
-        """Tells the other ranks that this one is taking its share."""
-        if self._verdict == "shared" and not self._has_begun:
-            self._has_begun = True
-            self._tell("used", "")
+    def is_over(self, latest: Pass) -> bool:
+        """Whether the ranks are done with the pass of this rank's latest loop.
 
-    def end_pass(self) -> None:
-        """Raises if the other ranks never read their shares, since those seeds would be missed."""
-        if self._verdict == "shared" and (obstacles := self._wait_until_all_have("used")):
+        They are not if that loop was this rank's alone, such as one that looked at a first batch.
+        This waits until the others have left the pass too, or are known to be staying in it.
+        """
+        if self._verdict != "shared":
+            return True
+        number = latest.start.number
+
+        def has_left(told: Any) -> bool:
+            other = Progress(*told)
+            return other.number > number or (other.number == number and other.state != "begun")
+
+        try:
+            self._tell_progress(latest, "finished" if latest.is_finished else "abandoned")
+            told, obstacles = self._wait_for(
+                "progress", f"left pass {number} over this loader", has_left
+            )
+        except RuntimeError:  # Rank 0 hosted the store, and has exited.
+            return True
+        is_finished_elsewhere = any(Progress(*it).finished == number for it in told.values())
+        is_awaited = _presence.BLOCKED in obstacles.values()
+        return not is_awaited and (latest.is_finished or not is_finished_elsewhere)
+
+    def report(self, current: Pass) -> None:
+        """Tells the other ranks that this one is taking its share of a pass, or has taken it."""
+        if self._verdict == "shared":
+            with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
+                self._tell_progress(current, "finished" if current.is_finished else "begun")
+
+    def end_pass(self, ended: Pass) -> None:
+        """Raises if the other ranks' shares of a pass were never read, or do not fit this one's."""
+        if self._verdict != "shared":
+            return
+        try:
+            told, obstacles = self._wait_for("progress", "used this loader")
+        except RuntimeError:
+            if self._is_used_by_all:  # Rank 0 hosted the store, and has exited.
+                return
+            raise
+        if obstacles:
             raise InvalidArgument(
                 "this pass had only one rank's share of the seeds, and other ranks that made the"
                 f" loader have not used it: {describe(obstacles)}. {ALONE}"
             )
+        self._is_used_by_all = True
+        for rank, (number, deal, *_) in told.items():
+            if number == ended.start.number and deal != ended.deal:
+                raise InvalidArgument(
+                    f"rank {rank} dealt this pass in another order, so some seeds went to no rank:"
+                    " use a sampler that gives every rank the same order, and load a state on all"
+                )
 
     def totals(self) -> dict[int, Totals]:
         """What the other ranks last said of this loader."""
-        if self._verdict in (None, "alone") or _presence.job() != (self.rank, self.world_size):
+        if self._verdict in (None, "alone") or not self.presence.is_current():
             return {}
         try:
-            others = Presence.current().others()
+            others = self.presence.others()
         except RuntimeError:  # Rank 0 hosted the store, and has exited.
             return {}
-        found = {rank: status.totals.get(self.name) for rank, status in others.items()}
+        found = {rank: status.totals.get(self._loader) for rank, status in others.items()}
         return {rank: Totals(*totals) for rank, totals in found.items() if totals}
+
+    @property
+    def _loader(self) -> str:
+        return f"loader-{self._number}"
 
     def _go_alone(self, obstacles: dict[int, str]) -> None:
         """Makes this loader, and any that this rank made after it, take all of their seeds.
@@ -115,63 +183,79 @@ class Comparison:
         The other ranks do not have these loaders. So they are taken out of this rank's numbering,
         and its next loader is compared with the next one that the others make.
         """
-        if all(store().check([f"{self._unshared}/{rank}"]) for rank in obstacles):
+        presence = self.presence
+        if store().check([self._key(rank, self._unshared) for rank in obstacles]):
             raise InvalidArgument(
                 f"rank {min(obstacles)} has a loader like this one, but not at the same place among"
                 f" its loaders. Make them in the same order on all ranks. {ALONE}"
             )
         warn(
             RuntimeWarning(
-                f"rank {self.rank} takes all the seeds, since others have not made this loader:"
+                f"rank {presence.rank} takes all the seeds, since others have not made this loader:"
                 f" {describe(obstacles)}. To say so and not wait, pass rank=0, world_size=1"
             )
         )
         for later in self._existing:
-            if later._verdict is None and later._number >= self._number:
+            is_undecided = later.presence is presence and later._verdict is None
+            if is_undecided and later._number >= self._number:
                 later._verdict = "alone"
-                Presence.current().fetchers.pop(later.name, None)
-        count = f"shoal/loaders-of-{self.rank}"
-        for number in range(self._number, store().add(count, 0) + 1):
-            store().add(f"shoal/loader-{number}/made", -1)
-            store().delete_key(f"shoal/loader-{number}/made/{self.rank}")
-            store().add(count, -1)
+                presence.watch(later._loader, None)
+        for number in range(self._number, presence.loaders + 1):
+            store().delete_key(self._key(presence.rank, f"loader-{number}/made"))
+        presence.loaders = self._number - 1
 
-    def _key(self, event: str, rank: int) -> str:
-        return f"{self.name}/{event}/{rank}"
+    def _key(self, rank: int, name: str) -> str:
+        return f"shoal/{self._lives[rank]}/{name}"
 
-    def _tell(self, event: str, value: str) -> None:
-        store().set(self._key(event, self.rank), value)
-        store().add(f"{self.name}/{event}", 1)
+    def _tell(self, name: str, value: Any) -> None:
+        store().set(self._key(self.presence.rank, name), json.dumps(value))
 
-    def _wait_until_all_have(self, event: str) -> dict[int, str]:
-        """Waits until every rank has announced `event` for this loader, and then returns `{}`.
+    def _tell_progress(self, of: Pass, state: Literal["begun", "finished", "abandoned"]) -> None:
+        number, finished = of.start.number, self._progress and self._progress.finished
+        if state == "finished" or finished == number:
+            finished = number if state == "finished" else None
+        if (progress := Progress(number, of.deal, state, finished)) != self._progress:
+            self._tell(f"{self._loader}/progress", progress)
+            self._progress = progress
 
-        If some ranks turn out to be unable to, it returns those ranks, each with the reason.
+    def _wait_for(
+        self, topic: str, done: str, is_enough: Callable[[Any], bool] = lambda _: True
+    ) -> tuple[dict[int, Any], dict[int, str]]:
+        """Waits until every rank has told enough about a topic, and returns what each has told.
+
+        If some ranks turn out to be unable to, it also returns those ranks, each with the reason.
+        `done` says in words what is being waited for.
         """
-        presence, began, has_warned = Presence.current(), time.monotonic(), False
-        missing = list(range(self.world_size))
-        while store().add(f"{self.name}/{event}", 0) < self.world_size:
-            waited = time.monotonic() - began
-            time.sleep(min(0.001 + waited / 10, 0.5))
-            if waited < min(_presence.STILL_SECONDS, PATIENCE_SECONDS):
-                continue
+        presence, began, has_warned = self.presence, time.monotonic(), False
+        told: dict[int, Any] = {}
+        missing = list(range(presence.world_size))
+        while True:
+            waited, are_lives_known = time.monotonic() - began, self._verdict is not None
+            is_long = waited >= min(_presence.STILL_SECONDS, PATIENCE_SECONDS)
             # Read the statuses before checking who is missing. In the other order, a rank could
-            # announce the event and enter a collective in between, and be wrongly taken as stuck.
-            others = presence.others()
-            missing = [rank for rank in missing if not store().check([self._key(event, rank)])]
-            reasons = {rank: presence.obstacle(others.get(rank)) for rank in missing}
-            if obstacles := {rank: reason for rank, reason in reasons.items() if reason}:
-                return obstacles
+            # tell its news and enter a collective in between, and be wrongly taken as stuck.
+            others = presence.others() if is_long or not are_lives_known else {}
+            if not are_lives_known:
+                self._lives |= {rank: status.life for rank, status in others.items()}
+                presence.publish()  # The others may be waiting to see that this rank is alive.
+            name = f"{self._loader}/{topic}"
+            keys = {rank: self._key(rank, name) for rank in missing if rank in self._lives}
+            told |= {rank: json.loads(text) for rank, text in _presence.read(keys).items()}
+            missing = [rank for rank in missing if rank not in told or not is_enough(told[rank])]
+            reasons = {rank: presence.obstacle(others.get(rank)) for rank in missing if is_long}
+            obstacles = {rank: reason for rank, reason in reasons.items() if reason}
+            if obstacles or not missing:
+                return told, obstacles
             doing = {
                 r: "is busy elsewhere" if r in others else "has made no loader yet" for r in missing
             }
-            problem = f"some ranks have not {event} this loader: {describe(doing)}. {ALONE}"
-            if missing and waited > PATIENCE_SECONDS:
+            problem = f"some ranks have not {done}: {describe(doing)}. {ALONE}"
+            if waited > PATIENCE_SECONDS:
                 raise InvalidArgument(problem)
-            if missing and waited > _presence.WARN_AFTER_SECONDS and not has_warned:
+            if waited > _presence.WARN_AFTER_SECONDS and not has_warned:
                 warn(RuntimeWarning(f"waiting, since {problem}"))
                 has_warned = True
-        return {}
+            time.sleep(min(0.001 + waited / 10, 0.5))
 
 
 def _are_same(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) -> bool:
@@ -182,7 +266,8 @@ def _are_same(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) 
         return True
     # A script that splits its seeds may pad the shares, so a small overlap is not a mistake.
     distinct = len({value for sample in samples for value in sample})
-    if 4 * distinct > 3 * sum(len(set(sample)) for sample in samples):
+    is_split = 4 * distinct > 3 * sum(len(set(sample)) for sample in samples)
+    if is_split and "their inputs" in differing:
         return False
     raise InvalidArgument(
         f"the ranks' loaders have many seeds in common, but differ in {' and '.join(differing)}."

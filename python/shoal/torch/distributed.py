@@ -5,19 +5,31 @@ touch the lost partition. Without this module, it would go on into its next coll
 there for a rank that has left.
 """
 
+import pickle
 from collections.abc import Iterable, Iterator
 from typing import Any, Generic, TypeVar
 
 import torch
 import torch.distributed as dist
 
+from .._fetching import Loop, Steps
+from .._plan import Place, Plan
 from ..errors import Error, InvalidArgument
+from ..loader import Loader
+from ._base import BaseLoader, DataLoop
 
 T = TypeVar("T")
+
+# What a rank tells the others at each step. Any larger number says that it has a batch, and
+# identifies the deal and the step that the batch is from.
+FAILED, ENDED = 0, 1
 
 
 def in_step(loader: Iterable[T], group: dist.ProcessGroup | None = None) -> "InStep[T]":
     """Yields each batch once every rank has its own; if one fails, all raise at that step.
+
+    No rank then counts the step as taken, so `next` tries it again, and so does a loop that is
+    resumed from any rank's `state_dict()`. All ranks begin a loop at the same place.
 
     This is a collective: all ranks of `group` must loop together. It costs one small all-reduce a
     step. Without `torch.distributed` it changes nothing. The result has the loader's length and
@@ -43,31 +55,121 @@ class InStep(Generic[T]):
 
     def __iter__(self) -> Iterator[T]:
         if not (dist.is_available() and dist.is_initialized()):
-            yield from self._loader
-            return
-        group, ranks = self._group, dist.get_world_size(self._group)
-        device = "cuda" if dist.get_backend(group) == "nccl" else "cpu"
-        batches = iter(self._loader)
-        while True:
-            error, has_ended = None, False
-            try:
-                batch = next(batches)
-            except StopIteration:
-                has_ended = True
-            except Error as failure:
-                error = failure
-            counts = torch.tensor([error is not None, has_ended], dtype=torch.int32, device=device)
-            dist.all_reduce(counts, group=group)
-            failed, ended = counts.tolist()
-            if failed:
-                errors: list[Error | None] = [None] * ranks
-                dist.all_gather_object(errors, error, group=group)
-                raise error or next(other for other in errors if other is not None)
-            if ended == ranks:
-                return
-            if ended:
+            return iter(self._loader)  # type: ignore[no-any-return]
+        return _Together(self._loader, self._group)
+
+
+class _Together(Steps[T]):
+    """One loop, which goes on to the next step only once every rank has its batch."""
+
+    def __init__(self, loader: Iterable[T], group: dist.ProcessGroup | None) -> None:
+        self._loader, self._group = loader, group
+        self._device = "cuda" if dist.get_backend(group) == "nccl" else "cpu"
+        self._steps: Steps[T] | None = None
+        self._is_placed = self._has_ended = False
+
+    def peek(self) -> T:
+        if self._has_ended:
+            raise StopIteration
+        if not self._is_placed:
+            self._agree_on_a_place()
+            self._is_placed = True
+        error = None
+        try:
+            if self._steps is None:
+                batches = iter(self._loader)
+                self._steps = batches if isinstance(batches, Steps) else _Held(batches)
+            batch, news = self._steps.peek(), _identify_step(self._steps)
+        except StopIteration:
+            news = ENDED
+        except Exception as failure:
+            error, news = failure, FAILED
+        extremes = torch.tensor([news, -news], dtype=torch.int64, device=self._device)
+        dist.all_reduce(extremes, dist.ReduceOp.MAX, self._group)
+        most, least = map(abs, extremes.tolist())
+        if least == FAILED or least != most:
+            everyones = self._share(news, error)
+            if ended := everyones.count(ENDED):
                 raise InvalidArgument(
-                    f"{ended} of {ranks} ranks ran out of batches before the others: give every"
-                    " rank as many seeds, or give all of them the same seeds"
+                    f"{ended} of {len(everyones)} ranks ran out of batches before the others: give"
+                    " every rank as many seeds, or give all of them the same seeds"
                 )
-            yield batch
+            raise InvalidArgument(
+                "the ranks' shares of the seeds do not fit together: give every rank the same"
+                " arguments and the same state, and a sampler that gives each the same order"
+            )
+        self._has_ended = news == ENDED
+        if self._has_ended:
+            raise StopIteration
+        return batch
+
+    def advance(self) -> None:
+        assert self._steps is not None
+        self._steps.advance()
+
+    def _agree_on_a_place(self) -> None:
+        """Makes all ranks start at the place that the script has chosen, or else at the earliest.
+
+        A rank is further on than the others if it has had a loop of its own.
+        """
+        plan, error = None, None
+        try:
+            plan = _shared_plan(self._loader)
+        except Exception as failure:
+            error = failure
+        own = None if plan is None else (tuple(plan.course.next), plan.course.is_chosen)
+        courses = [course for course in self._share(own, error) if course is not None]
+        chosen = {place for place, is_chosen in courses if is_chosen}
+        # Places that were chosen differently stay so. The first step shows whether that matters.
+        if plan is not None and len(chosen) <= 1:
+            plan.move_to(Place(*min(chosen or {place for place, _ in courses})))
+
+    def _share(self, value: Any, error: Exception | None) -> list[Any]:
+        """Every rank's value. If any rank has an error, this raises on all."""
+        told: list[Any] = [None] * dist.get_world_size(self._group)
+        portable = None if error is None else _portable(error)
+        dist.all_gather_object(told, (value, portable), group=self._group)
+        for failure in [error, *(other for _, other in told)]:
+            if failure is not None:
+                raise failure
+        return [value for value, _ in told]
+
+
+class _Held(Steps[T]):
+    """Any other iterator. Its batch is held until it has been handed over."""
+
+    def __init__(self, batches: Iterator[T]) -> None:
+        self._batches, self._held = batches, list[T]()
+
+    def peek(self) -> T:
+        if not self._held:
+            self._held.append(next(self._batches))
+        return self._held[0]
+
+    def advance(self) -> None:
+        self._held.clear()
+
+
+def _shared_plan(loader: Any) -> Plan | None:
+    """The plan of a loader of Shoal's whose seeds are shared among ranks."""
+    loader = loader._ready() if isinstance(loader, BaseLoader) else loader
+    if isinstance(loader, Loader) and loader.world_size > 1 and loader.plan.job.shares_inputs:
+        return loader.plan
+    return None
+
+
+def _identify_step(steps: Steps[Any]) -> int:
+    """A number above `ENDED`, which ranks have in common if their batches make one step."""
+    loop = steps.loop if isinstance(steps, DataLoop) else steps
+    if not isinstance(loop, Loop) or not loop.planned.deal:
+        return ENDED + 1
+    return ENDED + 1 + (loop.planned.deal + loop.planned.handed) % 2**62
+
+
+def _portable(error: Exception) -> Exception:
+    """The error, or one with its message if it cannot be sent to another process."""
+    try:
+        pickle.loads(pickle.dumps(error))
+    except Exception:
+        return Error(f"rank {dist.get_rank()} failed: {error!r}")
+    return error

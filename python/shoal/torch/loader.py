@@ -69,7 +69,7 @@ class NeighborLoader(BaseLoader):
         self._labels = None if labels is None else labels_tensor("labels", labels)
         if self._labels is not None:
             loader.plan.inputs.check_labels(self._labels.shape)
-        self._wrap(loader, options)
+        self._wrap(loader, options, has_labels=labels is not None)
 
     def _complete(self, data: Data) -> None:
         if self._labels is not None:

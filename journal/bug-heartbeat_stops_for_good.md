@@ -1,0 +1,15 @@
+# A rank's signs of life stopped for good
+
+**Status:** fixed
+
+**How it showed.** With many loaders being made, the thread that publishes a rank's status ended.
+
+**Cause.** It copied a dictionary that the main thread was adding to, and took the error for the end of the group.
+
+**Fix.** A lock guards the dictionary.
+
+**Test.** `python/tests/regressions/test_shares.py`: `test_a_status_is_made_while_loaders_are`. Without the lock it raises `RuntimeError`.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.

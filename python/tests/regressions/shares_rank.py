@@ -1,0 +1,236 @@
+"""One rank of the jobs in test_shares.py. It runs one case, and prints what it saw."""
+
+import json
+import os
+import random
+import signal
+import sys
+import time
+from contextlib import suppress
+
+import numpy as np
+import torch.distributed as dist
+
+import shoal
+from shoal.torch import NeighborLoader, _presence, in_step
+
+COUNT, BATCH, MISSING = 120, 5, 5000
+address, port, rank, ranks, case = sys.argv[1:]
+rank, ranks = int(rank), int(ranks)
+graph = shoal.connect(address, timeout=60)
+_presence.SILENT_SECONDS = 600  # On a busy machine, a rank may be silent for long.
+
+
+def loader_of(seeds=None, **options):
+    seeds = np.arange(COUNT) if seeds is None else seeds
+    return NeighborLoader(graph, [2], seeds, **{"batch_size": BATCH, **options})
+
+
+def train(batches):
+    """The inputs of each step. The ranks meet after each, as in training."""
+    steps = []
+    for data in batches:
+        steps.append(data.input_id[: data.batch_size - data.padding].tolist())
+        dist.barrier()
+    return steps
+
+
+def fails_once(at_input):
+    """A transform that fails the first time that it meets an input."""
+    failures = [MemoryError("a bad batch")]
+
+    def transform(data):
+        if at_input in data.input_id and failures:
+            raise failures.pop()
+        return data
+
+    return transform
+
+
+def one_after_another(make, change):
+    """Has the first rank call `make` before it changes the graph, and the others afterwards."""
+    if rank == 0:
+        made = make()
+        change()
+    dist.barrier()
+    return made if rank == 0 else make()
+
+
+def a_look_at_one_batch():
+    loader, passes = loader_of(shuffle=True), []
+    for _ in range(2):
+        if rank == 0:
+            next(iter(loader))
+        passes.append(train(loader))
+    return passes
+
+
+def a_look_in_step_with_given_ranks():
+    loader = loader_of(shuffle=True, rank=rank, world_size=ranks)
+    if rank == 0:
+        next(iter(loader))
+    return [train(in_step(loader)) for _ in range(2)]
+
+
+def a_whole_loop_of_one_rank():
+    loader = loader_of(shuffle=True)
+    first = train(loader)
+    if rank == 0:
+        list(loader)
+    return [first, train(loader)]
+
+
+def all_ranks_leave_a_pass():
+    loader = loader_of(shuffle=True)
+    return [next(iter(loader)).input_id.tolist() for _ in range(2)]
+
+
+def nodes_written_between_the_ranks():
+    def create(first):
+        return lambda: graph.write(ids=np.arange(first, first + 30), x=np.ones((30, 4), "f4"))
+
+    listed = one_after_another(
+        lambda: NeighborLoader(graph, [2], batch_size=BATCH, shuffle=True), create(COUNT)
+    )
+    passes = [train(listed)]
+    placed = one_after_another(
+        lambda: loader_of(np.arange(COUNT + 60), locality=True, skip_unknown=True),
+        create(COUNT + 30),
+    )
+    return [*passes, train(placed)]
+
+
+def the_same_seeds_at_other_times():
+    timed = shoal.connect(address, graph="timed")
+    return train(NeighborLoader(timed, [2], np.arange(COUNT), input_time=5 + rank))
+
+
+def resumed_after_an_error():
+    seeds, steps = np.arange(COUNT), []
+    seeds[61] = MISSING
+    loader = loader_of(seeds)
+    try:
+        for data in in_step(loader):
+            steps.append(data.input_id.tolist())
+    except shoal.UnknownNode:
+        state = [loader.state_dict()]
+    dist.broadcast_object_list(state, 0)
+    graph.write(ids=[MISSING], x=np.ones((1, 4), "f4"))
+    loader = loader_of(seeds)
+    loader.load_state_dict(state[0])
+    return [steps + train(in_step(loader))]
+
+
+def balanced_again_after_an_error():
+    loader = loader_of(balance=True, transform=fails_once(COUNT - 1), batch_size=2)
+    # The ranks come to different sizes, unless they agree through the same keys.
+    sizes = loader._ready().plan.job.balance._balancer
+    for _ in range(20):
+        sizes.observe([(2, 1.0 + 9 * (other == rank), 0.0) for other in range(ranks)])
+    state = loader.state_dict()
+    with suppress(MemoryError):
+        list(loader)
+    dist.barrier()
+    loader.load_state_dict(state)
+    return [train(loader)]
+
+
+def an_error_in_the_first_batch():
+    class Failing(list):
+        def __iter__(self):
+            if rank == 1:
+                raise ValueError("no batches")
+            return super().__iter__()
+
+    return train(in_step(Failing()))
+
+
+def a_sampler_that_only_one_rank_has_advanced():
+    class Shuffler:
+        rng = np.random.default_rng(0)
+
+        def __len__(self):
+            return COUNT
+
+        def __iter__(self):
+            return iter(self.rng.permutation(COUNT))
+
+    loader = loader_of(sampler=Shuffler())
+    if rank == 0:
+        iter(loader)
+    return train(loader)
+
+
+def a_loader_of_one_rank_beside_given_ranks():
+    train(loader_of(rank=rank, world_size=ranks))
+    return [[data.input_id.tolist() for data in loader_of()] if rank == 0 else []]
+
+
+def random_mishaps():
+    """Passes with errors at any step, extra loops, writes, and resumes from any rank's state."""
+    passes = []
+    for seed in range(12):
+        choose = random.Random(seed)  # Every rank makes the same choices.
+        options = {name: choose.random() < 0.5 for name in ("shuffle", "locality", "balance")}
+        options["transform"] = fails_once(choose.randrange(COUNT))
+        loader = loader_of(**options)
+        for _ in range(2):
+            if choose.randrange(2 * ranks) == rank:
+                with suppress(MemoryError):
+                    next(iter(loader))
+            batches, steps = iter(in_step(loader)), []
+            while True:
+                try:
+                    steps.append(next(batches).input_id.tolist())
+                except StopIteration:
+                    break
+                except MemoryError:
+                    pass
+                if choose.randrange(4 * ranks) == rank:
+                    graph.write(src=[1], dst=[2])
+                if choose.random() < 0.2:
+                    state = [loader.state_dict()]
+                    dist.broadcast_object_list(state, choose.randrange(ranks))
+                    loader = loader_of(**options) if choose.random() < 0.5 else loader
+                    loader.load_state_dict(state[0])
+                    batches = iter(in_step(loader))
+            passes.append(steps)
+    return passes
+
+
+def two_process_groups():
+    loader = loader_of()
+    first = train(loader)
+    dist.destroy_process_group()
+    join("second")
+    return [first, train(loader)]
+
+
+def a_store_that_outlives_the_ranks():
+    """As after a restart, the store holds a loader that only the first rank had made."""
+    train(loader_of())
+    if rank == 0:
+        loader_of(np.arange(10))
+    dist.barrier()
+    _presence.Presence.current()._end()
+    _presence.Presence._current = None
+    dist.barrier()
+    time.sleep(rank)
+    return [train(loader_of())]
+
+
+def join(name):
+    prefixed = dist.PrefixStore(name, store)
+    dist.init_process_group("gloo", store=prefixed, world_size=ranks, rank=rank)
+
+
+store = dist.TCPStore("127.0.0.1", int(port), ranks, is_master=rank == 0)
+signal.alarm(120)  # A hang ends the rank.
+join("first")
+try:
+    seen = globals()[case]()
+except (shoal.Error, ValueError) as error:
+    seen = str(error)
+print(json.dumps(seen), flush=True)
+dist.barrier()
+os._exit(0)

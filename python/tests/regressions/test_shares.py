@@ -1,0 +1,234 @@
+"""Each pass has each seed once, in as many steps on every rank, or else every rank raises.
+
+shares_rank.py is what each rank of a job runs.
+"""
+
+import collections
+import json
+import subprocess
+import sys
+import threading
+from contextlib import ExitStack, suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+import torch
+from torch_geometric.data import Batch, Data
+
+import shoal
+from cluster import free_ports
+from shoal.torch import NeighborLoader, _presence, import_data
+
+COUNT = 120
+
+
+@pytest.fixture
+def server(servers):
+    return servers(1).up().load(COUNT, 500, 4, "--partitions", 4)
+
+
+def job(server, case, ranks=2):
+    """What each rank saw in a case."""
+    script = Path(__file__).with_name("shares_rank.py")
+    command = [sys.executable, script, server.address, str(free_ports(1))]
+    with ExitStack() as running:
+        started = []
+        for rank in range(ranks):
+            argv = [*command, str(rank), str(ranks), case]
+            started.append(running.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE)))
+            running.callback(started[-1].kill)
+        return [json.loads(rank.communicate()[0]) for rank in started]
+
+
+def assert_whole(ranks, count=COUNT):
+    """Checks one pass, given the inputs of each rank's steps."""
+    steps = zip(*ranks, strict=True)
+    assert sorted(at for step in steps for inputs in step for at in inputs) == list(range(count))
+
+
+@pytest.mark.parametrize(
+    ("case", "ranks"),
+    [
+        ("a_look_at_one_batch", 2),
+        ("a_look_in_step_with_given_ranks", 2),
+        ("a_whole_loop_of_one_rank", 2),
+        ("resumed_after_an_error", 2),
+        ("balanced_again_after_an_error", 2),
+        ("two_process_groups", 2),
+        ("a_store_that_outlives_the_ranks", 2),
+        ("random_mishaps", 3),
+    ],
+)
+def test_every_pass_is_whole(server, case, ranks):
+    seen = job(server, case, ranks)
+    assert all(isinstance(passes, list) for passes in seen), seen
+    for one_pass in zip(*seen, strict=True):
+        assert_whole(one_pass)
+
+
+def test_a_pass_that_all_ranks_leave_is_followed_by_the_next(server):
+    assert all(first != second for first, second in job(server, "all_ranks_leave_a_pass"))
+
+
+def test_ranks_deal_by_one_epoch_of_the_graph(server):
+    listed, placed = zip(*job(server, "nodes_written_between_the_ranks"), strict=True)
+    assert_whole(listed, COUNT + 30)
+    assert_whole(placed, COUNT + 60)
+
+
+def test_ranks_that_cannot_compare_refuse_a_deal_that_may_change(server):
+    graph, share = server.connect(), {"rank": 0, "world_size": 2}
+    graph.write(src=[1], dst=[2])
+    assert len(shoal.Loader(graph, [2], **share)) == COUNT // 2
+    with pytest.raises(shoal.InvalidArgument, match="deals differently"):
+        shoal.Loader(graph, [2], [1, COUNT], locality=True, skip_unknown=True, **share)
+    graph.write(src=[1], dst=[COUNT], create_missing=True)
+    with pytest.raises(shoal.InvalidArgument, match="may list different ones"):
+        shoal.Loader(graph, [2], **share)
+    assert len(shoal.Loader(graph.snapshot(), [2], **share)) == COUNT // 2 + 1
+
+
+def test_the_same_seeds_at_other_times_are_not_taken_for_a_split(server):
+    edges = {"src": np.arange(COUNT), "dst": np.zeros(COUNT, int), "t": np.full(COUNT, 5)}
+    shoal.import_graph(server.address, None, edges, time="t", name="timed")
+    assert all("differ in their times" in it for it in job(server, "the_same_seeds_at_other_times"))
+
+
+def test_ranks_whose_samplers_differ_all_raise(server):
+    seen = job(server, "a_sampler_that_only_one_rank_has_advanced")
+    assert all("in another order" in message for message in seen)
+
+
+def test_in_step_shares_an_error_from_before_the_first_batch(server):
+    assert job(server, "an_error_in_the_first_batch") == ["no batches"] * 2
+
+
+def test_a_loader_of_one_rank_goes_alone_beside_loaders_with_given_ranks(server):
+    assert_whole(job(server, "a_loader_of_one_rank_beside_given_ranks")[0])
+
+
+def test_a_status_is_made_while_loaders_are(tmp_path):
+    class Fetcher:
+        waiting_since, totals = None, shoal._fetching.Totals()
+
+    torch.distributed.init_process_group("gloo", f"file://{tmp_path}/store", world_size=1, rank=0)
+    with ExitStack() as undo:
+        undo.callback(torch.distributed.destroy_process_group)
+        undo.callback(sys.setswitchinterval, sys.getswitchinterval())
+        sys.setswitchinterval(1e-6)
+        presence, fetchers = _presence.Presence.current(), [Fetcher() for _ in range(20_000)]
+        undo.callback(presence._end)
+        adding = threading.Thread(
+            target=lambda: [presence.watch(str(id(it)), it) for it in fetchers]
+        )
+        adding.start()
+        while adding.is_alive():
+            presence.status()
+        assert len(presence.status().totals) == len(fetchers)
+
+
+def test_a_batch_whose_transform_fails_is_tried_again(server):
+    failures = [MemoryError()]
+
+    def transform(data):
+        if data.input_id[0] == 1 and failures:
+            raise failures.pop()
+        return data
+
+    loader = NeighborLoader(server.connect(), [2], np.arange(4), transform=transform)
+    batches = iter(loader)
+    next(batches)
+    with pytest.raises(MemoryError):
+        next(batches)
+    assert loader.state_dict()["batch"] == 1
+    assert [data.input_id.item() for data in batches] == [1, 2, 3]
+
+
+def test_an_interrupt_at_any_line_repeats_no_batch(server):
+    def interrupt_at(line):
+        lines = iter(range(line))
+
+        def trace(frame, event, _):
+            if event == "line" and next(lines, None) is None:
+                raise KeyboardInterrupt
+            return trace if Path(frame.f_code.co_filename).parent.name == "shoal" else None
+
+        return trace
+
+    graph, tracer = server.connect(), sys.gettrace()
+    for line in range(1000):
+        batches = iter(shoal.Loader(graph, [2], np.arange(5), prefetch=2))
+        seen, was_interrupted = [], True
+        with suppress(KeyboardInterrupt), ExitStack() as undo:
+            undo.callback(sys.settrace, tracer)
+            sys.settrace(interrupt_at(line))
+            seen += [next(batches).input_id.item()]
+            seen += [next(batches).input_id.item()]
+            was_interrupted = False
+        seen += [batch.input_id.item() for batch in batches]
+        # Any iterator can lose an item to an interrupt on its way out.
+        assert seen == sorted(set(seen)), line
+        assert len(seen) >= 4, line
+        if not was_interrupted:
+            return
+    pytest.fail("two batches take more lines than were tried")
+
+
+class NumpyShuffler(collections.UserList):
+    def __iter__(self):
+        return iter(np.random.permutation(COUNT))
+
+
+@pytest.mark.parametrize(
+    "sampler",
+    [
+        lambda: torch.utils.data.RandomSampler(
+            range(COUNT), generator=torch.Generator().manual_seed(0)
+        ),
+        lambda: NumpyShuffler(range(COUNT)),
+    ],
+    ids=["own generator", "numpy"],
+)
+def test_a_resumed_pass_goes_on_in_its_samplers_order(server, sampler):
+    def make():
+        return shoal.Loader(server.connect(), [], np.arange(COUNT), sampler=sampler())
+
+    loader, resumed = make(), make()
+    first_pass, batches = [batch.input_id.item() for batch in loader], iter(loader)
+    seen = [next(batches).input_id.item() for _ in range(COUNT // 2)]
+    resumed.load_state_dict(json.loads(json.dumps(loader.state_dict())))
+    seen += [batch.input_id.item() for batch in resumed]
+    assert sorted(seen) == list(range(COUNT))
+    assert seen != first_pass
+
+
+def test_a_pass_is_not_resumed_in_another_order(server):
+    loader, resumed = (
+        shoal.Loader(server.connect(), [], [5, 6, 7], sampler=order)
+        for order in ([0, 1, 2], [2, 1, 0])
+    )
+    next(iter(loader))
+    resumed.load_state_dict(loader.state_dict())
+    with pytest.raises(shoal.InvalidArgument, match="another order"):
+        list(resumed)
+
+
+def test_padding_that_is_left_out_is_not_counted(server):
+    options = {"batch_size": 8, "world_size": 2, "skip_unknown": True}
+    loaders = [shoal.Loader(server.connect(), [], [999, 1, 2], rank=r, **options) for r in (0, 1)]
+    scored = [it.n_id[: it.batch_size - it.padding].tolist() for (it,) in loaders]
+    assert scored == [[2], [1]]
+
+
+def test_the_users_data_does_not_replace_what_the_batch_has(servers):
+    pairs = torch.tensor([[0, 1, 2, 3], [1, 2, 3, 0]])
+    ring = Data(x=torch.rand(4, 2), edge_index=pairs, edge_attr=torch.ones(4, 1))
+    data = Batch.from_data_list([ring, ring])
+    graph = import_data(servers(1).up().address, data)
+    seeds = torch.tensor([1, 5, 6])
+    loader = NeighborLoader(data, [-1], seeds, graph=graph, batch_size=3, disjoint=True)
+    graph.write(src=[3], dst=[1], e_id=[0], edge_attr=[[77.0]])
+    (batch,) = loader
+    assert batch.batch[:3].tolist() == [0, 1, 2]
+    assert 77 in batch.edge_attr
