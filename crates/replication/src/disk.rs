@@ -5,13 +5,12 @@
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
-use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 
+use crate::copies;
 use crate::durable::{replace_file, sync_parent};
 
 /// Durable storage for one member. After an error or a power loss, an `append` may have left any
@@ -45,11 +44,7 @@ impl Folder {
         let path = std::path::absolute(path.into())?;
         fs::create_dir_all(&path).map_err(|error| at(&path, error))?;
         sync_parent(&path).map_err(|error| at(&path, error))?;
-        // A copy of a folder gets a new inode number and a new time of creation. An image of the whole
-        // device keeps both, and so goes unnoticed here.
-        let metadata = fs::metadata(&path).map_err(|error| at(&path, error))?;
-        let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());
-        let disk_id = metadata.ino().rotate_left(32) ^ born.unwrap_or_default().as_nanos() as u64;
+        let disk_id = copies::disk_id(&path).map_err(|error| at(&path, error))?;
         Ok(Self { path, disk_id })
     }
 

@@ -17,7 +17,7 @@ pub fn decode(input: &[u8]) {
     };
     let log = [&format::file(&records), rest].concat();
     let snapshot = format::file(&postcard::from_bytes::<Head>(rest).ok());
-    if let Ok((contents, _)) = format::parse(Some(&log), Some(&snapshot)) {
+    if let Ok(format::Parsed { contents, .. }) = format::parse(Some(&log), Some(&snapshot)) {
         drop((contents.membership(), contents.records()));
     }
 }

@@ -18,12 +18,14 @@
 //! | `network`, `handler`, `wire` | send Raft's messages, answer them, and encode them |
 //! | `member`, `report` | the state that those modules share, and the status that the user sees |
 //! | `store` | the log and the snapshot on disk |
+//! | `disk`, `copies` | a folder as a disk, and how a copy of one is recognized |
 //! | [`durable`] | replaces a file atomically, for the store and for the rest of a server |
 //!
 //! The user supplies a [`StateMachine`], a [`Transport`] and a [`Disk`], and holds a [`Group`]. Time comes
 //! from tokio and random numbers from [`Config::seed`], so a simulation can run all of it.
 
 mod config;
+mod copies;
 mod disk;
 pub mod durable;
 mod error;
@@ -58,3 +60,4 @@ pub use ports::{LogIndex, MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, StateMachine, Tr
 pub use quorum::needed_for_a_start;
 pub use restore::refound;
 pub use status::{Role, Seat, Status, Waiting};
+pub use store::mend;

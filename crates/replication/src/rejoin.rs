@@ -181,20 +181,27 @@ impl Survey {
     }
 
     /// Whether this member is one of two voters, and somebody else answers at the other's address.
+    ///
+    /// During a change of members, the two may be either the old or the new set, since decisions need
+    /// both. But this member must be in the new one, or the others may have gone on without it.
     fn has_lost_partner(&self) -> bool {
         let membership = self.own.membership.membership();
-        let [voters] = membership.get_joint_config().as_slice() else { return false };
+        let sets = membership.get_joint_config();
         let is_gone = |(id, node): (&MemberId, &BasicNode)| match self.answers.get(&node.addr) {
             Some(Response::NotMember) => true,
             Some(Response::Founder { member, .. }) => member != id,
             Some(Response::Member(other)) => other.member != *id,
             _ => false,
         };
-        voters.len() == 2
-            && voters.contains(&self.own.member)
+        let is_broken_pair = |voters: &BTreeSet<MemberId>| {
+            voters.len() == 2
+                && voters.contains(&self.own.member)
+                && membership.nodes().filter(|(id, _)| voters.contains(id)).any(is_gone)
+        };
+        sets.last().is_some_and(|new| new.contains(&self.own.member))
+            && sets.iter().any(is_broken_pair)
             && !self.own.is_copy
             && self.best().last_log_id == self.own.last_log_id
-            && membership.nodes().filter(|(id, _)| voters.contains(id)).any(is_gone)
     }
 
     fn answer(&self, voter: MemberId, address: &str) -> Heard {

@@ -109,6 +109,83 @@ async fn a_flipped_bit_before_the_last_write_loses_the_disk_and_founds_nothing()
     assert_eq!(replay(folder.path()).await, Some((0..20).collect()));
 }
 
+/// What a restart finds, and whether it knows that commands may have been lost.
+async fn replay_and_doubt(folder: &Path) -> (Option<Vec<u8>>, bool) {
+    let group = start(folder).await;
+    let was_put_back = group.was_put_back();
+    group.shutdown().await;
+    (replay(folder).await, was_put_back)
+}
+
+/// Where the last frame of a log begins.
+fn last_frame(log: &[u8]) -> usize {
+    let next = |&at: &usize| {
+        let length = u64::from_le_bytes(*log[at..].first_chunk().unwrap());
+        Some(at + 24 + length as usize).filter(|&next| next < log.len())
+    };
+    std::iter::successors(Some(0), next).last().unwrap()
+}
+
+fn has_file_with(folder: &Path, contents: &[u8]) -> bool {
+    let mut entries = fs::read_dir(folder).unwrap();
+    entries.any(|entry| fs::read(entry.unwrap().path()).is_ok_and(|file| file == contents))
+}
+
+#[tokio::test]
+async fn a_damaged_last_write_is_not_taken_for_a_torn_one() {
+    let folder = recorded(5).await;
+    let file = folder.path().join("log");
+    let intact = fs::read(&file).unwrap();
+    for at in (last_frame(&intact)..intact.len()).step_by(5) {
+        let mut damaged = intact.clone();
+        damaged[at] ^= 0x81;
+        fs::write(&file, &damaged).unwrap();
+        let found = replay_and_doubt(folder.path()).await;
+        assert_eq!(found, (Some((0..4).collect()), true), "byte {at}");
+        assert!(has_file_with(folder.path(), &damaged));
+    }
+}
+
+#[tokio::test]
+async fn a_last_write_that_is_cut_short_or_has_a_hole_casts_no_doubt() {
+    let folder = recorded(4).await;
+    let group = start(folder.path()).await;
+    group.propose(vec![9; 2000].into()).await.unwrap();
+    group.shutdown().await;
+    let file = folder.path().join("log");
+    let intact = fs::read(&file).unwrap();
+    let (frame, end) = (last_frame(&intact), intact.len());
+    let sector = (frame + 24).next_multiple_of(512);
+    for (length, hole) in [
+        (frame + 9, 0..0),
+        (end - 1, 0..0),
+        (end, frame..sector),
+        (end, sector..sector + 512),
+        (end, frame..end),
+    ] {
+        let mut torn = intact[..length].to_vec();
+        torn[hole.clone()].fill(0);
+        fs::write(&file, torn).unwrap();
+        let found = replay_and_doubt(folder.path()).await;
+        assert_eq!(found, (Some((0..4).collect()), false), "{length} bytes without {hole:?}");
+    }
+}
+
+#[tokio::test]
+async fn any_one_flipped_bit_of_the_log_or_the_snapshot_is_mended() {
+    let folder = recorded(20).await;
+    let disk = Folder::open(folder.path()).unwrap();
+    for name in ["log", "snapshot"] {
+        let file = folder.path().join(name);
+        let intact = fs::read(&file).unwrap();
+        for at in (0..intact.len()).step_by(7) {
+            edit(&file, |bytes| bytes[at] ^= 1 << (at % 8));
+            mend(&disk).await.unwrap();
+            assert_eq!(fs::read(&file).unwrap(), intact, "byte {at} of {name}");
+        }
+    }
+}
+
 #[tokio::test]
 async fn either_file_alone_is_a_lost_disk() {
     for name in ["log", "snapshot"] {
@@ -126,6 +203,31 @@ fn a_copy_of_a_folder_has_another_birthmark() {
     fs::write(original.path().join("log"), "more").unwrap();
     assert_eq!(disk_id(&original), first);
     assert_ne!(disk_id(&copy), first);
+}
+
+#[test]
+fn so_has_a_folder_into_which_a_backup_was_copied() {
+    let run = |script: &str, folder: &Path, backup: &Path| {
+        let mut shell = std::process::Command::new("sh");
+        assert!(shell.args(["-c", script]).args([folder, backup]).status().unwrap().success());
+    };
+    for put_back in [
+        r#"cp -a "$1/." "$0""#,
+        r#"rm -r "$0"/* && cp -r "$1/." "$0""#,
+        r#"tar -C "$1" -c . | tar -C "$0" -x"#,
+    ] {
+        let (folder, backup) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let disk_id = || Folder::open(folder.path()).unwrap().disk_id();
+        let original = disk_id();
+        run(r#"cp -a "$0/." "$1""#, folder.path(), backup.path());
+        assert_eq!(disk_id(), original);
+        for _ in 0..2 {
+            run(put_back, folder.path(), backup.path());
+            let copied = disk_id();
+            assert_ne!(copied, original, "{put_back}");
+            assert_eq!(disk_id(), copied, "{put_back}");
+        }
+    }
 }
 
 #[tokio::test]

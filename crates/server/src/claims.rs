@@ -65,7 +65,7 @@ impl Server {
     }
 
     /// Acts on another server's claim that this one is on its roster.
-    pub(crate) fn heed(&self, Claim { from, charter }: Claim) {
+    pub(crate) fn heed(&self, Claim { from, charter, .. }: Claim) {
         if self.member.group().forgo_founding() {
             self.peers.adopt(charter.clone());
         }

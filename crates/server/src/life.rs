@@ -47,6 +47,10 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         disk = once_disk_works(&catalog, || async { Folder::open(&catalog) }) => disk?,
         () = &mut stop => return Ok(()),
     };
+    if let Err(error) = shoal_replication::mend(&disk).await {
+        // The member reads the files itself, and waits if it cannot.
+        tracing::warn!(%error, "cannot search the catalog's files for flipped bits");
+    }
     let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
     let mut tasks = JoinSet::new();
     let (server, feeder) =

@@ -135,3 +135,20 @@ def test_a_cluster_outlives_its_founders(servers):
     cluster.options = own_options
     cluster.start(1)
     assert_whole(cluster, 1, 2, 3, 4)
+
+
+def test_another_name_for_a_server_does_not_become_a_second_server(servers):
+    cluster = servers(4).up().load()
+    alias = f"localhost:{cluster.ports[3]}"
+    assert "under another address" in cluster.command("server", "add", alias).stderr
+
+    # While the server is down, nothing shows that the name is an alias.
+    cluster.kill(3)
+    cluster.must("server", "add", alias)
+    cluster.start(3)
+    eventually(lambda: count_up(cluster) >= 4)
+    # The leader probes every server once a second.
+    time.sleep(5)
+    status = cluster.status()
+    assert 4 not in status["catalog"]["members"]
+    assert all(it["server"] != 4 for part in status["partitions"] for it in part["replicas"])

@@ -2,9 +2,13 @@
 //!
 //! Both are sequences of frames: a length, a checksum of the length, a checksum of the payload, and the
 //! payload. The first frame names the format and its version. In `snapshot` one more follows. In `log`
-//! each further frame holds the records of one write, so a power loss can tear only the last. A bad
-//! last frame is ignored, which makes the disk look a little older, and every start is prepared for an
-//! old disk. A bad frame with a good one after it is damage, and the whole disk counts as lost.
+//! each further frame holds the records of one write, so a power loss can tear only the last.
+//!
+//! - A *torn* last frame is cut short, or has zeros where its bytes never reached the disk. Its write
+//!   was never acknowledged, so it is ignored.
+//! - Any other bad last frame was damaged after it was written, and may have been acknowledged. The
+//!   frames before it are used, but the disk counts as an old copy.
+//! - A bad frame with a good one after it makes the whole disk count as lost.
 
 use std::io;
 
@@ -20,7 +24,9 @@ pub const LOG: &str = "log";
 pub const SNAPSHOT: &str = "snapshot";
 
 const FORMAT: &[u8] = b"shoal raft 1";
-const HEADER_BYTES: usize = 24;
+pub const HEADER_BYTES: usize = 24;
+/// The smallest piece of a file that a disk writes or loses as a whole.
+const SECTOR_BYTES: usize = 512;
 
 /// What the file `snapshot` holds.
 #[derive(Serialize, Deserialize)]
@@ -30,6 +36,16 @@ pub struct Head {
     /// The state machine's snapshot is a list of buffers, its *parts*. The first is in `first`, and
     /// each other is in a file of its own. This has the number and the checksum of each of those files.
     pub others: Vec<(u32, u64)>,
+}
+
+/// What the two files hold.
+pub struct Parsed {
+    /// These have only the first part of the snapshot.
+    pub contents: Contents,
+    /// The file numbers and checksums of the snapshot's other parts.
+    pub other_parts: Vec<(u32, u64)>,
+    /// Whether the end of the log is damaged, so that the contents may lack an acknowledged write.
+    pub has_damaged_end: bool,
 }
 
 /// Why the files cannot be used.
@@ -67,20 +83,40 @@ fn seal_frame(frame: &mut [u8]) {
     header.copy_from_slice(answers.as_flattened());
 }
 
-/// The payload of the frame at the start of `bytes`, and what follows it.
-fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+/// The length and the checksum of the payload of the frame at the start of `bytes`, if the length is
+/// intact.
+pub fn read_header(bytes: &[u8]) -> Option<(usize, u64)> {
     let (length, rest) = bytes.split_first_chunk::<8>()?;
     let (length_checksum, rest) = rest.split_first_chunk::<8>()?;
-    let (checksum, rest) = rest.split_first_chunk::<8>()?;
-    if xxh3_64(length) != u64::from_le_bytes(*length_checksum) {
-        return None;
-    }
-    let (payload, rest) = rest.split_at_checked(u64::from_le_bytes(*length).try_into().ok()?)?;
-    (xxh3_64(payload) == u64::from_le_bytes(*checksum)).then_some((payload, rest))
+    let checksum = u64::from_le_bytes(*rest.first_chunk()?);
+    let is_intact = xxh3_64(length) == u64::from_le_bytes(*length_checksum);
+    is_intact.then_some((u64::from_le_bytes(*length).try_into().ok()?, checksum))
 }
 
-/// The payloads after the first frame: at least one, since a file is created whole.
-fn payloads(file: &[u8]) -> Result<Vec<&[u8]>, Unreadable> {
+/// The payload of the frame at the start of `bytes`, and what follows it.
+pub fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+    let (length, checksum) = read_header(bytes)?;
+    let (payload, rest) = bytes[HEADER_BYTES..].split_at_checked(length)?;
+    (xxh3_64(payload) == checksum).then_some((payload, rest))
+}
+
+/// Whether `tail`, which follows the last good frame at `offset` in its file, is what a loss of power
+/// can leave of one write.
+fn is_torn(tail: &[u8], offset: usize) -> bool {
+    let Some(written) = tail.len().checked_sub(HEADER_BYTES) else { return true };
+    // A few zeros at the very end may well be the frame's own.
+    let is_blank = |sector: &[u8]| sector.len() >= 8 && sector.iter().all(|&byte| byte == 0);
+    let (first, others) = tail.split_at(tail.len().min(SECTOR_BYTES - offset % SECTOR_BYTES));
+    let has_hole = is_blank(first) || others.chunks(SECTOR_BYTES).any(is_blank);
+    match read_header(tail) {
+        Some((length, _)) => written < length || (written == length && has_hole),
+        None => has_hole || (tail[0] == 0 && tail[..8] != (written as u64).to_le_bytes()),
+    }
+}
+
+/// The payloads after the first frame, of which there is at least one since a file is created whole,
+/// and the bytes after the last of them.
+fn payloads(file: &[u8]) -> Result<(Vec<&[u8]>, &[u8]), Unreadable> {
     let (format, mut rest) = split_frame(file).ok_or(Unreadable::Damaged("a bad file header"))?;
     if format != FORMAT {
         let found = String::from_utf8_lossy(format);
@@ -95,31 +131,31 @@ fn payloads(file: &[u8]) -> Result<Vec<&[u8]>, Unreadable> {
     if payloads.is_empty() || (1..rest.len()).any(|at| split_frame(&rest[at..]).is_some()) {
         return Err(Unreadable::Damaged("a frame that fails its checksum"));
     }
-    Ok(payloads)
+    Ok((payloads, rest))
 }
 
-/// Reads both files. Either may be missing. The result holds only the snapshot's first part, and the
-/// file numbers and checksums of the others are returned beside the contents.
-pub fn parse(
-    log: Option<&[u8]>,
-    snapshot: Option<&[u8]>,
-) -> Result<(Contents, Vec<(u32, u64)>), Unreadable> {
+/// Reads both files. Either may be missing.
+pub fn parse(log: Option<&[u8]>, snapshot: Option<&[u8]>) -> Result<Parsed, Unreadable> {
     let garbled = |_| Unreadable::Damaged("a frame that does not decode");
-    let mut contents = Contents::default();
-    for payload in log.map(payloads).transpose()?.unwrap_or_default() {
-        let records: Vec<Record> = postcard::from_bytes(payload).map_err(garbled)?;
-        records.into_iter().for_each(|record| contents.apply(record));
+    let (mut contents, mut has_damaged_end) = (Contents::default(), false);
+    if let Some(log) = log {
+        let (payloads, tail) = payloads(log)?;
+        for payload in payloads {
+            let records: Vec<Record> = postcard::from_bytes(payload).map_err(garbled)?;
+            records.into_iter().for_each(|record| contents.apply(record));
+        }
+        has_damaged_end = !is_torn(tail, log.len() - tail.len());
     }
     let mut other_parts = Vec::new();
     if let Some(snapshot) = snapshot
         && let Some(Head { meta, first, others }) =
-            postcard::from_bytes(payloads(snapshot)?[0]).map_err(garbled)?
+            postcard::from_bytes(payloads(snapshot)?.0[0]).map_err(garbled)?
     {
         (contents.snapshot, other_parts) =
             (Some(SavedSnapshot { meta, state: vec![first] }), others);
     }
     join_log_to_snapshot(&mut contents)?;
-    Ok((contents, other_parts))
+    Ok(Parsed { contents, other_parts, has_damaged_end })
 }
 
 /// Checks that the log continues from the snapshot, and drops the entries that the snapshot holds or

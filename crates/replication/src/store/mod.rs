@@ -10,6 +10,7 @@
 
 mod applier;
 mod contents;
+mod damage;
 pub mod format;
 mod log;
 mod shared;
@@ -20,4 +21,5 @@ mod writer;
 
 pub use self::applier::{Applier, Machine};
 pub use self::contents::{Identity, Record};
+pub use self::damage::mend;
 pub use self::shared::Store;

@@ -8,7 +8,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::contents::{Contents, Record, SavedSnapshot};
-use super::format::{self, LOG, SNAPSHOT, Unreadable};
+use super::damage;
+use super::format::{self, LOG, Parsed, SNAPSHOT, Unreadable};
 use super::snapshot::SnapshotFiles;
 use crate::Disk;
 
@@ -62,33 +63,50 @@ impl Store {
         }))
     }
 
-    /// Reads the files. Damaged ones are left as they are, and the store stays empty.
+    /// Reads the files. If they are damaged, it first saves copies that nothing overwrites. The store
+    /// then stays empty, unless only the end of the log is damaged.
     pub async fn load(&self) -> io::Result<()> {
-        let log = self.0.disk.read(LOG).await?;
-        let snapshot = self.0.disk.read(SNAPSHOT).await?;
+        let disk = &*self.0.disk;
+        let (log, snapshot) = (disk.read(LOG).await?, disk.read(SNAPSHOT).await?);
         let parsed = match format::parse(log.as_deref(), snapshot.as_deref()) {
-            Ok((mut contents, named)) => {
-                let parts = self.0.snapshot_files.lock().await.read(&*self.0.disk, &named).await?;
-                let parts = parts.ok_or(Unreadable::Damaged("a damaged part of a snapshot"));
-                parts.map(|parts| {
-                    contents
-                        .snapshot
-                        .iter_mut()
-                        .for_each(|snapshot| snapshot.state.extend(parts.clone()));
-                    contents
-                })
-            }
+            Ok(parsed) => self.with_other_parts(parsed).await?,
             Err(unreadable) => Err(unreadable),
         };
         match parsed {
-            Ok(contents) => self.0.state.lock().contents = contents,
+            Ok(Parsed { contents, has_damaged_end: false, .. }) => *self.contents() = contents,
+            Ok(Parsed { mut contents, .. }) => {
+                let copies = damage::keep_copies(disk, log, snapshot).await?;
+                tracing::error!(
+                    "the last write to the group's log is damaged, so this disk counts as an old \
+                     copy; its files are kept as {copies}"
+                );
+                // With another disk's id, this member says that it runs on a copy until it has caught
+                // up, even across restarts.
+                contents.identity.iter_mut().for_each(|it| it.disk_id = !disk.disk_id());
+                *self.contents() = contents;
+            }
             Err(Unreadable::OtherFormat(error)) => return Err(error),
             Err(Unreadable::Damaged(what)) => {
-                tracing::error!("the group's files hold {what}, and are treated as lost");
+                let copies = damage::keep_copies(disk, log, snapshot).await?;
+                tracing::error!(
+                    "the group's files hold {what}, and are treated as lost; they are kept as {copies}"
+                );
                 self.0.state.lock().damaged = true;
             }
         }
         Ok(())
+    }
+
+    /// Completes the snapshot with the parts that have files of their own.
+    async fn with_other_parts(&self, mut parsed: Parsed) -> io::Result<Result<Parsed, Unreadable>> {
+        let mut files = self.0.snapshot_files.lock().await;
+        let Some(parts) = files.read(&*self.0.disk, &parsed.other_parts).await? else {
+            return Ok(Err(Unreadable::Damaged("a damaged part of a snapshot")));
+        };
+        if let Some(snapshot) = &mut parsed.contents.snapshot {
+            snapshot.state.extend(parts);
+        }
+        Ok(Ok(parsed))
     }
 
     pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {

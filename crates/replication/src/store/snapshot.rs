@@ -32,7 +32,8 @@ pub struct SnapshotFiles {
     scrubbed: usize,
 }
 
-fn name(number: u32) -> String {
+/// The name of the file of a part.
+pub fn name(number: u32) -> String {
     format!("part-{number}")
 }
 

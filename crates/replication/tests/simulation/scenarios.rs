@@ -87,6 +87,22 @@ fn a_lone_founder_that_is_wiped_after_its_group_has_grown_joins_it_again() {
     assert_eq!(voters(&world), [0, 1, 2]);
 }
 
+#[test]
+fn the_second_member_may_lose_its_disk_at_any_moment_of_its_promotion() {
+    for delay_ms in (0..100).step_by(5) {
+        let mut world = World::serving(13, 1, 2);
+        at_leader(&mut world, |group| async move { group.add_learner("1").await }.boxed()).unwrap();
+        world.expect_health();
+        world.ask(0, |group| async move { group.promote("1").await }.boxed());
+        world.run(delay_ms);
+        world.kill(1);
+        world.disks[1].platter().wipe();
+        world.run(2000);
+        world.start(1);
+        world.expect_health();
+    }
+}
+
 /// C is cut off, A and B acknowledge, A dies, B returns with an old or empty disk, C is back.
 #[test]
 fn the_trap() {

@@ -25,6 +25,7 @@ use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 
 use crate::catalog::ProposeError;
+use crate::catalog::wire::Greeting;
 use crate::config::port_of;
 use crate::routes::deadline;
 use crate::server::Server;
@@ -141,6 +142,19 @@ impl Server {
         if port_of(&address).is_none() {
             return Err(Error::InvalidArgument(format!(
                 "{address:?} is not an address: write it as host:port"
+            )));
+        }
+        let layout = self.proposer.newest_state(deadline).await?.layout.clone();
+        if layout.server_at(&address).is_none()
+            && let Some(Greeting { charter: Some(theirs), started: true }) =
+                self.peers.greet(&address).await
+            && Some(theirs.cluster) == layout.cluster
+            // The server may have added itself just now.
+            && self.proposer.newest_state(deadline).await?.layout.server_at(&address).is_none()
+        {
+            return Err(Error::InvalidArgument(format!(
+                "the server at {address} is in the cluster already, under another address; give the \
+                 address that `shoal status` shows for it"
             )));
         }
         match self

@@ -92,7 +92,8 @@ impl Peers {
     /// As [`Peers::greet`], and tells the server that it is on this cluster's roster.
     pub async fn claim(&self, address: &str) -> Option<Greeting> {
         let claim = self.charter().map(|charter| {
-            wire::encode(&Claim { from: self.own.to_string(), charter: charter.clone() })
+            let (from, to) = (self.own.to_string(), address.to_owned());
+            wire::encode(&Claim { from, to, charter: charter.clone() })
         });
         self.greet_with(claim.unwrap_or_default(), address).await
     }

@@ -79,7 +79,8 @@ mod with_rows {
 pub(crate) struct Greeting {
     /// Its cluster, if it knows.
     pub charter: Option<ClusterIdentity>,
-    /// Whether the catalog has given it an incarnation.
+    /// Whether the catalog has given it an incarnation. In the answer to a [`Claim`], that must be under
+    /// the address which was claimed.
     pub started: bool,
 }
 
@@ -88,6 +89,8 @@ pub(crate) struct Greeting {
 pub(crate) struct Claim {
     /// The sender's address.
     pub from: String,
+    /// The address on the roster. The server that answers there may know itself by another.
+    pub to: String,
     pub charter: ClusterIdentity,
 }
 

@@ -37,13 +37,14 @@ impl Catalog for Server {
         }
         let claim = self.peers.claim_in(request.get_ref());
         let request = self.peers.unseal(request.into_inner(), false)?;
+        let is_alias = claim.as_ref().is_some_and(|claim| claim.to != self.address);
         if let Some(claim) = claim {
             self.heed(claim);
         }
         let reply = match wire::decode(&request)? {
             Request::Hello => wire::encode(&Greeting {
                 charter: self.peers.charter().cloned(),
-                started: self.serving.get().is_some(),
+                started: self.serving.get().is_some() && !is_alias,
             }),
             Request::NextRound => wire::encode(&self.member.next_round().await),
             Request::Propose(command) => wire::encode(&self.member.propose(command).await),

@@ -1,0 +1,20 @@
+# A backup that was copied into the folders kept the history
+
+**Status:** fixed
+
+**How it showed.** A backup's files were copied back into the existing data folders. The history stayed the same, and a saved epoch had other bytes.
+
+**Cause.** A copy was recognized only by the inode and the time of creation of the folder itself.
+
+**Fix.** The catalog's folder holds an empty subfolder that is named after its own inode and time of creation, and is replaced at every start
+(replication/src/copies.rs). A backup brings back an old one, whose name no longer fits. A file would not do, since `cp` writes into a file that
+exists.
+
+**Test.** crates/replication/tests/files.rs::so_has_a_folder_into_which_a_backup_was_copied, and
+python/tests/regressions/test_catalog_files.py::test_a_backup_that_is_copied_into_the_folders_begins_a_new_history. Without the fix the id and the
+history stay the same.
+
+**Cost.** One more entry in `catalog/`, which older releases ignore. Still unnoticed when copied in place: a backup made by an older release, one
+without empty folders, and one of a running server that has not restarted since.
+
+**Review.** Not yet reviewed.

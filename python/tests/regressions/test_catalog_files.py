@@ -1,0 +1,95 @@
+"""Damaged or outdated files of the catalog lose no write in silence, and are never overwritten."""
+
+import shutil
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import eventually, run
+from hazards import flip_bit
+
+NODES = range(5000, 5020)
+
+
+def row(value):
+    return np.full((1, 4), value, "f4")
+
+
+def stopped_after_writes(servers, count):
+    cluster = servers(count).up().load()
+    graph = cluster.connect()
+    acks = [graph.write(ids=[node], x=row(1)) for node in NODES]
+    cluster.kill(*cluster.all)
+    return cluster, acks[-1], [cluster.data(it) / "catalog/log" for it in cluster.all]
+
+
+def frames(log):
+    """Where each frame of a log begins and ends."""
+    contents, at = log.read_bytes(), 0
+    while at < len(contents):
+        end = at + 24 + int.from_bytes(contents[at : at + 8], "little")
+        yield at, end
+        at = end
+
+
+def ruin_a_frame(log, which):
+    """Flips two bits of one frame, which is more than can be mended."""
+    _, end = list(frames(log))[which]
+    flip_bit(log, end - 2)
+    flip_bit(log, end - 3)
+
+
+def is_kept(contents, folder):
+    return any(it.is_file() and it.read_bytes() == contents for it in folder.iterdir())
+
+
+@pytest.mark.parametrize("places", [[0.999], [0.4, 0.6, 0.8]])
+def test_a_flipped_bit_in_every_log_loses_nothing(servers, places):
+    cluster, ack, logs = stopped_after_writes(servers, len(places))
+    for log, place in zip(logs, places, strict=True):
+        flip_bit(log, int(place * log.stat().st_size))
+    assert cluster.up().connect(history=ack.history).features(NODES).x.all()
+    assert all("have been put right" in cluster.log(it) for it in cluster.all)
+
+
+def test_a_ruined_last_write_of_the_only_log_begins_a_new_history(servers):
+    cluster, ack, [log] = stopped_after_writes(servers, 1)
+    ruin_a_frame(log, -1)
+    assert cluster.up().connect().write(ids=[1], x=row(2)).history != ack.history
+
+
+def test_ruined_logs_stay_as_they_are(servers):
+    cluster, _, logs = stopped_after_writes(servers, 3)
+    for which, log in enumerate(logs):
+        ruin_a_frame(log, -5 - which)
+    before = [log.read_bytes() for log in logs]
+    cluster.start(*cluster.all)
+    eventually(lambda: all("waiting" in cluster.log(it).split("as lost")[-1] for it in cluster.all))
+    assert [log.read_bytes() for log in logs] == before
+
+
+def test_a_ruined_log_is_kept_when_a_leader_replaces_it(servers):
+    cluster, _, [log, *_] = stopped_after_writes(servers, 3)
+    ruin_a_frame(log, -5)
+    before = log.read_bytes()
+    assert cluster.up().connect().features(NODES).x.all()
+    assert is_kept(before, log.parent)
+
+
+@pytest.mark.parametrize("emptied", [False, True])
+def test_a_backup_that_is_copied_into_the_folders_begins_a_new_history(servers, emptied):
+    cluster, _, _ = stopped_after_writes(servers, 3)
+    backups = [cluster.folder / f"backup-{server}" for server in cluster.all]
+    for server, backup in enumerate(backups):
+        shutil.copytree(cluster.data(server), backup)
+    lost = cluster.up().connect().write(ids=[1], x=row(111))
+    cluster.kill(*cluster.all)
+    for server, backup in enumerate(backups):
+        if emptied:
+            run("find", cluster.data(server), "-type", "f", "-delete")
+        run("cp", "-aT", backup, cluster.data(server))
+
+    cluster.up().connect().write(ids=[1], x=row(222))
+    with pytest.raises(shoal.OtherHistory):
+        cluster.connect(min_epoch=lost.epoch, history=lost.history)
