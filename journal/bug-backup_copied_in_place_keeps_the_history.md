@@ -13,6 +13,8 @@ exists.
 **Test.** crates/replication/tests/files.rs::so_has_a_folder_into_which_a_backup_was_copied, and
 python/tests/regressions/test_catalog_files.py::test_a_backup_that_is_copied_into_the_folders_begins_a_new_history. Without the fix the id and the
 history stay the same.
+`put_back` in python/tests/test_history.py imitated a disk image by this very way of copying, which is now noticed. It now leaves the present mark in
+place, so that its tests still meet a rollback that no server can see. Their assertions are unchanged.
 
 **Cost.** One more entry in `catalog/`, which older releases ignore. Still unnoticed when copied in place: a backup made by an older release, one
 without empty folders, and one of a running server that has not restarted since.

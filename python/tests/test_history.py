@@ -44,7 +44,9 @@ def put_back(copy, data, as_image):
         shutil.rmtree(data / "graphs")
     else:
         shutil.rmtree(data)
-    shutil.copytree(copy, data, dirs_exist_ok=True)
+    # In an image the subfolder `mark-*` fits its inode. The present one does, and a copy would not.
+    marks = shutil.ignore_patterns("mark-*") if as_image else None
+    shutil.copytree(copy, data, dirs_exist_ok=True, ignore=marks)
 
 
 def start(server):
