@@ -1,6 +1,8 @@
 """A cluster is founded once, whatever becomes of its founders' folders."""
 
+import selectors
 import shutil
+import socket
 import time
 
 import numpy as np
@@ -152,3 +154,34 @@ def test_another_name_for_a_server_does_not_become_a_second_server(servers):
     status = cluster.status()
     assert 4 not in status["catalog"]["members"]
     assert all(it["server"] != 4 for part in status["partitions"] for it in part["replicas"])
+
+
+def count_calls(listeners, seconds):
+    """Hangs up on every call to these sockets for a while, and counts them."""
+    calls, end = 0, time.monotonic() + seconds
+    with selectors.DefaultSelector() as selector:
+        for listener in listeners:
+            selector.register(listener, selectors.EVENT_READ)
+        while time.monotonic() < end:
+            for key, _ in selector.select(0.1):
+                key.fileobj.accept()[0].close()
+                calls += 1
+    return calls
+
+
+def test_servers_without_a_majority_do_not_greet_everyone_each_second(servers):
+    cluster = servers(5)
+    others = [
+        cluster.cleanup.enter_context(socket.create_server(("127.0.0.1", 0))) for _ in range(150)
+    ]
+    listed = [cluster.address, *(f"127.0.0.1:{it.getsockname()[1]}" for it in others)]
+    cluster.start(*cluster.all, cluster=",".join(listed))
+    eventually(lambda: count_calls(others, 0.2) and all_have_started(cluster))
+    cluster.pause(0, 1, 2)
+    # A server notices within three seconds that the majority is gone.
+    count_calls(others, 4)
+    assert 0 < count_calls(others, 5) < 2 * len(others)
+
+
+def all_have_started(cluster):
+    return all("started server=" in cluster.log(server) for server in cluster.all)
