@@ -26,6 +26,11 @@ impl Envelope {
         bytes.strip_prefix(&self.magic).is_some_and(|rest| rest.first() == Some(&self.version))
     }
 
+    /// What follows the kind and the version of any message. Nothing is checked.
+    pub fn body(bytes: &[u8]) -> Option<&[u8]> {
+        bytes.get(size_of::<Self>()..)
+    }
+
     pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, DecodeError> {
         let (sealed, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Malformed)?;
         if xxh3_64(sealed) != u64::from_le_bytes(*checksum) {

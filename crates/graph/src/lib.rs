@@ -24,6 +24,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("Shoal's files are little-endian, and are read in place");
 
+mod cost;
 mod disk;
 pub mod draw;
 mod edge_data;
@@ -42,6 +43,7 @@ mod segment;
 mod state;
 mod view;
 
+pub use cost::Cost;
 pub use disk::{FileEntry, Manifest};
 pub use edge_data::EdgeData;
 pub use error::{
@@ -49,7 +51,7 @@ pub use error::{
 };
 pub use machine::Memory;
 pub use part::{Contingent, Part};
-pub use replica::{Checkpoint, Replica, Stats};
+pub use replica::{Checkpoint, Owed, Replica, Stats};
 pub use rows::RowMemory;
 pub use segment::SegmentWriter;
 pub use shoal_types::*;

@@ -7,7 +7,8 @@ use std::sync::LazyLock;
 /// The memory available to this process at one moment.
 #[derive(Clone, Copy, Debug)]
 pub struct Memory {
-    /// The least of the machine's memory, the limits of the process's control groups, and `ulimit -m`.
+    /// The least of the machine's memory, the limits of the process's control groups, and `ulimit -m`,
+    /// `-d` and `-v`.
     pub total_bytes: u64,
     /// The part of the total that is free or only caches files. Other processes reduce it too. It
     /// is `None` if the kernel could not be asked, as when the process can open no more files.
@@ -51,11 +52,18 @@ fn available_bytes(total_bytes: u64, limits: &[Limit]) -> Option<u64> {
         let used = unpaged.map(|key| number(&group.join("memory.stat"), key).unwrap_or(0));
         least = least.min(bytes.saturating_sub(used.iter().sum()));
     }
+    // These limits count memory that is mapped and not yet used. A table grows by mapping as much again
+    // as it holds, so room is left for all that is in use to do that.
+    for (bytes, key) in mapping_limits().into_iter().filter(|it| it.0 != libc::RLIM_INFINITY) {
+        let mapped = kibibytes("/proc/self/status", key)?;
+        least = least.min(bytes.saturating_sub(mapped + own));
+    }
     Some(least)
 }
 
 fn total_bytes(limits: &[Limit]) -> u64 {
-    limits.iter().map(|limit| limit.bytes).fold(physical().min(resident_limit()), u64::min)
+    let of_process = mapping_limits().map(|it| it.0).into_iter().chain([resident_limit()]);
+    limits.iter().map(|limit| limit.bytes).chain(of_process).fold(physical(), u64::min)
 }
 
 /// See [`Memory::total_bytes`].
@@ -74,9 +82,19 @@ fn physical() -> u64 {
 /// The limit set by `ulimit -m`. Linux does not enforce it, but an operator can use it to reserve
 /// memory for other processes.
 fn resident_limit() -> u64 {
+    soft_limit(libc::RLIMIT_RSS as _)
+}
+
+/// The limits set by `ulimit -d` and `-v`, beyond which an allocation fails. Each comes with the key in
+/// `/proc/self/status` for what it limits.
+fn mapping_limits() -> [(u64, &'static str); 2] {
+    [(soft_limit(libc::RLIMIT_DATA as _), "VmData:"), (soft_limit(libc::RLIMIT_AS as _), "VmSize:")]
+}
+
+fn soft_limit(resource: libc::c_int) -> u64 {
     let mut limit = libc::rlimit { rlim_cur: libc::RLIM_INFINITY, rlim_max: libc::RLIM_INFINITY };
     // SAFETY: the pointer is to a value of the type that `getrlimit` fills.
-    unsafe { libc::getrlimit(libc::RLIMIT_RSS, &raw mut limit) };
+    unsafe { libc::getrlimit(resource as _, &raw mut limit) };
     limit.rlim_cur
 }
 

@@ -18,6 +18,11 @@ pub const MAX_WRITE_BYTES: usize = 64 << 20;
 pub const MAX_NAME_BYTES: usize = 256;
 /// Bytes in any gRPC message: the largest write, with room for what surrounds it.
 pub const MAX_MESSAGE_BYTES: usize = 4 * MAX_WRITE_BYTES;
+/// Bytes in the message of a write, even if its numbers are not packed and each has a tag.
+pub const MAX_WRITE_MESSAGE_BYTES: usize = 2 * MAX_WRITE_BYTES;
+/// Bytes in a message from one server to another's replicas. The parts of a write that only creates
+/// nodes are over ten times its size.
+pub const MAX_PARTS_MESSAGE_BYTES: usize = 16 * MAX_WRITE_BYTES;
 
 /// This header of an acknowledgement names the server to which the client should send its small
 /// writes. A server that is already handling too many writes leaves it out.
@@ -28,6 +33,8 @@ pub const NEARLY_FULL: &str = "is nearly full";
 /// The words in a refusal for lack of memory. A write waits for disk space, which is soon freed once
 /// replicas have saved their changes. Memory is not freed so soon, so a write does not wait for that.
 pub const MEMORY_FULL: &str = "the memory is nearly full";
+/// The words in the refusal of a write that a server would have no room for even if it were idle.
+pub const NEVER_FITS: &str = "is too small for this write";
 
 impl Error {
     /// [`Error::InvalidArgument`] for a read whose answer would be over the limits of a batch.

@@ -17,16 +17,17 @@ pub(crate) fn start_background_threads() {
 }
 
 /// Gives freed memory back at once, now and from now on. It is for a process that is short of memory,
-/// since allocations become slower.
-pub(crate) fn release_freed() {
+/// since allocations become slower. Returns false if that was so already.
+pub(crate) fn release_freed() -> bool {
     // This setting applies to the arenas that jemalloc makes from now on. The loop below changes the
     // existing ones.
     if get::<isize>("arenas.dirty_decay_ms") == Some(0) || !set("arenas.dirty_decay_ms", 0_isize) {
-        return;
+        return false;
     }
     for arena in 0..get::<u32>("arenas.narenas").unwrap_or(0) {
         set(&format!("arena.{arena}.dirty_decay_ms"), 0_isize);
     }
+    true
 }
 
 /// Reads one of jemalloc's numeric settings.

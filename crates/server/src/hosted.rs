@@ -38,7 +38,7 @@ const CONFIRMATION: Duration = Duration::from_millis(300);
 /// What a server runs for one graph.
 pub(crate) struct Hosted {
     pub replicas: Arc<Replicas>,
-    gateway: Gateway,
+    pub gateway: Gateway,
     mirror: Mirror,
     holdings: Arc<Held>,
 }
@@ -73,8 +73,9 @@ impl Graphs {
         data: &Path,
         (mirror, proposer): (Mirror, Proposer),
         peers: Arc<dyn Peers>,
+        budget: Arc<Budget>,
     ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + use<>)> {
-        let (folder, (budget, hosted)) = (data.join("graphs"), Default::default());
+        let (folder, hosted) = (data.join("graphs"), Default::default());
         let runtime = Handle::current();
         let graphs =
             Arc::new(Self { me, folder, mirror, proposer, runtime, peers, budget, hosted });

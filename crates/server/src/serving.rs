@@ -6,16 +6,14 @@ use std::sync::Arc;
 
 use shoal_catalog::Receipt;
 use shoal_graph::Memory;
-use shoal_protocol::limits::MAX_MESSAGE_BYTES;
-use shoal_protocol::proto::replicas_server::ReplicasServer;
-use tonic::service::Routes;
 
 use crate::catalog::{Mirror, Proposer};
 use crate::hosted::Graphs;
 use crate::keys::Keys;
 use crate::reads::Reads;
-use crate::replicas::ReplicaReport;
+use crate::replicas::intake::Intake;
 use crate::replicas::line::{Answering, Lines};
+use crate::replicas::{Budget, ReplicaReport};
 
 /// What those parts are given.
 #[derive(Clone)]
@@ -32,6 +30,7 @@ pub(crate) struct Context {
 
 pub(crate) struct Serving {
     pub graphs: Arc<Graphs>,
+    pub intake: Intake,
     reads: Reads,
     routes: axum::Router,
 }
@@ -41,14 +40,15 @@ impl Serving {
     /// dropped.
     pub async fn start(context: Context) -> io::Result<(Self, impl Future<Output = ()>)> {
         let Context { me, data, mirror, proposer, keys } = context;
-        let peers = Arc::new(Lines::new(mirror.clone(), keys.dialer()));
-        let (graphs, working) = Graphs::open(me, &data, (mirror, proposer), peers).await?;
+        let budget = Arc::<Budget>::default();
+        let intake = Intake::new(budget.clone());
+        let peers = Arc::new(Lines::new(mirror.clone(), keys.dialer(), intake.clone()));
+        let (graphs, working) = Graphs::open(me, &data, (mirror, proposer), peers, budget).await?;
         let asked = graphs.clone();
         let answering = Answering(Arc::new(move |id| Some(asked.get(id)?.replicas.clone())));
-        let peers = ReplicasServer::new(answering).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let routes = Routes::new(peers).prepare().into_axum_router();
+        let routes = answering.routes(intake.clone());
         let reads = Reads::start(graphs.clone(), keys, Memory::now().total_bytes)?;
-        Ok((Self { graphs, reads, routes }, working))
+        Ok((Self { graphs, intake, reads, routes }, working))
     }
 
     /// The gRPC service through which other servers reach the replicas.

@@ -6,11 +6,15 @@
 
 use std::path::{Path, PathBuf};
 
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 use super::folder::FileEntry;
 use super::loaded::Loaded;
 use crate::{Damage, EdgeData, Epoch, Handle, NodeId, Schema, StoreError, Time, packed};
+
+/// Threads that replay the log take turns at a record that is larger than this on disk.
+const LARGE_RECORD_BYTES: usize = 4 << 20;
 
 /// What one epoch changed, after its parts were checked and any repeated edges were merged.
 #[derive(Default, Serialize, Deserialize)]
@@ -95,14 +99,30 @@ impl LogFile {
     }
 
     /// Passes each record to `each` in order, and stops if one is rejected as invalid.
-    pub fn replay(&self, mut each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
+    ///
+    /// Each thread decodes a copy of its own. It holds `turn` while it has a large record, so that there
+    /// is only one copy of that at a time.
+    pub fn replay(
+        &self,
+        turn: &Mutex<()>,
+        mut each: impl FnMut(&Record) -> bool,
+    ) -> Result<(), Damage> {
         let mut left = self.loaded.bytes();
         while !left.is_empty() {
-            left = match postcard::take_from_bytes(left) {
-                Ok((record, rest)) if each(&record) => rest,
+            let small = Self::first_record(&left[..left.len().min(LARGE_RECORD_BYTES)]);
+            let _turn = small.is_none().then(|| turn.lock());
+            let first = small.or_else(|| Self::first_record(left));
+            match first {
+                Some((record, bytes)) if each(&record) => left = &left[bytes..],
                 _ => return Err(Damage::new(&self.path, "a record makes no sense")),
-            };
+            }
         }
         Ok(())
+    }
+
+    /// The record that `bytes` begin with, and how many of them it takes.
+    fn first_record(bytes: &[u8]) -> Option<(Record, usize)> {
+        let (record, rest) = postcard::take_from_bytes(bytes).ok()?;
+        Some((record, bytes.len() - rest.len()))
     }
 }

@@ -135,9 +135,12 @@ impl Appender {
 
     pub fn append(&mut self, record: &Record) {
         let slots = record.lists.iter().copied().enumerate();
-        let entries: Vec<_> = slots.filter(|&(_, slot)| self.lacks(slot, record.epoch)).collect();
-        let lists = &*self.lists;
-        for group in entries.chunks(APPENDED_TOGETHER) {
+        let (mut slots, lists) = (slots.peekable(), &*self.lists);
+        let mut group = Vec::with_capacity(APPENDED_TOGETHER);
+        while slots.peek().is_some() {
+            let lacking = slots.by_ref().filter(|&(_, slot)| self.lacks(slot, record.epoch));
+            group.clear();
+            group.extend(lacking.take(APPENDED_TOGETHER));
             let tails = || group.iter().map(|&(_, slot)| lists.find(slot));
             prefetch_all(tails(), |(live, node), fetch| fetch.add(Some(live.tails.record(node))));
             prefetch_all(tails(), |(live, node), fetch| {

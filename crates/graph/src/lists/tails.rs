@@ -79,10 +79,14 @@ impl Tails {
     pub const NODE_BYTES: u64 = RECORD_WORDS as u64 * 8;
 
     pub fn new(schema: &Schema) -> Self {
-        let words = 1 + usize::from(schema.timed.is_some()) + data_bytes(schema).div_ceil(8);
         let (records, entries, spines) = Default::default();
         let origin = AtomicU64::new(u64::MAX);
-        Self { records, entries, spines, origin, entry_words: words as u64 }
+        Self { records, entries, spines, origin, entry_words: Self::entry_bytes(schema) / 8 }
+    }
+
+    /// The room that one entry takes in a block.
+    pub fn entry_bytes(schema: &Schema) -> u64 {
+        8 * (1 + u64::from(schema.timed.is_some()) + data_bytes(schema).div_ceil(8) as u64)
     }
 
     /// The memory that the entries take.

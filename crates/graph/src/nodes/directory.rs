@@ -158,6 +158,17 @@ impl Directory {
         (self.imported.0.bytes().len() + written) as u64
     }
 
+    /// The memory that the hash tables will take when they next double, as far as their ids have brought
+    /// them towards that. The pieces fill evenly, so they all double at about the same time.
+    pub fn owed_bytes(&self) -> u64 {
+        let owed = |piece: &RwLock<Piece>| {
+            let table = &piece.read().latest;
+            let past_half = (2 * table.len()).saturating_sub(table.capacity());
+            table_bytes(table) * past_half / table.capacity().max(1)
+        };
+        self.pieces.iter().map(owed).sum::<usize>() as u64
+    }
+
     /// Locks all the pieces that hold these ids, in ascending order. Taking a lock waits for all
     /// earlier cache misses, so with a lock for each id no two look-ups would overlap.
     fn lock<'a, Guard>(

@@ -7,6 +7,8 @@
 
 use std::path::Path;
 
+use parking_lot::Mutex;
+
 use super::parallel;
 use crate::disk::folder::Kind;
 use crate::disk::log::{LogFile, Record};
@@ -20,7 +22,8 @@ const MOST_SHARES: usize = 8;
 
 pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender), StoreError> {
     let log = manifest.files_of(Kind::Log).map(|file| LogFile::read(dir, file));
-    let loader = Loader { dir, manifest, log: log.collect::<Result<_, _>>()? };
+    let loader =
+        Loader { dir, manifest, log: log.collect::<Result<_, _>>()?, turn: Mutex::default() };
     let count = manifest.lists.stripes.len();
     let each = count.div_ceil(MOST_SHARES);
     let shares =
@@ -38,6 +41,8 @@ struct Loader<'a> {
     dir: &'a Path,
     manifest: &'a Manifest,
     log: Vec<LogFile>,
+    /// See [`LogFile::replay`].
+    turn: Mutex<()>,
 }
 
 impl Loader<'_> {
@@ -76,7 +81,7 @@ impl Loader<'_> {
     fn replay(&self, after: Epoch, mut each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
         let (Manifest { schema, lists, epoch, .. }, mut last) = (self.manifest, Epoch::IMPORT);
         self.log.iter().filter(|file| file.epoch > after).try_for_each(|file| {
-            file.replay(|record| {
+            file.replay(&self.turn, |record| {
                 std::mem::replace(&mut last, record.epoch) < record.epoch
                     && record.epoch <= *epoch
                     && (record.epoch <= after

@@ -13,6 +13,7 @@ mod checkpoint;
 mod compact;
 mod load;
 mod merge;
+mod owed;
 mod parallel;
 mod rows;
 mod schedule;
@@ -26,7 +27,8 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
-use crate::disk::folder::{Folder, Kind};
+pub use self::owed::Owed;
+use crate::disk::folder::Folder;
 use crate::disk::log::Record;
 use crate::lists::appender::Appender;
 use crate::lists::tails::Tails;
@@ -225,12 +227,6 @@ impl Replica {
             + state.unsaved_bytes
             + state.recent.bytes()
             + self.rows.memory().index_bytes
-    }
-
-    /// The extra memory that opening it again would take for a moment, to read its log of recent
-    /// changes.
-    pub fn reopening_bytes(&self) -> u64 {
-        self.manifest.load().files_of(Kind::Log).map(|file| file.bytes).sum()
     }
 
     /// For each pin, the bytes that are kept for it: replaced rows, and entries that have left the

@@ -65,6 +65,8 @@ pub(super) struct Heap {
     end: u64,
     /// At `k`, the starts of free arrays of `2^k` records.
     free: [Vec<u64>; 32],
+    /// At `k`, how many records the arrays with room for `2^k` hold beyond half of their room.
+    past_half: [u64; 32],
 }
 
 impl Heap {
@@ -80,6 +82,27 @@ impl Heap {
 
     pub fn free(&mut self, array: Array) {
         self.free[array.length.next_power_of_two().ilog2() as usize].push(array.start);
+    }
+
+    /// Notes that a node's history has changed from one length to another.
+    fn recount(&mut self, from: u32, to: u32) {
+        let place = |length: u32| {
+            let room = length.next_power_of_two();
+            (room.ilog2() as usize, u64::from(length - room / 2))
+        };
+        let ((old_size, old), (new_size, new)) = (place(from), place(to));
+        self.past_half[new_size] += new;
+        self.past_half[old_size] -= old;
+    }
+
+    /// How many records the arrays will take when they next double, as far as past versions have
+    /// brought them towards that. Nodes that are rewritten together all double in the same write.
+    ///
+    /// An array that is full has half of its room past the half, and will take twice its room. So with
+    /// four records for each further version, the heap never grows by more than this foretells.
+    pub fn owed_records(&self) -> u64 {
+        let reusable = |size: usize| (self.free[size].len() as u64) << size;
+        (2..31).map(|size| (4 * self.past_half[size]).saturating_sub(reusable(size + 1))).sum()
     }
 
     /// How many records have ever been in use at once.
@@ -344,6 +367,7 @@ impl Index {
             let versions: Vec<_> = history.versions().chain([version]).collect();
             return self.replace(heap, slot, &versions);
         }
+        heap.recount(length, length + 1);
         self.write(history.array.record(length), version);
         self.set_array(slot, Array { start, length: length + 1 });
         self.set_head(slot, version);
@@ -354,6 +378,7 @@ impl Index {
     /// have finished.
     pub fn replace(&self, heap: &mut Heap, slot: u32, versions: &[Version]) -> Option<Array> {
         let old = self.history(slot).array;
+        heap.recount(old.length, versions.len() as u32);
         if let Some(&newest) = versions.last() {
             let new = heap.allocate(versions.len() as u32);
             (new.start..).zip(versions).for_each(|(record, &version)| self.write(record, version));
@@ -414,6 +439,22 @@ mod tests {
                 assert!(steps.get() <= 2 * (newer + 1).ilog2() + 2, "{newer} of {count}");
             }
         }
+    }
+
+    #[test]
+    fn the_doubling_of_arrays_is_foretold() {
+        let (index, mut heap) = (Index::new(0, true), Heap::default());
+        for epoch in 1..70 {
+            let stamp = Stamp::new(Epoch(epoch), 1);
+            let foretold = heap.records() + heap.owed_records() + 4 * 100;
+            for slot in 0..100 {
+                let version = Version { stamp, time: 0, location: None, frame: None };
+                index.push(&mut heap, slot, version).into_iter().for_each(|old| heap.free(old));
+            }
+            assert!(heap.records() <= foretold, "at {epoch} versions");
+        }
+        (0..100).for_each(|slot| _ = index.replace(&mut heap, slot, &[]));
+        assert_eq!(heap.owed_records(), 0);
     }
 
     #[test]

@@ -54,6 +54,11 @@ impl RowStore {
         }
     }
 
+    /// The memory that the index will take when its arrays next grow.
+    pub fn owed_bytes(&self) -> u64 {
+        self.ledger.lock().heap.owed_records() * self.index.record_bytes()
+    }
+
     /// Sets how much memory the rows may take. [`RowStore::evict`] gives back what is over.
     pub fn limit(&self, bytes: u64) {
         self.arena.limit(bytes);

@@ -35,6 +35,8 @@ const MAX_HEDGE: Duration = Duration::from_millis(500);
 const ID_TIME: Duration = Duration::from_nanos(250);
 /// After a server has failed or been too slow, for this long it is asked only if no other can be.
 const SHUNNED: Duration = Duration::from_secs(1);
+/// A large write's ids are looked up this many at a time, which bounds the questions and the answers.
+pub(super) const IDS_AT_A_TIME: usize = 1 << 18;
 
 /// What the directory says of one id.
 pub(super) type Answer = Result<Found, Missing>;
@@ -106,6 +108,20 @@ impl Directory {
 
     /// Looks up each id, at the epoch `at_least` or a later one.
     pub async fn locate(
+        &self,
+        schema: &Schema,
+        ids: &[NodeId],
+        at_least: Epoch,
+        deadline: Instant,
+    ) -> Result<Vec<Answer>, Error> {
+        let mut answers = Vec::with_capacity(ids.len());
+        for ids in ids.chunks(IDS_AT_A_TIME) {
+            answers.extend(self.locate_some(schema, ids, at_least, deadline).await?);
+        }
+        Ok(answers)
+    }
+
+    async fn locate_some(
         &self,
         schema: &Schema,
         ids: &[NodeId],

@@ -14,6 +14,8 @@
 //! commit lists those nodes ([`listing`]), and the catalog decides which of them exist. In the rare
 //! case that it cannot, the write has *lost a race*, and the gateway starts again from the look-up.
 //!
+//! Before each of these steps, the write is promised the memory that the step takes ([`room`]).
+//!
 //! Concurrent writes share their calls to other servers ([`rounds`]), and [`choice`] tells writers
 //! which gateways to use.
 //!
@@ -33,6 +35,7 @@ mod repeats;
 pub(crate) mod request;
 mod resolve;
 mod resolved;
+mod room;
 mod rounds;
 mod row_order;
 mod sizes;
@@ -59,9 +62,11 @@ use self::locate::Directory;
 use self::newcomers::Newcomers;
 use self::placing::Choices;
 use self::request::Write;
+use self::room::{Attempt, Step};
 use self::rounds::{Rounds, Traffic};
 use self::split::Split;
 use crate::catalog::ProposeError;
+use crate::replicas::headroom::Promise;
 use crate::replicas::messages::Store;
 use crate::replicas::{Ports, Replicas};
 
@@ -69,6 +74,11 @@ use crate::replicas::{Ports, Replicas};
 /// [`SMALLEST_BYTES`].
 const IN_FLIGHT_BYTES: usize = MAX_WRITE_BYTES;
 const SMALLEST_BYTES: usize = 64 << 10;
+/// With less free memory than this, a write counts as larger in proportion, up to [`MOST_WEIGHT`] times.
+/// The replicas need many times a write's size, and a crowd that they have no room for only gets in its
+/// own way.
+const AMPLE_BYTES: u64 = 4 << 30;
+const MOST_WEIGHT: u64 = 16;
 /// With more than this in flight, writers are told to use other gateways too.
 const BUSY_BYTES: usize = IN_FLIGHT_BYTES / 2;
 /// How long a write may wait for room.
@@ -123,13 +133,15 @@ impl Gateway {
     pub async fn write(&self, request: WriteRequest, deadline: Instant) -> Result<Ack, Error> {
         let deadline = deadline.min(Instant::now() + MAX_PATIENCE);
         let bytes = request.checked_size()?;
-        let _room = self.admit(bytes.max(SMALLEST_BYTES), deadline).await?;
+        let counted = self.weight(bytes);
+        let _room = self.admit(counted, deadline).await?;
         let _under_way = self.traffic.enter(request.urgent);
         let schema = self.schema(deadline).await?;
+        let room = self.room_for(Step::check(&request, bytes), deadline).await?;
         let check = move || Write::check(request, &schema).map(|write| (write.name(), write));
-        let (name, write) = self.compute(bytes, check).await?;
+        let (name, write) = self.compute_in(room, bytes, check).await?;
         let mut losses = Losses::default();
-        let carrying = self.carry(schema, write, bytes, &mut losses, deadline);
+        let carrying = self.carry(schema, write, (bytes, counted), &mut losses, deadline);
         let outcome = self.unless_committed(&name, carrying, deadline).await;
         outcome.map_err(|error| losses.explain(error, deadline))
     }
@@ -139,14 +151,16 @@ impl Gateway {
         &self,
         schema: Schema,
         mut write: Write,
-        bytes: usize,
+        (bytes, counted): (usize, usize),
         losses: &mut Losses,
         deadline: Instant,
     ) -> Result<Ack, Error> {
         let mut is_retry = false;
         loop {
             let began = Instant::now();
+            let room = self.room_for(Step::resolve(&schema, &write, bytes), deadline).await?;
             let resolved = self.resolve(&schema, &write, bytes, is_retry, deadline).await?;
+            drop(room);
             if schema.names.is_some() && !write.ids_have_names && !resolved.created.is_empty() {
                 if std::mem::replace(&mut is_retry, true) {
                     return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
@@ -154,7 +168,7 @@ impl Gateway {
                 continue;
             }
             let zeros = resolved.zero_rows.saturating_mul(schema.row_bytes());
-            let _room_for_zeros = match self.admit_zeros(bytes, zeros, deadline).await {
+            let _room_for_zeros = match self.admit_zeros((bytes, counted), zeros, deadline).await {
                 // The write's new nodes need too many rows of zeros. But the look-up may have been
                 // answered by a replica that is behind, so that nodes which exist seemed missing. Look
                 // again before refusing.
@@ -168,11 +182,14 @@ impl Gateway {
             // newer format, the commit does too.
             let settles = self.ports().state().layout.uses(SETTLED_RACES);
             let sizes = self.directory.sizes.lock().estimate(schema.partitions);
+            let room = self.room_for(Step::place(&resolved, bytes), deadline).await?;
             let place = move || {
                 write.set_created(&resolved.created[..resolved.created.len() - resolved.zero_rows]);
                 (placing::place(&schema, &write, &resolved, sizes), write.name(), write, resolved)
             };
-            let (mut homes, name, placed, resolved) = self.compute(bytes, place).await;
+            let (mut homes, name, placed, resolved) = self.compute_in(room, bytes, place).await;
+            let step = Step::split(&schema, &placed, &resolved, bytes);
+            let room = self.room_for(step, deadline).await?;
             // Reserving the new nodes' partitions takes a call to the catalog, so it is done only for a
             // write that is likely to meet another.
             if settles && (is_retry || (bytes > INLINE_BYTES && !resolved.fading.is_empty())) {
@@ -182,7 +199,7 @@ impl Gateway {
             }
             let work = move || (Split::new(&schema, &placed, resolved, &homes, settles), placed);
             let split;
-            (split, write) = self.compute(bytes + zeros, work).await;
+            (split, write) = self.compute_in(room, bytes + zeros, work).await;
             if let Some(ack) = self.commit(schema.graph, &split, settles, name, deadline).await? {
                 return Ok(ack);
             }
@@ -192,6 +209,14 @@ impl Gateway {
             }
             is_retry = true;
         }
+    }
+
+    /// How many bytes a write counts as among those in flight. A shortage of memory does not make it
+    /// shut out the small ones.
+    fn weight(&self, bytes: usize) -> usize {
+        let free = self.replicas.budget().headroom.free_memory();
+        let weighted = bytes * (AMPLE_BYTES / free.max(1)).min(MOST_WEIGHT) as usize;
+        weighted.min(IN_FLIGHT_BYTES / 4 * 3).max(bytes).max(SMALLEST_BYTES)
     }
 
     /// Waits briefly for room among the writes in flight.
@@ -206,10 +231,10 @@ impl Gateway {
     }
 
     /// Makes room for the rows of zeros that a write of `bytes` has turned out to need. Those go to the
-    /// new nodes for which the writer gave no row.
+    /// new nodes for which the writer gave no row. The write has been `counted` as some bytes already.
     async fn admit_zeros(
         &self,
-        bytes: usize,
+        (bytes, counted): (usize, usize),
         zeros: usize,
         deadline: Instant,
     ) -> Result<SemaphorePermit<'_>, Error> {
@@ -218,7 +243,7 @@ impl Gateway {
                 "with {zeros} bytes of rows for its new nodes, this write is over the limit of {MAX_WRITE_BYTES}: split it"
             )));
         }
-        self.admit((bytes + zeros).saturating_sub(bytes.max(SMALLEST_BYTES)), deadline).await
+        self.admit((bytes + zeros).saturating_sub(counted), deadline).await
     }
 
     fn ports(&self) -> &Ports {
@@ -231,6 +256,16 @@ impl Gateway {
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
         if bytes <= INLINE_BYTES { work() } else { self.ports().disk.run(work).await }
+    }
+
+    /// As [`Gateway::compute`]. The work keeps its `room` until it ends, even if the caller has given up.
+    async fn compute_in<T: Send + 'static>(
+        &self,
+        room: Promise,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        self.compute(bytes, move || (work(), room)).await.0
     }
 
     async fn schema(&self, deadline: Instant) -> Result<Schema, Error> {
@@ -262,9 +297,14 @@ impl Gateway {
                 let admit = Command::Admit { key: name.key_digest(), call: name.call, write };
                 self.ports().catalog.propose(admit, deadline).await?;
             }
+            let room =
+                self.room_for(Step::store(&state, split, self.ports().me.server), deadline).await?;
+            let mut attempt = Attempt::new(&self.replicas, &state, graph, write, split);
             let receipts =
                 store::store(&self.stores, &self.full, &state, graph, write, split, deadline)
                     .await?;
+            drop(room);
+            let room = self.room_for(Step::list(split), deadline).await?;
             let commit = Commit {
                 write,
                 key: name.key_digest(),
@@ -284,7 +324,15 @@ impl Gateway {
                 true => self.list(commit, split, deadline).await?,
                 false => self.announce(commit, split, deadline).await?,
             };
-            let refusal = match self.ports().catalog.propose(command, deadline).await {
+            drop(room);
+            attempt.decided = None;
+            let outcome = self.ports().catalog.propose(command, deadline).await;
+            attempt.decided = match &outcome {
+                Ok(Outcome::Committed(ack)) => Some(ack.epoch),
+                Err(ProposeError::InDoubt(_)) => None,
+                _ => Some(Epoch(0)),
+            };
+            let refusal = match outcome {
                 Ok(Outcome::Committed(ack)) => {
                     self.newcomers.lock().welcome(&split.unsettled, write, ack);
                     return Ok(Some(ack));

@@ -12,7 +12,7 @@ use shoal_types::{Epoch, NodeId, PartitionId, Schema, Time};
 use tokio::time::Instant;
 
 use super::fading::{self, Fading};
-use super::locate::Answer;
+use super::locate::{Answer, IDS_AT_A_TIME};
 use super::request::Write;
 use super::resolved::Resolved;
 use super::split::Split;
@@ -58,9 +58,12 @@ impl Gateway {
         // A replica that is behind may not know nodes that an acknowledged write has created, so look
         // again before refusing.
         if !absent.is_empty() && !is_retry {
-            let again = Vec::from_iter(absent.iter().map(|&place| ids[place]));
-            let again = self.directory.locate(schema, &again, newest().await?, deadline).await?;
-            absent.iter().zip(again).for_each(|(&place, answer)| answers[place] = answer);
+            let newest = newest().await?;
+            for places in absent.chunks(IDS_AT_A_TIME) {
+                let again = Vec::from_iter(places.iter().map(|&place| ids[place]));
+                let again = self.directory.locate(schema, &again, newest, deadline).await?;
+                places.iter().zip(again).for_each(|(&place, answer)| answers[place] = answer);
+            }
             absent.retain(|&place| answers[place].is_err());
         }
         if !absent.is_empty() {

@@ -121,6 +121,11 @@ impl Split {
         }
     }
 
+    /// The size of all its parts.
+    pub fn bytes(&self) -> usize {
+        self.parts.values().map(|part| part.bytes().len()).sum()
+    }
+
     /// An empty write. Storing it only checks that these partitions have a majority of replicas up.
     pub fn touching(partitions: impl Iterator<Item = PartitionId>) -> Self {
         Self { touched: partitions.collect(), ..Self::default() }

@@ -10,7 +10,10 @@
 //! therefore goes to the full servers first, and to the others only once enough of those have taken it.
 //!
 //! If a part cannot become durable because servers stay short of memory, the write is refused without
-//! waiting for its deadline.
+//! waiting for its deadline. If they are too small ever to take it, it is refused for good.
+//!
+//! A server keeps room for the parts that it has stored. Writes that each have room on one server, and
+//! wait for another's, would wait for ever. So such a write soon gives up, which frees its room.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,15 +23,17 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use parking_lot::Mutex;
 use shoal_catalog::{Receipt, State, WriteId};
-use shoal_protocol::limits::{MEMORY_FULL, NEARLY_FULL};
+use shoal_protocol::limits::{MEMORY_FULL, NEARLY_FULL, NEVER_FITS};
 use shoal_protocol::{Error, ServerId, majority};
 use shoal_types::{GraphId, PartitionId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::no_majority;
 use super::rounds::Rounds;
 use super::split::Split;
 use crate::replicas::PartName;
+use crate::replicas::headroom::BUSY;
 use crate::replicas::messages::{Store, Stored};
 
 /// How long calls may continue after a majority has answered. A replica that still lacks a part
@@ -39,6 +44,9 @@ const MAX_RETRY: Duration = Duration::from_millis(320);
 /// A shortage of memory is believed once it has lasted this long. By then the server has measured its
 /// memory again, so the shortage is not just its estimate of a burst of writes.
 const LASTING_SHORTAGE: Duration = Duration::from_millis(550);
+/// A write that holds room waits for a busy server for between this long and three times that. Writes
+/// differ in it, so that one of those that block each other is left to go on.
+const YIELD_AFTER: Duration = Duration::from_millis(300);
 
 /// What one server has been sent of a write, and what it has answered.
 #[derive(Default)]
@@ -51,6 +59,8 @@ struct Holder {
     problem: Option<String>,
     /// Since when it has answered only that its memory is full.
     short_since: Option<Instant>,
+    /// Since when it has answered only that other writes have its memory.
+    busy_since: Option<Instant>,
 }
 
 /// Stores a write's parts on the servers that `state` names. Returns their receipts, or an error that
@@ -97,6 +107,8 @@ pub(super) async fn store(
         }
     }
 
+    let patience =
+        YIELD_AFTER + 2 * YIELD_AFTER * u32::from(xxh3_64(&write.nonce.to_le_bytes()) as u8) / 256;
     let mut waiting: BTreeSet<PartitionId> = split.touched.clone();
     while !waiting.is_empty() {
         let Ok(Some((server, answer))) = timeout_at(deadline, calls.next()).await else {
@@ -121,8 +133,22 @@ pub(super) async fn store(
                 waiting.remove(partition);
             }
         }
+        if holders[&server].is_too_small()
+            && !starved(state, split, &holders, Holder::is_too_small).is_empty()
+        {
+            let problem = holders[&server].problem.as_deref().unwrap_or_default();
+            return Err(Error::InvalidArgument(format!("nothing was written: {problem}")));
+        }
+        let is_stuck = |it: &Holder| it.busy_since.is_some_and(|since| since.elapsed() >= patience);
+        if is_stuck(&holders[&server]) && holders.values().any(|it| it.receipt.is_some()) {
+            let blocked =
+                starved(state, split, &holders, |it| it.receipt.is_none() && it.problem.is_some());
+            if !blocked.is_empty() {
+                return Err(no_majority(blocked, holders[&server].problem.clone()));
+            }
+        }
         if holders[&server].has_lasting_shortage() {
-            let starved = starved(state, split, &holders);
+            let starved = starved(state, split, &holders, Holder::has_lasting_shortage);
             if !starved.is_empty() {
                 return Err(no_majority(starved, holders[&server].problem.clone()));
             }
@@ -153,13 +179,20 @@ impl Holder {
         self.receipt.is_none() && !self.problem.as_ref().is_some_and(|it| it.contains(NEARLY_FULL))
     }
 
+    fn is_too_small(&self) -> bool {
+        self.problem.as_ref().is_some_and(|problem| problem.contains(NEVER_FITS))
+    }
+
     fn has_lasting_shortage(&self) -> bool {
         self.short_since.is_some_and(|since| since.elapsed() >= LASTING_SHORTAGE)
     }
 
     fn hear(&mut self, server: ServerId, answer: Result<Stored, String>) {
-        let is_short = answer.as_ref().is_err_and(|problem| problem.contains(MEMORY_FULL));
+        let is_short =
+            answer.as_ref().is_err_and(|it| it.contains(MEMORY_FULL) || it.contains(NEVER_FITS));
         self.short_since = is_short.then(|| self.short_since.unwrap_or_else(Instant::now));
+        let is_busy = answer.as_ref().is_err_and(|problem| problem.contains(BUSY));
+        self.busy_since = is_busy.then(|| self.busy_since.unwrap_or_else(Instant::now));
         match answer {
             Ok(Stored { receipt, keeping_up }) => {
                 // Keep the first receipt, which was for the call that carried the parts. A later one
@@ -175,9 +208,14 @@ impl Holder {
     }
 }
 
-/// The partitions whose parts cannot become durable without a server that stays short of memory.
-fn starved(state: &State, split: &Split, holders: &BTreeMap<ServerId, Holder>) -> Vec<PartitionId> {
-    let has_room = |server| !holders[&server].has_lasting_shortage();
+/// The partitions whose parts cannot become durable without a server that `lacks_room`.
+fn starved(
+    state: &State,
+    split: &Split,
+    holders: &BTreeMap<ServerId, Holder>,
+    lacks_room: fn(&Holder) -> bool,
+) -> Vec<PartitionId> {
+    let has_room = |server| !lacks_room(&holders[&server]);
     let is_starved =
         |&it: &PartitionId| state.placement(it).is_some_and(|it| !it.is_durable(has_room));
     split.parts.keys().copied().filter(is_starved).collect()

@@ -13,8 +13,10 @@ use shoal_graph::{Manifest, Part, Replica};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
 use shoal_types::{GraphId, NodeId, PartitionId};
+use tokio::time::Instant;
 
 use super::Replicas;
+use super::headroom::Promise;
 use super::messages::{
     Activity, Addressed, Fetch, Fetched, Lend, Locate, LocateActive, Located, Question, ReadFile,
     Request, Store, Stored, Surveyed, Upload, decode, encode,
@@ -29,6 +31,8 @@ const MAX_BACKLOG: Duration = Duration::from_secs(2);
 /// Looking up more ids than this would hold up the other tasks of the thread. For fewer, waking another
 /// thread costs more than the look-up.
 const INLINE_IDS: usize = 4096;
+/// The memory that the answer takes for each id that is looked up.
+const LOCATED_BYTES: usize = 48;
 /// No further part is added to an answer of this size.
 const FETCH_BYTES: usize = 4 << 20;
 
@@ -72,8 +76,17 @@ impl Replicas {
 
     /// Answers a message that another server gave to [`Peers::call`](super::Peers::call).
     pub async fn answer(&self, message: Bytes) -> Result<Bytes, String> {
+        self.answer_within(message, None).await
+    }
+
+    /// As [`Replicas::answer`], for a message that holds `room` until it has been decoded.
+    pub(super) async fn answer_within(
+        &self,
+        message: Bytes,
+        room: Option<Promise>,
+    ) -> Result<Bytes, String> {
         let question = Addressed::decode(&message)?;
-        drop(message);
+        drop((message, room));
         self.dispatch(question).await
     }
 
@@ -86,18 +99,42 @@ impl Replicas {
         }
         Ok(match request {
             Request::Locate(question) => {
+                let _room = self.room_to_locate(&question).await?;
                 let answers = self.locate(question).await.into_iter();
                 self.reply(&Vec::from_iter(answers.map(|it| it.map(|(located, _)| located))))
             }
             Request::LocateActive(LocateActive(question)) => {
+                let _room = self.room_to_locate(&question).await?;
                 self.reply(&self.locate(question).await)
             }
             Request::Store(question) => self.reply(&self.store(question).await?),
-            Request::Fetch(question) => self.reply(&self.fetch(question).await),
+            Request::Release(question) => self.reply(&self.release(question)),
+            Request::Capacity(_) => self.reply(&self.headroom.most_memory()),
+            Request::Fetch(question) => {
+                let _room = self.room_to_fetch(&question).await?;
+                self.reply(&self.fetch(question).await)
+            }
             Request::Lend(question) => self.reply(&self.lend(&question)?),
             Request::ReadFile(question) => self.reply(&self.read_file(question).await?),
             Request::Survey(_) => self.reply(&self.survey(graph).await),
         })
+    }
+
+    /// Promises the memory for an answer. If there is none, the asker tries again or elsewhere.
+    async fn room(&self, bytes: usize) -> Result<Promise, String> {
+        let room = self.budget.promise(&self.ports.disk, bytes as u64, Instant::now()).await;
+        room.map_err(|shortage| shortage.to_string())
+    }
+
+    async fn room_to_locate(&self, Locate { shards }: &Locate) -> Result<Promise, String> {
+        self.room(shards.iter().map(|(_, ids)| ids.len() * LOCATED_BYTES).sum()).await
+    }
+
+    /// The parts are read, encoded, and copied to the connection.
+    async fn room_to_fetch(&self, Fetch { partition, writes }: &Fetch) -> Result<Promise, String> {
+        let size = |&write: &_| self.parts.size(PartName { write, partition: *partition });
+        let add = |sum, size| if sum < FETCH_BYTES { sum + size } else { sum };
+        self.room(3 * writes.iter().filter_map(size).fold(0, add)).await
     }
 
     async fn locate(&self, Locate { shards }: Locate) -> Vec<Option<(Located, Activity)>> {
@@ -116,13 +153,23 @@ impl Replicas {
             admit_rows(replica.map_or(0, |replica| replica.row_versions()), name.partition, part)?;
         }
         if !parts.is_empty() {
-            self.headroom
-                .admit_write(parts.iter().map(|(_, part)| part.bytes().len() as u64).sum())?;
+            self.reserve(&parts).await.map_err(|shortage| shortage.to_string())?;
+            let names = Vec::from_iter(parts.iter().map(|&(name, _)| name));
+            if let Err(problem) = self.put(parts).await {
+                let lost = names.into_iter().filter(|&name| !self.parts.contains(name));
+                lost.for_each(|name| self.reserved.end(name));
+                return Err(problem);
+            }
         }
-        self.parts.put(parts).await?;
         let slots = self.slots();
         let keeping_up = slots.iter().filter(|slot| self.is_keeping_up(slot));
         Ok(Stored { receipt: self.ports.me, keeping_up: keeping_up.map(|s| s.partition).collect() })
+    }
+
+    /// Syncs parts. They are copied to a buffer for that.
+    pub(super) async fn put(&self, parts: Vec<(PartName, SealedPart)>) -> Result<(), String> {
+        let _room = self.room(parts.iter().map(|(_, part)| part.bytes().len()).sum()).await?;
+        self.parts.put(parts).await
     }
 
     pub(super) fn is_keeping_up(&self, slot: &Slot) -> bool {

@@ -152,7 +152,7 @@ impl Copier<'_> {
         let warm_until = Instant::now() + WARM_UP;
         let (replica, dir) = ports.disk.run(job).await?;
         self.replicas.budget.add(&replica);
-        self.replicas.budget.divide(ports.disk.memory());
+        self.replicas.budget.divide(&*ports.disk);
         self.replicas.warm(&replica, warm_until).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
         ports.disk.run(move || slot.fill(replica, start_epoch)).await;

@@ -19,8 +19,9 @@ use shoal_protocol::hedging::Hedged;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
+use super::headroom::{MEMORY, Promise, Shortage};
 use super::messages::Fetch;
-use super::parts::{PartName, PartStore, SealedPart};
+use super::parts::{PartName, SealedPart};
 use super::slot::Slot;
 use super::{Replicas, halt};
 
@@ -33,13 +34,17 @@ const THIRD_STORE: Duration = Duration::from_millis(25);
 const FETCH_HEDGE: Duration = Duration::from_millis(100);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(100);
+/// The pause after a part did not fit in memory. Each attempt reads or fetches it again.
+const RETRY_FOR_ROOM: Duration = Duration::from_secs(1);
+
+const NO_ROOM: &str = "it falls behind until the server has room";
 
 /// The next epochs that change a partition, each with its writes. The last is the epoch to stop at,
 /// which may have none.
 type Step = Vec<(Epoch, Vec<WriteId>)>;
 
 pub(super) struct Follower<'a> {
-    replicas: &'a Replicas,
+    replicas: &'a Arc<Replicas>,
     slot: &'a Arc<Slot>,
     replica: Arc<Replica>,
     /// Fetched parts that could not be saved. They are applied from memory, so that reads stay fresh
@@ -55,7 +60,7 @@ pub(super) struct Follower<'a> {
 }
 
 impl<'a> Follower<'a> {
-    pub fn new(replicas: &'a Replicas, slot: &'a Arc<Slot>, replica: Arc<Replica>) -> Self {
+    pub fn new(replicas: &'a Arc<Replicas>, slot: &'a Arc<Slot>, replica: Arc<Replica>) -> Self {
         Self {
             replicas,
             slot,
@@ -111,7 +116,7 @@ impl<'a> Follower<'a> {
         if !self.await_parts(writes).await {
             if self.is_overdrawn() {
                 self.was_stuck = true;
-                self.slot.note(Some("it falls behind until the server has room".to_owned()));
+                self.slot.note(Some(NO_ROOM.to_owned()));
                 sleep(RETRY).await;
                 return None;
             }
@@ -119,15 +124,19 @@ impl<'a> Follower<'a> {
             return (checkpoint >= *next).then_some(*next);
         }
         let (slot, replica) = (self.slot.clone(), self.replica.clone());
-        let (store, mut unsaved) = (self.replicas.parts.clone(), std::mem::take(&mut self.unsaved));
+        let (replicas, mut unsaved) = (self.replicas.clone(), std::mem::take(&mut self.unsaved));
         let log = state.log.clone();
-        let room = self.replicas.budget.unsaved_bytes();
-        let job =
-            move || (apply(&slot, &replica, &store, &mut unsaved, &log, &step, room), unsaved);
+        let job = move || (apply(&replicas, &slot, &replica, &mut unsaved, &log, &step), unsaved);
         let result;
         (result, self.unsaved) = self.replicas.ports.disk.run(job).await;
         match result {
-            Ok(()) => {
+            Ok(Some(Shortage::Busy | Shortage::Rows)) => {}
+            Ok(Some(_)) => {
+                self.was_stuck = true;
+                self.slot.note(Some(NO_ROOM.to_owned()));
+                sleep(RETRY_FOR_ROOM).await;
+            }
+            Ok(None) => {
                 if std::mem::take(&mut self.was_stuck) {
                     self.slot.note(None);
                 }
@@ -200,6 +209,7 @@ impl<'a> Follower<'a> {
         };
         let mut answers = Hedged::new(peers.into_iter().map(ask), FETCH_HEDGE, FETCH_TIMEOUT);
         let (mut deadline, mut checkpoint) = (Instant::now() + FETCH_TIMEOUT, None);
+        let mut lacks_room = false;
         loop {
             let name = PartName { write: first, partition };
             let next = tokio::select! {
@@ -208,7 +218,10 @@ impl<'a> Follower<'a> {
                 next = timeout_at(deadline, answers.next()) => next,
             };
             let Ok(Some((peer, answer))) = next else { break };
-            let Ok(answer) = answer else { continue };
+            let Ok(answer) = answer else {
+                lacks_room |= answer.is_err_and(|why| why.contains(MEMORY));
+                continue;
+            };
             if answer.parts.first().is_some_and(|(write, _)| *write == first) {
                 self.helper = Some(peer);
                 self.keep(answer.parts).await;
@@ -221,6 +234,11 @@ impl<'a> Follower<'a> {
         }
         let epoch = step[0].0;
         self.was_stuck = true;
+        if lacks_room {
+            self.slot.note(Some(NO_ROOM.to_owned()));
+            sleep(RETRY_FOR_ROOM).await;
+            return None;
+        }
         self.slot.note(Some(format!("waiting for a peer that has the writes of epoch {epoch}")));
         sleep(RETRY).await;
         checkpoint
@@ -234,38 +252,42 @@ impl<'a> Follower<'a> {
         let bytes = parts.iter().map(|(_, part)| part.bytes().len() as u64).sum();
         self.overdraft += bytes;
         if self.replicas.headroom.spend(bytes).is_err()
-            || self.replicas.parts.put(named.collect()).await.is_err()
+            || self.replicas.put(named.collect()).await.is_err()
         {
             self.unsaved.extend(parts);
         }
     }
 }
 
-/// Applies a step, up to the first epoch that lacks a part. Blocks.
+/// Applies a step, up to the first epoch that lacks a part, or for which there is a shortage of memory.
+/// Blocks.
 ///
 /// Applying is much quicker than the background task that writes checkpoints at a limited rate. So once
-/// a replica holds `room` bytes that are only in memory, it writes a checkpoint here first. That bounds
-/// the memory of catching up.
+/// a replica holds too much that is only in memory, it writes a checkpoint here first. That bounds the
+/// memory of catching up.
 fn apply(
+    replicas: &Replicas,
     slot: &Slot,
     replica: &Replica,
-    store: &PartStore,
     unsaved: &mut BTreeMap<WriteId, SealedPart>,
     log: &Log,
     step: &Step,
-    room: u64,
-) -> Result<(), ApplyError> {
+) -> Result<Option<Shortage>, ApplyError> {
+    let name = |write| PartName { write, partition: slot.partition };
     for (epoch, writes) in step {
-        if !writes.is_empty() && replica.unsaved_bytes() >= room {
+        if !writes.is_empty() && replica.unsaved_bytes() >= replicas.budget.unsaved_bytes() {
             replica.compact(&mut |_| ())?;
             replica.evict(replica.checkpointed());
         }
+        let (sealed, room) = match read_parts(replicas, replica, unsaved, writes) {
+            Ok(Some(read)) => read,
+            Ok(None) => return Ok(None),
+            Err(shortage) => return Ok(Some(shortage)),
+        };
         let mut parts = Vec::with_capacity(writes.len());
         let records = log.record(*epoch).into_iter().flat_map(|record| &record.writes);
         let records = records.filter(|record| record.partitions.contains(slot.partition));
-        for &WriteRecord { write, clock, ref nodes, .. } in records {
-            let stored = || store.get(PartName { write, partition: slot.partition });
-            let Some(part) = unsaved.get(&write).cloned().or_else(stored) else { return Ok(()) };
+        for (&WriteRecord { clock, ref nodes, .. }, part) in records.zip(sealed) {
             // The part has passed its checksum, so these are the bytes that the gateway made. If they
             // cannot be decoded, that is a bug and not damage.
             let mut part = Part::decode(part.bytes())
@@ -281,6 +303,33 @@ fn apply(
         halt::catching_panics(*epoch, || replica.apply_at(*epoch, clock, &parts))?;
         slot.wake_readers();
         unsaved.retain(|write, _| !writes.contains(write));
+        drop((parts, room));
+        writes.iter().for_each(|&write| replicas.reserved.end(name(write)));
     }
-    Ok(())
+    Ok(None)
+}
+
+/// Reads the parts of an epoch, and promises the memory to apply them. `None` means that one is
+/// missing. Blocks.
+fn read_parts(
+    replicas: &Replicas,
+    replica: &Replica,
+    unsaved: &BTreeMap<WriteId, SealedPart>,
+    writes: &[WriteId],
+) -> Result<Option<(Vec<SealedPart>, Promise)>, Shortage> {
+    let (store, partition) = (&replicas.parts, replica.partition());
+    let promise = |bytes| replicas.budget.promise_to_apply(&*replicas.ports.disk, bytes);
+    let sizes = writes.iter().filter_map(|&write| store.size(PartName { write, partition }));
+    let room_to_read = promise(sizes.sum::<usize>() as u64)?;
+    let read =
+        |&write| unsaved.get(&write).cloned().or_else(|| store.get(PartName { write, partition }));
+    let Some(parts) = writes.iter().map(read).collect::<Option<Vec<_>>>() else { return Ok(None) };
+    drop(room_to_read);
+    // Each encoded part is freed once it has been decoded, so its memory is used twice.
+    let further = |part: &SealedPart| {
+        let cost = replica.cost_of(part.bytes());
+        (cost.lasting_memory + cost.passing_memory).saturating_sub(part.bytes().len() as u64)
+    };
+    let room = promise(parts.iter().map(further).sum())?;
+    Ok(Some((parts, room)))
 }

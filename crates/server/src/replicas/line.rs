@@ -13,15 +13,20 @@ use bytes::Bytes;
 use futures::stream::{BoxStream, poll_fn};
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
-use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+use shoal_protocol::limits::MAX_PARTS_MESSAGE_BYTES;
 use shoal_protocol::proto::replicas_client::ReplicasClient;
 use shoal_protocol::proto::{ReplicaAnswer, ReplicaQuestion, replicas_server};
 use shoal_protocol::{Channel, Dialer, ServerId};
 use shoal_types::GraphId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
+use tonic::body::Body;
+use tonic::codegen::http;
+use tonic::service::Routes;
 use tonic::{Request, Response, Status, Streaming, async_trait};
+use tower::ServiceExt;
 
+use super::intake::{Admissions, Intake};
 use super::messages::Addressed;
 use super::{Lane, Peers, Replicas};
 use crate::catalog::Mirror;
@@ -35,6 +40,9 @@ const MAX_UNANSWERED: usize = 2048;
 /// An idle line is closed after this long, which is less than the interval between keep-alive
 /// pings.
 const IDLE: Duration = Duration::from_millis(800);
+/// A line's buffers stay as large as its largest message. So once it has carried more than this in one,
+/// it takes no further question, and is closed when the last has been answered.
+const LARGE_BYTES: usize = 8 << 20;
 
 type Answer = Result<Bytes, String>;
 
@@ -43,6 +51,7 @@ type Answer = Result<Bytes, String>;
 pub(crate) struct Lines {
     mirror: Mirror,
     dialer: Dialer,
+    intake: Intake,
     lines: Mutex<BTreeMap<(ServerId, Lane), Arc<Line>>>,
 }
 
@@ -58,6 +67,7 @@ struct Calls {
     last_number: u64,
     last_answered: u64,
     waiting: HashMap<u64, oneshot::Sender<Answer>>,
+    has_carried_large: bool,
     ended: Option<Ending>,
 }
 
@@ -92,8 +102,8 @@ impl Drop for Waiting {
 }
 
 impl Lines {
-    pub fn new(mirror: Mirror, dialer: Dialer) -> Self {
-        Self { mirror, dialer, lines: Mutex::default() }
+    pub fn new(mirror: Mirror, dialer: Dialer, intake: Intake) -> Self {
+        Self { mirror, dialer, intake, lines: Mutex::default() }
     }
 
     /// Adds a question to the line to a server, which is opened if need be, and gives the question a
@@ -115,7 +125,7 @@ impl Lines {
             }
         }
         let channel = channel.map_or_else(|| self.dial(to), Ok)?;
-        let waiting = Line::open(channel, caller);
+        let waiting = Line::open(channel, self.intake.clone(), caller);
         lines.insert((to, lane), waiting.0.clone());
         Ok(waiting)
     }
@@ -132,6 +142,9 @@ impl Peers for Lines {
     async fn call(&self, to: ServerId, lane: Lane, body: Bytes) -> Answer {
         let (caller, answer) = oneshot::channel();
         let waiting = self.join(to, lane, caller)?;
+        if body.len() > LARGE_BYTES {
+            waiting.0.calls.lock().has_carried_large = true;
+        }
         // If this fails the line is breaking, and the answer will say why.
         let _ = waiting.0.questions.send(ReplicaQuestion { number: waiting.1, body }).await;
         answer.await.unwrap_or_else(|_| Err("this server is stopping".to_owned()))
@@ -139,14 +152,14 @@ impl Peers for Lines {
 }
 
 impl Line {
-    fn open(channel: Channel, first: oneshot::Sender<Answer>) -> Waiting {
+    fn open(channel: Channel, intake: Intake, first: oneshot::Sender<Answer>) -> Waiting {
         let (questions, unsent) = mpsc::channel(MAX_UNSENT);
         let mut calls = Calls::default();
         let number = calls.expect_answer(first);
         let line = Arc::new(Self { channel, questions, calls: Mutex::new(calls) });
         let listener = line.clone();
         tokio::spawn(async move {
-            if let Err(why) = listener.listen(unsent).await {
+            if let Err(why) = listener.listen(unsent, intake).await {
                 let mut calls = listener.calls.lock();
                 let why = why.message();
                 calls.waiting.drain().for_each(|(_, caller)| drop(caller.send(Err(why.into()))));
@@ -157,12 +170,23 @@ impl Line {
     }
 
     /// Hands out answers, until the line breaks or is idle.
-    async fn listen(&self, mut unsent: mpsc::Receiver<ReplicaQuestion>) -> Result<(), Status> {
+    async fn listen(
+        &self,
+        mut unsent: mpsc::Receiver<ReplicaQuestion>,
+        intake: Intake,
+    ) -> Result<(), Status> {
         let (open, closed) = oneshot::channel::<()>();
         let questions = poll_fn(move |context| unsent.poll_recv(context)).take_until(closed);
+        let channel = self.channel.clone().map_response(move |response: http::Response<Body>| {
+            let (mut head, body) = response.into_parts();
+            let (body, admissions) = intake.line(body);
+            head.extensions.insert(admissions);
+            http::Response::from_parts(head, body)
+        });
         let mut client =
-            ReplicasClient::new(self.channel.clone()).max_decoding_message_size(MAX_MESSAGE_BYTES);
-        let mut answers = client.ask(questions).await?.into_inner();
+            ReplicasClient::new(channel).max_decoding_message_size(MAX_PARTS_MESSAGE_BYTES);
+        let (_, mut answers, extensions) = client.ask(questions).await?.into_parts();
+        let admissions = extensions.get::<Admissions>().cloned().unwrap_or_default();
         loop {
             let Ok(answer) = timeout(IDLE, answers.message()).await else {
                 if self.calls.lock().hang_up() {
@@ -172,10 +196,19 @@ impl Line {
             };
             let ReplicaAnswer { number, body, failure } =
                 answer?.ok_or_else(|| Status::unavailable("it hung up"))?;
+            let failure = failure
+                .or(admissions.take().err().map(|it| format!("its answer was dropped, as {it}")));
             let mut calls = self.calls.lock();
             calls.last_answered = calls.last_answered.max(number);
+            calls.has_carried_large |= body.len() > LARGE_BYTES;
             if let Some(caller) = calls.waiting.remove(&number) {
                 let _ = caller.send(failure.map_or(Ok(body), Err));
+            }
+            if calls.has_carried_large {
+                if calls.hang_up() {
+                    break;
+                }
+                calls.ended = Some(Ending::HungUp);
             }
         }
         // End the stream cleanly from both sides. Dropping it would send an HTTP/2 reset, and a server
@@ -192,6 +225,24 @@ pub(crate) struct Answering(pub Arc<ReplicasOf>);
 /// Finds a graph's replicas.
 type ReplicasOf = dyn Fn(GraphId) -> Option<Arc<Replicas>> + Send + Sync;
 
+impl Answering {
+    /// The gRPC service through which other servers reach the replicas.
+    pub fn routes(self, intake: Intake) -> axum::Router {
+        let admit = move |request: axum::extract::Request| {
+            let (mut head, body) = request.into_parts();
+            let (body, admissions) = intake.line(Body::new(body));
+            head.extensions.insert(admissions);
+            http::Request::from_parts(head, axum::body::Body::new(body))
+        };
+        let service = replicas_server::ReplicasServer::new(self)
+            .max_decoding_message_size(MAX_PARTS_MESSAGE_BYTES);
+        Routes::new(service)
+            .prepare()
+            .into_axum_router()
+            .layer(tower::util::MapRequestLayer::new(admit))
+    }
+}
+
 #[async_trait]
 impl replicas_server::Replicas for Answering {
     type AskStream = BoxStream<'static, Result<ReplicaAnswer, Status>>;
@@ -201,12 +252,15 @@ impl replicas_server::Replicas for Answering {
         request: Request<Streaming<ReplicaQuestion>>,
     ) -> Result<Response<Self::AskStream>, Status> {
         let replicas_of = self.0.clone();
+        let admissions = request.extensions().get::<Admissions>().cloned().unwrap_or_default();
         let answer = move |ReplicaQuestion { number, body }| {
-            let replicas = Addressed::graph_of(&body).map(&*replicas_of);
+            let room = admissions.take().map_err(|shortage| shortage.to_string());
+            let replicas =
+                room.and_then(|room| Ok((replicas_of(Addressed::graph_of(&body)?), room)));
             async move {
                 let answer = match replicas {
-                    Ok(Some(replicas)) => replicas.answer(body).await,
-                    Ok(None) => Err("it has not heard of this graph".to_owned()),
+                    Ok((Some(replicas), room)) => replicas.answer_within(body, room).await,
+                    Ok((None, _)) => Err("it has not heard of this graph".to_owned()),
                     Err(why) => Err(why),
                 };
                 Ok(match answer {
@@ -217,5 +271,22 @@ impl replicas_server::Replicas for Answering {
         };
         let answers = request.into_inner().map_ok(answer).try_buffer_unordered(MAX_UNANSWERED);
         Ok(Response::new(answers.boxed()))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_protocol::limits::MAX_MESSAGE_BYTES;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_line_carries_parts_that_are_many_times_as_large_as_their_write() {
+        let routes = Answering(Arc::new(|_| None)).routes(Intake::new(Arc::default()));
+        let question = |(number, bytes)| ReplicaQuestion { number, body: vec![0; bytes].into() };
+        let questions = [(1, 10), (300, MAX_MESSAGE_BYTES + 1), (2, 10)].map(question);
+        let answers = ReplicasClient::new(routes).ask(futures::stream::iter(questions)).await;
+        let numbers = answers.unwrap().into_inner().map_ok(|answer| answer.number);
+        assert_eq!(numbers.try_collect::<Vec<_>>().await.unwrap(), [1, 300, 2]);
     }
 }

@@ -3,7 +3,8 @@
 //! Rows may take what is available, less a reserve for everything else. That is worked out again twice
 //! a second, so when the neighbor lists grow, or another program does, rows give way and are read from
 //! disk. Neighbor lists and the tables of node ids must stay in memory. The memory that they can still
-//! grow into is reported to [`Headroom`], which refuses writes before it runs out.
+//! grow into is reported to [`Headroom`], which refuses writes before it runs out. Rows also give way
+//! to what it has promised.
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
@@ -17,8 +18,8 @@ use shoal_catalog::State;
 use shoal_graph::{Damage, Epoch, Memory, Replica};
 use tokio::time::{Instant, sleep};
 
-use super::Replicas;
-use super::headroom::{Gauge, Headroom};
+use super::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
+use super::{Disk, Replicas};
 use crate::allocator;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -37,16 +38,23 @@ const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
 /// Writes are not refused for lack of memory while the neighbor lists and the tables of ids are smaller
 /// than this. If memory is full even then, something else has filled it.
 const GRANTED_BYTES: u64 = 16 << 20;
+/// About what a server holds with no graph, and what its smallest requests need.
+const PROCESS_BYTES: u64 = 32 << 20;
+/// Evicting fewer rows than this gives nothing back to the kernel.
+const LEAST_EVICTION_BYTES: u64 = 8 << 20;
+/// How soon room is asked for again, while other requests or rows have it.
+const ASK_AGAIN: Duration = Duration::from_millis(25);
 const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
 /// How much memory is free for writes, and how much of it must stay free. `fixed_bytes` is the present
 /// size of the neighbor lists and the tables of ids.
 fn gauge(memory: Memory, free: u64, fixed_bytes: u64) -> Gauge {
-    if let Some(granted) = GRANTED_BYTES.checked_sub(fixed_bytes) {
-        return Gauge { free: free.max(granted), reserve: 0 };
-    }
-    Gauge { free, reserve: memory.write_reserve_bytes(fixed_bytes) }
+    let (free, reserve) = match GRANTED_BYTES.checked_sub(fixed_bytes) {
+        Some(granted) => (free.saturating_sub(PROCESS_BYTES).max(granted), 0),
+        None => (free, memory.write_reserve_bytes(fixed_bytes)),
+    };
+    Gauge::new(memory.total_bytes, fixed_bytes + 2 * PROCESS_BYTES, free, reserve)
 }
 
 /// The most memory that this server's replicas can have.
@@ -103,12 +111,82 @@ impl Budget {
         replicas
     }
 
-    /// Divides the memory for rows among all the replicas, and reports what is left for writes. Returns
-    /// the replicas.
-    pub(super) fn divide(&self, memory: Memory) -> Vec<Arc<Replica>> {
+    /// Promises the memory for a step of a request. While other requests or rows have it, this waits
+    /// `until` then.
+    pub(crate) async fn promise(
+        self: &Arc<Self>,
+        disk: &Arc<dyn Disk>,
+        memory: u64,
+        until: Instant,
+    ) -> Result<Promise, Shortage> {
+        self.promise_for(Purpose::Request, disk, Need { disk: 0, memory }, until).await
+    }
+
+    /// As [`Budget::promise`], for any purpose.
+    pub(super) async fn promise_for(
+        self: &Arc<Self>,
+        purpose: Purpose,
+        disk: &Arc<dyn Disk>,
+        need: Need,
+        until: Instant,
+    ) -> Result<Promise, Shortage> {
+        loop {
+            if let Some(answer) = self.headroom.promise_at_once(need, purpose) {
+                return answer;
+            }
+            let (budget, own_disk) = (self.clone(), disk.clone());
+            match disk.run(move || budget.make_room(purpose, &*own_disk, need)).await {
+                Err(Shortage::Busy | Shortage::Rows) if Instant::now() + ASK_AGAIN < until => {}
+                answer => return answer,
+            }
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    /// Promises the memory to apply committed parts now. Blocks, but waits for no other request.
+    pub(super) fn promise_to_apply(
+        &self,
+        disk: &dyn Disk,
+        memory: u64,
+    ) -> Result<Promise, Shortage> {
+        let (need, purpose) = (Need { disk: 0, memory }, Purpose::Committed);
+        let answer = self.headroom.promise_at_once(need, purpose);
+        answer.unwrap_or_else(|| self.make_room(purpose, disk, need))
+    }
+
+    /// Measures memory afresh, evicts the rows that are in the way, and asks for a promise. Blocks.
+    fn make_room(
+        &self,
+        purpose: Purpose,
+        disk: &dyn Disk,
+        need: Need,
+    ) -> Result<Promise, Shortage> {
+        self.divide(disk);
+        if self.headroom.is_tight(need.memory) && allocator::release_freed() {
+            self.divide(disk);
+        }
+        match self.headroom.promise(need, purpose) {
+            Err(Shortage::Rows) => {
+                self.divide(disk).iter().for_each(|replica| replica.evict(Epoch(0)));
+                self.divide(disk);
+                self.headroom.promise(need, purpose)
+            }
+            answer => answer,
+        }
+    }
+
+    /// Measures memory, divides that for rows among all the replicas, and reports what is left for
+    /// writes. Returns the replicas.
+    pub(crate) fn divide(&self, disk: &dyn Disk) -> Vec<Arc<Replica>> {
         let replicas = self.replicas();
-        let Some(available_bytes) = memory.available_bytes else { return replicas };
-        let reserve = memory.row_reserve_bytes();
+        self.headroom.measure_memory(|| self.divide_among(&replicas, disk));
+        replicas
+    }
+
+    /// Returns the gauge of memory, and how much can be had without evicting a row.
+    fn divide_among(&self, replicas: &[Arc<Replica>], disk: &dyn Disk) -> Option<(Gauge, u64)> {
+        let memory = disk.memory();
+        let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
         if available_bytes < 2 * reserve {
             allocator::release_freed();
         }
@@ -118,16 +196,22 @@ impl Budget {
         let rows: Vec<_> = replicas.iter().map(|replica| replica.row_memory()).collect();
         let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
         let spare = available_bytes.saturating_add(used);
-        let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
-        let free = spare.saturating_sub(sum(Replica::reopening_bytes));
-        self.headroom.measure_memory(gauge(memory, free, sum(Replica::fixed_bytes)));
-
-        let budget = spare.saturating_sub(reserve + self.headroom.claimed_memory());
+        let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
+        let budget = spare.saturating_sub(reserve + promised);
         let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
         for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
             replica.limit_row_memory(bytes);
         }
-        replicas
+
+        let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
+        let free = spare.saturating_sub(sum(|replica| replica.owed().memory));
+        // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
+        // for, such as the buffers of connections.
+        let at_hand = match used > LEAST_EVICTION_BYTES {
+            true => available_bytes.saturating_sub(reserve / 3),
+            false => u64::MAX,
+        };
+        Some((gauge(memory, free, sum(Replica::fixed_bytes)), at_hand))
     }
 }
 
@@ -156,7 +240,7 @@ impl Replicas {
         let in_use = oldest_in_use(&state);
         // The budget also has the replicas of other graphs. Skip those, since `in_use` is an epoch of
         // this graph.
-        for replica in self.budget.divide(self.ports.disk.memory()) {
+        for replica in self.budget.divide(&*self.ports.disk) {
             if state.schema().is_some_and(|own| own.graph == replica.schema().graph) {
                 replica.evict(in_use);
             }
@@ -166,7 +250,7 @@ impl Replicas {
     /// Loads a replica's rows until all are in memory, its share of memory is full, or the time is up.
     pub(super) async fn warm(&self, replica: &Arc<Replica>, until: Instant) -> Result<(), Damage> {
         while replica.is_cold() && Instant::now() < until {
-            self.budget.divide(self.ports.disk.memory());
+            self.budget.divide(&*self.ports.disk);
             let threads =
                 (replica.row_memory().wanted_bytes / WARMING_BYTES).clamp(1, WARMING_THREADS);
             let load = |_| {

@@ -49,6 +49,8 @@ questions! {
     ReadFile on Repairs gives Bytes;
     Survey on Repairs gives Surveyed;
     LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
+    Release on Writes gives ();
+    Capacity on Writes gives u64;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -99,6 +101,21 @@ pub(crate) struct Stored {
     /// soon be readable.
     pub keeping_up: Vec<PartitionId>,
 }
+
+/// Says that a gateway is done with an attempt to store a write, so that no room need be kept for parts
+/// that were not committed. It needs no format version, since it is only a hint, and a server of an
+/// earlier release answers it with an error.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Release {
+    pub write: WriteId,
+    /// The only epoch that can hold the attempt, or zero if none can.
+    pub decided: Epoch,
+}
+
+/// Asks for the most memory that the server could ever give to one write. Like [`Release`], it needs no
+/// format version. A server that does not answer is taken to have enough.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Capacity;
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone, Serialize, Deserialize)]

@@ -10,7 +10,8 @@
 //!
 //! [`upkeep`] compacts the files and verifies their checksums, [`space`] frees the disk, [`memory`]
 //! decides how many rows are in memory, and [`headroom`] refuses what would fill the disk or the
-//! memory. [`answer`] serves other servers' [`messages`], [`holdings`] serves reads, and [`import`]
+//! memory. A message is charged to it by [`intake`], and a stored part has its room [`reserved`].
+//! [`answer`] serves other servers' [`messages`], [`holdings`] serves reads, and [`import`]
 //! takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and threads. The rest reach
 //! those through the traits in [`ports`], so that tests can simulate them.
 
@@ -23,6 +24,7 @@ mod halt;
 pub(crate) mod headroom;
 pub(crate) mod holdings;
 pub(crate) mod import;
+pub(crate) mod intake;
 pub(crate) mod line;
 mod lineage;
 pub(crate) mod live;
@@ -32,6 +34,7 @@ mod offers;
 mod parts;
 mod ports;
 mod report;
+mod reserved;
 mod slot;
 mod space;
 mod staging;
@@ -60,6 +63,7 @@ pub(crate) use self::memory::memory_limit_bytes;
 pub use self::parts::{Appender, PartName, PartStore, SealedPart, SparseFile};
 pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
 pub(crate) use self::report::ReplicaReport;
+use self::reserved::Reserved;
 use self::slot::Slot;
 pub use crate::catalog::ProposeError;
 
@@ -77,6 +81,8 @@ pub struct Replicas {
     headroom: Arc<Headroom>,
     /// The room that is promised to each partition of an import, until its replica is open.
     upload_claims: Mutex<BTreeMap<PartitionId, Arc<Claim>>>,
+    /// The room that is promised to stored parts, until they are applied.
+    reserved: Reserved,
     copies_made: AtomicU64,
     /// Held while an upload's folder is changed, since two importers may send the same partition.
     upload_locks: Mutex<BTreeMap<PartitionId, Arc<Mutex<()>>>>,
@@ -109,12 +115,13 @@ impl Replicas {
             slots: RwLock::default(),
             headroom: budget.headroom.clone(),
             upload_claims: Mutex::default(),
+            reserved: Reserved::default(),
             budget,
             copies_made: AtomicU64::new(0),
             upload_locks: Mutex::default(),
         });
         replicas.measure_disk().await;
-        replicas.budget.divide(replicas.ports.disk.memory());
+        replicas.budget.divide(&*replicas.ports.disk);
         Ok((replicas.clone(), replicas.run(appender)))
     }
 
@@ -134,6 +141,10 @@ impl Replicas {
 
     pub(crate) fn ports(&self) -> &Ports {
         &self.ports
+    }
+
+    pub(crate) fn budget(&self) -> &Arc<Budget> {
+        &self.budget
     }
 
     pub(crate) fn reports(&self) -> Vec<ReplicaReport> {

@@ -36,6 +36,7 @@ impl Replicas {
             sleep(TICK).await;
             let state = self.ports.state();
             commits.follow(&state);
+            self.reserved.expire(state.fence);
             let is_short = self.headroom.is_disk_short();
             if is_short || swept.elapsed() >= SWEEP_EVERY {
                 self.sweep_parts(state, commits.0.clone(), is_short).await;
@@ -64,16 +65,17 @@ impl Replicas {
     /// Measures the free disk and the reserve for the replicas of all graphs. Whether a write or a new
     /// replica fits is decided from these.
     pub(super) async fn measure_disk(&self) {
-        let (mut replica_bytes, mut unsaved_bytes) = (0, 0);
+        let (mut replica_bytes, mut owed_bytes) = (0, 0);
         // Read the replicas' sizes before the free space, so that a checkpoint that is written
         // meanwhile is counted at least once.
         for replica in self.budget.replicas() {
             replica_bytes += replica.stats().disk_bytes;
-            unsaved_bytes += replica.unsaved_bytes();
+            owed_bytes += replica.owed().disk;
         }
         let space = self.ports.disk.space(&self.root).await;
-        let free = space.free.saturating_sub(unsaved_bytes);
-        self.headroom.measure_disk(Gauge { free, reserve: reserve(space, replica_bytes) });
+        let free = space.free.saturating_sub(owed_bytes);
+        let reserve = reserve(space, replica_bytes);
+        self.headroom.measure_disk(Gauge::new(space.capacity, replica_bytes, free, reserve));
     }
 
     /// Deletes the parts of writes that can no longer commit, and of epochs that the catalog has

@@ -131,6 +131,8 @@ impl Replicas {
         // against the digest that the catalog has, and so must not change.
         applied > Epoch::IMPORT
             && (replica.wants_compaction()
+                // Rows that are not saved cannot be evicted, and nor can the memory below them be freed.
+                || (self.headroom.wants_rows_gone() && replica.row_memory().unsaved_bytes > 0)
                 || old.any(|record| record.changes(slot.partition))
                 || (applied > checkpointed && !state.log.covers(slot.partition, checkpointed))
                 || self.moving_since(state, slot).is_some_and(|e| checkpointed < e && e <= applied))

@@ -11,6 +11,7 @@ mod import;
 mod pages;
 mod status_page;
 mod table;
+mod writes;
 
 use std::net::SocketAddr;
 use std::sync::Arc;
@@ -60,7 +61,8 @@ pub(crate) fn of(server: &Arc<Server>, keys: Keys, bound: SocketAddr) -> axum::R
         .add_service(ImportServer::from_arc(server.clone()))
         .add_service(AdminServer::from_arc(server.clone()));
     let guard = Arc::new(guard::Guard::new(keys, &server.address, bound));
-    routes.into_axum_router().layer(from_fn_with_state(guard, guard::guard))
+    let routes = routes.into_axum_router().layer(from_fn_with_state(server.clone(), writes::admit));
+    routes.layer(from_fn_with_state(guard, guard::guard))
 }
 
 async fn once_started(State(server): State<Arc<Server>>, request: Request) -> Response {

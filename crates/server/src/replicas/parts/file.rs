@@ -90,7 +90,7 @@ pub(super) struct Place {
     file: Arc<File>,
     path: Arc<Path>,
     offset: u64,
-    length: u32,
+    pub length: u32,
     checksum: u64,
 }
 

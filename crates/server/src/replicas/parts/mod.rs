@@ -192,6 +192,12 @@ impl PartStore {
         is_queued || self.index.lock().contains_key(&name)
     }
 
+    /// The bytes that [`PartStore::get`] would give.
+    pub(crate) fn size(&self, name: PartName) -> Option<usize> {
+        let queued = self.queued.lock().get(&name).map(|part| part.bytes.len());
+        queued.or_else(|| Some(self.index.lock().get(&name)?.length as usize))
+    }
+
     /// Reads a part and checks it. `None` means only that it cannot be had from here now. Blocks.
     pub fn get(&self, name: PartName) -> Option<SealedPart> {
         if let Some(part) = self.queued.lock().get(&name) {

@@ -10,8 +10,13 @@
 //! | under the reserve | also refuses to store writes, which pushes back on writers |
 //! | under half the reserve | also stops fetching the writes that its peers accept without it |
 //!
-//! The disk that the next checkpoints will take does not count as free, nor does the memory that a
-//! restart would take. The memory that holds feature rows does, since rows can be read from disk.
+//! What the replicas [owe](shoal_graph::Owed) to their next checkpoint, compaction or restart does not
+//! count as free. The memory that holds feature rows does, since rows can be read from disk.
+//!
+//! Whatever is about to take room first gets a [`Promise`] of it, so that two requests never count on
+//! the same bytes.
+
+mod promise;
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -22,10 +27,13 @@ use parking_lot::Mutex;
 use shoal_protocol::limits::NEARLY_FULL;
 use tokio::time::Instant;
 
+use self::promise::Ledger;
+pub(crate) use self::promise::{BUSY, Promise, Purpose, Shortage};
+
 /// After a replica that was being moved here did not fit, the server is given no new one for this long.
 const AFTER_MISFIT: Duration = Duration::from_secs(300);
-/// While a part is decoded and applied, it takes up to this many times its size in memory.
-const PART_EXPANSION: u64 = 4;
+/// What a write of ordinary size may need.
+const ORDINARY_BYTES: u64 = 64 << 20;
 
 /// Messages about a shortage of memory begin with these words, and those about the disk do not.
 pub(crate) const MEMORY: &str = "the memory";
@@ -37,26 +45,28 @@ pub(super) struct Gauge {
     pub free: u64,
     /// How much of that must stay free.
     pub reserve: u64,
+    /// No write that needs more than this will ever fit.
+    pub most: u64,
 }
 
-/// What a replica needs, in bytes.
-#[derive(Clone, Copy, Debug)]
+/// What a replica or a write needs, in bytes.
+#[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Need {
     pub disk: u64,
-    /// The memory for its neighbor lists and its tables of ids, which cannot be read from disk on
-    /// demand.
+    /// This leaves out the feature rows that can be read from disk on demand.
     pub memory: u64,
 }
 
 /// The disk and memory that are promised to a replica while it is uploaded, copied or opened. Dropping
 /// this withdraws the promise.
 ///
-/// It keeps replicas that arrive together from counting on the same room. Writes ignore it, since a
-/// graph that is in service comes first.
+/// It keeps replicas that arrive together from counting on the same room. Writes ignore it until the
+/// replica is being opened, since a graph that is in service comes first.
 pub(super) struct Claim {
     /// The disk for the bytes that have yet to arrive.
     disk: AtomicU64,
     memory: u64,
+    is_opening: bool,
 }
 
 /// What a server knows of its free disk and memory. They are measured twice a second, and estimated
@@ -67,6 +77,7 @@ struct Estimate {
     disk: Gauge,
     memory: Gauge,
     claims: Vec<Weak<Claim>>,
+    ledger: Ledger,
     /// When a replica that was being moved here last did not fit.
     misfit: Option<Instant>,
 }
@@ -82,18 +93,15 @@ pub(super) enum Margin {
 
 impl Default for Headroom {
     fn default() -> Self {
-        let ample = Gauge { free: 1 << 60, reserve: 0 };
-        Self(Mutex::new(Estimate { disk: ample, memory: ample, claims: Vec::new(), misfit: None }))
+        let ample = Gauge { free: 1 << 60, reserve: 0, most: u64::MAX };
+        let (claims, ledger) = Default::default();
+        Self(Mutex::new(Estimate { disk: ample, memory: ample, claims, ledger, misfit: None }))
     }
 }
 
 impl Headroom {
     pub(super) fn measure_disk(&self, disk: Gauge) {
         self.0.lock().disk = disk;
-    }
-
-    pub(super) fn measure_memory(&self, memory: Gauge) {
-        self.0.lock().memory = memory;
     }
 
     /// The bytes of disk that are kept free.
@@ -130,35 +138,29 @@ impl Headroom {
         critical.map(|it| it.reserve / 16).min()
     }
 
-    /// Accounts for the parts of a new write, unless they would cut into a reserve.
-    pub(super) fn admit_write(&self, bytes: u64) -> Result<(), String> {
-        let (mut estimate, expanded) = (self.0.lock(), PART_EXPANSION * bytes);
-        estimate.memory.require(MEMORY, expanded + estimate.memory.reserve)?;
-        estimate.spend_disk(bytes)?;
-        estimate.memory.free -= expanded;
-        Ok(())
-    }
-
     /// Accounts for storing parts that are committed already, unless they would cut into the disk's reserve.
     pub(super) fn spend(&self, bytes: u64) -> Result<(), String> {
-        self.0.lock().spend_disk(bytes)
+        let disk = &mut self.0.lock().disk;
+        disk.require(DISK, bytes + disk.reserve)?;
+        disk.free -= bytes;
+        Ok(())
     }
 
     /// Promises room to a replica, if it fits beside those that were promised room before.
     pub(super) fn claim(&self, need: Need, margin: Margin) -> Result<Arc<Claim>, String> {
         let mut estimate = self.0.lock();
-        let claimed = estimate.claimed();
-        estimate.disk.admit(DISK, need.disk + claimed.disk, margin)?;
-        estimate.memory.admit(MEMORY, need.memory + claimed.memory, margin)?;
-        Ok(estimate.promise(need))
+        let (claimed, promised) = (estimate.claimed(), estimate.ledger.promised());
+        estimate.disk.admit(DISK, need.disk + claimed.disk + promised.disk, margin)?;
+        estimate.memory.admit(MEMORY, need.memory + claimed.memory + promised.memory, margin)?;
+        Ok(estimate.add_claim(need, false))
     }
 
     /// Promises memory to a replica that is being opened, whether or not it fits.
     pub(super) fn claim_to_open(&self, memory: u64) -> Arc<Claim> {
-        self.0.lock().promise(Need { disk: 0, memory })
+        self.0.lock().add_claim(Need { disk: 0, memory }, true)
     }
 
-    /// The memory that has been promised, which feature rows must leave free.
+    /// The memory that has been promised to replicas, which feature rows must leave free.
     pub(super) fn claimed_memory(&self) -> u64 {
         self.0.lock().claimed().memory
     }
@@ -185,23 +187,24 @@ impl Estimate {
         Need { disk, memory: claims().map(|claim| claim.memory).sum() }
     }
 
-    fn promise(&mut self, need: Need) -> Arc<Claim> {
-        let claim = Arc::new(Claim { disk: need.disk.into(), memory: need.memory });
+    fn add_claim(&mut self, need: Need, is_opening: bool) -> Arc<Claim> {
+        let claim = Arc::new(Claim { disk: need.disk.into(), memory: need.memory, is_opening });
         self.claims.retain(|claim| claim.strong_count() > 0);
         self.claims.push(Arc::downgrade(&claim));
         claim
     }
-
-    /// A part's bytes count twice, because they must also be written to a checkpoint before the part
-    /// can be deleted.
-    fn spend_disk(&mut self, bytes: u64) -> Result<(), String> {
-        self.disk.require(DISK, bytes + self.disk.reserve)?;
-        self.disk.free = self.disk.free.saturating_sub(2 * bytes);
-        Ok(())
-    }
 }
 
 impl Gauge {
+    /// The gauge of a disk or memory of this `size`, of which the replicas and the process hold `held`.
+    ///
+    /// What they hold may shrink, so a write of ordinary size is never said to be too large. It only
+    /// finds the server full.
+    pub fn new(size: u64, held: u64, free: u64, reserve: u64) -> Self {
+        let most = size.saturating_sub(held + reserve).max(size / 2).max(ORDINARY_BYTES);
+        Self { free, reserve, most }
+    }
+
     fn is_short(self) -> bool {
         self.free < 2 * self.reserve
     }

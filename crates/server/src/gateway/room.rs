@@ -1,0 +1,181 @@
+//! The memory that each step of a write takes at its gateway, and the room that the write holds at its
+//! replicas.
+//!
+//! A write can grow to forty times its size on its way, mostly for the nodes that it creates. So before
+//! each step, the gateway works out from the write's counts what the step will allocate, and gets a
+//! [`Promise`] of that. The figures err on the high side.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use shoal_catalog::{State, WriteId};
+use shoal_protocol::proto::WriteRequest;
+use shoal_protocol::{Error, ServerId};
+use shoal_types::{Epoch, GraphId, Schema};
+use tokio::time::{Instant, timeout};
+
+use super::Gateway;
+use super::locate::IDS_AT_A_TIME;
+use super::request::Write;
+use super::resolved::Resolved;
+use super::split::Split;
+use crate::replicas::Replicas;
+use crate::replicas::headroom::{MEMORY, Promise, Shortage};
+use crate::replicas::messages::{Capacity, Release};
+
+/// How long a step waits for memory that other writes or feature rows have.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How long other servers have to answer a question about their room.
+const ANSWER_TIME: Duration = Duration::from_secs(1);
+/// The replicas are not told what became of parts that are smaller than this together. Their room is
+/// little, and is freed within a minute anyway.
+const LEAST_RELEASED_BYTES: usize = 16 << 10;
+/// By this long after a commit, the replicas have heard of it, and the last of them has its parts.
+const AFTER_COMMIT: Duration = Duration::from_secs(1);
+
+/// The memory of one step.
+#[derive(Clone, Copy)]
+pub(super) struct Step {
+    /// What it allocates.
+    takes: usize,
+    /// What the write holds at least from its earlier steps.
+    holds: usize,
+}
+
+impl Step {
+    /// Checking a write of `bytes` copies its ids and its edges' attributes, and sorts its rows.
+    pub fn check(request: &WriteRequest, bytes: usize) -> Self {
+        let ends = request.src.len() + request.dst.len();
+        Self { takes: 8 * ends + 64 * request.ids.len() + request.edge_attr.len(), holds: bytes }
+    }
+
+    /// Each id gets an answer and a handle, and may be listed as missing or as close to idle.
+    pub fn resolve(schema: &Schema, write: &Write, bytes: usize) -> Self {
+        let (ids, each) = (write.ids().len(), if schema.drops_idle() { 176 } else { 64 });
+        let takes = each * ids + 96 * ids.min(IDS_AT_A_TIME) + 160 * write.hints().count();
+        Self { takes, holds: bytes }
+    }
+
+    /// Each new node gets a place in two hash tables, and a list of its neighbors.
+    pub fn place(resolved: &Resolved, bytes: usize) -> Self {
+        let takes = 160 * resolved.created.len() + 16 * unborn(resolved);
+        Self { takes, holds: bytes + size_of_val(&resolved.found[..]) }
+    }
+
+    /// The parts are built and then encoded, to a buffer that is copied as it grows.
+    pub fn split(schema: &Schema, write: &Write, resolved: &Resolved, bytes: usize) -> Self {
+        let (ends, rows) = (2 * write.src().len(), write.rows().len() + resolved.zero_rows);
+        let entries = if schema.directed { ends / 2 } else { ends };
+        let data = schema.attr_bytes()
+            + 8 * (usize::from(schema.timed.is_some()) + usize::from(schema.edge_ids));
+        let takes = entries * (56 + 3 * data)
+            + rows * (48 + 3 * schema.row_bytes())
+            + unborn(resolved) * 48
+            + resolved.created.len() * 200
+            + resolved.fading.len() * 48
+            + if schema.drops_idle() { (ends + rows) * 80 } else { 0 }
+            + if write.keeps_rows { ends * 24 } else { 0 };
+        Self { takes, holds: bytes + size_of_val(&resolved.found[..]) }
+    }
+
+    /// A part is encoded for each other server that holds it, and copied to that server's connection.
+    pub fn store(state: &State, split: &Split, me: ServerId) -> Self {
+        let copies = |partition| {
+            let holders = state.placement(partition).into_iter().flat_map(|it| it.holders());
+            2 * holders.filter(|&holder| holder != me).count()
+        };
+        let takes = split.parts.iter().map(|(&at, part)| copies(at) * part.bytes().len()).sum();
+        Self { takes, holds: split.bytes() + size_of_val(&split.unsettled[..]) }
+    }
+
+    /// The nodes that the catalog must settle are copied to commands, and those are encoded.
+    pub fn list(split: &Split) -> Self {
+        let listed = size_of_val(&split.unsettled[..]);
+        Self { takes: 2 * listed, holds: split.bytes() + listed }
+    }
+}
+
+/// How many of a write's ids name a node that it may create.
+fn unborn(resolved: &Resolved) -> usize {
+    resolved.found.iter().filter(|found| found.is_none()).count()
+}
+
+impl Gateway {
+    /// Promises the memory for a step, or says why the write cannot go on.
+    pub(super) async fn room_for(&self, step: Step, deadline: Instant) -> Result<Promise, Error> {
+        let (budget, until) = (self.replicas.budget(), deadline.min(Instant::now() + PATIENCE));
+        let shortage = match budget.promise(&self.ports().disk, step.takes as u64, until).await {
+            Ok(promise) => return Ok(promise),
+            Err(shortage) => shortage,
+        };
+        let (needed, most) = ((step.takes + step.holds) as u64, budget.headroom.most_memory());
+        let never = (needed > most).then_some(Shortage::Never { name: MEMORY, needed, most });
+        Err(self.explain(never.unwrap_or(shortage)).await)
+    }
+
+    /// The error for a write that this server lacks the memory to take. It is final only if no other
+    /// server could take it either.
+    pub(crate) async fn explain(&self, shortage: Shortage) -> Error {
+        let problem = format!("nothing was written: server {}: {shortage}", self.ports().me.server);
+        let (Shortage::Never { needed, .. }, state) = (shortage, self.ports().state()) else {
+            return Error::unavailable(problem);
+        };
+        let Some(&Schema { graph, .. }) = state.schema() else {
+            return Error::unavailable(problem);
+        };
+        let running = state.layout.roster().filter(|(_, server)| server.silent_since.is_none());
+        let ask = |(id, _)| timeout(ANSWER_TIME, self.replicas.ask(graph, id, Capacity));
+        let answers = join_all(Vec::from_iter(running.map(ask))).await;
+        match answers.into_iter().all(|answer| matches!(answer, Ok(Ok(most)) if most < needed)) {
+            true => Error::InvalidArgument(problem),
+            false => Error::unavailable(format!("{problem}, or send it to a larger server")),
+        }
+    }
+}
+
+/// One attempt to store and commit a write. When it is dropped, it tells the replicas what became of
+/// it, so that they keep no room for parts that will never be applied.
+pub(super) struct Attempt {
+    replicas: Arc<Replicas>,
+    graph: GraphId,
+    write: WriteId,
+    holders: Vec<ServerId>,
+    /// As [`Release::decided`], or `None` while a commit is in doubt.
+    pub decided: Option<Epoch>,
+}
+
+impl Attempt {
+    pub fn new(
+        replicas: &Arc<Replicas>,
+        state: &State,
+        graph: GraphId,
+        write: WriteId,
+        split: &Split,
+    ) -> Self {
+        let mut holders = Vec::new();
+        if split.bytes() >= LEAST_RELEASED_BYTES {
+            let placements = split.parts.keys().filter_map(|&it| state.placement(it));
+            holders.extend(placements.flat_map(|placement| placement.holders()));
+            holders.sort_unstable();
+            holders.dedup();
+        }
+        Self { replicas: replicas.clone(), graph, write, holders, decided: Some(Epoch(0)) }
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        let Some(decided) = self.decided.filter(|_| !self.holders.is_empty()) else { return };
+        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
+        let (replicas, holders) = (self.replicas.clone(), std::mem::take(&mut self.holders));
+        let (graph, release) = (self.graph, Release { write: self.write, decided });
+        runtime.spawn(async move {
+            if decided > Epoch(0) {
+                tokio::time::sleep(AFTER_COMMIT).await;
+            }
+            let calls = holders.iter().map(|&holder| replicas.ask(graph, holder, release));
+            timeout(ANSWER_TIME, join_all(calls)).await.ok();
+        });
+    }
+}

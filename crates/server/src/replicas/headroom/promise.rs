@@ -1,0 +1,345 @@
+//! Promises of memory and disk, which a request gets before each step that makes it larger.
+//!
+//! A promise covers what its step *will* allocate, and is dropped when the step ends. What the step
+//! leaves behind then shows in the next measurement, and until that the promise counts as *spent*. So
+//! the free memory is what was last measured, less what is promised and what has been spent since.
+//!
+//! [`Budget::promise`](crate::replicas::Budget::promise) is the way to get one. It measures afresh and
+//! evicts rows before it gives up.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_protocol::limits::NEVER_FITS;
+use tokio::time::Instant;
+
+use super::{DISK, Estimate, Gauge, Headroom, MEMORY, Need};
+
+/// The words in a refusal for lack of memory that will soon be free, by which gateways recognize it.
+pub(crate) const BUSY: &str = "this server is overloaded";
+
+/// Small requests may have this much memory together, however little is free. It comes out of the
+/// reserve. So a full server still passes writes on to others, and applies those that it has stored.
+const ALLOWANCE_BYTES: u64 = 16 << 20;
+/// The allocator may keep what a step frees, so that the step takes more than it holds at any moment.
+/// Unless this many times the promised memory is free, it is told to give freed memory back at once.
+const SLACK: u64 = 4;
+/// Rows leave room for a step that they were in the way of for this long, so that it fits when it is
+/// tried again.
+const WANTED_FOR: Duration = Duration::from_secs(3);
+
+/// What room is asked for, which decides what it must leave free.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Purpose {
+    /// A step of a request, which begins at once and frees its memory again. It may use half of the
+    /// reserve.
+    Request,
+    /// Applying and saving a part that is being stored, if its write is committed. It leaves the whole
+    /// reserve.
+    Stored,
+    /// Applying a committed part now. It may use half of the reserve, and what is promised to stored
+    /// parts, since those may be waiting behind it.
+    Committed,
+}
+
+/// Why room was not promised.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+pub(crate) enum Shortage {
+    /// Other requests have the room for now.
+    #[error("{BUSY} with writes: send this one again later, or to another")]
+    Busy,
+    /// Feature rows have it, and must be evicted first.
+    #[error("{BUSY}, and is freeing memory: send the write again later")]
+    Rows,
+    /// The replicas have it.
+    #[error("{0}")]
+    Full(String),
+    /// The server is too small.
+    #[error(
+        "{name} {NEVER_FITS}, which needs {} MiB where {} MiB can be had: split the write",
+        needed.div_ceil(1 << 20),
+        most >> 20
+    )]
+    Never { name: &'static str, needed: u64, most: u64 },
+}
+
+/// Room that nothing else is given until this is dropped.
+#[must_use]
+pub(crate) struct Promise {
+    headroom: Arc<Headroom>,
+    need: Need,
+    account: Account,
+}
+
+#[derive(Clone, Copy)]
+enum Account {
+    Steps,
+    Allowance,
+    Stored,
+}
+
+/// What has been promised.
+pub(super) struct Ledger {
+    /// The memory of the steps that are under way, and how much of that came from the allowance.
+    steps: u64,
+    allowed: u64,
+    stored: Need,
+    /// The memory of all the steps that have ever ended, and of those that the last measurement saw.
+    ended: u64,
+    measured: u64,
+    /// The memory that could be had at the last measurement without evicting a row.
+    at_hand: u64,
+    /// The largest step that rows were in the way of lately, and when.
+    wanted: Option<(u64, Instant)>,
+}
+
+impl Default for Ledger {
+    fn default() -> Self {
+        let stored = Need::default();
+        Self {
+            steps: 0,
+            allowed: 0,
+            stored,
+            ended: 0,
+            measured: 0,
+            at_hand: u64::MAX,
+            wanted: None,
+        }
+    }
+}
+
+impl Ledger {
+    pub fn promised(&self) -> Need {
+        Need { memory: self.steps + self.stored.memory, ..self.stored }
+    }
+
+    /// The memory that may have been taken since the last measurement, or is about to be.
+    fn unmeasured(&self) -> u64 {
+        self.steps + (self.ended - self.measured)
+    }
+
+    fn wanted(&self) -> u64 {
+        self.wanted.filter(|(_, when)| when.elapsed() < WANTED_FOR).map_or(0, |(bytes, _)| bytes)
+    }
+}
+
+impl Headroom {
+    /// Takes a new measurement of memory, which gives its gauge and how much can be had without
+    /// evicting a row.
+    pub(in crate::replicas) fn measure_memory(
+        &self,
+        measure: impl FnOnce() -> Option<(Gauge, u64)>,
+    ) {
+        let ended = self.0.lock().ledger.ended;
+        let Some((gauge, at_hand)) = measure() else { return };
+        let Estimate { memory, ledger, .. } = &mut *self.0.lock();
+        (*memory, ledger.at_hand, ledger.measured) = (gauge, at_hand, ended);
+    }
+
+    /// The memory that feature rows must leave free for requests and writes.
+    pub(in crate::replicas) fn promised_memory(&self) -> u64 {
+        let ledger = &self.0.lock().ledger;
+        ledger.promised().memory + ledger.wanted()
+    }
+
+    /// Whether the allocator must not keep freed memory, if a step of this size is to begin.
+    pub(in crate::replicas) fn is_tight(&self, bytes: u64) -> bool {
+        self.0.lock().is_tight(bytes)
+    }
+
+    /// Whether a step is waiting for rows to leave memory.
+    pub(in crate::replicas) fn wants_rows_gone(&self) -> bool {
+        self.0.lock().ledger.wanted() > 0
+    }
+
+    /// The memory that is free for writes, as last measured.
+    pub(crate) fn free_memory(&self) -> u64 {
+        self.0.lock().memory.free
+    }
+
+    /// No write that needs more memory than this will ever fit.
+    pub(crate) fn most_memory(&self) -> u64 {
+        self.0.lock().memory.most
+    }
+
+    /// Gives the answer if it is beyond doubt without a fresh measurement of memory.
+    pub(in crate::replicas) fn promise_at_once(
+        self: &Arc<Self>,
+        need: Need,
+        purpose: Purpose,
+    ) -> Option<Result<Promise, Shortage>> {
+        let estimate = &mut *self.0.lock();
+        if let Err(shortage) = estimate.check_disk(need.disk) {
+            return Some(Err(shortage));
+        }
+        let account = match estimate.allowance(need.memory) {
+            Some(allowance) if purpose == Purpose::Request => allowance,
+            _ if estimate.is_tight(need.memory) => return None,
+            _ => estimate.check_memory(need.memory, purpose).ok()?,
+        };
+        Some(Ok(self.record(estimate, need, account)))
+    }
+
+    /// Gives the answer just after a measurement of memory.
+    pub(in crate::replicas) fn promise(
+        self: &Arc<Self>,
+        need: Need,
+        purpose: Purpose,
+    ) -> Result<Promise, Shortage> {
+        let estimate = &mut *self.0.lock();
+        estimate.check_disk(need.disk)?;
+        let allowance = estimate.allowance(need.memory).filter(|_| purpose != Purpose::Stored);
+        let account = estimate.check_memory(need.memory, purpose).or_else(|it| allowance.ok_or(it));
+        if matches!(account, Err(Shortage::Rows)) && need.memory >= estimate.ledger.wanted() {
+            estimate.ledger.wanted = Some((need.memory, Instant::now()));
+        }
+        Ok(self.record(estimate, need, account?))
+    }
+
+    fn record(self: &Arc<Self>, estimate: &mut Estimate, need: Need, account: Account) -> Promise {
+        let ledger = &mut estimate.ledger;
+        match account {
+            Account::Steps => ledger.steps += need.memory,
+            Account::Allowance => {
+                ledger.steps += need.memory;
+                ledger.allowed += need.memory;
+            }
+            Account::Stored => {
+                ledger.stored.memory += need.memory;
+                ledger.stored.disk += need.disk;
+            }
+        }
+        Promise { headroom: self.clone(), need, account }
+    }
+}
+
+impl Drop for Promise {
+    fn drop(&mut self) {
+        let (Estimate { ledger, disk, .. }, need) = (&mut *self.headroom.0.lock(), self.need);
+        match self.account {
+            Account::Stored => {
+                // The part's memory is spent by the step that applies it.
+                ledger.stored.memory -= need.memory;
+                ledger.stored.disk -= need.disk;
+                disk.free = disk.free.saturating_sub(need.disk);
+                return;
+            }
+            Account::Allowance => ledger.allowed -= need.memory,
+            Account::Steps => {}
+        }
+        ledger.steps -= need.memory;
+        ledger.ended += need.memory;
+    }
+}
+
+impl Estimate {
+    fn allowance(&self, bytes: u64) -> Option<Account> {
+        (self.ledger.allowed + bytes <= ALLOWANCE_BYTES).then_some(Account::Allowance)
+    }
+
+    fn is_tight(&self, bytes: u64) -> bool {
+        let room = self.memory.free.saturating_sub(self.memory.reserve).min(self.ledger.at_hand);
+        SLACK * (bytes + self.ledger.unmeasured()) > room
+    }
+
+    fn check_disk(&self, bytes: u64) -> Result<(), Shortage> {
+        if bytes == 0 {
+            return Ok(());
+        }
+        let free = self.disk.free.saturating_sub(self.ledger.stored.disk);
+        Gauge { free, ..self.disk }.check(DISK, bytes, self.disk.reserve)
+    }
+
+    fn check_memory(&self, bytes: u64, purpose: Purpose) -> Result<Account, Shortage> {
+        let (Self { memory, ledger, .. }, unmeasured) = (self, self.ledger.unmeasured());
+        let opening = || {
+            let claims = self.claims.iter().filter_map(|claim| claim.upgrade());
+            claims.filter(|claim| claim.is_opening).map(|claim| claim.memory).sum::<u64>()
+        };
+        let (kept, taken) = match purpose {
+            Purpose::Request => (memory.reserve / 2, ledger.stored.memory + opening()),
+            Purpose::Stored => (memory.reserve, ledger.stored.memory),
+            Purpose::Committed => (memory.reserve / 2, 0),
+        };
+        // What the steps under way have allocated so far is missing from the measurement, and will be
+        // free again.
+        let free = memory.free.saturating_add(ledger.steps - ledger.allowed);
+        Gauge { free, ..*memory }.check(MEMORY, bytes, kept)?;
+        if memory.free < bytes + kept + taken + unmeasured {
+            return Err(Shortage::Busy);
+        }
+        match purpose {
+            Purpose::Stored => Ok(Account::Stored),
+            _ if ledger.at_hand < bytes + unmeasured => Err(Shortage::Rows),
+            _ => Ok(Account::Steps),
+        }
+    }
+}
+
+impl Gauge {
+    fn check(self, name: &'static str, bytes: u64, kept: u64) -> Result<(), Shortage> {
+        self.require(name, bytes + kept).map_err(|full| match bytes > self.most {
+            true => Shortage::Never { name, needed: bytes, most: self.most },
+            false => Shortage::Full(full),
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MIB: u64 = 1 << 20;
+
+    fn measure(headroom: &Headroom, free_mib: u64, at_hand_mib: u64) {
+        let gauge = Gauge::new(1000 * MIB, 100 * MIB, free_mib * MIB, 100 * MIB);
+        headroom.measure_memory(|| Some((gauge, at_hand_mib * MIB)));
+    }
+
+    fn ask(headroom: &Arc<Headroom>, mib: u64, purpose: Purpose) -> Result<Promise, Shortage> {
+        headroom.promise(Need { disk: 0, memory: mib * MIB }, purpose)
+    }
+
+    #[test]
+    fn a_step_holds_its_room_until_a_measurement_that_began_after_its_end() {
+        let headroom = Arc::default();
+        measure(&headroom, 500, 500);
+        let first = ask(&headroom, 300, Purpose::Request).unwrap();
+        assert_eq!(ask(&headroom, 300, Purpose::Request).err(), Some(Shortage::Busy));
+        let gauge = headroom.0.lock().memory;
+        headroom.measure_memory(|| Some((gauge, 500 * MIB)).inspect(|_| drop(first)));
+        assert_eq!(ask(&headroom, 300, Purpose::Request).err(), Some(Shortage::Busy));
+        measure(&headroom, 500, 500);
+        assert!(ask(&headroom, 300, Purpose::Request).is_ok());
+    }
+
+    #[test]
+    fn a_stored_part_keeps_its_room_from_all_but_committed_ones() {
+        let headroom = Arc::default();
+        measure(&headroom, 500, 500);
+        let _stored = ask(&headroom, 300, Purpose::Stored).unwrap();
+        measure(&headroom, 500, 500);
+        assert_eq!(ask(&headroom, 200, Purpose::Stored).err(), Some(Shortage::Busy));
+        assert_eq!(ask(&headroom, 200, Purpose::Request).err(), Some(Shortage::Busy));
+        assert!(ask(&headroom, 300, Purpose::Committed).is_ok());
+    }
+
+    #[test]
+    fn a_refusal_says_what_has_the_room() {
+        let headroom = Arc::default();
+        measure(&headroom, 500, 100);
+        assert_eq!(ask(&headroom, 200, Purpose::Request).err(), Some(Shortage::Rows));
+        assert_eq!(headroom.promised_memory(), 200 * MIB);
+        assert!(matches!(ask(&headroom, 700, Purpose::Stored), Err(Shortage::Full(_))));
+        assert!(matches!(ask(&headroom, 900, Purpose::Stored), Err(Shortage::Never { .. })));
+    }
+
+    #[test]
+    fn a_full_server_stores_nothing_and_serves_a_few_small_requests() {
+        let headroom = Arc::default();
+        measure(&headroom, 0, 0);
+        assert!(matches!(ask(&headroom, 1, Purpose::Stored), Err(Shortage::Full(_))));
+        let granted = Vec::from_iter((0..20).flat_map(|_| ask(&headroom, 1, Purpose::Request)));
+        assert_eq!(granted.len() as u64, ALLOWANCE_BYTES / MIB);
+    }
+}

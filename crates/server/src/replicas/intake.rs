@@ -1,0 +1,246 @@
+//! Charges each gRPC message to the server's budget before its bytes are read.
+//!
+//! gRPC's decoder gathers a whole message before anything sees it. But a message begins with its length.
+//! So the bodies of writes, and of the [lines](super::line) between servers, pass through a [`Reader`]
+//! first. A message that gets no promise of memory is read and thrown away piece by piece. It does not
+//! wait for room, because the connection would buffer megabytes of it meanwhile.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::SeqCst;
+use std::time::Duration;
+
+use bytes::{BufMut, Bytes};
+use futures::stream::try_unfold;
+use http_body_util::{BodyExt, StreamBody};
+use hyper::body::Frame;
+use parking_lot::Mutex;
+use shoal_protocol::Error;
+use shoal_protocol::limits::{MAX_MESSAGE_BYTES, MAX_WRITE_BYTES, MAX_WRITE_MESSAGE_BYTES};
+use tokio::time::{Instant, timeout};
+use tonic::Status;
+use tonic::body::Body;
+
+use super::headroom::{Promise, Shortage};
+use super::{Budget, Disk, Threads};
+
+/// A message begins with a byte of flags, and four for its length.
+const HEAD_BYTES: usize = 5;
+/// The most bytes that the number of a line's message takes, with its tag.
+const NUMBER_BYTES: usize = 11;
+/// A message up to this size is of no concern by itself. On a line it is not even charged, since a line
+/// reads one message at a time.
+const SMALL_BYTES: usize = 256 << 10;
+/// A sender that stops for this long in the middle of a message loses the room that it was promised.
+const STALL: Duration = Duration::from_secs(10);
+/// The large writes that are arriving at one moment may have the free memory divided by this. The rest
+/// is for the writes that have arrived, which would otherwise never finish in a crowd.
+const ARRIVING_SHARE: u64 = 16;
+
+/// Admits the messages that reach a server.
+#[derive(Clone)]
+pub(crate) struct Intake {
+    budget: Arc<Budget>,
+    disk: Arc<dyn Disk>,
+    /// The bytes of the large writes that are arriving.
+    arriving: Arc<AtomicUsize>,
+}
+
+/// The room of a write that is arriving.
+struct Arrival {
+    _room: Promise,
+    bytes: usize,
+    arriving: Arc<AtomicUsize>,
+}
+
+impl Drop for Arrival {
+    fn drop(&mut self) {
+        self.arriving.fetch_sub(self.bytes, SeqCst);
+    }
+}
+
+/// The room that a line's message was promised, if it needed any, or why it was thrown away.
+pub(super) type Admission = Result<Option<Promise>, Shortage>;
+
+/// Holds the [`Admission`] of the message that a line's decoder has just given.
+#[derive(Clone, Default)]
+pub(super) struct Admissions(Arc<Mutex<Option<Admission>>>);
+
+impl Admissions {
+    pub fn take(&self) -> Admission {
+        self.0.lock().take().unwrap_or(Ok(None))
+    }
+}
+
+/// Why the body of a write was not read.
+pub(crate) enum Unread {
+    Short(Shortage),
+    Failed(Status),
+}
+
+impl From<Status> for Unread {
+    fn from(status: Status) -> Self {
+        Self::Failed(status)
+    }
+}
+
+impl Intake {
+    pub fn new(budget: Arc<Budget>) -> Self {
+        let disk: Arc<dyn Disk> = Arc::new(Threads);
+        budget.divide(&*disk);
+        Self { budget, disk, arriving: Arc::default() }
+    }
+
+    /// Admits the one message of a write. The new body holds its room until it has been decoded.
+    pub async fn write(&self, body: Body) -> Result<Body, Unread> {
+        let mut reader = Reader::new(body);
+        let Some((head, length)) = reader.head().await? else { return Ok(Body::empty()) };
+        let room = match self.admit_write(length).await {
+            Ok(room) => room,
+            Err(refusal) => {
+                reader.drain().await?;
+                return Err(refusal);
+            }
+        };
+        let pass = |(mut reader, head, room): (Reader, Option<Bytes>, _)| async move {
+            let piece = match head {
+                None if reader.left == 0 => return reader.drain().await.map(|()| None),
+                None => reader.piece().await?,
+                Some(head) => head,
+            };
+            Ok(Some((Frame::data(piece), (reader, None, room))))
+        };
+        Ok(Body::new(StreamBody::new(try_unfold((reader, Some(head), room), pass))))
+    }
+
+    /// Reads a body to its end and keeps none of it, so that the sender gets the answer and no reset.
+    pub async fn discard(body: Body) {
+        Reader::new(body).drain().await.ok();
+    }
+
+    async fn admit_write(&self, length: usize) -> Result<Arrival, Unread> {
+        if length > MAX_WRITE_MESSAGE_BYTES {
+            let problem = format!(
+                "a write of {length} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
+            );
+            return Err(Status::from(Error::InvalidArgument(problem)).into());
+        }
+        // The decoder gathers the message, and copies its numbers to arrays that grow by doubling.
+        let room = self.budget.promise(&self.disk, 3 * length as u64, Instant::now()).await;
+        let bytes = if length > SMALL_BYTES { length } else { 0 };
+        let _room = room.map_err(Unread::Short)?;
+        let others = self.arriving.fetch_add(bytes, SeqCst);
+        let arrival = Arrival { _room, bytes, arriving: self.arriving.clone() };
+        let share = (self.budget.headroom.free_memory() / ARRIVING_SHARE) as usize;
+        let fits = bytes == 0 || others == 0 || others + bytes <= share.min(MAX_MESSAGE_BYTES);
+        if fits { Ok(arrival) } else { Err(Unread::Short(Shortage::Busy)) }
+    }
+
+    /// Admits each message of a line in turn. Of one that is refused only the number is passed on, so
+    /// that its caller can be told.
+    pub(super) fn line(&self, body: Body) -> (Body, Admissions) {
+        let admissions = Admissions::default();
+        let pass = |(mut reader, intake, admissions): (Reader, Self, Admissions)| async move {
+            let frame = match reader.left {
+                0 => intake.begin_message(&mut reader, &admissions).await?,
+                _ => Some(Frame::data(reader.piece().await?)),
+            };
+            Ok::<_, Status>(frame.map(|frame| (frame, (reader, intake, admissions))))
+        };
+        let frames = try_unfold((Reader::new(body), self.clone(), admissions.clone()), pass);
+        (Body::new(StreamBody::new(frames)), admissions)
+    }
+
+    async fn begin_message(
+        &self,
+        reader: &mut Reader,
+        admissions: &Admissions,
+    ) -> Result<Option<Frame<Bytes>>, Status> {
+        let Some((mut head, length)) = reader.head().await? else {
+            return Ok(reader.trailers.take());
+        };
+        let admission = match length > SMALL_BYTES {
+            // The decoder gathers the message, and the parts are copied out of it.
+            true => {
+                self.budget.promise(&self.disk, 2 * length as u64, Instant::now()).await.map(Some)
+            }
+            false => Ok(None),
+        };
+        if admission.is_err() {
+            let mut start = Vec::new();
+            while reader.left > 0 {
+                start.extend(reader.piece().await?.iter().take(NUMBER_BYTES - start.len()));
+            }
+            head = number_alone(&start);
+        }
+        *admissions.0.lock() = Some(admission);
+        Ok(Some(Frame::data(head)))
+    }
+}
+
+/// A whole message with only the first field of the one that has this `start`. That field is a tag and
+/// a number, whose last byte lacks the highest bit.
+fn number_alone(start: &[u8]) -> Bytes {
+    let length = 2 + start.iter().skip(1).take_while(|&&byte| byte >= 0x80).count();
+    let number = &start[..length.min(start.len())];
+    let mut message = vec![0];
+    message.put_u32(number.len() as u32);
+    message.put_slice(number);
+    message.into()
+}
+
+/// Reads a body in pieces that never span two messages.
+struct Reader {
+    body: Body,
+    /// What has arrived and not been given out.
+    unread: Bytes,
+    /// The bytes that are left of the present message.
+    left: usize,
+    trailers: Option<Frame<Bytes>>,
+    has_ended: bool,
+}
+
+impl Reader {
+    fn new(body: Body) -> Self {
+        Self { body, unread: Bytes::new(), left: 0, trailers: None, has_ended: false }
+    }
+
+    /// Up to `most` bytes, or `None` at the end of the body.
+    async fn read(&mut self, most: usize) -> Result<Option<Bytes>, Status> {
+        while self.unread.is_empty() && !self.has_ended {
+            match self.body.frame().await.transpose()?.map(Frame::into_data) {
+                Some(Ok(data)) => self.unread = data,
+                end => (self.trailers, self.has_ended) = (end.and_then(Result::err), true),
+            }
+        }
+        Ok(Some(self.unread.split_to(most.min(self.unread.len()))).filter(|it| !it.is_empty()))
+    }
+
+    /// Begins the next message, and returns its head and its length.
+    async fn head(&mut self) -> Result<Option<(Bytes, usize)>, Status> {
+        let mut head = Vec::with_capacity(HEAD_BYTES);
+        while head.len() < HEAD_BYTES {
+            let Some(piece) = self.read(HEAD_BYTES - head.len()).await? else { return Ok(None) };
+            head.put(piece);
+        }
+        self.left = u32::from_be_bytes([head[1], head[2], head[3], head[4]]) as usize;
+        Ok(Some((head.into(), self.left)))
+    }
+
+    /// The next piece of the present message.
+    async fn piece(&mut self) -> Result<Bytes, Status> {
+        let piece = timeout(STALL, self.read(self.left)).await.map_err(|_| broken_off())??;
+        let piece = piece.ok_or_else(broken_off)?;
+        self.left -= piece.len();
+        Ok(piece)
+    }
+
+    async fn drain(&mut self) -> Result<(), Status> {
+        while timeout(STALL, self.read(usize::MAX)).await.map_err(|_| broken_off())??.is_some() {}
+        Ok(())
+    }
+}
+
+fn broken_off() -> Status {
+    Error::unavailable("the message stopped arriving before its end").into()
+}

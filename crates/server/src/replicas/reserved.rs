@@ -1,0 +1,116 @@
+//! Keeps room for each stored part, so that a write which is acknowledged can be applied, saved and
+//! loaded again.
+//!
+//! A server gives a receipt only for parts whose [cost](Cost) it can promise. It keeps the promise until
+//! they have been applied, until their gateway says that they will not be, or until they are too old to
+//! be committed. The follower asks for the memory again when it applies a part. So a promise that was
+//! lost in a restart, or never made because the part was fetched, can delay a replica but not kill it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use shoal_catalog::{Time, WriteId};
+use shoal_graph::Cost;
+use shoal_types::PartitionId;
+use tokio::time::Instant;
+
+use super::headroom::{Need, Promise, Purpose, Shortage};
+use super::messages::Release;
+use super::{PartName, Replicas, SealedPart};
+
+/// Counting the items of more bytes of parts than this would hold up the other tasks of the thread.
+const INLINE_BYTES: usize = 1 << 20;
+
+/// The promises for the parts of each write. The parts that came in one call share one.
+#[derive(Default)]
+pub(super) struct Reserved(Mutex<BTreeMap<WriteId, Parts>>);
+
+#[derive(Default)]
+struct Parts {
+    promises: BTreeMap<PartitionId, Arc<Promise>>,
+    /// Whether the gateway is done with the write. A part that arrives after that keeps no room.
+    is_released: bool,
+}
+
+impl Reserved {
+    /// Ends the promise for a part that has been applied, or could not be stored.
+    pub fn end(&self, PartName { write, partition }: PartName) {
+        let mut writes = self.0.lock();
+        let Some(parts) = writes.get_mut(&write) else { return };
+        parts.promises.remove(&partition);
+        if parts.promises.is_empty() && !parts.is_released {
+            writes.remove(&write);
+        }
+    }
+
+    /// Ends the promises for the writes that began before the `fence`, and can no longer be committed.
+    pub fn expire(&self, fence: Time) {
+        let mut writes = self.0.lock();
+        *writes = writes.split_off(&WriteId { begun: fence, nonce: 0 });
+    }
+}
+
+impl Replicas {
+    /// Promises room to the parts of new writes, unless they would cut into a reserve.
+    pub(super) async fn reserve(&self, parts: &[(PartName, SealedPart)]) -> Result<(), Shortage> {
+        let (mut by_write, mut need) = (BTreeMap::<_, Vec<_>>::new(), Need::default());
+        // A part that is here already has its promise, or was fetched and may have been applied.
+        let new = Vec::from_iter(parts.iter().filter(|it| !self.parts.contains(it.0)).cloned());
+        let mut passing = 0;
+        for (cost, (name, _)) in self.costs(new.clone()).await.into_iter().zip(&new) {
+            need.disk += cost.disk;
+            need.memory += cost.lasting_memory;
+            // If memory is short, the parts are applied one after another.
+            passing = passing.max(cost.passing_memory);
+            by_write.entry(name.write).or_default().push(name.partition);
+        }
+        let bytes: u64 = parts.iter().map(|(_, part)| part.bytes().len() as u64).sum();
+        let need = Need { disk: need.disk + bytes, memory: need.memory + passing };
+        let promise =
+            self.budget.promise_for(Purpose::Stored, &self.ports.disk, need, Instant::now());
+        let promise = Arc::new(promise.await?);
+        for (write, partitions) in by_write {
+            // A replica that is being opened or copied will not apply the part soon.
+            let served = partitions.into_iter().filter(|&it| self.serving(it).is_some());
+            let served = Vec::from_iter(served.map(|partition| (partition, promise.clone())));
+            let mut writes = self.reserved.0.lock();
+            let parts = writes.entry(write).or_default();
+            if !parts.is_released {
+                parts.promises.extend(served);
+            }
+        }
+        Ok(())
+    }
+
+    async fn costs(&self, parts: Vec<(PartName, SealedPart)>) -> Vec<Cost> {
+        let Some(&schema) = self.ports.state().schema() else { return Vec::new() };
+        let bytes: usize = parts.iter().map(|(_, part)| part.bytes().len()).sum();
+        let replicas = Vec::from_iter(parts.iter().map(|(name, _)| self.serving(name.partition)));
+        let job = move || {
+            let costs = parts.iter().zip(replicas).map(|((_, part), replica)| match replica {
+                Some(replica) => replica.cost_of(part.bytes()),
+                None => Cost::of(part.bytes(), &schema, u64::MAX),
+            });
+            costs.collect()
+        };
+        if bytes <= INLINE_BYTES { job() } else { self.ports.disk.run(job).await }
+    }
+
+    /// Ends the promises for a write, but for those of its parts that are committed and not yet applied.
+    pub(super) fn release(&self, Release { write, decided }: Release) {
+        let state = self.ports.state();
+        if state.newest() < decided {
+            return;
+        }
+        let record = state.log.record(decided);
+        let is_committed = record.is_some_and(|it| it.writes.iter().any(|it| it.write == write));
+        let is_due = |&partition: &PartitionId| {
+            is_committed && self.serving(partition).is_some_and(|it| it.applied() < decided)
+        };
+        let mut writes = self.reserved.0.lock();
+        let parts = writes.entry(write).or_default();
+        parts.is_released = true;
+        parts.promises.retain(|partition, _| is_due(partition));
+    }
+}

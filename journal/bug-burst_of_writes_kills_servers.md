@@ -1,0 +1,15 @@
+# A burst of ordinary writes killed small servers
+
+**Status:** fixed
+
+**How it showed.** 96 writers sent writes of 1 MiB to servers of 500 MiB, and the kernel killed all three.
+
+**Cause.** A gateway counted only the bytes on the wire, and each write grows many times over. Feature rows counted as free memory, but left only at the next half-second tick.
+
+**Fix.** Every step is promised its memory first, and rows are evicted before the step begins. A gateway with little memory takes fewer writes at a time. See [the budget](budget.md).
+
+**Test.** `python/tests/regressions/test_budget.py::test_a_crowd_of_writers_is_held_back[small]`. Without the fix the servers pass their limit.
+
+**Cost.** A small server refuses a crowd as overloaded sooner.
+
+**Review.** Not yet reviewed.

@@ -1,0 +1,15 @@
+# A legal write could never be stored, and was told to try again
+
+**Status:** fixed
+
+**How it showed.** 32 MiB of edges between new nodes became parts of over 256 MiB, which is more than a message between servers could hold.
+
+**Cause.** The limit on those messages was four times a write's, and parts can be over ten times.
+
+**Fix.** The limit is sixteen times. That is safe now that a message is charged before it is read. The write commits on servers that have room. See [the budget](budget.md).
+
+**Test.** `crates/server/src/replicas/line.rs::a_line_carries_parts_that_are_many_times_as_large_as_their_write`. With the old limit the line breaks.
+
+**Cost.** None. A server of an earlier release still refuses such a message.
+
+**Review.** Not yet reviewed.

@@ -1,0 +1,15 @@
+# One write that creates its nodes killed every server
+
+**Status:** fixed
+
+**How it showed.** 32 MB of edges with `create_missing` went to servers of 1 GB.
+
+**Cause.** Placing and splitting take some 400 bytes for each new node, and only the rows of zeros were counted.
+
+**Fix.** Those steps are charged once the look-up has shown how many nodes are new. See [the budget](budget.md).
+
+**Test.** `python/tests/regressions/test_budget.py::test_a_write_that_can_never_fit_is_refused_for_good[missing nodes]`. Without the fix it is not refused.
+
+**Cost.** None beyond the budget's.
+
+**Review.** Not yet reviewed.

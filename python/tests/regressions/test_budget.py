@@ -1,0 +1,158 @@
+"""No legal write takes a server past its memory or its disk.
+
+The servers are given `ulimit -m`, which Shoal reads and the kernel does not enforce. So a test can
+see afterwards how far each has gone.
+"""
+
+import resource
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import eventually
+from hazards import small_disks
+
+MIB = 1 << 20
+
+
+def limited(cluster, *mebibytes, limit="rss"):
+    """Starts the servers, each with the next of these limits."""
+    for wrapper, size in zip(cluster.wrappers, mebibytes, strict=True):
+        wrapper += ["prlimit", "--core=0", f"--{limit}={size * MIB}:unlimited"]
+    return cluster.up()
+
+
+def peak_mib(cluster, server):
+    """The most memory that a server has held, without the pages of its program."""
+    lines = Path(f"/proc/{cluster.processes[server].pid}/status").read_text().splitlines()
+    kib = {line.split()[0]: int(line.split()[1]) for line in lines if line.endswith("kB")}
+    return (kib["VmHWM:"] - kib["RssFile:"]) >> 10
+
+
+def assert_within(cluster, mebibytes):
+    assert max(peak_mib(cluster, server) for server in cluster.all) <= mebibytes
+
+
+def rows(first, count, dim=1):
+    return {"ids": np.arange(first, first + count), "x": np.ones((count, dim), np.float32)}
+
+
+def edges(count, nodes):
+    src, dst = np.random.default_rng(0).integers(nodes, size=(2, count))
+    return {"src": src, "dst": dst}
+
+
+def is_acknowledged(graph, **write):
+    with suppress(shoal.Unavailable, shoal.WriteInDoubt):
+        return graph.write(**write) is not None
+    return False
+
+
+def fill(write, most):
+    """Calls `write` with 1, 2 and so on, until memory is full. Returns how often it succeeded."""
+    for count in range(most):
+        try:
+            write(count + 1)
+        except shoal.Unavailable as error:
+            if "memory is nearly full" in str(error):
+                return count
+            raise
+    pytest.fail("no write was refused")
+
+
+def new_pairs(count):
+    return {"src": np.arange(count), "dst": np.arange(count) + count, "create_missing": True}
+
+
+@pytest.mark.parametrize(
+    ("limit", "write"),
+    [
+        pytest.param(500, lambda: edges(4_000_000, 1000), id="edges"),
+        pytest.param(700, lambda: new_pairs(1_400_000), id="missing nodes"),
+        pytest.param(600, lambda: rows(1000, 3_000_000), id="new nodes"),
+    ],
+)
+def test_a_write_that_can_never_fit_is_refused_for_good(servers, limit, write):
+    cluster = limited(servers(3), limit, limit, limit).load(1000, 1000, 1)
+    graph = cluster.connect()
+    with pytest.raises(shoal.InvalidArgument, match=r"memory is too small .* split the write"):
+        graph.write(**write())
+    graph.write(src=[1], dst=[2])
+    assert_within(cluster, limit)
+
+
+@pytest.mark.isolated
+def test_a_write_that_its_replicas_could_not_save_is_refused(servers):
+    cluster = servers(3)
+    small_disks(cluster, 120)
+    graph = cluster.up().load(1000, 1000, 1).connect()
+    with pytest.raises(shoal.InvalidArgument, match="disk is too small"):
+        graph.write(**rows(1000, 1_200_000))
+    graph.write(**rows(1000, 100_000))
+
+
+def test_the_largest_write_commits_on_servers_that_have_room(servers):
+    cluster = limited(servers(3), 1000, 1000, 1000).load(1000, 1000, 1022)
+    graph, write = cluster.connect(), rows(0, 64 * MIB // 4096, 1022)
+    eventually(lambda: is_acknowledged(graph, **write, key="largest"))
+    assert (graph.features(write["ids"][-1:]).x == 1).all()
+    assert_within(cluster, 1000)
+
+
+@pytest.mark.parametrize(
+    ("writers", "write"),
+    [
+        pytest.param(96, lambda: edges(65_000, 10_000), id="small"),
+        pytest.param(32, lambda: rows(0, 6000, 1024), id="large"),
+    ],
+)
+def test_a_crowd_of_writers_is_held_back(servers, writers, write):
+    cluster = limited(servers(3), 400, 400, 400).load(10_000, 1000, 1024)
+    graphs, write = [cluster.connect(timeout=5, cache_bytes=0) for _ in range(writers)], write()
+    with ThreadPoolExecutor(writers) as pool:
+        list(pool.map(lambda graph: is_acknowledged(graph, **write), graphs))
+    patient = cluster.connect()
+    eventually(lambda: is_acknowledged(patient, src=[1], dst=[2]))
+    assert_within(cluster, 400)
+
+
+def test_a_smaller_server_falls_behind_until_it_has_room(servers):
+    cluster = limited(servers(3), 200, 4000, 4000).load(1000, 1000, 1, "--partitions", 1)
+    graph, write = cluster.connect(), rows(1000, 800_000)
+    eventually(lambda: is_acknowledged(graph, **write, key="large"))
+    eventually(lambda: "until the server has room" in " ".join(cluster.status()["problems"]))
+    assert peak_mib(cluster, 0) <= 200
+
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (4000 * MIB, -1))
+    eventually(cluster.is_healthy)
+    cluster.kill(1)
+    assert graph.features(write["ids"][-1:]).x == 1
+
+
+def test_versions_that_all_double_in_one_write_have_their_room(servers):
+    cluster, ids = limited(servers(1), 350), np.arange(60_000)
+    x = np.zeros((len(ids), 1), np.float32)
+    nodes, edge = {"id": ids, "t": ids * 0, "x": x}, {"src": [0], "dst": [1], "t": [0]}
+    shoal.import_graph(cluster.address, nodes, edge, time="t")
+    graph = cluster.connect()
+
+    def refresh(day):
+        graph.write(ids=ids, x=x, row_time=ids * 0 + day)
+        graph.features([0])
+        assert_within(cluster, 350)
+
+    assert fill(refresh, 200) > 16
+
+
+def test_writes_are_refused_before_an_allocation_fails_under_ulimit_d(servers):
+    cluster = limited(servers(1), 900, limit="data")
+    nodes = {"id": np.arange(100_000), "x": np.zeros((100_000, 1), np.float32)}
+    edge = {"src": [0], "dst": [1], "a": np.zeros((1, 64), np.float32)}
+    shoal.import_graph(cluster.address, nodes, edge, edge_attr="a")
+    graph, write = cluster.connect(), edges(5000, 100_000)
+    fill(lambda _: graph.write(**write, edge_attr=np.ones((5000, 64), np.float32)), 400)
+    assert graph.features([0]).x == 0
