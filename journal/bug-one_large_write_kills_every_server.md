@@ -8,7 +8,7 @@
 
 **Fix.** Each step is charged by its counts (`gateway/room.rs`), and ids are looked up 262,144 at a time. A write that no server could take is refused with `InvalidArgument`. See [the budget](budget.md).
 
-**Test.** `python/tests/regressions/test_budget.py::test_a_write_that_can_never_fit_is_refused_for_good[edges]`. Without the fix it is not refused. `test_the_largest_write_commits_on_servers_that_have_room` guards the other side.
+**Test.** `python/tests/regressions/test_budget.py::test_a_write_that_can_never_fit_is_refused_for_good[edges]`. Without the fix it is not refused for good. `test_the_largest_write_commits_on_servers_that_have_room` guards the other side.
 
 **Cost.** The look-up of a very large write takes several round trips.
 

@@ -8,7 +8,7 @@
 
 **Fix.** Those steps are charged once the look-up has shown how many nodes are new. See [the budget](budget.md).
 
-**Test.** `python/tests/regressions/test_budget.py::test_a_write_that_can_never_fit_is_refused_for_good[missing nodes]`. Without the fix it is not refused.
+**Test.** `python/tests/regressions/test_budget.py::test_a_write_that_can_never_fit_is_refused_for_good[missing nodes]`. Without the fix it is not refused for good.
 
 **Cost.** None beyond the budget's.
 

@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use shoal_protocol::limits::MEMORY_FULL;
+use shoal_protocol::limits::{MEMORY_FULL, NEVER_FITS};
 use shoal_protocol::{Error, ServerId, majority};
 use tonic::Status;
 
@@ -45,9 +45,11 @@ impl Kind {
     fn is_settled_by(self, refusal: &Error) -> bool {
         match (self, refusal) {
             // Another copy may yet succeed: the node may be created a moment later, and the write's
-            // condition may come to hold.
+            // condition may come to hold. And a write that is too large now may have fitted just before.
             (Self::Write { .. }, Error::UnknownNode { .. }) => false,
-            (Self::Write { is_conditional }, Error::InvalidArgument(_)) => !is_conditional,
+            (Self::Write { is_conditional }, Error::InvalidArgument(_)) => {
+                !is_conditional && !never_fits(refusal)
+            }
             _ => true,
         }
     }
@@ -167,6 +169,11 @@ impl Progress {
     }
 }
 
+/// Whether the servers said that they are too small for a write.
+pub(crate) fn never_fits(error: &Error) -> bool {
+    error.to_string().contains(NEVER_FITS)
+}
+
 pub(crate) fn never_connected(status: &Status) -> bool {
     std::iter::successors(std::error::Error::source(status), |error| error.source())
         .any(|error| error.is::<tonic::ConnectError>())
@@ -199,6 +206,17 @@ mod tests {
             progress.failed(SECOND, "second", &Status::unknown("keep-alive timed out"), now);
             assert_eq!(progress.conclude(2, HOUR).in_doubt, has_copy);
         }
+    }
+
+    #[test]
+    fn a_write_that_is_too_large_is_not_sent_again_and_waits_for_its_other_copy() {
+        let (began, refusal) = (Instant::now(), Error::InvalidArgument(NEVER_FITS.into()).into());
+        let (mut progress, at) = (write(began), began + WAIT_AFTER_REFUSAL);
+        progress.sent(SECOND);
+        progress.failed(FIRST, "first", &refusal, at);
+        assert!(!progress.wants_copy(at) && !progress.is_over(at));
+        progress.failed(SECOND, "second", &refusal, at);
+        assert!(progress.is_over(at) && !progress.conclude(2, HOUR).in_doubt);
     }
 
     #[test]

@@ -13,7 +13,7 @@ use shoal_types::{Epoch, Position, Time, Timed};
 use crate::control::Plan;
 use crate::options::Deadline;
 use crate::process::lock;
-use crate::progress::Failed;
+use crate::progress::{Failed, never_fits};
 use crate::snapshot::checked_name;
 use crate::write_router::Trip;
 use crate::{Call, Client, Mark};
@@ -216,7 +216,7 @@ impl Client {
                 // Every server refuses an invalid write that has no condition. After the other refusals
                 // below, an attempt through another server that got no answer may yet be committed, unless
                 // it can be withdrawn.
-                Error::InvalidArgument(_) if !is_conditional => error,
+                Error::InvalidArgument(_) if !is_conditional && !never_fits(&error) => error,
                 Error::Unavailable { .. }
                 | Error::UnknownNode { .. }
                 | Error::InvalidArgument(_)

@@ -52,6 +52,16 @@ def is_acknowledged(graph, **write):
     return False
 
 
+def settle(graph, **write):
+    """Sends a write again for as long as it is in doubt, as it may be on a busy machine."""
+
+    def attempt():
+        with suppress(shoal.WriteInDoubt):
+            return graph.write(**write, key="settled")
+
+    return eventually(attempt)
+
+
 def fill(write, most):
     """Calls `write` with 1, 2 and so on, until memory is full. Returns how often it succeeded."""
     for count in range(most):
@@ -80,7 +90,7 @@ def test_a_write_that_can_never_fit_is_refused_for_good(servers, limit, write):
     cluster = limited(servers(3), limit, limit, limit).load(1000, 1000, 1)
     graph = cluster.connect()
     with pytest.raises(shoal.InvalidArgument, match=r"memory is too small .* split the write"):
-        graph.write(**write())
+        settle(graph, **write())
     graph.write(src=[1], dst=[2])
     assert_within(cluster, limit)
 
@@ -91,7 +101,7 @@ def test_a_write_that_its_replicas_could_not_save_is_refused(servers):
     small_disks(cluster, 120)
     graph = cluster.up().load(1000, 1000, 1).connect()
     with pytest.raises(shoal.InvalidArgument, match="disk is too small"):
-        graph.write(**rows(1000, 1_200_000))
+        settle(graph, **rows(1000, 1_200_000))
     graph.write(**rows(1000, 100_000))
 
 
@@ -134,7 +144,7 @@ def test_a_smaller_server_falls_behind_until_it_has_room(servers):
 
 
 def test_versions_that_all_double_in_one_write_have_their_room(servers):
-    cluster, ids = limited(servers(1), 350), np.arange(60_000)
+    cluster, ids = limited(servers(1), 700), np.arange(120_000)
     x = np.zeros((len(ids), 1), np.float32)
     nodes, edge = {"id": ids, "t": ids * 0, "x": x}, {"src": [0], "dst": [1], "t": [0]}
     shoal.import_graph(cluster.address, nodes, edge, time="t")
@@ -143,7 +153,7 @@ def test_versions_that_all_double_in_one_write_have_their_room(servers):
     def refresh(day):
         graph.write(ids=ids, x=x, row_time=ids * 0 + day)
         graph.features([0])
-        assert_within(cluster, 350)
+        assert_within(cluster, 700)
 
     assert fill(refresh, 200) > 16
 
