@@ -147,16 +147,7 @@ class BaseScenario:
             self.problem("1 the final graph is unreadable", event["message"], True)
         else:
             me.log(op="owners", owners=dict(zip(ids, me.graph.owner(ids).tolist(), strict=True)))
-            # If idle nodes are dropped, the status may still count some: a server of an earlier
-            # release counts a dropped node until compaction frees it. So the count may be as high
-            # as all nodes that ever existed.
-            ends = {
-                node
-                for key in acked | doubted
-                for node in intents[key]["src"] + intents[key]["dst"]
-            }
-            most = len({*written, *me.ids, *ends}) if self.spec.idle else len(ids)
-            if not len(ids) <= (nodes := self.cluster.status().get("nodes", -1)) <= most:
+            if (nodes := self.cluster.status().get("nodes", -1)) != len(ids):
                 self.problem("status counts other nodes", f"{nodes}, not {len(ids)}")
         tags = {"at": me.pins[PIN], "pinned": True}
         if pinned := me.snapshot(PIN, **tags):
