@@ -84,6 +84,10 @@ class Checker:
                 detail += f" [{fault['name']}, load {fault['load']:.0f}]"
         book[what].append(f"{detail} {event['op']} {brief}")
 
+    def owners(self, nodes, epoch):
+        """The partitions that held these nodes at an epoch, with None for any that is not known."""
+        return {self.owner.get(node) for node in nodes}
+
     def frozen(self, call):
         """The seconds of a call during which the audit had frozen the calling client."""
         return sum(overlap(call, e) for e in self.of["freeze"] if e["who"] == call["client"])
@@ -146,7 +150,7 @@ class Checker:
             else:
                 question = read["ids"], read["fanouts"], read["seed"], read["features"]
                 want, nodes = model.sample(*question)
-            self.touched[id(read)] = {self.owner.get(node) for node in nodes}
+            self.touched[id(read)] = self.owners(nodes, read["epoch"])
             if want != read["got"]:
                 what = "1 the final graph" if read.get("final") else "2 an answer"
                 self.note(self.wrong, f"{what} is not what its epoch held", read, f"want {want}")
@@ -271,7 +275,7 @@ class Checker:
                 self.counts["writes beside an outage"] += 1
                 intent = self.intents[write["key"]]
                 nodes = intent["ids"] + intent["dst"] + intent["src"] * (not self.spec.directed)
-                if {self.owner.get(node) for node in nodes} & set(window["partitions"]):
+                if self.owners(nodes, write["epoch"]) & set(window["partitions"]):
                     self.note(self.wrong, "1 a write was acknowledged without a majority", write)
         for trap in self.of["trap"]:
             for read in self.answers:

@@ -8,7 +8,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import asdict
 from pathlib import Path
 
@@ -17,6 +17,7 @@ from clients import PIN, YOUNG, Client
 from model import Spec
 from plans import CAST, RETENTION
 
+import shoal
 from cluster import Cluster, use_keys
 
 
@@ -43,7 +44,9 @@ class BaseScenario:
         self.heal()
         ids = self.me.ids[:300] if self.spec.idle else self.me.ids
         self.owner = dict(zip(ids, self.me.graph.owner(ids).tolist(), strict=True))
-        self.me.log(op="owners", owners=self.owner)
+        self.me.log(op="owners", owners=self.owner, epoch=1)
+        # On a graph that drops idle nodes, a snapshot from the end of each outage of this fault.
+        self.outage_ends = []
         for _ in range(5):
             self.me.write()
         young = self.me.compose(YOUNG, YOUNG * 8, self.rng.choices(self.me.ids, k=8 * len(YOUNG)))
@@ -98,8 +101,21 @@ class BaseScenario:
             finally:
                 fault = {"name": name, "single": self.single, "load": os.getloadavg()[0]}
                 self.me.log(op="fault", t0=began, t1=time.monotonic(), **fault)
+            self.survey_outages()
             time.sleep(1)
         self.finish()
+
+    def log_owners(self, source, ids, epoch):
+        owners = dict(zip(ids, source.owner(ids).tolist(), strict=True))
+        self.me.log(op="owners", owners=owners, epoch=epoch)
+
+    def survey_outages(self):
+        """Records where the nodes lay during an outage, since they may be gone by the end."""
+        while self.outage_ends:
+            snapshot = self.outage_ends.pop()
+            with suppress(shoal.EpochExpired):
+                ids = [node for some in snapshot.ids() for node in some.tolist()]
+                self.log_owners(snapshot, ids, snapshot.epoch)
 
     def stop_clients(self):
         (self.folder / "stop").touch()
@@ -146,7 +162,7 @@ class BaseScenario:
         if batch is None:
             self.problem("1 the final graph is unreadable", event["message"], True)
         else:
-            me.log(op="owners", owners=dict(zip(ids, me.graph.owner(ids).tolist(), strict=True)))
+            self.log_owners(me.graph, ids, batch.epoch)
             if (nodes := self.cluster.status().get("nodes", -1)) != len(ids):
                 self.problem("status counts other nodes", f"{nodes}, not {len(ids)}")
         tags = {"at": me.pins[PIN], "pinned": True}
@@ -184,6 +200,9 @@ class BaseScenario:
         self.single, began = False, time.monotonic()
         yield
         self.me.log(op=op, t0=began, t1=time.monotonic(), partitions=partitions)
+        if self.spec.idle:
+            with suppress(shoal.Unavailable):
+                self.outage_ends.append(self.me.graph.snapshot(timeout=0.5))
 
     def write_to(self, partitions):
         """Writes a row in one of these partitions, until a write is acknowledged."""

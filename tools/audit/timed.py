@@ -1,5 +1,9 @@
 """Promise 10: the clients of a graph with times, and the checker of their record."""
 
+from bisect import bisect_right
+from collections import defaultdict
+from functools import cached_property
+
 from checker import Checker, Highest
 from clients import Client
 from model import digest
@@ -174,6 +178,43 @@ class TimedClient(Client):
 
 
 class TimedChecker(Checker):
+    @cached_property
+    def births(self):
+        """For each node, the epochs in which a write created it, in ascending order."""
+        model, births = TimedModel(self.spec), defaultdict(list)
+        for write in self.order:
+            intent = self.intents[write["key"]]
+            for node in {*intent["ids"], *intent["src"], *intent["dst"]}:
+                if not model.exists(node):
+                    births[node].append(write["epoch"])
+            model.apply(intent)
+        return births
+
+    @cached_property
+    def sightings(self):
+        """For each node, the epochs at which the audit asked for its owner, with the answers."""
+        sightings = defaultdict(list)
+        for survey in (e for e in self.of["owners"] if "epoch" in e):
+            for node, owner in survey["owners"].items():
+                sightings[int(node)].append((survey["epoch"], owner))
+        return sightings
+
+    def owner_at(self, node, epoch):
+        """A node's owner at an epoch, or None if the audit did not ask during that life of it.
+
+        A node that is dropped as idle may be created anew in another partition.
+        """
+        for seen, owner in self.sightings.get(node, ()):
+            births = self.births.get(node, ())
+            if bisect_right(births, seen) == bisect_right(births, epoch):
+                return owner
+        return None
+
+    def owners(self, nodes, epoch):
+        if not self.spec.idle:
+            return super().owners(nodes, epoch)
+        return {self.owner_at(node, epoch) for node in nodes}
+
     def question(self, model, read):
         """Whether a read asks for times before the horizon, and which of its seeds do not exist."""
         options = read.get("options", {})
@@ -190,7 +231,7 @@ class TimedChecker(Checker):
             want, nodes = model.x(read["ids"], times, options.get("dtype")), read["ids"]
         else:
             want, nodes = model.sample(read["ids"], read["fanouts"], read["seed"], options)
-        self.touched[id(read)] = {self.owner.get(node) for node in nodes}
+        self.touched[id(read)] = self.owners(nodes, read["epoch"])
         expired, unknown = self.question(model, read)
         if read.get("future"):
             self.note(self.wrong, "10 an edge is later than its seed", read)
