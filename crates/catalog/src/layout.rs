@@ -91,6 +91,11 @@ impl Layout {
         self.leaders.last().map_or(0, |&(_, leader)| leader)
     }
 
+    /// The random tag of the leader that made this revision, unless that term has been forgotten.
+    pub fn leader_at(&self, revision: u64) -> Option<u64> {
+        self.leaders.iter().rfind(|&&(first, _)| first <= revision).map(|&(_, leader)| leader)
+    }
+
     /// Where a server is reached.
     pub fn address(&self, server: ServerId) -> Option<&str> {
         self.servers.get(&server).map(|server| server.address.as_str())

@@ -50,8 +50,8 @@ impl State {
     /// one whose random tag is `leader`. If so, whoever gave the two numbers follows a different
     /// history.
     pub fn has_diverged(&self, revision: u64, leader: u64) -> bool {
-        let own = self.layout.leaders.iter().rfind(|&&(first, _)| first <= revision);
-        revision <= self.revision && own.is_some_and(|&(_, own)| own != leader)
+        revision <= self.revision
+            && self.layout.leader_at(revision).is_some_and(|own| own != leader)
     }
 
     /// A hash that every member must get for the same log, whichever release it runs.

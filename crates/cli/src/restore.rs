@@ -2,9 +2,12 @@
 
 use std::time::{Duration, Instant};
 
-use anyhow::{Result, bail};
-use shoal_client::admin::{Admin, RestorePlan};
+use anyhow::{Result, anyhow, bail};
+use shoal_client::admin::{
+    Admin, ClusterStatus, GraphStatus, RestorePlan, ServerState, ServerStatus,
+};
 use shoal_protocol::Dialer;
+use shoal_protocol::limits::COMPANION_PREFIX;
 
 use crate::cluster::Cluster;
 
@@ -26,48 +29,92 @@ pub fn run(args: Args) -> Result<()> {
     let dialer = Dialer::new(None, None)?;
     let admin = Admin::new(&args.cluster.addresses, &dialer)?;
     let plan = admin.plan_restore()?;
-    if plan.majority {
-        println!("The catalog has a majority, so the graph stays as it is now.");
-    } else {
-        println!("The catalog starts again from the longest log that is left, on {}.", plan.server);
-        println!("Acknowledged writes that this log lacks are lost for good.");
-        if !plan.silent.is_empty() {
-            println!("These servers do not answer, and may have more: {}.", plan.silent.join(", "));
-        }
+    if plan.answering.is_empty() {
+        bail!(
+            "nothing was changed: the servers run an earlier release, so start them with this one"
+        );
     }
-    println!("The graph gets a new history. Every client must connect again.");
     if !args.yes {
+        describe(&plan, "It would go on from");
         bail!("nothing was changed: run the command again with --yes to restore");
     }
-    Admin::restore(&plan, &dialer)?;
+    let done = Admin::restore(&plan, &dialer).map_err(|error| {
+        let epochs = plan.graphs.iter().map(|it| format!("{:?} at {}", it.name, it.epoch));
+        let epochs = Vec::from_iter(epochs).join(", ");
+        anyhow!("{error}. The plan was to go on from the log on {}, with {epochs}", plan.server)
+    })?;
+    describe(&done, "Restored at");
+    println!("What each server held before is kept in its data folder, under `lost-*`.");
+    println!("Delete those folders once you are content with the restore.");
+    await_servers(&admin, &done)
+}
+
+fn describe(plan: &RestorePlan, before_epoch: &str) {
+    if plan.majority {
+        println!("The catalog has a majority, so it goes on as it is now, from {}.", plan.server);
+    } else {
+        println!("The catalog starts again from the longest log that is left, on {}.", plan.server);
+        println!("Acknowledged writes that this log lacks are lost.");
+    }
+    if !plan.silent.is_empty() {
+        println!("These servers do not answer, and may have more: {}.", plan.silent.join(", "));
+    }
+    println!("Every graph gets a new history. Every client must connect again.");
+    for graph in &plan.graphs {
+        let (name, epoch) = (&graph.name, graph.epoch);
+        // Users never write to the hidden graph that holds another's string ids.
+        if !name.starts_with(COMPANION_PREFIX) {
+            println!("{before_epoch} epoch {epoch}: graph {name:?}. Send later writes again.");
+        }
+        if graph.logged_epoch > epoch {
+            let (first, last) = (epoch + 1, graph.logged_epoch);
+            println!(
+                "  The log of {name:?} goes up to {last}, but no server that answers has all the \
+                 writes from {first} on."
+            );
+        }
+        if !graph.unusable.is_empty() {
+            let partitions = &graph.unusable;
+            println!(
+                "  No server that answers has a usable replica of these partitions of {name:?}: \
+                 {partitions:?}."
+            );
+        }
+    }
+    if !plan.unknown_graphs.is_empty() {
+        let ids = plan.unknown_graphs.join(", ");
+        println!("This log does not know the graphs with these ids, whose files are kept: {ids}.");
+    }
+}
+
+/// Waits until the restored cluster is as healthy as the servers that answer can make it.
+fn await_servers(admin: &Admin, done: &RestorePlan) -> Result<()> {
+    // Servers that have not yet followed the restore may give the status of the old history.
+    let is_restored = |status: &ClusterStatus| {
+        let is_new = |graph: &GraphStatus| {
+            graph.history.as_ref().is_none_or(|id| done.graphs.iter().any(|it| it.history == *id))
+        };
+        status.catalog.majority && (done.graphs.is_empty() || status.graphs.iter().any(is_new))
+    };
+    let has_started = |server: &ServerStatus| {
+        server.state == ServerState::Up || !done.answering.contains(&server.address)
+    };
+    let is_whole = done.silent.is_empty() && done.graphs.iter().all(|it| it.unusable.is_empty());
     let began = Instant::now();
     loop {
         std::thread::sleep(POLL);
         let late = began.elapsed() > PATIENCE;
-        // The servers that have not yet followed the restore may still form a catalog majority in the
-        // old history, and their status would be mistaken for that of the restored cluster. So wait for
-        // them.
-        if !(plan.majority || late || have_followed(&plan, &dialer)) {
-            continue;
-        }
-        match admin.status().ok().filter(|status| status.catalog.majority) {
-            Some(status) if status.healthy || late || !plan.silent.is_empty() => {
-                println!("Restored at epoch {}. Send later writes again.", status.epoch);
-                if !status.healthy {
-                    println!("The cluster is not healthy yet: `shoal status` says why.");
-                }
+        match admin.status().ok().filter(is_restored) {
+            Some(status) if status.healthy => return Ok(()),
+            Some(status) if late || (!is_whole && status.servers.iter().all(has_started)) => {
+                println!("The cluster is not healthy yet: `shoal status` says why.");
                 return Ok(());
             }
-            None if late => {
-                bail!("the catalog has not started again: see the log of {}", plan.server)
-            }
+            None if late => bail!(
+                "the restore is made, but the catalog has not started again yet: see the log of {}",
+                done.server
+            ),
             _ => {}
         }
     }
-}
-
-/// Whether every server that answered before the restore is in the new cluster.
-fn have_followed(before: &RestorePlan, dialer: &Dialer) -> bool {
-    let now = Admin::new(&before.server, dialer).and_then(|admin| admin.plan_restore());
-    now.is_ok_and(|now| now.silent.iter().all(|address| before.silent.contains(address)))
 }

@@ -9,6 +9,7 @@ use std::cell::Cell;
 use std::time::Duration;
 
 use shoal_protocol::hedging::Hedged;
+use shoal_protocol::history::AFTER_A_RESTORE_IN_DOUBT;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 pub use shoal_protocol::proto::PlanRestoreReply as RestorePlan;
 use shoal_protocol::proto::admin_client::AdminClient;
@@ -20,13 +21,15 @@ use shoal_protocol::proto::{
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId};
 use shoal_types::{Epoch, GraphId};
-use tokio::time::{Instant, timeout_at};
-use tonic::{Request, Status};
+use tokio::time::{Instant, timeout, timeout_at};
+use tonic::{Request, Response, Status};
 
 use crate::channels::Channels;
 use crate::progress::{Failed, never_connected};
 
 const TIMEOUT: Duration = Duration::from_secs(10);
+/// To plan a restore, the servers read their logs and all their stored parts.
+const RESTORE_TIMEOUT: Duration = Duration::from_secs(600);
 const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);
 /// After an answer that is not good enough, how long to wait for a better one from another server.
 const SECOND_OPINION: Duration = Duration::from_millis(1500);
@@ -147,21 +150,45 @@ impl Admin {
         self.make(ask, REPEAT)
     }
 
-    /// Finds the server from which a restore should start. It changes nothing.
+    /// Finds out what a restore would do. It changes nothing.
     pub fn plan_restore(&self) -> Result<RestorePlan, Error> {
-        let ask = async |mut server: AdminClient<Channel>| {
-            Ok(server.plan_restore(timed(PlanRestoreRequest {})).await?.into_inner())
+        let probe = async |mut server: AdminClient<Channel>| {
+            let request = PlanRestoreRequest { probe: true, ..Default::default() };
+            server.plan_restore(timed(request)).await.map(|_| server)
         };
-        self.ask(ask, |_| true)
+        let mut server = self.ask(probe, |_| true)?;
+        let addresses = self.servers.iter().map(|(address, _)| address.clone()).collect();
+        let plan = server.plan_restore(PlanRestoreRequest { addresses, probe: false });
+        self.await_restore(plan, |cause| Error::unavailable(format!("no plan was made: {cause}")))
     }
 
-    /// Restores the cluster as planned, which starts a new history. The servers may then take some
-    /// seconds to start again.
-    pub fn restore(plan: &RestorePlan, dialer: &Dialer) -> Result<(), Error> {
-        let ask = async |mut server: AdminClient<Channel>| {
-            server.restore(timed(RestoreRequest { majority: plan.majority })).await.map(drop)
-        };
-        Self::new(&plan.server, dialer)?.make(ask, "See `shoal status` before you restore again")
+    /// Restores the cluster, which starts a new history, and returns what was done. The servers may
+    /// then take some seconds to start again.
+    ///
+    /// Unlike the other calls it is sent only once. A second restore would tell where the first one's
+    /// history had got to, and not where it began.
+    pub fn restore(plan: &RestorePlan, dialer: &Dialer) -> Result<RestorePlan, Error> {
+        let admin = Self::new(&plan.server, dialer)?;
+        let mut server = admin.servers[0].1.clone();
+        let addresses = [&plan.answering[..], &plan.silent].concat();
+        let restore = server.restore(RestoreRequest { majority: plan.majority, addresses });
+        let in_doubt = |cause: &str| Error::change_in_doubt(cause, AFTER_A_RESTORE_IN_DOUBT);
+        let reply = admin.await_restore(restore, in_doubt)?;
+        Ok(reply.done.unwrap_or_else(|| plan.clone()))
+    }
+
+    fn await_restore<T>(
+        &self,
+        call: impl Future<Output = Result<Response<T>, Status>>,
+        unanswered: impl Fn(&str) -> Error,
+    ) -> Result<T, Error> {
+        match self.channels.runtime()?.block_on(async { timeout(RESTORE_TIMEOUT, call).await }) {
+            Ok(Ok(reply)) => Ok(reply.into_inner()),
+            Ok(Err(status)) => {
+                Err(Error::from_status(&status).unwrap_or_else(|| unanswered(status.message())))
+            }
+            Err(_) => Err(unanswered("the server is silent")),
+        }
     }
 
     fn change(&self, change: &Change) -> Result<ServerId, Error> {

@@ -22,6 +22,10 @@ use crate::Error;
 /// A lineage forgets its oldest branch when it has more than this many.
 const MAX_BRANCHES: usize = 1_024;
 
+/// What an operator should do if it is not known whether a restore was made.
+pub const AFTER_A_RESTORE_IN_DOUBT: &str = "Let no writer go on until the server with the longest log \
+    runs again, and then see in `shoal graphs` whether the histories are new";
+
 /// Names one history of one graph. It is written as 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);

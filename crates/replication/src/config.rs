@@ -1,5 +1,7 @@
 //! A member's settings.
 
+use std::time::Duration;
+
 /// The settings of one member.
 #[derive(Clone, Debug)]
 pub struct Config {
@@ -11,6 +13,9 @@ pub struct Config {
     pub founders: Vec<String>,
     /// A snapshot is taken, and most of the log before it dropped, after this many entries.
     pub snapshot_every_entries: u64,
+    /// A snapshot replaces the log only this long after it was taken. So the commands of at least that
+    /// time are in the [`SavedLog`](crate::SavedLog), where a restore can undo them.
+    pub snapshot_delay: Duration,
     /// Seeds the random member ids and election timeouts. It must differ at every start.
     pub seed: u64,
 }
@@ -22,6 +27,7 @@ impl Config {
             address: address.into(),
             founders,
             snapshot_every_entries: 4096,
+            snapshot_delay: Duration::ZERO,
             seed: rand::random(),
         }
     }

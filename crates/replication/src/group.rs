@@ -13,8 +13,8 @@ use crate::store::{Machine, Store};
 use crate::types::{Command, Runtime};
 use crate::wire::{self, Response};
 use crate::{
-    Config, Disk, Error, LogIndex, MAX_COMMAND_BYTES, Role, StateMachine, Status, Transport,
-    Waiting, founding, handler, handover, lifecycle,
+    Config, Disk, Error, LogIndex, MAX_COMMAND_BYTES, Role, SavedLog, StateMachine, Status,
+    Transport, Waiting, founding, handler, handover, lifecycle,
 };
 
 /// A command that was committed and applied.
@@ -92,6 +92,18 @@ impl Group {
     pub fn last_entry(&self) -> Option<(u64, LogIndex)> {
         let last = self.member.store.contents().last_log_id().filter(|last| last.index > 0)?;
         Some((last.leader_id.term, LogIndex(last.index)))
+    }
+
+    /// A copy of this server's log, or `None` if it is known to have none. It fails, with the reason,
+    /// while the disk has not been read.
+    pub fn saved_log(&self) -> Result<Option<SavedLog>, Waiting> {
+        if self.member.memory.lock().loaded {
+            return Ok(SavedLog::of(&self.member));
+        }
+        match self.status().role {
+            Role::Waiting(why) => Err(why),
+            _ => Err(Waiting::Stopped),
+        }
     }
 
     /// Whether every member has started on a copy of its disk, and no command has been proposed since.

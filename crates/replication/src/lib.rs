@@ -58,6 +58,6 @@ pub use error::Error;
 pub use group::{Applied, Group};
 pub use ports::{LogIndex, MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, StateMachine, Transport};
 pub use quorum::needed_for_a_start;
-pub use restore::refound;
+pub use restore::SavedLog;
 pub use status::{Role, Seat, Status, Waiting};
 pub use store::mend;

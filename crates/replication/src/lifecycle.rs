@@ -123,7 +123,8 @@ async fn start_raft(member: &Arc<Member>) -> Result<Raft, String> {
     let config = Arc::new(config.validate().map_err(|error| error.to_string())?);
     let peers = Peers { member: member.clone(), group: own.charter.group, own_id: own.member };
     let machine = member.machine.clone().lock_owned().await;
-    let applier = Applier { machine, store: member.store.clone(), halt: member.halt.clone() };
+    let (store, halt) = (member.store.clone(), member.halt.clone());
+    let applier = Applier { machine, store, halt, snapshot_delay: member.config.snapshot_delay };
     let raft = Raft::new(own.member, config, peers, member.store.clone(), applier).await;
     let raft = raft.map_err(|error| error.to_string())?;
     member.memory.lock().raft = Some(raft.clone());

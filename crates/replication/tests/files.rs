@@ -250,3 +250,21 @@ async fn hostile_requests_and_oversized_commands_change_nothing() {
     assert!(matches!(oversized, Err(Error::Refused(_))));
     assert_eq!(group.propose(Bytes::new()).await.unwrap().reply[..], [0, 1, 2]);
 }
+
+#[tokio::test]
+async fn a_new_group_can_be_founded_without_the_commands_of_the_snapshot_delay() {
+    let (old, new) = (recorded(40).await, TempDir::new().unwrap());
+    let mut config = Config::new("one", vec!["one".into()]);
+    (config.snapshot_every_entries, config.snapshot_delay) = (16, Duration::from_secs(3600));
+    let group = Group::start(config, Folder::open(old.path()).unwrap(), Alone, Tape::default());
+    group.watch().wait_for(|status| status.role == Role::Leader).await.unwrap();
+    for command in 40..120 {
+        group.propose(vec![command].into()).await.unwrap();
+    }
+    let mut log = group.saved_log().unwrap().unwrap();
+    group.shutdown().await;
+
+    log.commands().filter(|(_, command)| command[0] >= 40).for_each(|(_, command)| command.clear());
+    log.refound(Folder::open(new.path()).unwrap(), "one", vec![vec![40].into()]).await.unwrap();
+    assert_eq!(replay(new.path()).await, Some((0..=40).collect()));
+}

@@ -51,13 +51,21 @@ impl ClusterIdentity {
     }
 }
 
-/// What the next start must do to the files of the catalog, to complete a restore.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+/// What the next start must do to the files of the catalog, to complete a change of history.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Pending {
-    /// Make them those of a new Raft group, with this server as its only member.
+    /// Replace them with those of a new Raft group, which lie ready in [`DataFolder::next_catalog`].
     Refound,
-    /// Delete them, since they belong to the old history.
+    /// Give them up, since they belong to the old history.
     Discard,
+}
+
+/// The history that a server is leaving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Former {
+    pub charter: ClusterIdentity,
+    /// The name of the folder in which its files are kept.
+    pub kept_in: String,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -65,6 +73,8 @@ struct Identity {
     address: String,
     charter: ClusterIdentity,
     pending: Option<Pending>,
+    /// It comes with `pending`, except in the folders of earlier releases.
+    former: Option<Former>,
 }
 
 #[derive(Deserialize)]
@@ -159,18 +169,37 @@ impl DataFolder {
         &self,
         address: &str,
         charter: &ClusterIdentity,
-        pending: Option<Pending>,
+        change: Option<(Pending, &Former)>,
     ) -> io::Result<()> {
-        let identity = json!({
-            "address": address, "charter": charter, "pending": pending,
-        });
-        self.write(IDENTITY, identity)
+        Self::claim_at(&self.path, address, charter, change)
     }
 
-    /// The step of a restore that the previous process left for this one to do, if any.
-    pub fn pending(&self) -> Option<Pending> {
-        let contents = fs::read(self.path.join(IDENTITY)).ok()?;
-        serde_json::from_str::<Identity>(unseal(&contents)?).ok()?.pending
+    /// As [`DataFolder::claim`], for a folder that no process uses.
+    pub fn claim_at(
+        path: &Path,
+        address: &str,
+        charter: &ClusterIdentity,
+        change: Option<(Pending, &Former)>,
+    ) -> io::Result<()> {
+        let (pending, former) = change.unzip();
+        let identity = json!({
+            "address": address, "charter": charter, "pending": pending, "former": former,
+        });
+        write_sealed(&path.join(IDENTITY), identity)
+    }
+
+    /// The change of history that the previous process left for this one to complete, if any. It fails
+    /// unless the folder's identity can be read.
+    pub fn pending(&self) -> io::Result<Option<(Pending, Option<Former>)>> {
+        let contents = fs::read(self.path.join(IDENTITY))?;
+        let Identity { pending, former, .. } =
+            serde_json::from_str(unseal(&contents).unwrap_or_default())?;
+        Ok(pending.map(|pending| (pending, former)))
+    }
+
+    /// Where a restore prepares the files that are to replace the catalog's.
+    pub fn next_catalog(&self) -> PathBuf {
+        self.path.join("next/catalog")
     }
 
     /// Where the catalog's member keeps its files.
@@ -189,11 +218,8 @@ impl DataFolder {
         self.write(ROSTER, json!({ "addresses": addresses }))
     }
 
-    /// Durably replaces a file with a line of JSON and a line with its checksum.
     fn write(&self, name: &str, json: serde_json::Value) -> io::Result<()> {
-        let json = json.to_string();
-        let contents = format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()));
-        replace_file(&self.path.join(name), contents.as_bytes())
+        write_sealed(&self.path.join(name), json)
     }
 
     /// Finds out whether the disk takes a write, and leaves nothing behind.
@@ -208,6 +234,12 @@ impl DataFolder {
     pub fn free_bytes(&self) -> u64 {
         Space::of(&self.path).map_or(0, |space| space.free)
     }
+}
+
+/// Durably replaces a file with a line of JSON and a line with its checksum.
+fn write_sealed(path: &Path, json: serde_json::Value) -> io::Result<()> {
+    let json = json.to_string();
+    replace_file(path, format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).as_bytes())
 }
 
 /// Returns a file's first line, if its second line is the right checksum of the first.

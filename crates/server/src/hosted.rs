@@ -2,13 +2,13 @@
 //!
 //! Each graph has a folder `graphs/ID` and tasks of its own, which know of no other graph. They share
 //! the connections to other servers, the memory and the disk. A graph's folder is made when its import
-//! begins, and deleted when the catalog no longer has the graph.
+//! begins, and deleted once the graph is known to have been dropped (see `graph_folders`).
 
-use std::collections::BTreeMap;
-use std::path::{Path, PathBuf};
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
-use std::{fs, io};
 
 use shoal_catalog::Receipt;
 use shoal_protocol::history::HistoryId;
@@ -24,11 +24,12 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::catalog::{Mirror, Proposer};
 use crate::gateway::{Gateway, choice};
+use crate::graph_folders::GraphFolders;
 use crate::reads::{self, Holdings};
 use crate::replicas::headroom::Headroom;
 use crate::replicas::holdings::Held;
 use crate::replicas::live::Catalog;
-use crate::replicas::{Budget, Disk, Peers, Ports, Replicas, Threads, folder};
+use crate::replicas::{Budget, Disk, Peers, Ports, Replicas, Threads};
 
 /// How soon a graph that could not be opened, or a folder that could not be deleted, is tried again.
 const RETRY: Duration = Duration::from_secs(1);
@@ -46,7 +47,7 @@ pub(crate) struct Hosted {
 /// All the graphs that a server runs.
 pub(crate) struct Graphs {
     me: Receipt,
-    folder: PathBuf,
+    folders: GraphFolders,
     /// The mirror of the root catalog, which has the roster and the graphs' names. It already shows
     /// this process's incarnation.
     mirror: Mirror,
@@ -63,6 +64,10 @@ pub(crate) struct Graphs {
 struct Tasks {
     running: JoinSet<()>,
     by_graph: BTreeMap<GraphId, AbortHandle>,
+    /// The graphs that this process has seen dropped, and whose folders may still be there.
+    dropped: BTreeSet<GraphId>,
+    /// The graphs that have a folder and that the catalog has never known, as last logged.
+    unknown: Vec<GraphId>,
 }
 
 impl Graphs {
@@ -75,10 +80,10 @@ impl Graphs {
         peers: Arc<dyn Peers>,
         budget: Arc<Budget>,
     ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + use<>)> {
-        let (folder, hosted) = (data.join("graphs"), Default::default());
+        let (folders, hosted) = (GraphFolders::new(data), Default::default());
         let runtime = Handle::current();
         let graphs =
-            Arc::new(Self { me, folder, mirror, proposer, runtime, peers, budget, hosted });
+            Arc::new(Self { me, folders, mirror, proposer, runtime, peers, budget, hosted });
         let mut tasks = Tasks::default();
         graphs.open_new(&mut tasks).await?;
         Ok((graphs.clone(), graphs.run(tasks)))
@@ -134,10 +139,8 @@ impl Graphs {
             if tasks.by_graph.contains_key(&id) {
                 continue;
             }
-            let (all, own) = (self.folder.clone(), self.folder.join(folder_name(id)));
-            let create =
-                move || folder::create(&all).and_then(|()| folder::create(&own).map(|()| own));
-            let data = disk().run(create).await?;
+            let (folders, root) = (self.folders.clone(), self.mirror.state());
+            let data = disk().run(move || folders.create(id, &root)).await?;
             let catalog = Catalog { mirror: mirror.clone(), proposer: self.proposer.for_graph(id) };
             let (catalog, peers) = (Arc::new(catalog), self.peers.clone());
             let ports = Ports { me: self.me, catalog, peers, disk: disk() };
@@ -160,28 +163,34 @@ impl Graphs {
             let exists = layout.names.values().any(|named| named == id);
             if !exists {
                 task.abort();
+                tasks.dropped.insert(*id);
                 self.hosted.send_modify(|all| drop(all.remove(id)));
             }
             exists
         });
-        let folder = self.folder.clone();
-        let list = move || {
-            fs::read_dir(folder).into_iter().flatten().flatten().map(|it| it.path()).collect()
+        let (folders, root, seen) = (self.folders.clone(), state.clone(), tasks.dropped.clone());
+        let sort = move || {
+            let mut absent = folders.list()?;
+            absent.retain(|id| !root.layout.names.values().any(|named| named == id));
+            let was_dropped = |id: &GraphId| seen.contains(id) || folders.has_existed(*id, &root);
+            io::Result::Ok(absent.into_iter().partition(was_dropped))
         };
-        let mut dropped: Vec<PathBuf> = disk().run(list).await;
-        dropped.retain(|path| !layout.names.values().any(|&id| path.ends_with(folder_name(id))));
+        let Ok::<(Vec<_>, Vec<_>), _>((dropped, unknown)) = disk().run(sort).await else { return };
+        tasks.dropped.retain(|id| dropped.contains(id));
+        for &id in unknown.iter().filter(|id| !tasks.unknown.contains(id)) {
+            let folder = self.folders.of(id);
+            tracing::warn!(folder = %folder.display(), "the catalog does not know this graph, whose files are kept until you delete them");
+        }
+        tasks.unknown = unknown;
         if !dropped.is_empty() && self.proposer.is_agreed(&state).await {
-            disk().run(move || dropped.iter().for_each(|path| folder::remove(path))).await;
+            let folders = self.folders.clone();
+            disk().run(move || dropped.into_iter().for_each(|id| folders.delete(id))).await;
         }
     }
 }
 
 fn disk() -> Arc<dyn Disk> {
     Arc::new(Threads)
-}
-
-fn folder_name(graph: GraphId) -> String {
-    format!("{:016x}", graph.0)
 }
 
 impl Graphs {

@@ -8,7 +8,7 @@
 //! | --- | --- |
 //! | how a write is checked, split, stored and committed | [`gateway`] |
 //! | how replicas follow the log of epochs, are copied and compact | [`replicas`] |
-//! | what is started for each of the cluster's graphs | `hosted` |
+//! | what is started for each of the cluster's graphs | `hosted`, `graph_folders` |
 //! | how a batch's calls are answered | [`reads`] |
 //! | Raft, the mirror, and what the leader does by itself | `catalog` |
 //! | how a server with an empty folder is kept from founding a second cluster | `claims` |
@@ -30,6 +30,7 @@ mod folder;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 pub mod gateway;
+mod graph_folders;
 mod hosted;
 mod joining;
 pub mod keys;

@@ -32,9 +32,8 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         // The ballast is a file that reserves disk space. If the disk is full, this deletes it, since
         // the steps of starting need to write.
         crate::ballast::adjust(folder.path()).ok();
-        let restored = || restore::complete(&folder, &address, &charter, config.retention);
-        once_disk_works(folder.path(), restored).await?;
-        peers.adopt(charter);
+        let restored = || async { restore::complete(&folder, &address, &charter) };
+        peers.adopt(once_disk_works(folder.path(), restored).await?);
     }
     // Do this before listening, so that a folder of another cluster is refused with nothing
     // changed.
@@ -115,7 +114,8 @@ impl Server {
         let roster = folder.roster();
         let is_founded = peers.charter().is_some() || !roster.is_empty();
         let first_members = if is_founded { Vec::new() } else { seats.clone() };
-        let group = shoal_replication::Config::new(&address, first_members);
+        let mut group = shoal_replication::Config::new(&address, first_members);
+        group.snapshot_delay = restore::REACH.min(config.retention);
         let (member, working) = Member::start(group, disk, config.retention, &peers);
         tasks.spawn(working);
 

@@ -116,6 +116,16 @@ impl Checkpoint {
     pub fn path(&self, file: &FileEntry) -> PathBuf {
         self.dir.join(&file.name)
     }
+
+    /// Makes a new folder that is a replica at this checkpoint, out of hard links to its files. Making
+    /// the name of `dir` itself durable is left to the caller.
+    pub fn link_into(&self, dir: &Path) -> std::io::Result<()> {
+        std::fs::create_dir(dir)?;
+        for file in &self.manifest.files {
+            std::fs::hard_link(self.path(file), dir.join(&file.name))?;
+        }
+        self.manifest.draft(dir).and_then(|()| Manifest::commit(dir)).map_err(std::io::Error::other)
+    }
 }
 
 impl Replica {

@@ -1,6 +1,7 @@
 //! The user's state machine as openraft's, with its snapshots kept in the store.
 
 use std::io;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
@@ -33,6 +34,7 @@ pub struct Applier {
     pub store: Store,
     /// Where to say why a command could not be applied.
     pub halt: watch::Sender<Option<String>>,
+    pub snapshot_delay: Duration,
 }
 
 impl RaftStateMachine<Types> for Applier {
@@ -76,6 +78,7 @@ impl RaftStateMachine<Types> for Applier {
         Saver {
             snapshot: SavedSnapshot { meta: self.machine.meta.clone(), state },
             store: self.store.clone(),
+            delay: self.snapshot_delay,
         }
     }
 
@@ -99,12 +102,16 @@ impl RaftStateMachine<Types> for Applier {
 pub struct Saver {
     snapshot: SavedSnapshot,
     store: Store,
+    delay: Duration,
 }
 
 impl RaftSnapshotBuilder<Types> for Saver {
     type SnapshotData = Vec<Bytes>;
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
+        if !self.delay.is_zero() {
+            tokio::time::sleep(self.delay).await;
+        }
         self.store.save_snapshot(self.snapshot.clone()).await?;
         Ok(self.snapshot.clone().into())
     }

@@ -20,6 +20,6 @@ mod suite;
 mod writer;
 
 pub use self::applier::{Applier, Machine};
-pub use self::contents::{Identity, Record};
+pub use self::contents::{Identity, Record, SavedSnapshot};
 pub use self::damage::mend;
 pub use self::shared::Store;

@@ -35,7 +35,16 @@ impl StoreBuilder<Types, Store, Applier, TempDir> for InFolder {
         let folder = TempDir::new().unwrap();
         let store = Store::new(Folder::open(folder.path()).unwrap());
         let machine = Arc::new(tokio::sync::Mutex::new(Machine::new(Nothing))).lock_owned().await;
-        Ok((folder, store.clone(), Applier { machine, store, halt: Default::default() }))
+        Ok((
+            folder,
+            store.clone(),
+            Applier {
+                machine,
+                store,
+                halt: Default::default(),
+                snapshot_delay: Default::default(),
+            },
+        ))
     }
 }
 

@@ -105,7 +105,8 @@ impl World {
         let runtime = builder.enable_time().start_paused(true).build().unwrap();
         let founders = (0..self.founders).map(|founder| founder.to_string()).collect();
         let snapshot_every_entries = self.snapshot_every_entries;
-        let config = Config { address: server.to_string(), founders, snapshot_every_entries, seed };
+        let config =
+            Config { snapshot_every_entries, seed, ..Config::new(server.to_string(), founders) };
         let socket = Socket { server, outbox: self.network.outbox.clone() };
         let (judge, padding_bytes) = (self.judge.clone(), self.snapshot_padding_bytes);
         let ledger = Ledger { commands: Arc::default(), judge, padding_bytes };

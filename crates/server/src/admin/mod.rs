@@ -119,17 +119,21 @@ impl Admin for Server {
 
     async fn plan_restore(
         &self,
-        _: Request<PlanRestoreRequest>,
+        request: Request<PlanRestoreRequest>,
     ) -> Result<Response<PlanRestoreReply>, Status> {
-        Ok(Response::new(Server::plan_restore(self).await?))
+        let PlanRestoreRequest { addresses, probe } = request.into_inner();
+        if probe {
+            return Ok(Response::new(PlanRestoreReply::default()));
+        }
+        Ok(Response::new(Server::plan_restore(self, addresses).await?))
     }
 
     async fn restore(
         &self,
         request: Request<RestoreRequest>,
     ) -> Result<Response<RestoreReply>, Status> {
-        Server::restore(self, request.get_ref().majority, deadline(&request)).await?;
-        Ok(Response::new(RestoreReply {}))
+        let done = Server::restore(self, request.into_inner().addresses).await?;
+        Ok(Response::new(RestoreReply { done: Some(done) }))
     }
 }
 

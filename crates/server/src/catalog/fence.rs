@@ -7,13 +7,17 @@
 //!
 //! So each leader draws a random number for its term, and every Raft message says which leaders made
 //! the entries that its sender has applied. A message that disagrees with the receiver's own entries is
-//! dropped. The side without a majority then deletes its log and restarts.
+//! dropped. The side without a majority then sets its log aside and restarts.
+//!
+//! A restore stops the old group in the same place: a member that it [holds](Hold) drops every message.
 
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{State, States};
 use shoal_protocol::proto::Envelope;
@@ -58,6 +62,40 @@ impl Past {
     }
 }
 
+/// Keeps a member out of its group while a restore chooses a log, so that no log grows meanwhile. It
+/// ends by itself unless it is renewed, in case the server that runs the restore has died. Clones share
+/// it.
+#[derive(Clone, Default)]
+pub(crate) struct Hold(Arc<Mutex<Option<(u64, Instant)>>>);
+
+impl Hold {
+    /// How long a hold lasts.
+    pub const LEASE: Duration = Duration::from_secs(5);
+
+    /// Begins or renews the hold of the restore with this random number. It fails if another has one.
+    pub fn take(&self, restore: u64) -> bool {
+        let (mut hold, now) = (self.0.lock(), Instant::now());
+        let is_free = hold.is_none_or(|(holder, until)| holder == restore || until <= now);
+        if is_free {
+            *hold = Some((restore, now + Self::LEASE));
+        }
+        is_free
+    }
+
+    pub fn release(&self, restore: u64) {
+        self.0.lock().take_if(|(holder, _)| *holder == restore);
+    }
+
+    /// The restore that holds this member, if any.
+    pub fn holder(&self) -> Option<u64> {
+        self.0.lock().filter(|&(_, until)| Instant::now() < until).map(|(holder, _)| holder)
+    }
+
+    pub(super) fn check(&self) -> Result<(), Status> {
+        self.holder().map_or(Ok(()), |_| Err(Status::unavailable("a restore is under way")))
+    }
+}
+
 /// The Raft transport, which adds this member's history to each message that leaves, and checks that of
 /// each one that arrives. Clones share it.
 #[derive(Clone)]
@@ -68,6 +106,7 @@ pub(crate) struct Fence {
     pub(super) round: watch::Sender<Option<(Newest, Instant)>>,
     /// Set once this member is known to have applied entries that the majority has lost.
     pub(super) diverged: watch::Sender<bool>,
+    pub(super) hold: Hold,
 }
 
 impl Fence {
@@ -80,6 +119,7 @@ impl Fence {
 
     /// Unwraps a Raft message, unless it comes from another history.
     pub fn unseal(&self, envelope: Envelope) -> Result<Bytes, Status> {
+        self.hold.check()?;
         let foreign = Past::if_foreign(&envelope, &self.state.borrow().root);
         let message = self.peers.unseal(envelope, false)?;
         let Some(past) = foreign else { return Ok(message) };

@@ -20,7 +20,7 @@ use tonic::Status;
 use super::Peers;
 use super::agreement::{self, LogEnd, Recent};
 use super::committer::Committer;
-use super::fence::Fence;
+use super::fence::{Fence, Hold};
 use super::machine::Machine;
 use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
@@ -56,8 +56,8 @@ impl Member {
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let recent = Recent::default();
         let (machine, state) = Machine::new(recent.clone());
-        let (round, diverged) = Default::default();
-        let fence = Fence { peers: peers.apart(), state, round, diverged };
+        let (round, diverged, hold) = Default::default();
+        let fence = Fence { peers: peers.apart(), state, round, diverged, hold };
         let group = Group::start(config, disk, fence.clone(), machine);
         let (committer, committing) = Committer::new(group.clone(), retention);
         let Fence { state, round, diverged, .. } = fence.clone();
@@ -82,7 +82,13 @@ impl Member {
             return Err(Status::failed_precondition("this server's cluster exists already"));
         }
         let reply = self.group.handle(self.fence.unseal(request)?).await;
+        // A restore that began meanwhile may have read the log before this message's entries came.
+        self.fence.hold.check()?;
         Ok(self.fence.seal(reply))
+    }
+
+    pub fn hold(&self) -> &Hold {
+        &self.fence.hold
     }
 
     /// What this member has applied.
@@ -117,7 +123,12 @@ impl Member {
         if command.command().and_then(Command::commit).is_some() && self.is_unreplicated() {
             return Err(Undecided::Declined("it is waiting for a second member".into()));
         }
-        self.committer.propose(command).await
+        // A group of one sends no messages, so a restore must also stop its proposals.
+        let is_free = || self.hold().check().map_err(|status| status.message().to_owned());
+        is_free().map_err(Undecided::Declined)?;
+        let verdict = self.committer.propose(command).await?;
+        is_free().map_err(Undecided::InDoubt)?;
+        Ok(verdict)
     }
 
     /// Has a majority confirm the newest epochs. It fails unless this member leads.

@@ -23,7 +23,7 @@ pub(crate) mod steward;
 pub(crate) mod wire;
 
 pub(crate) use feed::Feeder;
-pub(crate) use fence::Past;
+pub(crate) use fence::{Hold, Past};
 pub(crate) use member::Member;
 pub(crate) use mirror::Mirror;
 pub(crate) use peers::Peers;

@@ -44,6 +44,8 @@ pub(crate) enum Request {
     /// A member answers with `Option<Fingerprints>`: the hashes of its states at this revision, if the
     /// leader with this random tag made it.
     Fingerprints((u64, u64)),
+    /// Any server takes this step of a restore, and answers as the step says.
+    Restore(crate::restore::Step),
 }
 
 /// Sends an order with the number of its [rows](Order::rows) after it. That needs no format version: a

@@ -38,6 +38,15 @@ impl Home {
         fs::read_dir(root)?.map(|entry| Ok(Self(entry?.path()))).collect()
     }
 
+    pub fn path(&self) -> &Path {
+        &self.0
+    }
+
+    /// The partition, if the folder has a name that [`Home::new`] gives.
+    pub fn partition(&self) -> Option<PartitionId> {
+        self.0.file_name()?.to_str()?.split_once('-')?.1.parse().ok().map(PartitionId)
+    }
+
     pub fn upload(&self) -> PathBuf {
         self.0.join("upload")
     }

@@ -34,6 +34,8 @@ pub(super) struct LineageFile {
     path: PathBuf,
     /// The last branch that the file is known to have.
     recorded: Mutex<Option<BranchId>>,
+    /// Files of an earlier process that hold no later epoch than this are of the present history.
+    pub shared: Epoch,
 }
 
 impl LineageFile {
@@ -54,7 +56,7 @@ impl LineageFile {
                 };
                 ports.disk.run(move || suspects.iter().try_for_each(judge)).await?;
                 let recorded = before.as_ref().filter(|before| is_in_both && *before == now);
-                let this = Self { path, recorded: Mutex::new(recorded.map(Lineage::last)) };
+                let this = Self { path, recorded: Mutex::new(recorded.map(Lineage::last)), shared };
                 if before.as_ref() == Some(now) {
                     // This mends a damaged file. If it fails, it is tried again before the next epoch.
                     let _ = this.record(&state, &*ports.disk).await;
@@ -80,7 +82,7 @@ impl LineageFile {
 
 /// The last epoch that the history of `state` has in common with `before`, which is the lineage that
 /// this server's replicas followed.
-fn last_shared_epoch(before: Option<&Lineage>, state: &State) -> Epoch {
+pub(crate) fn last_shared_epoch(before: Option<&Lineage>, state: &State) -> Epoch {
     let now = &state.layout.lineage;
     let is_lost = |epoch| match before {
         Some(before) => {
@@ -118,7 +120,7 @@ fn spare_of(path: &Path) -> PathBuf {
 }
 
 /// The record, unless both files are missing or damaged, and whether both hold it.
-fn read(path: &Path) -> io::Result<(Option<Lineage>, bool)> {
+pub(super) fn read(path: &Path) -> io::Result<(Option<Lineage>, bool)> {
     Ok(match (read_one(path), read_one(&spare_of(path))) {
         (Ok(Some(first)), spare) => {
             let is_in_both = spare.is_ok_and(|spare| spare.as_ref() == Some(&first));

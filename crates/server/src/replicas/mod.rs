@@ -12,11 +12,13 @@
 //! decides how many rows are in memory, and [`headroom`] refuses what would fill the disk or the
 //! memory. A message is charged to it by [`intake`], and a stored part has its room [`reserved`].
 //! [`answer`] serves other servers' [`messages`], [`holdings`] serves reads, and [`import`]
-//! takes uploads. Only [`line`](mod@line) and [`live`] know of sockets and threads. The rest reach
+//! takes uploads. For a restore, [`earlier`] keeps older checkpoints and [`inventory`] tells what the
+//! disk holds. Only [`line`](mod@line) and [`live`] know of sockets and threads. The rest reach
 //! those through the traits in [`ports`], so that tests can simulate them.
 
 mod answer;
 mod copy;
+mod earlier;
 pub(crate) mod folder;
 mod follow;
 mod generation;
@@ -25,6 +27,7 @@ pub(crate) mod headroom;
 pub(crate) mod holdings;
 pub(crate) mod import;
 pub(crate) mod intake;
+mod inventory;
 pub(crate) mod line;
 mod lineage;
 pub(crate) mod live;
@@ -38,6 +41,7 @@ mod reserved;
 mod slot;
 mod space;
 mod staging;
+mod strays;
 mod transfer;
 mod upkeep;
 
@@ -54,9 +58,12 @@ use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::task::{AbortHandle, JoinSet};
 
+use self::earlier::Earlier;
 use self::folder::Home;
 use self::headroom::{Claim, Headroom};
+pub(crate) use self::inventory::Inventory;
 use self::lineage::LineageFile;
+pub(crate) use self::lineage::last_shared_epoch;
 pub use self::live::Threads;
 pub use self::memory::Budget;
 pub(crate) use self::memory::memory_limit_bytes;
@@ -74,6 +81,7 @@ pub struct Replicas {
     start_epoch: Epoch,
     root: PathBuf,
     lineage: LineageFile,
+    earlier: Arc<Earlier>,
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
     budget: Arc<Budget>,
@@ -106,8 +114,13 @@ impl Replicas {
         let job = move || folder::create(&root).and_then(|()| Ok((root, PartStore::open(parts)?)));
         let (root, (parts, appender)) = ports.disk.run(job).await?;
         let lineage = LineageFile::open(data.join("lineage"), &root, &ports).await?;
+        let graph = ports.state().schema().map(|schema| schema.graph).unwrap_or_default();
+        let (data, homes, shared) = (data.to_owned(), root.clone(), lineage.shared);
+        let job = move || Earlier::open(&data, shared, |it| Home::new(&homes, graph, it));
+        let earlier = Arc::new(ports.disk.run(job).await?);
         let replicas = Arc::new(Self {
             lineage,
+            earlier,
             ports,
             start_epoch,
             root,
@@ -177,6 +190,7 @@ impl Replicas {
         let mut tasks = JoinSet::new();
         tasks.spawn(appender.run(self.ports.disk.clone()));
         tasks.spawn(self.clone().compact());
+        tasks.spawn(self.clone().keep_earlier());
         tasks.spawn(self.clone().merge());
         tasks.spawn(self.clone().reclaim());
         tasks.spawn(self.clone().scrub());
@@ -244,12 +258,7 @@ impl Replicas {
                 });
             }
         }
-        let may_delete = stale.is_empty()
-            || (self.ports.catalog.is_agreed(&state).await
-                && self.ports.state().layout.version == state.layout.version);
-        if may_delete {
-            self.ports.disk.run(move || stale.iter().for_each(Home::remove)).await;
-        }
-        (state, may_delete)
+        let is_done = self.delete_strays(&state, stale).await;
+        (state, is_done)
     }
 }

@@ -176,7 +176,8 @@ impl Replicas {
             for slot in self.slots() {
                 let Some(durable) = slot.replica().map(|r| r.checkpointed()) else { continue };
                 let partition = slot.partition;
-                checkpoints.push((partition, durable));
+                let oldest = self.earlier.oldest(partition).map_or(durable, |it| it.min(durable));
+                checkpoints.push((partition, oldest));
                 if self.moving_since(&state, &slot).is_some_and(|since| since <= durable)
                     && self.is_keeping_up(&slot)
                 {

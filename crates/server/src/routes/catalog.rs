@@ -54,6 +54,7 @@ impl Catalog for Server {
                 wire::encode(&())
             }
             Request::Fingerprints(at) => wire::encode(&self.member.fingerprints(at).await),
+            Request::Restore(step) => self.take_step(step).await,
             Request::LogEnd => wire::encode(&self.log_end()),
             Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
             Request::ReportWithMemory(epoch) => {

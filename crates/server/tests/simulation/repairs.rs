@@ -65,7 +65,7 @@ impl World {
     }
 
     fn files(&self, id: usize, kind: &str) -> Vec<PathBuf> {
-        let mut files = files_under(&self.machines[id].drive.lock().data());
+        let mut files = files_under(&self.machines[id].drive.lock().data().join("replicas"));
         files.retain(|path| is_of_kind(path, kind));
         files
     }

@@ -225,6 +225,17 @@ impl PartStore {
         None
     }
 
+    /// Reads every part, and returns the names of those that are intact. It fails if any cannot be
+    /// read. Blocks.
+    pub(crate) fn intact(&self) -> io::Result<Vec<PartName>> {
+        let mut names = Vec::from_iter(self.index.lock().keys().copied());
+        names.retain(|&name| self.get(name).is_some());
+        if self.has_unread() {
+            return Err(io::Error::other(format!("a file in {} fails", self.dir.display())));
+        }
+        Ok(names)
+    }
+
     /// Waits until `test` passes, trying it whenever parts have been added.
     pub(crate) async fn until(&self, test: impl Fn() -> bool) {
         loop {

@@ -1,0 +1,193 @@
+//! Keeps a checkpoint of each replica that is at least a minute old, for a restore to go back to.
+//!
+//! A replica cannot undo an epoch that is in its checkpoint, and a burst of writes is checkpointed within
+//! seconds. If the catalog is then restored from a log that ends a little earlier, every replica of the
+//! partition may be ahead of it. So now and then a checkpoint gets a second folder, of hard links, in
+//! `earlier/`. It stays until a later one is a minute old. The catalog is told only of the oldest that
+//! is kept, and so the log of epochs and the stored parts that follow it stay as well.
+//!
+//! If the retention time is shorter than a minute, that is used instead. A disk that is short of space
+//! keeps no earlier checkpoints.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+use std::{fs, io};
+
+use parking_lot::Mutex;
+use shoal_catalog::State;
+use shoal_graph::{Checkpoint, Manifest};
+use shoal_replication::durable::sync_parent;
+use shoal_types::{Epoch, PartitionId};
+use tokio::time::sleep;
+
+use super::Replicas;
+use super::folder::{self, Home};
+use crate::restore::REACH;
+
+const TICK: Duration = Duration::from_millis(250);
+const RETRY: Duration = Duration::from_secs(5);
+const FOLDER: &str = "earlier";
+const DRAFT: &str = "draft";
+
+/// One checkpoint that is kept, in the folder `PARTITION.EPOCH.SERIAL`.
+#[derive(Clone)]
+pub(super) struct Kept {
+    pub partition: PartitionId,
+    pub epoch: Epoch,
+    /// It tells apart the checkpoints of one epoch, which differ after a compaction.
+    serial: u64,
+    /// It is known only if this process made the folder.
+    manifest: Option<Arc<Manifest>>,
+}
+
+impl Kept {
+    fn name(&self) -> String {
+        format!("{}.{}.{}", self.partition, self.epoch, self.serial)
+    }
+
+    fn named(name: &str) -> Option<Self> {
+        let mut fields = name.split('.');
+        let partition = PartitionId(fields.next()?.parse().ok()?);
+        let (epoch, serial) = (Epoch(fields.next()?.parse().ok()?), fields.next()?.parse().ok()?);
+        Some(Self { partition, epoch, serial, manifest: None })
+    }
+
+    /// Whether every log that a restore must be able to use has this epoch.
+    fn is_settled(&self, state: &State) -> bool {
+        let is_old = |at| state.now.since(at) >= REACH;
+        self.epoch <= state.horizon.max(state.log.base())
+            || state.log.record(self.epoch).is_some_and(|record| is_old(record.at))
+    }
+}
+
+/// The earlier checkpoints in the folder `data` of a graph, oldest first. Blocks.
+pub(super) fn list(data: &Path) -> io::Result<Vec<Kept>> {
+    let entries = match fs::read_dir(data.join(FOLDER)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    let mut kept =
+        Vec::from_iter(entries.iter().filter_map(|it| Kept::named(it.file_name().to_str()?)));
+    kept.sort_by_key(|kept| (kept.epoch, kept.serial));
+    Ok(kept)
+}
+
+/// The earlier checkpoints of one graph.
+pub(super) struct Earlier {
+    dir: PathBuf,
+    /// Oldest first.
+    kept: Mutex<Vec<Kept>>,
+}
+
+impl Earlier {
+    /// Deletes the checkpoints after `shared`, the last epoch that is certainly of the present history.
+    /// Then each partition whose replica has been set aside gets its latest earlier one in its place.
+    /// `home` gives a partition's folder. Blocks.
+    pub fn open(
+        data: &Path,
+        shared: Epoch,
+        home: impl Fn(PartitionId) -> Home,
+    ) -> io::Result<Self> {
+        let this = Self { dir: data.join(FOLDER), kept: Mutex::default() };
+        for kept in list(data)?.into_iter().rev() {
+            let (home, dir) = (home(kept.partition), this.dir.join(kept.name()));
+            if kept.epoch > shared {
+                this.delete(&kept)?;
+            } else if fs::exists(home.path())? && home.generations()?.is_empty() {
+                tracing::warn!(partition = %kept.partition, epoch = %kept.epoch, "going back to an earlier checkpoint");
+                // Copies have numbers of more than 32 bits, and the upload has zero.
+                let generation = home.generation(rand::random_range(1..1 << 32));
+                fs::rename(dir, &generation)?;
+                sync_parent(&generation)?;
+            } else {
+                this.kept.lock().insert(0, kept);
+            }
+        }
+        Ok(this)
+    }
+
+    /// The epoch from which a partition's writes must stay in the log, if any checkpoint of it is kept.
+    pub fn oldest(&self, partition: PartitionId) -> Option<Epoch> {
+        self.kept.lock().iter().find(|kept| kept.partition == partition).map(|kept| kept.epoch)
+    }
+
+    /// Those that have a later one which is settled, and those of partitions that are not `wanted`.
+    fn needless(&self, state: &State, wanted: impl Fn(PartitionId) -> bool) -> Vec<Kept> {
+        let all = self.kept.lock();
+        let is_needless = |&(at, kept): &(usize, &Kept)| {
+            let mut later = all[at + 1..].iter().filter(|it| it.partition == kept.partition);
+            !wanted(kept.partition) || later.any(|it| it.is_settled(state))
+        };
+        all.iter().enumerate().filter(is_needless).map(|(_, kept)| kept.clone()).collect()
+    }
+
+    /// Whether a replica's checkpoint should be kept. One is added only once the last has settled, so
+    /// there are never more than two.
+    fn wants(&self, state: &State, manifest: &Manifest) -> bool {
+        let all = self.kept.lock();
+        all.iter().rfind(|kept| kept.partition == manifest.partition).is_none_or(|last| {
+            last.is_settled(state)
+                && last.epoch <= manifest.epoch
+                && last.manifest.as_deref() != Some(manifest)
+        })
+    }
+
+    /// Blocks.
+    fn add(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let (manifest, draft) = (checkpoint.manifest(), self.dir.join(DRAFT));
+        let serial = self.kept.lock().iter().map(|kept| kept.serial + 1).max().unwrap_or(0);
+        let (partition, epoch) = (manifest.partition, manifest.epoch);
+        let kept = Kept { partition, epoch, serial, manifest: Some(Arc::new(manifest.clone())) };
+        folder::create(&self.dir)?;
+        folder::remove(&draft);
+        let linked = checkpoint.link_into(&draft);
+        let named = linked.and_then(|()| fs::rename(&draft, self.dir.join(kept.name())));
+        named.inspect_err(|_| folder::remove(&draft))?;
+        let mut all = self.kept.lock();
+        let at = all.partition_point(|it| it.epoch <= epoch);
+        all.insert(at, kept);
+        drop(all);
+        sync_parent(&draft)
+    }
+
+    /// The folder loses its name first, so that one with a name is always whole. Blocks.
+    fn delete(&self, kept: &Kept) -> io::Result<()> {
+        let draft = self.dir.join(DRAFT);
+        self.kept.lock().retain(|it| it.name() != kept.name());
+        folder::remove(&draft);
+        fs::rename(self.dir.join(kept.name()), &draft)?;
+        sync_parent(&draft)?;
+        folder::remove(&draft);
+        Ok(())
+    }
+}
+
+impl Replicas {
+    /// Adds and deletes earlier checkpoints, for ever.
+    pub(super) async fn keep_earlier(self: Arc<Self>) {
+        let mut has_failed = false;
+        loop {
+            // After a failure they are all given up, or an old one could keep the log from being cut.
+            let has_room = !std::mem::take(&mut has_failed) && !self.headroom.is_disk_short();
+            let state = self.ports.state();
+            let held = Vec::from_iter(state.layout.held_by(self.ports.me.server));
+            let needless = self.earlier.needless(&state, |it| has_room && held.contains(&it));
+            let replicas = self.slots().into_iter().filter_map(|slot| slot.replica());
+            let mut wanted = Vec::from_iter(replicas.map(|replica| replica.checkpoint()));
+            wanted.retain(|it| has_room && self.earlier.wants(&state, it.manifest()));
+            if !needless.is_empty() || !wanted.is_empty() {
+                let earlier = self.earlier.clone();
+                let job = move || {
+                    needless.iter().try_for_each(|kept| earlier.delete(kept))?;
+                    wanted.iter().try_for_each(|checkpoint| earlier.add(checkpoint))
+                };
+                if let Err(error) = self.ports.disk.run(job).await {
+                    tracing::warn!(%error, "cannot keep an earlier checkpoint");
+                    has_failed = true;
+                }
+            }
+            sleep(if has_failed { RETRY } else { TICK }).await;
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! What a server does to its folder when it starts in a new history.
+//!
+//! First it sets the old history aside, in a folder `lost-*` that is a whole data folder by itself. That
+//! is made of hard links, so it is quick and at first takes no room. The files of replicas, the stored
+//! parts and the catalog's files are never changed by a later process, but only replaced or deleted. So
+//! whatever the new history does, the old one can be brought back. Only an operator deletes that folder.
+
+use std::fs::{self, File};
+use std::io::{self, ErrorKind};
+use std::path::Path;
+
+use shoal_replication::durable::sync_parent;
+
+use crate::folder::{ClusterIdentity, DataFolder, Former, Pending};
+
+impl Former {
+    pub(super) fn of(charter: &ClusterIdentity) -> Self {
+        let kept_in = format!("lost-{}-{:08x}", charter.cluster, rand::random::<u32>());
+        Self { charter: charter.clone(), kept_in }
+    }
+}
+
+/// Completes the change of history that this server's previous process began, if it began one.
+/// `charter` is the identity in the folder. Returns the identity that the server is to run under. It can
+/// be repeated after an error or a crash.
+pub(crate) fn complete(
+    folder: &DataFolder,
+    address: &str,
+    charter: &ClusterIdentity,
+) -> io::Result<ClusterIdentity> {
+    let Some((pending, former)) = folder.pending()? else {
+        // An earlier attempt may have failed just before making the identity durable.
+        return sync_parent(&folder.catalog()).map(|()| charter.clone());
+    };
+    let former = former.unwrap_or_else(|| former_of_an_earlier_release(charter));
+    let (kept, next) = (folder.path().join(&former.kept_in), folder.next_catalog());
+    let (is_kept, has_next) = (fs::exists(&kept)?, fs::exists(&next)?);
+    if pending == Pending::Refound && !is_kept && !has_next {
+        tracing::warn!("a restore from this server's log had failed, and is not carried out");
+        return folder.claim(address, &former.charter, None).map(|()| former.charter);
+    }
+    if !is_kept {
+        set_aside(folder, address, &former.charter, &kept)?;
+    }
+    sync_parent(&kept)?;
+    match pending {
+        Pending::Discard => remove(&folder.catalog())?,
+        Pending::Refound if has_next => {
+            remove(&folder.catalog())?;
+            fs::rename(&next, folder.catalog())?;
+        }
+        Pending::Refound => {}
+    }
+    sync_parent(&folder.catalog())?;
+    next.parent().map_or(Ok(()), remove)?;
+    folder.claim(address, charter, None).map(|()| charter.clone())
+}
+
+/// Earlier releases noted only the new identity, which names the one before it.
+fn former_of_an_earlier_release(new: &ClusterIdentity) -> Former {
+    let mut charter = new.clone();
+    charter.cluster = charter.predecessors.pop().unwrap_or(new.cluster);
+    Former { kept_in: format!("lost-{}", charter.cluster), charter }
+}
+
+/// Makes `kept` a data folder of the cluster `charter`, with all that `folder` holds. It gets its name
+/// only once it is whole.
+fn set_aside(
+    folder: &DataFolder,
+    address: &str,
+    charter: &ClusterIdentity,
+    kept: &Path,
+) -> io::Result<()> {
+    let draft = kept.with_extension("draft");
+    remove(&draft)?;
+    fs::create_dir(&draft)?;
+    for name in ["catalog", "graphs", "roster", "version"] {
+        let from = folder.path().join(name);
+        match fs::metadata(&from) {
+            Ok(found) => link_all(&from, found.is_dir(), &draft.join(name))?,
+            Err(error) if error.kind() == ErrorKind::NotFound => {}
+            Err(error) => return Err(error),
+        }
+    }
+    DataFolder::claim_at(&draft, address, charter, None)?;
+    fs::rename(&draft, kept)?;
+    tracing::warn!(folder = %kept.display(), "the files of the old history are kept until you delete them");
+    Ok(())
+}
+
+/// Gives a file, or every file under a folder, a second name.
+fn link_all(from: &Path, is_folder: bool, to: &Path) -> io::Result<()> {
+    if !is_folder {
+        return match fs::hard_link(from, to).map_err(|error| (error.kind(), error)) {
+            Err((
+                ErrorKind::CrossesDevices | ErrorKind::PermissionDenied | ErrorKind::Unsupported,
+                _,
+            )) => fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()),
+            linked => linked.map_err(|(_, error)| error),
+        };
+    }
+    fs::create_dir(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        link_all(&entry.path(), entry.file_type()?.is_dir(), &to.join(entry.file_name()))?;
+    }
+    File::open(to)?.sync_all()
+}
+
+/// Deletes a folder, if it exists.
+pub(super) fn remove(dir: &Path) -> io::Result<()> {
+    match fs::remove_dir_all(dir) {
+        Err(error) if error.kind() != ErrorKind::NotFound => Err(error),
+        _ => Ok(()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_catalog::ClusterId;
+
+    use super::*;
+
+    const ADDRESS: &str = "server:1";
+
+    /// A folder with a catalog, in which a restore from cluster 1 to cluster 2 is pending.
+    fn changing(dir: &Path, pending: Pending) -> (DataFolder, ClusterIdentity, Former) {
+        let charter = |id, predecessors| ClusterIdentity {
+            cluster: ClusterId(id),
+            founders: Vec::new(),
+            predecessors,
+        };
+        let (old, new) = (charter(1, vec![]), charter(2, vec![ClusterId(1)]));
+        let (folder, former) = (DataFolder::open(dir).unwrap(), Former::of(&old));
+        fs::create_dir(folder.catalog()).unwrap();
+        fs::write(folder.catalog().join("log"), "old").unwrap();
+        folder.claim(ADDRESS, &new, Some((pending, &former))).unwrap();
+        (folder, new, former)
+    }
+
+    #[test]
+    fn an_identity_that_cannot_be_read_does_not_pass_for_nothing_to_do() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, new, former) = changing(dir.path(), Pending::Discard);
+        let (identity, moved) = (dir.path().join("identity"), dir.path().join("moved"));
+        fs::rename(&identity, &moved).unwrap();
+        fs::create_dir(&identity).unwrap();
+        assert!(complete(&folder, ADDRESS, &new).is_err());
+
+        fs::remove_dir(&identity).unwrap();
+        fs::rename(&moved, &identity).unwrap();
+        assert_eq!(complete(&folder, ADDRESS, &new).unwrap(), new);
+        assert!(!folder.catalog().exists());
+        assert_eq!(fs::read(dir.path().join(former.kept_in).join("catalog/log")).unwrap(), b"old");
+    }
+
+    #[test]
+    fn an_order_to_restore_is_void_without_the_new_catalog() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, new, former) = changing(dir.path(), Pending::Refound);
+        assert_eq!(complete(&folder, ADDRESS, &new).unwrap(), former.charter);
+        assert_eq!(folder.charter(ADDRESS).unwrap(), Some(former.charter));
+        assert_eq!(fs::read(folder.catalog().join("log")).unwrap(), b"old");
+    }
+}

@@ -1,0 +1,132 @@
+//! The part of a restore that falls to the server with the longest log.
+//!
+//! It writes the new Raft group's files beside the old ones, which changes nothing yet. The restore is
+//! made in one step, when the folder's identity is replaced. If that step fails it is undone, so that a
+//! restore which was reported as failed is not carried out at some later start.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use futures::future::try_join_all;
+use serde::{Deserialize, Serialize};
+use shoal_catalog::ClusterId;
+use shoal_replication::Folder;
+use shoal_types::GraphId;
+use tokio::task::spawn_blocking;
+
+use super::Step;
+use super::change::remove;
+use super::choice::{Choice, Findings, GraphOutcome, Stock};
+use super::conduct::READING;
+use super::survey::PAGE_PARTS;
+use crate::folder::{ClusterIdentity, Former, Pending};
+use crate::replicas::Inventory;
+use crate::server::Server;
+
+/// What the chosen server is told.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Brief {
+    /// The random number of the restore, or `None` for a plan.
+    pub(super) restore: Option<u64>,
+    /// Whether the catalog was working when the survey began.
+    pub(super) works: bool,
+    /// Where its log ended when it was chosen.
+    pub(super) end: (u64, u64),
+    /// The servers that answer, and the graphs that each has a folder for.
+    pub(super) servers: Vec<(String, Vec<GraphId>)>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Decision {
+    pub graphs: Vec<GraphOutcome>,
+    pub unknown_graphs: BTreeSet<GraphId>,
+    pub made: Made,
+}
+
+/// Whether the restore was made.
+#[derive(Serialize, Deserialize)]
+pub(super) enum Made {
+    /// It was only a plan.
+    No,
+    Yes(ClusterIdentity),
+    /// The identity could be neither replaced nor put back, for this reason.
+    InDoubt(String),
+}
+
+impl Server {
+    /// If it fails, nothing was changed.
+    pub(super) async fn decide(&self, brief: Brief) -> Result<Decision, String> {
+        let log = self.own_log().await?.filter(|log| log.end() >= brief.end);
+        let log = log.ok_or("its log has changed; try again")?;
+        let old = self.peers.charter().ok_or("its folder has no `identity` file")?;
+        let charter = ClusterIdentity {
+            cluster: ClusterId(rand::random()),
+            founders: old.founders.clone(),
+            predecessors: old.predecessors.iter().copied().chain([old.cluster]).collect(),
+        };
+        let stocks = brief.servers.iter().map(async |(address, graphs)| {
+            let mut stocks = Vec::new();
+            for &graph in graphs {
+                let inventory = self.inventory_of(address, graph).await?;
+                stocks.push(Stock::new(address.clone(), graph, inventory));
+            }
+            Ok::<_, String>(stocks)
+        });
+        let stocks = Vec::from_iter(try_join_all(stocks).await?.into_iter().flatten());
+        let answering = brief.servers.into_iter().map(|(address, _)| address).collect();
+        let is_running = brief.works && brief.restore.is_none();
+        let (found, cluster) = (Findings { answering, stocks, is_running }, charter.cluster);
+        let choose = move || Choice::make(log, &found, cluster);
+        let choice = spawn_blocking(choose).await.map_err(|panic| panic.to_string())??;
+        let Choice { log, entries, graphs, unknown_graphs } = choice;
+        let Some(restore) = brief.restore else {
+            return Ok(Decision { graphs, unknown_graphs, made: Made::No });
+        };
+
+        let cannot_write = |error: io::Error| format!("it cannot write to its folder: {error}");
+        let is_in_charge = || {
+            let is_idle = self.folder.pending().map_err(|error| error.to_string())?.is_none();
+            let holds = is_idle && self.member.hold().holder() == Some(restore);
+            holds.then_some(()).ok_or_else(|| "the restore was interrupted; try again".to_owned())
+        };
+        is_in_charge()?;
+        let next = self.folder.next_catalog();
+        let disk = remove(&next).and_then(|()| Folder::open(&next)).map_err(cannot_write)?;
+        log.refound(disk, &self.address, entries).await.map_err(cannot_write)?;
+        is_in_charge()?;
+        let made = self.change_identity(old, charter).map_err(cannot_write)?;
+        if let Made::Yes(_) = made {
+            for GraphOutcome { name, epoch, .. } in &graphs {
+                tracing::warn!(graph = name, %epoch, "restored");
+            }
+        }
+        Ok(Decision { graphs, unknown_graphs, made })
+    }
+
+    async fn inventory_of(&self, address: &str, graph: GraphId) -> Result<Inventory, String> {
+        let mut parts = Vec::new();
+        loop {
+            let step = Step::Inventory(graph, parts.len());
+            let mut page: Inventory = self.ask_step(address, step, READING).await??;
+            let is_last = page.parts.len() < PAGE_PARTS;
+            parts.append(&mut page.parts);
+            if is_last {
+                return Ok(Inventory { parts, ..page });
+            }
+        }
+    }
+
+    fn change_identity(&self, old: &ClusterIdentity, new: ClusterIdentity) -> io::Result<Made> {
+        let change = Some((Pending::Refound, &Former::of(old)));
+        let Err(error) = self.folder.claim(&self.address, &new, change) else {
+            self.restoring.notify_one();
+            return Ok(Made::Yes(new));
+        };
+        // The new identity may be on the disk all the same. Either of these makes it void.
+        let unprepared = remove(&self.folder.next_catalog());
+        match self.folder.claim(&self.address, old, None).or(unprepared) {
+            Ok(()) => Err(error),
+            Err(_) => Ok(Made::InDoubt(format!("its disk fails: {error}"))),
+        }
+    }
+}

@@ -1,0 +1,148 @@
+//! Restores a cluster whose catalog has lost a majority of its disks, and has the other servers follow.
+//!
+//! Any server can run a restore (`conduct`). It finds every server that anyone knows of, stops the old
+//! Raft group, and only then asks how long their logs are (`survey`). The server with the longest log
+//! asks the others what their replicas hold, and works out where each graph can go on (`choice`). It
+//! makes itself the only member of a new Raft group, under a new cluster identity, so that no server of
+//! the old history can talk to it (`decide`). The others are told of the new identity, or learn of it
+//! when they *greet* a peer, which means asking it which cluster it belongs to. They give up their own
+//! copies of the catalog, and join. The leader then adds members again.
+//!
+//! A server changes history by noting in its folder what has to be done, and then starting again as a
+//! new process. Nothing of the old history stays in memory, and a crash on the way does no harm. The new
+//! process first sets aside all the files of the old history (`change`), so that a wrong choice can be
+//! made again. Replicas that hold lost epochs are dealt with in `replicas::lineage`.
+
+mod change;
+mod choice;
+mod conduct;
+mod decide;
+mod survey;
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use shoal_types::GraphId;
+use tokio::time::{sleep, timeout};
+
+pub(crate) use self::change::complete;
+use self::decide::Brief;
+use crate::StartError;
+use crate::catalog::wire::{self, Request};
+use crate::folder::{ClusterIdentity, Former, Pending, once_disk_works};
+use crate::server::Server;
+
+/// A restore can make up for this much time between the end of the log and the replicas' last write,
+/// whichever of the two is ahead.
+pub(crate) const REACH: Duration = Duration::from_secs(60);
+/// How long the server whose log was chosen waits for the others to be told, before it restarts.
+const FOLLOWING: Duration = Duration::from_secs(3);
+/// The delay before the process is replaced, so that the answer to `shoal restore` can be sent.
+const FAREWELL: Duration = Duration::from_millis(200);
+
+/// What one server asks of another during a restore. A restore is named by a random number. Each
+/// answer is a `Result`, whose error is a sentence about the server that gave it.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Step {
+    /// Keeps the server's member out of its Raft group for a while. The answer is `()`.
+    Hold(u64),
+    /// Ends that, since the restore has failed. The answer is `()`.
+    Release(u64),
+    /// The answer is an [`Account`](survey::Account).
+    Account,
+    /// The answer is an [`Inventory`](crate::replicas::Inventory) of a graph, without this many of the
+    /// first parts.
+    Inventory(GraphId, usize),
+    /// Asks the server with the longest log to plan the restore, and perhaps to make it. The answer is a
+    /// [`Decision`](decide::Decision).
+    Decide(Brief),
+    /// Says that the restore is made, and gives the cluster's new identity. The answer is `()`.
+    Follow(u64, ClusterIdentity),
+}
+
+impl Server {
+    /// The term and index at which this server's Raft log ends, if it has one.
+    pub(crate) fn log_end(&self) -> Option<(u64, u64)> {
+        self.member.group().last_entry().map(|(term, index)| (term, index.0))
+    }
+
+    pub(crate) async fn take_step(&self, step: Step) -> Bytes {
+        let done = Ok::<(), String>(());
+        match step {
+            Step::Hold(restore) if self.member.hold().take(restore) => wire::encode(&done),
+            Step::Hold(_) => wire::encode(&Err::<(), _>("another restore is under way")),
+            Step::Release(restore) => {
+                self.member.hold().release(restore);
+                wire::encode(&done)
+            }
+            Step::Account => wire::encode(&self.account().await),
+            Step::Inventory(graph, skip) => wire::encode(&self.inventory(graph, skip).await),
+            Step::Decide(brief) => wire::encode(&self.decide(brief).await),
+            Step::Follow(restore, charter) => {
+                match self.peers.charter() {
+                    Some(own) if charter.succeeds(own) => self.peers.leave_for(charter),
+                    Some(_) => {}
+                    // A server with an empty folder has no history to leave.
+                    None => self.member.hold().release(restore),
+                }
+                wire::encode(&done)
+            }
+        }
+    }
+
+    /// Has a server, which may be this one, take a step. The outer error means that no answer came.
+    async fn ask_step<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        step: Step,
+        patience: Duration,
+    ) -> Result<Result<T, String>, String> {
+        let request = Request::Restore(step);
+        match timeout(patience, self.peers.ask::<Result<T, String>>(address, &request)).await {
+            Ok(Ok(answer)) => Ok(answer.map_err(|why| format!("{address}: {why}"))),
+            Ok(Err(unanswered)) => Err(unanswered.to_string()),
+            Err(_) => Err(format!("{address}: it did not answer in {patience:?}")),
+        }
+    }
+
+    /// Returns when the cluster has been restored, so that this process must restart in the new
+    /// history.
+    pub(crate) async fn change_of_history(&self) -> StartError {
+        let (charter, reason) = tokio::select! {
+            biased;
+            () = self.restoring.notified() => {
+                timeout(FOLLOWING, self.peers.successor()).await.ok();
+                sleep(FAREWELL).await;
+                return StartError::Restart("a new history begins from its copy of the catalog");
+            }
+            charter = self.peers.successor() => (Some(charter), "its cluster goes on from another catalog"),
+            () = self.member.divergence() => {
+                (self.peers.charter().cloned(), "the other members have lost entries that it holds")
+            }
+        };
+        let former = self.peers.charter().or(charter.as_ref()).map(Former::of);
+        let discard = async || match charter.as_ref().zip(former.as_ref()) {
+            Some((charter, former)) => {
+                self.folder.claim(&self.address, charter, Some((Pending::Discard, former)))
+            }
+            None => Ok(()),
+        };
+        // The server that runs a restore is among those that follow it.
+        let farewell = sleep(FAREWELL);
+        let noted = once_disk_works(self.folder.path(), discard).await;
+        farewell.await;
+        noted.err().unwrap_or(StartError::Restart(reason))
+    }
+
+    /// The address of every server that this one knows of, with its own.
+    pub(crate) fn everyone(&self) -> BTreeSet<String> {
+        let mut addresses = BTreeSet::from_iter(self.contacts.iter().cloned());
+        addresses.extend(self.mirror.map().servers.values().cloned());
+        addresses.extend(self.peers.claimants());
+        addresses.insert(self.address.clone());
+        addresses
+    }
+}

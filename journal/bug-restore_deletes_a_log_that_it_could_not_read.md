@@ -1,0 +1,15 @@
+# A restore deleted a log that could not be read
+
+**Status:** fixed
+
+**How it showed.** A server that could not open its log said that it had none, and then deleted it.
+
+**Cause.** The answer had no way to say "I could not tell".
+
+**Fix.** `Group::saved_log` fails until the disk has been read. A server that answers and cannot tell, about its log or its replicas, stops the restore and is named.
+
+**Test.** python/tests/regressions/test_restore.py::test_a_log_that_cannot_be_read_stops_the_restore. Before, that server was never named.
+
+**Cost.** Such a server must be mended or stopped before a restore.
+
+**Review.** Not yet reviewed.
