@@ -14,6 +14,7 @@ a replica is opened. Checking all of them whole would have been simpler, but mak
 `upkeep.rs::a_full_disk_fails_a_compaction_and_nothing_else` had three names written out, and now learns them from a trial run.
 
 **Cost.** Serial numbers are longer. The format is as it was, and the earlier release reads these folders. After an upgrade, a start reads the `versions` files
-of the earlier release whole, until compaction has replaced them.
+of the earlier release whole, until compaction has replaced them. An old server that has copied a new one's checkpoint only counts on from its serial numbers, so the
+files that it writes before it is upgraded are covered by the scrub alone.
 
 **Review.** Not yet reviewed.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use futures::future::BoxFuture;
 
 use crate::copies;
-use crate::durable::{replace_file, sync_parent};
+use crate::durable::{is_folder, replace_file, sync_parent};
 
 /// Durable storage for one member. After an error or a power loss, an `append` may have left any
 /// part of its bytes, and a `replace` the old contents or the new.
@@ -42,7 +42,9 @@ impl Folder {
     /// Uses the folder at `path`, creating it if needed.
     pub fn open(path: impl Into<PathBuf>) -> io::Result<Self> {
         let path = std::path::absolute(path.into())?;
-        fs::create_dir_all(&path).map_err(|error| at(&path, error))?;
+        if !is_folder(&path).map_err(|error| at(&path, error))? {
+            fs::create_dir_all(&path).map_err(|error| at(&path, error))?;
+        }
         sync_parent(&path).map_err(|error| at(&path, error))?;
         let disk_id = copies::disk_id(&path).map_err(|error| at(&path, error))?;
         Ok(Self { path, disk_id })

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shoal_catalog::ClusterId;
 use shoal_protocol::version::Versions;
-use shoal_replication::durable::replace_file;
+use shoal_replication::durable::{is_folder, replace_file};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Space;
@@ -98,7 +98,9 @@ impl DataFolder {
     /// Creates the folder if needed, makes it private to its user, and locks it.
     pub fn open(path: &Path) -> Result<Self, StartError> {
         let failed = |cause| StartError::Folder { path: path.to_owned(), cause };
-        DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
+        if !is_folder(path).map_err(failed)? {
+            DirBuilder::new().recursive(true).mode(0o700).create(path).map_err(failed)?;
+        }
         let path = path.canonicalize().map_err(failed)?;
         let locked = File::open(&path).map_err(failed)?;
         match locked.try_lock() {

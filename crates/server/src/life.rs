@@ -1,6 +1,7 @@
 //! A server's life cycle: it listens, starts its catalog member, joins the cluster, serves and
 //! stops.
 
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +11,7 @@ use tokio::task::JoinSet;
 
 use crate::catalog::steward::Steward;
 use crate::catalog::{Feeder, Member, Mirror, Peers, Proposer};
-use crate::folder::{DataFolder, once_disk_works};
+use crate::folder::{ClusterIdentity, DataFolder, once_disk_works};
 use crate::server::Server;
 use crate::serving::{Context, Serving};
 use crate::{Config, StartError, joining, listener, restore};
@@ -25,10 +26,15 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let no_port = |cause| StartError::Listen { address: config.listen.clone(), cause };
     let port = listener::bind(&config.listen).await.map_err(no_port)?;
     let keys = config.load_keys(port.local_addr().map_err(no_port)?)?;
-    let folder = DataFolder::open(&config.data)?;
+    let mut stop = std::pin::pin!(stop);
+    let (folder, version, charter) = tokio::select! {
+        biased;
+        opened = open_folder(&config.data, &address) => opened?,
+        () = &mut stop => return Ok(()),
+    };
     let peers = Peers::new(keys.dialer(), &address, config.cluster_name.clone());
-    peers.require_version(folder.version()?.unwrap_or_default());
-    if let Some(charter) = folder.charter(&address)? {
+    peers.require_version(version.unwrap_or_default());
+    if let Some(charter) = charter {
         // The ballast is a file that reserves disk space. If the disk is full, this deletes it, since
         // the steps of starting need to write.
         crate::ballast::adjust(folder.path()).ok();
@@ -41,7 +47,6 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
 
     let catalog = folder.catalog();
-    let mut stop = std::pin::pin!(stop);
     let disk = tokio::select! {
         disk = once_disk_works(&catalog, || async { Folder::open(&catalog) }) => disk?,
         () = &mut stop => return Ok(()),
@@ -94,6 +99,25 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     stop_feeding.abort();
     tasks.shutdown().await;
     ending
+}
+
+/// Locks the data folder, and reads its format version and its cluster. It waits out a failing disk.
+async fn open_folder(
+    path: &Path,
+    address: &str,
+) -> Result<(DataFolder, Option<u8>, Option<ClusterIdentity>), StartError> {
+    let open = || {
+        let folder = DataFolder::open(path)?;
+        let (version, charter) = (folder.version()?, folder.charter(address)?);
+        Ok((folder, version, charter))
+    };
+    let step = || async {
+        match open() {
+            Err(StartError::Folder { cause, .. }) => Err(cause),
+            opened => Ok(opened),
+        }
+    };
+    once_disk_works(path, step).await?
 }
 
 impl Server {

@@ -72,6 +72,17 @@ def test_any_kind_of_call_may_fail_while_replicas_are_opened_and_mended(servers,
         eventually(lambda: all(len(files(cluster, it, "ids")) == 1 for it in cluster.all))
 
 
+@pytest.mark.parametrize("pattern", ["*/data-?*", "*/data-?/*", "*/data-?/catalog*"])
+def test_servers_that_start_on_failing_disks_wait_for_them(servers, pattern):
+    cluster = servers(3)
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+    for value, call in enumerate(["open", "stat", "read", "sync"]):
+        ack = write_rows(cluster, value)
+        restart_with(cluster, errors, [(server, call, pattern) for server in cluster.all])
+        assert values(cluster, ack) == {value}, call
+
+
 def test_parts_that_could_not_be_read_at_a_start_are_not_lost(servers):
     cluster = servers(3)
     errors = IoErrors(cluster)

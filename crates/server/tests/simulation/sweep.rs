@@ -11,10 +11,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Call;
 use crate::repairs::{A, B, C, ONLY, SECOND};
+use crate::seeds::for_each_seed;
 use crate::world::{World, schema, simulate};
 
 /// How long the calls after the chosen one fail too. With zero, that one fails alone.
@@ -138,5 +141,37 @@ fn any_call_may_fail_while_damaged_files_are_fetched_from_peers() {
         world.flip(A, "ids", 0);
         world.flip(C, "directory", 0);
         world.ids().for_each(|id| world.start(id));
+    });
+}
+
+/// Some dangers need several calls to fail, of which there are too many combinations to try in turn.
+#[test]
+fn calls_may_fail_at_random_among_writes_starts_and_repairs() {
+    for_each_seed(|seed| {
+        simulate(seed, if seed % 4 == 0 { 1 } else { 3 }, schema(1), async |world| {
+            world.import(None).await;
+            world.write_scarce_copies().await;
+            world.ids().filter(|&id| id == B && seed % 2 == 1).for_each(|id| world.wipe(id));
+            let one_in = [5, 30, 200][world.roll(0..3)];
+            for id in world.ids() {
+                let dice = Mutex::new(StdRng::seed_from_u64(seed << 8 | id as u64));
+                world.fail(id, move |_, _| dice.lock().random_ratio(1, one_in));
+            }
+            for _ in 0..40 {
+                let id = world.roll(world.ids());
+                match (world.roll(0..6), world.started(id)) {
+                    (0, _) => world.cut_power(id),
+                    (1, _) => world.set_free_mib(world.chance(50).then_some(100)),
+                    (2, Some(started)) => started.replicas.condemn(ONLY, "a passing fault"),
+                    (_, Some(_)) => drop(world.write(id, &world.compose(&[(1, 2)], &[3])).await),
+                    (_, None) => world.start(id),
+                }
+                sleep(world.millis(0..4000)).await;
+            }
+            world.stop_failing();
+            world.heal().await;
+            world.ids().for_each(|id| world.cut_power(id));
+            world.heal().await;
+        });
     });
 }

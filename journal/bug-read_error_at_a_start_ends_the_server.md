@@ -1,0 +1,16 @@
+# A passing disk error at a start ended the server
+
+**Status:** fixed
+
+**How it showed.** While each kind of call on the data folder was failed in turn. If opening, reading or syncing the folder or its `identity` failed for a moment,
+the server exited and advised choosing another folder. If a stat of `catalog/` failed, it exited with "File exists". The later steps of a start wait for the disk.
+
+**Cause.** The first steps were not retried, and `create_dir_all` takes a failed stat for "this is not a folder".
+
+**Fix.** `open_folder` in `server/src/life.rs` waits like the later steps, and a folder is created only if a stat says that it is not there.
+
+**Test.** `python/tests/regressions/test_storage.py::test_servers_that_start_on_failing_disks_wait_for_them`. Without the fix the servers exit.
+
+**Cost.** A server whose data folder gives I/O errors, or has no room to be created, now waits and logs that, where it used to exit.
+
+**Review.** Not yet reviewed.
