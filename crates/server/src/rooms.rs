@@ -40,6 +40,11 @@ const MEMORY_SHARE: u64 = 32;
 const CONNECTION_BYTES: u64 = 64 << 10;
 /// The least and the most memory for a room's connections, and for its calls.
 const ROOM_BYTES: (u64, u64) = (16 << 20, 256 << 20);
+/// A connection keeps this much, until it closes, for each call of the most that it ever had at once.
+const SLOT_BYTES: usize = 512;
+/// While the first number of a room's calls are waiting for a thread, a connection that has more than the
+/// second number of calls is closed at its next one.
+const MAX_QUEUED: (usize, usize) = (8_192, 32);
 
 /// Who a room is for.
 #[derive(Clone, Copy)]
@@ -71,13 +76,25 @@ struct State {
     occupants: Slab<Occupant>,
     /// The sum of the occupants' bytes.
     bytes: usize,
+    /// How many calls are waiting for a thread.
+    queued: usize,
+}
+
+impl State {
+    fn close(&mut self, key: usize) {
+        self.bytes -= std::mem::take(&mut self.occupants[key].bytes);
+        self.occupants[key].order.send_replace(Order::Close);
+    }
 }
 
 struct Occupant {
     /// When it came, or began its last call.
     used: Instant,
-    /// What its calls hold. It is zero once the connection has been told to close.
+    /// What its calls and their slots hold. It is zero once the connection has been told to close.
     bytes: usize,
+    /// How many charges it has, and the most that it has had.
+    calls: usize,
+    slots: usize,
     order: watch::Sender<Order>,
 }
 
@@ -99,7 +116,13 @@ impl Room {
     /// Gives a connection a place even if the room is full. Follow it with [`Room::make_space`].
     pub fn enter(self: &Arc<Self>) -> Place {
         let ((order, orders), entered) = (watch::channel(Order::Stay), Instant::now());
-        let key = self.state.lock().occupants.insert(Occupant { used: entered, bytes: 0, order });
+        let key = self.state.lock().occupants.insert(Occupant {
+            used: entered,
+            bytes: 0,
+            calls: 0,
+            slots: 0,
+            order,
+        });
         Place { room: self.clone(), key, entered, orders }
     }
 
@@ -179,47 +202,75 @@ impl Place {
         self.orders.clone().wait_for(|given| *given >= order).await.ok();
     }
 
-    /// Notes that the connection has begun a call.
-    pub fn touch(&self) {
-        self.room.state.lock().occupants[self.key].used = Instant::now();
+    pub fn is_closed(&self) -> bool {
+        *self.orders.borrow() == Order::Close
+    }
+
+    /// Counts a call that has just been read, until a thread takes it up. It is too early to refuse the
+    /// call, so a connection that floods the room is closed.
+    pub fn queue(self: &Arc<Self>) -> Option<Charge> {
+        let mut state = self.room.state.lock();
+        state.occupants[self.key].used = Instant::now();
+        if state.queued >= MAX_QUEUED.0 && state.occupants[self.key].calls > MAX_QUEUED.1 {
+            state.close(self.key);
+        }
+        while state.bytes as u64 >= 2 * self.room.max_bytes {
+            let (largest, _) = state.occupants.iter().max_by_key(|(_, it)| it.bytes)?;
+            state.close(largest);
+        }
+        self.add(&mut state, 0, true)
     }
 
     /// Counts memory that a call holds. If the room has none left, the connection that holds the most
-    /// is closed. If that is this one, the call is refused instead.
+    /// is closed. If none holds more than this one's calls do, the call is refused instead.
     pub fn charge(self: &Arc<Self>, bytes: usize) -> Option<Charge> {
-        let State { occupants, bytes: total } = &mut *self.room.state.lock();
-        while *total as u64 >= self.room.max_bytes {
-            let own = occupants[self.key].bytes;
-            let largest = occupants.iter_mut().map(|(_, it)| it).max_by_key(|it| it.bytes);
-            let largest = largest.filter(|it| it.bytes > own)?;
-            *total -= std::mem::take(&mut largest.bytes);
-            largest.order.send_replace(Order::Close);
+        let mut state = self.room.state.lock();
+        while state.bytes as u64 >= self.room.max_bytes {
+            let own = &state.occupants[self.key];
+            let of_calls = own.bytes.saturating_sub(own.slots * SLOT_BYTES);
+            let others = state.occupants.iter().filter(|(key, _)| *key != self.key);
+            let (largest, _) =
+                others.max_by_key(|(_, it)| it.bytes).filter(|(_, it)| it.bytes > of_calls)?;
+            state.close(largest);
         }
-        let own = Some(&mut occupants[self.key]).filter(|it| *it.order.borrow() != Order::Close)?;
-        (own.bytes, *total) = (own.bytes + bytes, *total + bytes);
-        Some(Charge { place: self.clone(), bytes })
+        self.add(&mut state, bytes, false)
+    }
+
+    fn add(self: &Arc<Self>, state: &mut State, bytes: usize, is_queued: bool) -> Option<Charge> {
+        if self.is_closed() {
+            return None;
+        }
+        let own = &mut state.occupants[self.key];
+        let more = bytes + if own.calls == own.slots { SLOT_BYTES } else { 0 };
+        (own.calls, own.slots) = (own.calls + 1, own.slots.max(own.calls + 1));
+        (own.bytes, state.bytes) = (own.bytes + more, state.bytes + more);
+        state.queued += usize::from(is_queued);
+        Some(Charge { place: self.clone(), bytes, is_queued })
     }
 }
 
 impl Drop for Place {
     fn drop(&mut self) {
-        self.room.state.lock().occupants.remove(self.key);
+        let mut state = self.room.state.lock();
+        state.bytes -= state.occupants.remove(self.key).bytes;
         self.room.left.notify_one();
     }
 }
 
-/// Memory that counts against a place until this is dropped.
+/// A call and its memory, which count against a place until this is dropped.
 pub(crate) struct Charge {
     place: Arc<Place>,
     bytes: usize,
+    is_queued: bool,
 }
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        let State { occupants, bytes: total } = &mut *self.place.room.state.lock();
-        let own = &mut occupants[self.place.key].bytes;
-        let freed = self.bytes.min(*own);
-        (*own, *total) = (*own - freed, *total - freed);
+        let State { occupants, bytes: total, queued } = &mut *self.place.room.state.lock();
+        let own = &mut occupants[self.place.key];
+        let freed = self.bytes.min(own.bytes);
+        (own.calls, own.bytes, *total) = (own.calls - 1, own.bytes - freed, *total - freed);
+        *queued -= usize::from(self.is_queued);
     }
 }
 
@@ -232,12 +283,22 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_full_room_sends_away_its_quietest_connection() {
         let room = Room::new(Kind::Readers, 0);
-        let mut places = Vec::from_iter((0..=room.max_connections()).map(|_| room.enter()));
+        let mut places =
+            Vec::from_iter((0..=room.max_connections()).map(|_| Arc::new(room.enter())));
         let quiet = places.swap_remove(1);
         sleep(GRACE / 2).await;
-        places.iter().for_each(Place::touch);
+        places.iter().for_each(|it| drop(it.queue()));
         tokio::join!(room.make_space(), async move { quiet.asked_to_leave().await });
         assert!(places.iter().all(|it| it.asked_to_leave().now_or_never().is_none()));
+    }
+
+    #[tokio::test]
+    async fn a_flood_of_calls_closes_only_the_connection_that_sends_it() {
+        let room = Room::new(Kind::Readers, 0);
+        let (flooding, modest) = (Arc::new(room.enter()), Arc::new(room.enter()));
+        let queued = Vec::from_iter((0..2 * MAX_QUEUED.0).map_while(|_| flooding.queue()));
+        assert_eq!(queued.len(), MAX_QUEUED.0);
+        assert!(flooding.is_closed() && modest.queue().is_some());
     }
 
     #[tokio::test]
@@ -248,7 +309,7 @@ mod tests {
         assert!(held.is_some() && greedy.charge(1).is_none());
         assert!(greedy.must_close().now_or_never().is_none());
         assert!(modest.charge(1).is_some() && greedy.must_close().now_or_never().is_some());
-        drop(held);
+        drop((held, greedy, modest));
         assert_eq!(room.state.lock().bytes, 0);
     }
 }

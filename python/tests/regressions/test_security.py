@@ -110,21 +110,17 @@ def test_a_stranger_gets_few_answers_and_none_from_the_threads_of_raft(locked):
     assert ticks(False) - before < ticks(True)
 
 
-@pytest.mark.parametrize("right", [None, "read"])
+@pytest.mark.parametrize("right", [None, "read", "write"])
 def test_answers_that_are_never_taken_hold_little_memory(locked, keys, held, right):
-    cluster = locked()
-    before, flood = (
-        peak_mebibytes(cluster.processes[0]),
-        http2_gets("/", 4000, 0, keys.tokens.get(right)),
-    )
-    for _ in range(100):
-        link = held.enter_context(keys.encrypt(tcp(cluster.address)))
+    cluster, flood = locked(), http2_gets("/", 4000, window=0, token=keys.tokens.get(right))
+    before = peak_mebibytes(cluster.processes[0])
+    links = [held.enter_context(keys.encrypt(tcp(cluster.address))) for _ in range(250)]
+    for link in links:
         with suppress(OSError):
             link.sendall(flood)
-            link.recv(1)
+    time.sleep(3)
     trainer(cluster, keys).snapshot()
-    time.sleep(2)
-    assert peak_mebibytes(cluster.processes[0]) - before < 200
+    assert peak_mebibytes(cluster.processes[0]) - before < 250
 
 
 def test_strangers_do_not_take_the_places_of_readers(locked, keys, held):

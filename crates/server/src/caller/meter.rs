@@ -56,11 +56,16 @@ impl AsyncRead for Metered {
             context.waker().wake_by_ref();
             return Poll::Pending;
         }
-        let most = buffer.remaining().min(in_all).min(this_turn);
-        let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most));
-        ready!(Pin::new(stream).poll_read(context, &mut part))?;
-        let bytes = part.filled().len();
-        buffer.advance(bytes);
+        let (most, before) = (in_all.min(this_turn), buffer.filled().len());
+        if buffer.remaining() <= most {
+            ready!(Pin::new(stream).poll_read(context, buffer))?;
+        } else {
+            let mut part = ReadBuf::new(buffer.initialize_unfilled_to(most));
+            ready!(Pin::new(stream).poll_read(context, &mut part))?;
+            let bytes = part.filled().len();
+            buffer.advance(bytes);
+        }
+        let bytes = buffer.filled().len() - before;
         for limit in limits.into_iter().filter(|limit| limit.load(Relaxed) != UNLIMITED) {
             limit.fetch_sub(bytes, Relaxed);
         }

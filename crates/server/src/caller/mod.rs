@@ -38,8 +38,9 @@ use crate::rooms::{Kind, Place, Room, STRANGER_BYTES};
 
 /// A stranger is asked to leave after the first number of requests, and is cut off after the second.
 const STRANGER_REQUESTS: (usize, usize) = (16, 32);
-/// How much is read at a time from a caller that may not write, and so has only small requests.
-const TURN_BYTES: usize = 4 << 10;
+/// How much is read at a time from a caller that may not write, and so has only small requests, and from
+/// one that may.
+const TURN_BYTES: (usize, usize) = (4 << 10, 1 << 20);
 /// The most bytes in the head of an HTTP/1 request.
 const MAX_HEAD_BYTES: usize = 32 << 10;
 
@@ -206,18 +207,19 @@ impl Caller {
 
     /// Lets the connection read, write and start calls. It is ready once the connection has ended.
     fn take_turn(&self, connection: &mut Connection, context: &mut Context) -> Poll<()> {
-        let may_write = self.admission().is_some_and(|(right, _)| *right >= Right::Write);
-        self.allowance.this_turn.store(if may_write { UNLIMITED } else { TURN_BYTES }, Relaxed);
+        let bytes = match self.admission() {
+            None | Some((Right::Read, _)) => TURN_BYTES.0,
+            Some((Right::Write, _)) => TURN_BYTES.1,
+            Some((Right::Admin | Right::Server, _)) => UNLIMITED,
+        };
+        self.allowance.this_turn.store(bytes, Relaxed);
         connection.as_mut().poll(context).map(|ended| {
             ended.unwrap_or_else(|error| tracing::debug!(%error, "a connection failed"));
         })
     }
 
-    /// Notes a request as soon as its head has been read.
-    fn note(&self, headers: &HeaderMap) {
-        if let Some((_, place)) = self.admission() {
-            return place.touch();
-        }
+    /// Counts a stranger's request as soon as its head has been read, or admits the stranger.
+    fn note_stranger(&self, headers: &HeaderMap) {
         let Callers { keys, readers, writers, trusted, .. } = &*self.callers;
         let Some(right) = keys.right_of(self.shown(headers)) else {
             self.requests.fetch_add(1, Relaxed);
@@ -243,13 +245,18 @@ impl hyper::service::Service<Request<Incoming>> for Hooks {
 
     fn call(&self, mut request: Request<Incoming>) -> Self::Future {
         let caller = self.0.clone();
-        caller.note(request.headers());
+        if caller.admission().is_none() {
+            caller.note_stranger(request.headers());
+        }
+        let limited = caller.admission().filter(|(right, _)| *right < Right::Admin);
+        let queued = limited.and_then(|(_, place)| place.queue());
         request.extensions_mut().insert(caller.clone());
         Box::pin(async move {
             // HTTP/1 runs a request within its connection's task, which must leave the door first.
             if caller.admission().is_some() {
                 caller.is_inside.wait().await;
             }
+            drop(queued);
             caller.callers.routes.clone().oneshot(request).await
         })
     }
@@ -257,10 +264,13 @@ impl hyper::service::Service<Request<Incoming>> for Hooks {
 
 impl<F: Future<Output = ()> + Send + 'static> hyper::rt::Executor<F> for Hooks {
     fn execute(&self, call: F) {
-        if self.0.admission().is_some() {
-            self.0.callers.inside.spawn(call);
-        } else if self.0.requests.load(Relaxed) <= STRANGER_REQUESTS.1 {
-            tokio::spawn(call);
+        match self.0.admission() {
+            Some((_, place)) if !place.is_closed() => drop(self.0.callers.inside.spawn(call)),
+            None if self.0.requests.load(Relaxed) <= STRANGER_REQUESTS.1 => {
+                drop(tokio::spawn(call))
+            }
+            // The connection is about to be closed.
+            _ => {}
         }
     }
 }
