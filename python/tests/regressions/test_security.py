@@ -1,5 +1,6 @@
 """A stranger, or the holder of a small right, gets no more than docs/security.md says."""
 
+import os
 import re
 import resource
 import shutil
@@ -74,6 +75,12 @@ def trainer(cluster, keys, **options):
     return graph
 
 
+def freeze(cluster, server):
+    """Returns once a server has stopped, so that it closes no descriptor before its sender does."""
+    cluster.pause(server)
+    os.waitpid(cluster.processes[server].pid, os.WUNTRACED)
+
+
 def descriptors(cluster):
     return len(list(Path(f"/proc/{cluster.processes[0].pid}/fd").iterdir()))
 
@@ -97,9 +104,14 @@ def test_a_stranger_gets_few_answers_and_none_from_the_threads_of_raft(locked):
     cluster = locked()
 
     def ticks(is_door):
-        stats = Path(f"/proc/{cluster.processes[0].pid}/task").glob("*/stat")
-        stats = [it for it in map(Path.read_text, stats) if ("(shoal-door)" in it) == is_door]
-        return sum(sum(map(int, it.rsplit(")")[-1].split()[11:13])) for it in stats)
+        total = 0
+        for path in Path(f"/proc/{cluster.processes[0].pid}/task").glob("*/stat"):
+            # A thread may end meanwhile.
+            with suppress(OSError):
+                name, rest = path.read_text().rsplit(")", 1)
+                if name.endswith("shoal-door") == is_door:
+                    total += sum(map(int, rest.split()[11:13]))
+        return total
 
     flood, before = http2_gets("/ready", 4000, window=1 << 16), ticks(False)
     while ticks(True) < 100:
@@ -140,8 +152,7 @@ def test_sockets_that_never_close_hold_up_no_reads(locked, keys, right, among):
     graph, reader = trainer(cluster, keys, timeout=20), Reader(cluster.address, keys)
     name = reader.local_socket()
     with ExitStack() as cleanup:
-        # While the server is paused, it cannot close its descriptor before this process does.
-        cluster.pause(0)
+        freeze(cluster, 0)
         links = [pass_lingering_socket(name, cleanup, greeting, among) for _ in range(100)]
         for link in links:
             link.close()
@@ -286,6 +297,7 @@ def test_a_token_cannot_take_every_descriptor(locked, keys, held, right):
     graph.write(src=[1], dst=[2])
 
 
+@pytest.mark.usefixtures("held")
 def test_hundreds_of_trainers_connect_at_once(locked, keys):
     cluster = locked()
 
@@ -426,7 +438,7 @@ def test_a_trainer_and_a_writer_never_fail_under_all_attacks_at_once(locked, key
 
     for server, address in enumerate(cluster.addresses):
         name = Reader(address, keys).local_socket()
-        cluster.pause(server)
+        freeze(cluster, server)
         for _ in range(8):
             pass_lingering_socket(name, held).close()
         cluster.resume(server)
