@@ -89,7 +89,7 @@ class Fetcher:
         """The next batch of `queue`, for which `ask` returned `request`."""
         inputs = self._inputs
         for attempt in itertools.count(1):
-            # Another loop over this loader may have seen a newer epoch.
+            # A state with a newer epoch may have been loaded since the queue was made.
             queue.advance_to(self.min_epoch)
             try:
                 fields = inputs.graph._hand_over(queue.take(), self._dtype)

@@ -31,6 +31,8 @@ class Names:
             return _checks.ids(name, value)
         ids = _int64s(self._connect(timeout).ids(strings, False, timeout))
         if not lenient and (unknown := [strings[at] for at in np.flatnonzero(ids == NO_ID)]):
+            # The strings may be new. Asking for the newest epoch checks that it is not too stale.
+            self._client.snapshot(None, timeout)
             unknown = list(dict.fromkeys(unknown))
             more = f" (and {len(unknown) - SHOWN} more)" if len(unknown) > SHOWN else ""
             shown = ", ".join(json.dumps(it, ensure_ascii=False) for it in unknown[:SHOWN])

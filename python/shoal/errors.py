@@ -112,3 +112,13 @@ def warn(warning: Warning) -> None:
     while frame is not None and frame.f_code.co_filename.startswith(package):
         frame, level = frame.f_back, level + 1
     warnings.warn(warning, stacklevel=level)
+
+
+def warn_of_lag(seconds: float) -> None:
+    """The bindings call this after any call whose answer about the live graph was stale."""
+    warn(
+        LagWarning(
+            f"this result may lack writes of the last {seconds:.0f} s: it waited that long in a"
+            " loader, or the cluster is behind (see `shoal status`)"
+        )
+    )

@@ -13,11 +13,10 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
 from ._names import Names
-from .errors import Error, InvalidArgument, LagWarning, LateWarning, warn
+from .errors import Error, InvalidArgument, LateWarning, warn
 from .reader import Reader, view
 from .results import Ack
 
-LAG_WARNING_SECONDS = 5.0
 # `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
 REPR_SECONDS = 0.5
 # Python shows the same warning only once for each line of code. This message holds no numbers, so
@@ -266,16 +265,6 @@ class Graph(Reader):
     def unpin(self, name: str, *, timeout: float | None = None) -> None:
         """Lets a pinned epoch expire."""
         self._client.unpin(_checks.text("name", name), _checks.seconds("timeout", timeout))
-
-    def _hand_over(self, fields: dict[str, Any], dtype: str) -> dict[str, Any]:
-        if fields["lag"] > LAG_WARNING_SECONDS:
-            warn(
-                LagWarning(
-                    f"this result may lack writes of the last {fields['lag']:.0f} s: it waited that"
-                    " long in a loader, or the cluster is behind (see `shoal status`)"
-                )
-            )
-        return super()._hand_over(fields, dtype)
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Graph, (self._settings | {"mark": self._client.mark()}, self._client.seen())

@@ -24,9 +24,8 @@ STATE_VERSION = 1
 class Loader:
     """Batches over `input_nodes`, in NumPy arrays. Each `for` loop is one pass.
 
-    A loader keeps track of epochs separately from `graph`. Each pass starts no earlier than the
-    newest epoch that `graph` has seen, and no batch is older than the one before it. On a pinned
-    snapshot a whole run repeats exactly.
+    No batch is older than an epoch that `graph` has seen, through this loader or in any other way.
+    On a pinned snapshot a whole run repeats exactly.
 
     Args:
         graph: A graph, or a snapshot of one.

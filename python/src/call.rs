@@ -1,5 +1,5 @@
-//! What every call has in common: it runs without the GIL, stops on Ctrl-C, and raises the exceptions
-//! of `shoal.errors`.
+//! What every call has in common: it runs without the GIL, stops on Ctrl-C, raises the exceptions of
+//! `shoal.errors`, and warns if what it read of the live graph was stale.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -20,6 +20,18 @@ import_exception!(shoal.errors, WriteInDoubt);
 
 /// How often to check for signals. A check takes the GIL, which a busy thread may keep for 5 ms.
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// An answer whose lag is over this gives a `LagWarning`.
+const LAG_WARNING: Duration = Duration::from_secs(5);
+
+thread_local! {
+    /// The lag of the latest answer that the call on this thread has got about the live graph.
+    static LAG: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+pub fn note_lag(lag: Duration) {
+    LAG.set(lag);
+}
 
 /// Makes a call, with a timeout in seconds.
 pub fn call<T: Send>(
@@ -51,7 +63,14 @@ pub fn interruptibly<T: Send>(
         });
         (result, raised.into_inner())
     });
-    raised.map_or_else(|| result.map_err(exception), Err)
+    let lag = LAG.take();
+    if let Some(error) = raised {
+        return Err(error);
+    }
+    if lag > LAG_WARNING {
+        py.import("shoal.errors")?.call_method1("warn_of_lag", (lag.as_secs_f64(),))?;
+    }
+    result.map_err(exception)
 }
 
 pub fn exception(error: Error) -> PyErr {

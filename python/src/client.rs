@@ -74,6 +74,7 @@ impl Client {
             history: settings.history.as_deref().map(parse).transpose()?,
             mark: settings.mark.as_deref().map(parse).transpose()?,
             max_lag: settings.max_lag.map(duration).transpose()?,
+            on_lag: Some(call::note_lag),
             token: settings.token,
             tls_ca: settings.tls_ca,
             same_host: settings.same_host,

@@ -4,10 +4,10 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_protocol::ServerId;
-use shoal_scheduler::Lag;
 use shoal_types::{Epoch, Time};
 
 use crate::buffer::Buffer;
+use crate::freshness::{Answer, Lag};
 
 /// A batch to sample.
 #[derive(Clone, Copy, Debug, Default)]
@@ -111,6 +111,18 @@ impl Rows {
     /// See [`Lag::now`].
     pub fn lag(&self) -> Duration {
         self.lag.now()
+    }
+}
+
+impl Answer for Batch {
+    fn freshness(&self) -> (Epoch, Lag) {
+        (self.epoch, self.lag)
+    }
+}
+
+impl Answer for Rows {
+    fn freshness(&self) -> (Epoch, Lag) {
+        (self.epoch, self.lag)
     }
 }
 

@@ -9,10 +9,11 @@ use shoal_scheduler::Location;
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
 
 use crate::cluster::Cluster;
+use crate::freshness::Answer;
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::read::{Reader, Wanted, Workspaces};
-use crate::{Batch, Call, HistoryId, Lag, Mark, Options, Rows, Sample, history};
+use crate::{Batch, Call, HistoryId, Mark, Options, Rows, Sample, history};
 
 /// How long a read may spend on making sure that a node is unknown.
 const SECOND_LOOK: Duration = Duration::from_millis(500);
@@ -110,24 +111,12 @@ impl Client {
 
     /// Samples a batch from the newest epoch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
-        self.read_newest(call, |reader, wanted| self.read_live(reader, sample, wanted))
-    }
-
-    /// Samples a batch and records its epoch as seen. It fails if the batch's lag is over `max_lag`.
-    pub(crate) fn read_live(
-        &self,
-        reader: Reader,
-        sample: &Sample,
-        wanted: Wanted,
-    ) -> Result<Batch, Error> {
-        let batch = reader.sample(sample, wanted)?;
-        self.hand_over(batch.epoch, batch.lag).map(|()| batch)
+        self.read_newest(call, |reader, wanted| reader.sample(sample, wanted))
     }
 
     /// Fetches rows from the newest epoch. An id may be given more than once.
     pub fn features(&self, ids: &[i64], call: &Call) -> Result<Rows, Error> {
-        let rows = self.read_newest(call, |reader, wanted| reader.features(ids, wanted))?;
-        self.hand_over(rows.epoch, rows.lag).map(|()| rows)
+        self.read_newest(call, |reader, wanted| reader.features(ids, wanted))
     }
 
     /// The partition that owns each node.
@@ -138,18 +127,12 @@ impl Client {
     /// The partition that owns each node, and the node's *community*, which is a closely connected
     /// group of nodes within that partition.
     pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
-        let (epoch, nodes) =
-            self.read_newest(call, |reader, wanted| reader.handles(ids, wanted))?;
-        Ok(self.communities_of(epoch, nodes))
+        let nodes = self.read_newest(call, |reader, wanted| reader.handles(ids, wanted))?;
+        Ok(self.communities_of(nodes.value))
     }
 
-    /// The partition and community of each node that a look-up found. Its `epoch` counts as seen.
-    pub(crate) fn communities_of(
-        &self,
-        epoch: Epoch,
-        nodes: Vec<Handle>,
-    ) -> Vec<(PartitionId, u32)> {
-        self.advance_to(epoch);
+    /// The partition and community of each node that a look-up found.
+    pub(crate) fn communities_of(&self, nodes: Vec<Handle>) -> Vec<(PartitionId, u32)> {
         let (schema, owners) = (self.schema(), self.schema().owners());
         nodes.into_iter().map(|node| (owners.of(node), schema.community_of(node))).collect()
     }
@@ -163,11 +146,13 @@ impl Client {
         all.filter(|&partition| map.replicas(partition).iter().any(is_local)).collect()
     }
 
-    /// Reads the newest epoch. A read may be a moment behind other clients' writes, which its `lag`
-    /// reports. But an `UnknownNode` error has no lag, and callers treat it as final. So before
-    /// returning one, this looks for the nodes in the catalog's newest epoch. If that cannot be
-    /// done quickly, the first answer stands.
-    pub(crate) fn read_newest<T>(
+    /// Reads the newest epoch, and [hands over](Self::hand_over) the answer.
+    ///
+    /// A read may be a moment behind other clients' writes, which its `lag` reports. But callers treat an
+    /// `UnknownNode` error as final. So before returning one, this looks for the nodes in the catalog's
+    /// newest epoch. If that cannot be done quickly, the first answer stands, and the lag of what can be
+    /// read is checked as that of any other answer.
+    pub(crate) fn read_newest<T: Answer>(
         &self,
         call: &Call,
         read: impl Fn(Reader, Wanted) -> Result<T, Error>,
@@ -176,14 +161,22 @@ impl Client {
         let reader = |deadline| self.reader_until(deadline);
         let (ids, too_new) = match read(reader(deadline), Wanted::Newest(self.seen())) {
             Err(Error::UnknownNode { ids, too_new }) => (ids, too_new),
-            outcome => return outcome,
+            outcome => return self.hand_over(outcome?),
         };
         let soon = deadline.within(SECOND_LOOK);
         let look = |newest| reader(soon).handles(&ids, Wanted::Newest(newest));
         match self.cluster.resolve(None, soon).and_then(look) {
-            Ok((epoch, _)) => read(reader(deadline), Wanted::Newest(epoch.max(self.seen()))),
+            Ok(found) => self
+                .hand_over(read(reader(deadline), Wanted::Newest(found.epoch.max(self.seen())))?),
             Err(error @ (Error::UnknownNode { .. } | Error::Interrupted)) => Err(error),
-            Err(_) => Err(Error::UnknownNode { ids, too_new }),
+            Err(_) => {
+                match reader(deadline).probe(Wanted::Newest(self.seen())) {
+                    Ok(readable) => self.hand_over(readable).map(drop)?,
+                    Err(error) if self.options().max_lag.is_some() => return Err(error),
+                    Err(_) => {}
+                }
+                Err(Error::UnknownNode { ids, too_new })
+            }
         }
     }
 
@@ -199,7 +192,10 @@ impl Client {
         Reader::new(&self.cluster, &self.workspaces, self.dtype, deadline)
     }
 
-    pub(crate) fn hand_over(&self, epoch: Epoch, lag: Lag) -> Result<(), Error> {
+    /// Lets an answer about the live graph through, unless its lag is over `max_lag`. Its epoch then counts
+    /// as seen.
+    pub(crate) fn hand_over<T: Answer>(&self, answer: T) -> Result<T, Error> {
+        let (epoch, lag) = answer.freshness();
         let lag = lag.now();
         if let Some(max_lag) = self.options().max_lag.filter(|&max_lag| lag > max_lag) {
             return Err(Error::unavailable(format!(
@@ -207,7 +203,13 @@ impl Client {
                  is over max_lag ({max_lag:?}): run `shoal status` to see why"
             )));
         }
+        self.note_seen(epoch, lag);
+        Ok(answer)
+    }
+
+    /// Records that the caller is getting an answer about the live graph.
+    pub(crate) fn note_seen(&self, epoch: Epoch, lag: Duration) {
+        self.options().on_lag.inspect(|tell| tell(lag));
         self.advance_to(epoch);
-        Ok(())
     }
 }

@@ -31,6 +31,9 @@ pub struct Options {
     pub mark: Option<Mark>,
     /// If set, a read of the newest epoch fails when its lag would exceed this.
     pub max_lag: Option<Duration>,
+    /// Is told the lag of every answer about the newest epoch, on the thread that made the call. Only
+    /// batches and rows carry their lag themselves.
+    pub on_lag: Option<fn(Duration)>,
     /// The access token. The default is `SHOAL_TOKEN`.
     pub token: Option<String>,
     /// The CA certificate that the servers' certificates are checked against. The default is
@@ -55,6 +58,7 @@ impl Default for Options {
             history: None,
             mark: None,
             max_lag: None,
+            on_lag: None,
             token: None,
             tls_ca: None,
             same_host: true,

@@ -32,14 +32,14 @@ impl Client {
         let deadline = self.deadline(call);
         let probe = |wanted| self.reader_until(deadline).probe(wanted);
         let epoch = match at {
-            At::Newest => probe(Wanted::Newest(self.seen()))?,
+            At::Newest => self.hand_over(probe(Wanted::Newest(self.seen()))?)?.epoch,
             At::Pin(name) => {
                 self.cluster.resolve(Some(checked_name("a pin's name", name)?), deadline)?
             }
             At::Epoch(epoch) => {
                 // Replicas may lag, so they can confirm only that an epoch exists. Only the catalog can
                 // say that it does not.
-                let mut newest = probe(Wanted::Newest(Epoch::IMPORT))?;
+                let mut newest = probe(Wanted::Newest(Epoch::IMPORT))?.epoch;
                 if epoch > newest {
                     newest = self.cluster.resolve(None, deadline)?;
                 }
@@ -49,7 +49,7 @@ impl Client {
                         Epoch::IMPORT
                     )));
                 }
-                probe(Wanted::Exactly(epoch))?
+                probe(Wanted::Exactly(epoch))?.epoch
             }
         };
         self.advance_to(epoch);

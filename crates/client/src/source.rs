@@ -7,11 +7,13 @@ use shoal_types::{Dtype, PartitionId, Time};
 
 use crate::batch::{Batch, Rows, Sample};
 use crate::client::Client;
+use crate::freshness::Answer;
 use crate::options::Call;
 use crate::read::{Reader, Wanted};
 use crate::snapshot::Snapshot;
 
-/// How long one partition may take to tell the clock before the next is asked.
+/// How long the first partition may take to tell the clock before the next is asked. Each later one
+/// gets longer, in case it is the link that is slow.
 const CLOCK_PATIENCE: Duration = Duration::from_millis(500);
 
 /// The live graph or a snapshot, for code that reads from either.
@@ -51,54 +53,45 @@ impl Source {
 
     /// Fetches the row that each node had at its time. An id may be given more than once.
     pub fn features_as_of(&self, ids: &[i64], times: &[Time], call: &Call) -> Result<Rows, Error> {
-        let rows = self.read(call, |reader, wanted| reader.features_as_of(ids, times, wanted))?;
-        if let Self::Live(client) = self {
-            client.hand_over(rows.epoch, rows.lag)?;
-        }
-        Ok(rows)
+        self.read(call, |reader, wanted| reader.features_as_of(ids, times, wanted))
     }
 
     /// The time of each node's first row. It is [`Time::MIN`] if that row had no time, or is no later than
     /// the horizon.
     pub fn created(&self, ids: &[i64], call: &Call) -> Result<Vec<Time>, Error> {
-        let (epoch, times) = self.read(call, |reader, wanted| reader.created(ids, wanted))?;
-        self.client().advance_to(epoch);
-        Ok(times)
+        Ok(self.read(call, |reader, wanted| reader.created(ids, wanted))?.value)
     }
 
     /// The length of each node's list.
     pub fn degrees(&self, ids: &[i64], call: &Call) -> Result<Vec<u64>, Error> {
-        let (epoch, degrees) = self.read(call, |reader, wanted| reader.degrees(ids, wanted))?;
-        self.client().advance_to(epoch);
-        Ok(degrees)
+        Ok(self.read(call, |reader, wanted| reader.degrees(ids, wanted))?.value)
     }
 
     /// The partition that owns each node, and the node's *community*, which is a closely connected
     /// group of nodes within that partition.
     pub fn community(&self, ids: &[i64], call: &Call) -> Result<Vec<(PartitionId, u32)>, Error> {
-        let (epoch, nodes) = self.read(call, |reader, wanted| reader.handles(ids, wanted))?;
-        Ok(self.client().communities_of(epoch, nodes))
+        let nodes = self.read(call, |reader, wanted| reader.handles(ids, wanted))?;
+        Ok(self.client().communities_of(nodes.value))
     }
 
     /// The latest time that has been committed. Any one partition can tell it.
     pub fn clock(&self, call: &Call) -> Result<Time, Error> {
-        let (deadline, partitions) =
-            (self.client().deadline(call), self.client().schema().partitions);
-        let mut partition = fastrand::u32(..partitions);
-        loop {
-            let briefly = Call { timeout: Some(CLOCK_PATIENCE.min(deadline.left())), ..*call };
-            match self.read(&briefly, |reader, wanted| reader.clock(PartitionId(partition), wanted))
-            {
-                Err(Error::Unavailable { .. }) if !deadline.left().is_zero() => {
-                    partition = (partition + 1) % partitions;
-                }
-                Err(error) => return Err(error),
-                Ok((epoch, clock)) => {
-                    self.client().advance_to(epoch);
-                    return Ok(clock);
+        let (client, deadline) = (self.client(), self.client().deadline(call));
+        let partitions = client.schema().partitions;
+        let ask_in_turn = |_: Reader, wanted| {
+            let (mut partition, mut patience) = (fastrand::u32(..partitions), CLOCK_PATIENCE);
+            loop {
+                let reader = client.reader_until(deadline.within(patience));
+                match reader.clock(PartitionId(partition), wanted) {
+                    Err(Error::Unavailable { .. }) if !deadline.left().is_zero() => {
+                        partition = (partition + 1) % partitions;
+                        patience = patience.saturating_add(patience / 2).min(deadline.left());
+                    }
+                    outcome => return outcome,
                 }
             }
-        }
+        };
+        Ok(self.read(call, ask_in_turn)?.value)
     }
 
     /// The client that this reads through.
@@ -109,7 +102,7 @@ impl Source {
         }
     }
 
-    fn read<T>(
+    fn read<T: Answer>(
         &self,
         call: &Call,
         read: impl Fn(Reader, Wanted) -> Result<T, Error>,

@@ -17,6 +17,7 @@ mod map;
 mod names;
 pub mod reads;
 pub mod status;
+pub mod suspension;
 pub mod tls;
 pub mod urgency;
 pub mod version;

@@ -28,6 +28,7 @@ from .. import _checks
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
 from ._tensors import rows_tensor
+from ._workers import Choices
 
 
 class Origin(NamedTuple):
@@ -130,6 +131,7 @@ class NeighborSampler(BaseSampler):  # type: ignore[misc]
     ) -> None:
         live_graph(graph)
         self.graph = graph
+        self._choices = Choices()
         self.num_neighbors = _checks.fanouts(num_neighbors)
         self._negatives = torch.tensor(
             _checks.ids("negatives", () if negatives is None else negatives)
@@ -167,9 +169,17 @@ class NeighborSampler(BaseSampler):  # type: ignore[misc]
             raise InvalidArgument("neg_sampling needs ids to draw from: pass negatives=")
         return self._negatives[torch.randint(len(self._negatives), (count,))]
 
+    def _reader(self) -> Graph | Snapshot:
+        """What the next batch is read from. Workers must keep the live graph's epochs in order."""
+        if isinstance(self.graph, Snapshot) or torch.utils.data.get_worker_info() is None:
+            return self.graph
+        newest = self.graph.snapshot()
+        epoch = self._choices.agree(newest.epoch)
+        return newest if epoch == newest.epoch else self.graph.snapshot(epoch)
+
     def _sample(self, seeds: torch.Tensor, metadata: tuple[Any, ...]) -> SamplerOutput:
         seed = int(torch.randint(2**63 - 1, ()))
-        batch = self.graph.sample(seeds, self.num_neighbors, seed, features=False)
+        batch = self._reader().sample(seeds, self.num_neighbors, seed, features=False)
         row, col = torch.from_numpy(batch.edge_index)
         output = _Output(
             node=torch.from_numpy(batch.n_id),

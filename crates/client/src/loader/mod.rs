@@ -5,11 +5,11 @@
 //! at the request. The caller decides which seeds make a batch.
 //!
 //! Batches that are in flight together [choose](choices) their epochs so that a later batch never has
-//! an earlier one. But a fault can still make a read fall back to an older epoch, and a batch grows
-//! stale while it waits. So when a batch is taken, it is fetched again if its lag is over `max_lag`, or
-//! if it is older than the one before it. In the second case it is fetched at exactly the epoch of the
-//! one before. At the newest epoch it would be newer than the batches that wait behind it, and each of
-//! those would have to be fetched again too.
+//! an earlier one. But a fault can still make a read fall back to an older epoch, a batch grows stale
+//! while it waits, and the loader's client may meanwhile write or read a newer epoch. So when a batch is
+//! taken, it is fetched again if its lag is over `max_lag`, or if it is older than an epoch that the
+//! client has seen. In the second case it is fetched at exactly that epoch. At the newest epoch it would
+//! be newer than the batches that wait behind it, and each of those would have to be fetched again too.
 
 mod choices;
 
@@ -63,9 +63,8 @@ impl Recipe {
 
 /// Fetches the batches that it is asked for, all at once. Dropping it stops them.
 ///
-/// A loader keeps its own record of the newest epoch that it has seen, which starts from that of its
-/// source. When it hands over a batch, the source counts that epoch as seen too. After a `fork`, the
-/// child may only drop it.
+/// It hands over no batch that is older than an epoch which its source has seen. A batch's epoch counts
+/// as seen by the source only once it is handed over. After a `fork`, the child may only drop it.
 pub struct Loader {
     /// The client that the loader was made from.
     origin: Client,
@@ -153,6 +152,7 @@ impl Loader {
             return Err(Error::InvalidArgument(problem));
         }
         let worker = self.idle.pop().map_or_else(|| Worker::start(&self.shared), Ok)?;
+        self.advance_to(self.origin.seen());
         let order = Order { number: self.asked, min_epoch: self.min_epoch, seeds, times, seed };
         worker.orders.send(order).map_err(|_| worker_lost())?;
         self.asked += 1;
@@ -177,34 +177,40 @@ impl Loader {
         };
         self.idle.push(worker);
         lock(&self.shared.choices).forget_before(order.number + 1);
-        let mut batch = result?;
-        if let Source::Live(client) = &self.shared.source {
-            let over_max_lag = client.options().max_lag.is_some_and(|most| batch.lag() > most);
-            if over_max_lag || batch.epoch < self.min_epoch {
-                // Drop the old batch first, so that the new one reuses its memory.
-                drop(batch);
-                let (sample, call) = self.shared.request(&order, interrupted);
-                // The time that the caller has already waited counts against its deadline.
-                let timeout = call.timeout.unwrap_or(client.options().timeout);
-                let rest =
-                    || Call { timeout: Some(timeout.saturating_sub(began.elapsed())), ..call };
-                let level = || {
-                    client.read_live(
-                        client.reader(&rest()),
-                        &sample,
-                        Wanted::Exactly(self.min_epoch),
-                    )
-                };
-                batch = match (!over_max_lag).then(level) {
-                    None | Some(Err(Error::EpochExpired(_))) => client.sample(&sample, &rest()),
-                    Some(result) => result,
-                }?;
-                batch.stats.refetches = 1;
-                self.shared.look_for_limit(&batch);
-            }
-        }
+        self.advance_to(self.origin.seen());
+        let Source::Live(client) = &self.shared.source else { return result };
+        let is_stale =
+            |batch: &Batch| client.options().max_lag.is_some_and(|most| batch.lag() > most);
+        let (is_over_max_lag, is_too_old) = match &result {
+            Ok(batch) => (is_stale(batch), batch.epoch < self.min_epoch),
+            // The node may have been created since the batch was asked for.
+            Err(Error::UnknownNode { .. }) => (false, true),
+            Err(_) => return result,
+        };
+        let batch = if is_over_max_lag || is_too_old {
+            let needs_newest = is_over_max_lag || result.is_err();
+            // Drop the old batch first, so that the new one reuses its memory.
+            drop(result);
+            let (sample, call) = self.shared.request(&order, interrupted);
+            // The time that the caller has already waited counts against its deadline.
+            let timeout = call.timeout.unwrap_or(client.options().timeout);
+            let rest = || Call { timeout: Some(timeout.saturating_sub(began.elapsed())), ..call };
+            let level = || client.reader(&rest()).sample(&sample, Wanted::Exactly(self.min_epoch));
+            let mut batch = match (!needs_newest).then(level) {
+                Some(Ok(batch)) if !is_stale(&batch) => batch,
+                None | Some(Ok(_) | Err(Error::EpochExpired(_) | Error::UnknownNode { .. })) => {
+                    client.sample(&sample, &rest())?
+                }
+                Some(Err(error)) => return Err(error),
+            };
+            batch.stats.refetches = 1;
+            self.shared.look_for_limit(&batch);
+            batch
+        } else {
+            result?
+        };
         self.advance_to(batch.epoch);
-        self.origin.advance_to(batch.epoch);
+        self.origin.note_seen(batch.epoch, batch.lag());
         Ok(batch)
     }
 }
@@ -226,11 +232,8 @@ impl Shared {
         let (sample, call) = self.request(order, &stopped);
         let Source::Live(client) = &self.source else { return self.source.sample(&sample, &call) };
         let agree = |wanted| lock(&self.choices).agree(order.number, wanted);
-        client.read_live(
-            client.reader(&call).agreeing(&agree),
-            &sample,
-            Wanted::Newest(order.min_epoch),
-        )
+        let reader = client.reader(&call).agreeing(&agree);
+        client.hand_over(reader.sample(&sample, Wanted::Newest(order.min_epoch))?)
     }
 
     fn look_for_limit(&self, batch: &Batch) {

@@ -16,6 +16,7 @@ use super::steps::{Scratch, Steps};
 use super::times::{ROWS_ALONE, check_request, require_times};
 use crate::batch::{Batch, Rows, Sample, Subgraphs};
 use crate::cluster::{Cluster, Process};
+use crate::freshness::Dated;
 use crate::options::Deadline;
 use crate::process::{PerProcess, lock};
 
@@ -96,27 +97,39 @@ impl<'a> Reader<'a> {
         self.read(ids, wanted, |steps| steps.rows_as_of(ids, times))
     }
 
-    pub fn created(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<Time>), Error> {
+    pub fn created(self, ids: &[i64], wanted: Wanted) -> Result<Dated<Vec<Time>>, Error> {
         require_times(&self.cluster.schema)?;
-        self.read(ids, wanted, |steps| Ok((steps.session.epoch, steps.created()?)))
+        self.read_dated(ids, wanted, |steps| steps.created())
     }
 
-    pub fn clock(self, partition: PartitionId, wanted: Wanted) -> Result<(Epoch, Time), Error> {
+    pub fn clock(self, partition: PartitionId, wanted: Wanted) -> Result<Dated<Time>, Error> {
         require_times(&self.cluster.schema)?;
-        self.read(&[], wanted, |steps| Ok((steps.session.epoch, steps.clock(partition)?)))
+        self.read_dated(&[], wanted, |steps| steps.clock(partition))
     }
 
-    pub fn degrees(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<u64>), Error> {
-        self.read(ids, wanted, |steps| Ok((steps.session.epoch, steps.degrees()?)))
+    pub fn degrees(self, ids: &[i64], wanted: Wanted) -> Result<Dated<Vec<u64>>, Error> {
+        self.read_dated(ids, wanted, |steps| steps.degrees())
     }
 
-    pub fn handles(self, ids: &[i64], wanted: Wanted) -> Result<(Epoch, Vec<Handle>), Error> {
-        self.read(ids, wanted, |steps| steps.handles())
+    pub fn handles(self, ids: &[i64], wanted: Wanted) -> Result<Dated<Vec<Handle>>, Error> {
+        self.read_dated(ids, wanted, |steps| steps.handles())
     }
 
-    /// The epoch that a request would read now, if it can be read.
-    pub fn probe(self, wanted: Wanted) -> Result<Epoch, Error> {
-        self.read(&[], wanted, |steps| Ok(steps.session.epoch))
+    /// Finds the epoch that a request would read now, if it can be read.
+    pub fn probe(self, wanted: Wanted) -> Result<Dated<()>, Error> {
+        self.read_dated(&[], wanted, |_| Ok(()))
+    }
+
+    fn read_dated<T>(
+        self,
+        ids: &[i64],
+        wanted: Wanted,
+        fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
+    ) -> Result<Dated<T>, Error> {
+        self.read(ids, wanted, |steps| {
+            let value = fetch(steps)?;
+            Ok(Dated { value, epoch: steps.session.epoch, lag: steps.session.lag() })
+        })
     }
 
     /// Locates `ids`, and runs `fetch` at the epoch that is chosen. Either may have to be done again.

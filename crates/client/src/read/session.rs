@@ -17,13 +17,14 @@ use shoal_protocol::urgency::Urgency;
 use shoal_protocol::version::FLOAT8_ROWS;
 use shoal_protocol::{ClusterMap, Error, ServerId};
 pub use shoal_scheduler::Stop;
-use shoal_scheduler::{Action, Ask, Context, Lag, Limits, Next, Read, Wanted};
+use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
 
 use super::task::{Chunk, Sink, Task};
 use crate::batch::Stats;
 use crate::caching::Caching;
 use crate::cluster::{Cluster, Process};
+use crate::freshness::Lag;
 use crate::net::{self, Lease, Straggler};
 use crate::options::Deadline;
 use crate::process::lock;
@@ -53,6 +54,8 @@ pub struct Session<'a> {
     deadline: Deadline<'a>,
     map: Arc<ClusterMap>,
     last_interruption_check: Instant,
+    /// How long this machine had been suspended in all when the read began.
+    suspended: std::time::Duration,
 }
 
 /// The I/O of one call in flight.
@@ -86,6 +89,7 @@ impl<'a> Session<'a> {
             deadline,
             map: cluster.map.load_full(),
             last_interruption_check: now,
+            suspended: shoal_protocol::suspension::total(),
         }
     }
 
@@ -109,7 +113,7 @@ impl<'a> Session<'a> {
     }
 
     pub fn lag(&self) -> Lag {
-        self.read.lag()
+        Lag { measured: self.read.lag(), suspended: self.suspended }
     }
 
     /// Notes that the answer depends on the partitions that have a piece.

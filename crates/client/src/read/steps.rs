@@ -4,7 +4,7 @@ use shoal_protocol::frames::take_array;
 use shoal_protocol::limits::MAX_IDS;
 use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, handles};
-use shoal_types::{Epoch, Handle, NodeId, Time};
+use shoal_types::{Handle, NodeId, Time};
 
 use super::draws::Draws;
 use super::edge_values::EdgeCollector;
@@ -68,13 +68,13 @@ impl Steps<'_> {
         Ok(degrees)
     }
 
-    pub fn handles(&mut self) -> Result<(Epoch, Vec<Handle>), Stop> {
+    pub fn handles(&mut self) -> Result<Vec<Handle>, Stop> {
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
         // The handles are known, but the partitions that own the nodes have yet to confirm that they
         // exist at this epoch. A fetch without rows does that. It returns only the nodes' ids, which
         // are not needed.
         fetcher.fetch(&mut self.session, given, false)?;
-        Ok((self.session.epoch, given.clone()))
+        Ok(given.clone())
     }
 
     /// Finds the handles of the caller's ids.

@@ -13,9 +13,10 @@ use futures::stream::BoxStream;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shoal_catalog::States;
 use shoal_protocol::hedging::Hedged;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{sleep, timeout};
 
 use super::member::BEAT;
+use super::moment::Moment;
 use super::wire::{Feed, STALE};
 use super::{Mirror, Peers};
 
@@ -39,7 +40,7 @@ pub(crate) struct Feeder {
 /// A stream that has brought its first message.
 struct Source {
     address: String,
-    sent: Instant,
+    sent: Moment,
     first: Feed,
     rest: BoxStream<'static, Feed>,
 }
@@ -50,7 +51,7 @@ type Last = Option<(String, bool)>;
 impl Feeder {
     /// Feeds the mirror. It returns only if the catalog has lost entries that the mirror has seen.
     pub async fn run(self) {
-        let (mut state, mut last, mut changed) = (States::default(), None, Instant::now());
+        let (mut state, mut last, mut changed) = (States::default(), None, Moment::now());
         let mut failures = 0;
         loop {
             if failures > 1 {
@@ -65,7 +66,7 @@ impl Feeder {
                     failures = if was_fresh { 1 } else { failures };
                     last = Some((address, self.absorb_stream(source, &mut state).await));
                     if state.root.revision != revision {
-                        changed = Instant::now();
+                        changed = Moment::now();
                     }
                 }
                 None => sleep(BEAT).await,
@@ -92,7 +93,7 @@ impl Feeder {
             if let Some(confirmed) = feed.confirmed
                 && let Some(asked) = confirmed.asked(sent)
             {
-                self.mirror.confirm(&confirmed.newest, asked.into_std());
+                self.mirror.confirm(&confirmed.newest, asked);
             }
             self.mirror.hear_of(feed.seats, fresh);
             if !fresh {
@@ -138,7 +139,7 @@ impl Feeder {
         &self,
         candidates: Vec<String>,
         state: &States,
-        changed: Instant,
+        changed: Moment,
     ) -> Option<Source> {
         let open = |address| self.open(address, state, changed);
         let mut calls = Hedged::new(candidates.into_iter().map(open), LATE, GRACE);
@@ -150,8 +151,8 @@ impl Feeder {
         }
     }
 
-    async fn open(&self, address: String, state: &States, changed: Instant) -> Option<Source> {
-        let sent = Instant::now();
+    async fn open(&self, address: String, state: &States, changed: Moment) -> Option<Source> {
+        let sent = Moment::now();
         let stream = self.peers.feed(&address, state.cursors()).await;
         let mut rest =
             stream.inspect_err(|error| tracing::debug!(address, %error, "no feed")).ok()?;

@@ -26,6 +26,7 @@ use tokio::time::Instant;
 use tonic::Status;
 
 use super::Peers;
+use super::moment::Moment;
 use super::wire::{self, Newest, STALE};
 
 /// What a Raft message says about its sender's history.
@@ -103,7 +104,7 @@ pub(crate) struct Fence {
     pub(super) peers: Peers,
     pub(super) state: watch::Receiver<Arc<States>>,
     /// The last time that a majority confirmed the leader: what it confirmed, and when it was asked.
-    pub(super) round: watch::Sender<Option<(Newest, Instant)>>,
+    pub(super) round: watch::Sender<Option<(Newest, Moment)>>,
     /// Set once this member is known to have applied entries that the majority has lost.
     pub(super) diverged: watch::Sender<bool>,
     pub(super) hold: Hold,

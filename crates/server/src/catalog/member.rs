@@ -22,6 +22,7 @@ use super::agreement::{self, LogEnd, Recent};
 use super::committer::Committer;
 use super::fence::{Fence, Hold};
 use super::machine::Machine;
+use super::moment::Moment;
 use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
@@ -40,7 +41,7 @@ pub(crate) struct Member {
     recent: Recent,
     committer: Committer,
     /// The latest round whose result this member holds, and when its question was asked.
-    round: watch::Sender<Option<(Newest, Instant)>>,
+    round: watch::Sender<Option<(Newest, Moment)>>,
     /// Whether this member has applied entries that the leader has lost.
     diverged: watch::Sender<bool>,
     fence: Fence,
@@ -141,7 +142,7 @@ impl Member {
 
     /// The result of the next round, or of the last if the next is late.
     pub async fn next_round(&self) -> Option<Confirmed> {
-        let (arrived, mut rounds) = (Instant::now(), self.round.subscribe());
+        let (arrived, mut rounds) = (Moment::now(), self.round.subscribe());
         timeout(2 * ROUND, rounds.changed()).await.ok();
         self.round.borrow().clone().map(|round| Confirmed::new(round, arrived))
     }
@@ -149,7 +150,7 @@ impl Member {
     /// The stream of updates for a mirror at `cursor`. It is `None` if this server is not a member
     /// of the group.
     pub fn feed(&self, cursor: Cursors) -> Option<impl Stream<Item = Feed> + use<>> {
-        let (member, arrived) = (self.clone(), Instant::now());
+        let (member, arrived) = (self.clone(), Moment::now());
         let messages = futures::stream::unfold(Some(cursor), move |cursor| {
             let member = member.clone();
             async move {
@@ -162,7 +163,7 @@ impl Member {
         self.group.status().role.is_serving().then_some(messages)
     }
 
-    async fn next_message(mut self, cursor: &Cursors, arrived: Instant) -> Feed {
+    async fn next_message(mut self, cursor: &Cursors, arrived: Moment) -> Feed {
         let has_news = |states: &Arc<States>| states.has_news_for(cursor);
         timeout(BEAT, self.state.wait_for(has_news)).await.ok();
         let status = self.group.status();
@@ -178,10 +179,10 @@ impl Member {
     async fn keep_confirming(self, peers: Peers) {
         let mut statuses = self.group.watch();
         loop {
-            let (began, status) = (Instant::now(), self.group.status());
+            let (began, asked, status) = (Instant::now(), Moment::now(), self.group.status());
             let round = async {
                 match (&status.role, &status.leader) {
-                    (Role::Leader, _) => Some((self.confirm().await.ok()?, began)),
+                    (Role::Leader, _) => Some((self.confirm().await.ok()?, asked)),
                     (_, leader) => self.follow_round(&peers, leader.as_ref()?).await,
                 }
             };
@@ -198,8 +199,8 @@ impl Member {
         }
     }
 
-    async fn follow_round(&self, peers: &Peers, leader: &str) -> Option<(Newest, Instant)> {
-        let sent = Instant::now();
+    async fn follow_round(&self, peers: &Peers, leader: &str) -> Option<(Newest, Moment)> {
+        let sent = Moment::now();
         let confirmed =
             peers.ask::<Option<Confirmed>>(leader, &Request::NextRound).await.ok()??;
         // Pass a confirmation on only once this member has the state that it confirms. A member that

@@ -16,6 +16,7 @@ use shoal_protocol::ClusterMap;
 use shoal_types::{Epoch, GraphId};
 use tokio::sync::watch;
 
+use super::moment::Moment;
 use super::wire::{Newest, Seats};
 
 /// The most entries in [`Shared::confirmations`]. Under load they cover a quarter of an hour.
@@ -38,7 +39,7 @@ struct Shared {
     absent: Mutex<BTreeMap<GraphId, Weak<Shared>>>,
     /// What majorities of the members have confirmed, as pairs of an epoch and an instant, both
     /// ascending. The epoch holds every write that was acknowledged before that instant.
-    confirmations: RwLock<VecDeque<(Epoch, Instant)>>,
+    confirmations: RwLock<VecDeque<(Epoch, Moment)>>,
 }
 
 impl Mirror {
@@ -101,7 +102,7 @@ impl Mirror {
     pub fn confirmed(&self, epoch: Epoch) -> Option<Instant> {
         let confirmations = self.0.confirmations.read();
         let newer = confirmations.partition_point(|&(confirmed, _)| confirmed <= epoch);
-        Some(confirmations[newer.checked_sub(1)?].1)
+        confirmations[newer.checked_sub(1)?].1.to_instant()
     }
 
     /// Who the members and the leader are thought to be, as that changes.
@@ -138,14 +139,14 @@ impl Mirror {
     }
 
     /// Notes that a majority confirmed these epochs as the newest, in answer to a question sent at `asked`.
-    pub(super) fn confirm(&self, newest: &Newest, asked: Instant) {
+    pub(super) fn confirm(&self, newest: &Newest, asked: Moment) {
         self.confirm_one(Epoch(0), asked);
         for &(id, epoch) in &newest.epochs {
             self.graph(id).inspect(|graph| graph.confirm_one(epoch, asked));
         }
     }
 
-    fn confirm_one(&self, epoch: Epoch, asked: Instant) {
+    fn confirm_one(&self, epoch: Epoch, asked: Moment) {
         let mut confirmations = self.0.confirmations.write();
         match confirmations.back_mut() {
             Some((last, at)) if *last == epoch => *at = asked.max(*at),

@@ -17,6 +17,7 @@ mod fence;
 mod machine;
 mod member;
 mod mirror;
+mod moment;
 mod peers;
 mod proposer;
 pub(crate) mod steward;

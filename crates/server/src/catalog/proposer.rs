@@ -14,6 +14,7 @@ use shoal_types::{Epoch, GraphId};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
+use super::moment::Moment;
 use super::peers::Unanswered;
 use super::wire::{self, Led, Newest, Request, Undecided};
 use super::{Member, Mirror, Peers};
@@ -166,10 +167,10 @@ impl Proposer {
     }
 
     async fn confirm(&self, deadline: Instant) -> Result<Newest, Error> {
-        let asked = Instant::now();
+        let asked = Moment::now();
         let newest = self.ask_leader::<Newest>(&Request::Confirm, deadline, &mut false).await;
         let newest = newest.map_err(ProposeError::Unavailable)?;
-        self.mirror.confirm(&newest, asked.into_std());
+        self.mirror.confirm(&newest, asked);
         Ok(newest)
     }
 

@@ -7,7 +7,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{Order, Updates};
 use shoal_types::{Epoch, GraphId};
-use tokio::time::Instant;
+
+use super::moment::Moment;
 
 use crate::folder::ClusterIdentity;
 
@@ -132,19 +133,19 @@ pub(crate) struct Confirmed {
 impl Confirmed {
     /// Makes the answer to a request that came at `arrived`, from a confirmation that was requested
     /// at `asked`.
-    pub fn new((newest, asked): (Newest, Instant), arrived: Instant) -> Self {
-        let now = Instant::now();
-        Self { newest, age: now - asked, held: now - arrived }
+    pub fn new((newest, asked): (Newest, Moment), arrived: Moment) -> Self {
+        let now = Moment::now();
+        Self { newest, age: now.since(asked), held: now.since(arrived) }
     }
 
     /// Returns a moment on the receiver's clock that is no later than when the majority was asked.
     ///
     /// However slow the network was, the answer was made at least `held` after the request was `sent`.
     /// The majority was asked `age` before that.
-    pub fn asked(&self, sent: Instant) -> Option<Instant> {
+    pub fn asked(&self, sent: Moment) -> Option<Moment> {
         let drift = self.held.checked_add(self.age)? / DRIFT_ONE_IN;
-        let asked = sent.checked_add(self.held)?.checked_sub(self.age.checked_add(drift)?)?;
-        Some(asked.min(Instant::now()))
+        let asked = sent.shifted(self.held, self.age.checked_add(drift)?)?;
+        Some(asked.min(Moment::now()))
     }
 }
 

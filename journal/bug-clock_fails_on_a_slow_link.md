@@ -1,0 +1,15 @@
+# `graph.clock` failed on a slow link
+
+**Status:** fixed
+
+**How it showed.** Where a read took over half a second, it never succeeded, whatever the timeout.
+
+**Cause.** Every attempt was given 500 ms.
+
+**Fix.** Each attempt gets half as long again as the one before.
+
+**Test.** `python/tests/regressions/test_freshness.py`: `test_the_clock_can_be_read_over_a_slow_link`. Without the fix it raises `Unavailable`.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.
