@@ -15,7 +15,9 @@ def write_nodes(graph, ids):
 
 def written_nodes(cluster, first, graph="default"):
     """The graph's nodes from the id `first` on. Their rows must be as `write_nodes` gave them."""
-    snapshot = cluster.connect(graph=graph, cache_bytes=0).snapshot()
+    # A new client may read a slightly older epoch, unless it is told of the newest.
+    newest = eventually(lambda: (it := cluster.status("--graph", graph))["catalog"]["majority"] and it)
+    snapshot = cluster.connect(graph=graph, min_epoch=newest["epoch"], cache_bytes=0).snapshot()
     ids = np.concatenate(list(snapshot.ids()))
     ids = ids[ids >= first]
     assert len(ids) == 0 or np.all(snapshot.features(ids).x == ids[:, None])
@@ -69,4 +71,5 @@ def assert_set_aside(cluster, server, before):
     """Checks that a server keeps all these `contents` among the files of its old history."""
     eventually(lambda: any(cluster.data(server).glob("lost-*[0-9a-f]/identity")))
     kept = contents(cluster.data(server), "lost-*[0-9a-f]/**/*")
-    assert [path for digest, path in before.items() if digest not in kept] == []
+    missing = [path for digest, path in before.items() if digest not in kept]
+    assert not missing, missing
