@@ -59,6 +59,12 @@ fn describe(plan: &RestorePlan, before_epoch: &str) {
     if !plan.silent.is_empty() {
         println!("These servers do not answer, and may have more: {}.", plan.silent.join(", "));
     }
+    if !plan.damaged.is_empty() {
+        println!(
+            "These servers' logs are damaged, and may have had more: {}.",
+            plan.damaged.join(", ")
+        );
+    }
     println!("Every graph gets a new history. Every client must connect again.");
     for graph in &plan.graphs {
         let (name, epoch) = (&graph.name, graph.epoch);

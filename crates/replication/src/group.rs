@@ -106,6 +106,11 @@ impl Group {
         }
     }
 
+    /// Whether this server found its files damaged when it started, and so took them for lost.
+    pub fn was_damaged(&self) -> bool {
+        self.member.store.was_damaged()
+    }
+
     /// Whether every member has started on a copy of its disk, and no command has been proposed since.
     /// The copies may lack committed commands, so the leader's next command should record that they may
     /// have been lost.

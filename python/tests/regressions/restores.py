@@ -16,7 +16,9 @@ def write_nodes(graph, ids):
 def written_nodes(cluster, first, graph="default"):
     """The graph's nodes from the id `first` on. Their rows must be as `write_nodes` gave them."""
     # A new client may read a slightly older epoch, unless it is told of the newest.
-    newest = eventually(lambda: (it := cluster.status("--graph", graph))["catalog"]["majority"] and it)
+    newest = eventually(
+        lambda: (it := cluster.status("--graph", graph))["catalog"]["majority"] and it
+    )
     snapshot = cluster.connect(graph=graph, min_epoch=newest["epoch"], cache_bytes=0).snapshot()
     ids = np.concatenate(list(snapshot.ids()))
     ids = ids[ids >= first]
@@ -62,8 +64,9 @@ def numbers(cluster, status):
 
 
 def contents(folder, pattern="**/*"):
-    """A hash of each file that matches, under the folder of a stopped server."""
+    """A hash of each file that matches, but for those of a copy that is still being made."""
     files = (path for path in folder.glob(pattern) if path.is_file())
+    files = (path for path in files if path.parent.name not in ("copy", "mend"))
     return {hashlib.sha256(path.read_bytes()).digest(): path for path in files}
 
 

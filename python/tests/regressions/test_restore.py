@@ -123,6 +123,16 @@ def test_a_log_that_cannot_be_read_stops_the_restore(servers):
     assert written_nodes(cluster, FIRST) == set(NODES)
 
 
+def test_a_log_that_is_damaged_is_named(servers):
+    cluster = servers(3).up().load()
+    cluster.kill(*cluster.all)
+    cluster.wipe(2)
+    with (cluster.data(1) / "catalog" / "log").open("r+b") as log:
+        log.write(bytes(64))
+    cluster.start(*cluster.all)
+    assert f"may have had more: {cluster.addresses[1]}" in await_plan(cluster)
+
+
 def test_the_printed_epochs_are_those_at_which_the_history_begins(servers):
     """Writers that are connected to no history go on as soon as the cluster is back."""
     cluster = servers(3).up().load().load(100, 100, 4, "--graph", "second")

@@ -48,6 +48,10 @@ impl Server {
             self.serving.get().map(|serving| serving.headroom()).unwrap_or_default();
         let mut vitals = self.vitals.lock().clone();
         vitals.write_trouble = vitals.write_trouble.or(shortage);
+        if let Some(trouble) = vitals.disk_trouble().filter(|_| self.folder.keeps_old_history()) {
+            let hint = "its data folder keeps an old history in `lost-*`, which you may delete";
+            vitals.write_trouble = Some(format!("{trouble}; {hint}"));
+        }
         let (resident, _) = resident_bytes().unwrap_or_default();
         let rows_on_disk = self.serving.get().map_or(0, |it| it.graphs.budget().lacking_bytes());
         Report {

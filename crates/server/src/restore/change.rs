@@ -13,9 +13,19 @@ use shoal_replication::durable::sync_parent;
 
 use crate::folder::{ClusterIdentity, DataFolder, Former, Pending};
 
+const KEPT_PREFIX: &str = "lost-";
+
+impl DataFolder {
+    /// Whether the files of an old history are seen to be kept here.
+    pub fn keeps_old_history(&self) -> bool {
+        let mut entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
+        entries.any(|it| it.file_name().to_string_lossy().starts_with(KEPT_PREFIX))
+    }
+}
+
 impl Former {
     pub(super) fn of(charter: &ClusterIdentity) -> Self {
-        let kept_in = format!("lost-{}-{:08x}", charter.cluster, rand::random::<u32>());
+        let kept_in = format!("{KEPT_PREFIX}{}-{:08x}", charter.cluster, rand::random::<u32>());
         Self { charter: charter.clone(), kept_in }
     }
 }
@@ -60,7 +70,7 @@ pub(crate) fn complete(
 fn former_of_an_earlier_release(new: &ClusterIdentity) -> Former {
     let mut charter = new.clone();
     charter.cluster = charter.predecessors.pop().unwrap_or(new.cluster);
-    Former { kept_in: format!("lost-{}", charter.cluster), charter }
+    Former { kept_in: format!("{KEPT_PREFIX}{}", charter.cluster), charter }
 }
 
 /// Makes `kept` a data folder of the cluster `charter`, with all that `folder` holds. It gets its name
@@ -89,15 +99,24 @@ fn set_aside(
 }
 
 /// Gives a file, or every file under a folder, a second name.
+///
+/// Unfinished work is the exception, since a later process may write to it again. So the draft of a
+/// small file is copied, and a replica that is still being gathered from elsewhere is left out.
 fn link_all(from: &Path, is_folder: bool, to: &Path) -> io::Result<()> {
+    let copy = || fs::copy(from, to).and_then(|_| File::open(to)?.sync_all());
+    if !is_folder && from.extension().is_some_and(|it| it == "draft" || it == "new") {
+        return copy();
+    }
     if !is_folder {
-        return match fs::hard_link(from, to).map_err(|error| (error.kind(), error)) {
-            Err((
-                ErrorKind::CrossesDevices | ErrorKind::PermissionDenied | ErrorKind::Unsupported,
-                _,
-            )) => fs::copy(from, to).and_then(|_| File::open(to)?.sync_all()),
-            linked => linked.map_err(|(_, error)| error),
+        let cannot_link =
+            [ErrorKind::CrossesDevices, ErrorKind::PermissionDenied, ErrorKind::Unsupported];
+        return match fs::hard_link(from, to) {
+            Err(error) if cannot_link.contains(&error.kind()) => copy(),
+            linked => linked,
         };
+    }
+    if ["upload", "copy", "mend"].iter().any(|name| from.ends_with(name)) {
+        return Ok(());
     }
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
@@ -152,6 +171,18 @@ mod tests {
         assert_eq!(complete(&folder, ADDRESS, &new).unwrap(), new);
         assert!(!folder.catalog().exists());
         assert_eq!(fs::read(dir.path().join(former.kept_in).join("catalog/log")).unwrap(), b"old");
+    }
+
+    #[test]
+    fn what_is_set_aside_does_not_change_when_a_draft_is_written_again() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, new, former) = changing(dir.path(), Pending::Discard);
+        let draft = Path::new("graphs/manifest.new");
+        fs::create_dir(dir.path().join("graphs")).unwrap();
+        fs::write(dir.path().join(draft), "old").unwrap();
+        complete(&folder, ADDRESS, &new).unwrap();
+        fs::write(dir.path().join(draft), "new").unwrap();
+        assert_eq!(fs::read(dir.path().join(former.kept_in).join(draft)).unwrap(), b"old");
     }
 
     #[test]

@@ -125,6 +125,11 @@ impl Attempt<'_> {
             server: chosen.clone(),
             majority: works && graphs.iter().all(|graph| graph.epoch == graph.logged_epoch),
             silent,
+            damaged: accounts
+                .values()
+                .filter(|it| it.is_damaged)
+                .map(|it| it.address.clone())
+                .collect(),
             answering: accounts.keys().cloned().collect(),
             graphs,
             unknown_graphs: unknown_graphs.iter().map(|id| format!("{:016x}", id.0)).collect(),

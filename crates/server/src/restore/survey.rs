@@ -36,6 +36,8 @@ pub(super) struct Account {
     pub graphs: Vec<GraphId>,
     /// It is `None` also for a log in which no cluster was ever founded.
     pub log: Option<LogSummary>,
+    /// Whether it has no log because its files were damaged.
+    pub is_damaged: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,11 +65,12 @@ impl Server {
     pub(super) async fn account(&self) -> Result<Account, String> {
         let (log, folders) = (self.own_log().await?, GraphFolders::new(self.folder.path()));
         let (address, mut known) = (self.address.clone(), self.everyone());
+        let is_damaged = log.is_none() && self.member.group().was_damaged();
         let summarize = move || {
             let graphs = folders.list();
             let graphs = graphs.map_err(|error| format!("it cannot list its graphs: {error}"))?;
             let Some(mut log) = log else {
-                return Ok(Account { address, known, graphs, log: None });
+                return Ok(Account { address, known, graphs, log: None, is_damaged });
             };
             let root = Replay::of(&mut log)?.states().root;
             known.extend(log.seats().iter().cloned());
@@ -79,6 +82,7 @@ impl Server {
                 known,
                 graphs,
                 log: log.filter(|it| it.layout.cluster.is_some()),
+                is_damaged,
             })
         };
         spawn_blocking(summarize).await.map_err(|panic| panic.to_string())?
