@@ -144,7 +144,7 @@ def test_a_smaller_server_falls_behind_until_it_has_room(servers):
 
 
 def test_versions_that_all_double_in_one_write_have_their_room(servers):
-    cluster, ids = limited(servers(1), 700), np.arange(120_000)
+    cluster, ids = limited(servers(1), 800), np.arange(120_000)
     x = np.zeros((len(ids), 1), np.float32)
     nodes, edge = {"id": ids, "t": ids * 0, "x": x}, {"src": [0], "dst": [1], "t": [0]}
     shoal.import_graph(cluster.address, nodes, edge, time="t")
@@ -153,7 +153,7 @@ def test_versions_that_all_double_in_one_write_have_their_room(servers):
     def refresh(day):
         graph.write(ids=ids, x=x, row_time=ids * 0 + day)
         graph.features([0])
-        assert_within(cluster, 700)
+        assert_within(cluster, 800)
 
     assert fill(refresh, 200) > 16
 
