@@ -5,10 +5,12 @@ see afterwards how far each has gone.
 """
 
 import resource
+import struct
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
 
+import grpc
 import numpy as np
 import pytest
 
@@ -166,3 +168,41 @@ def test_writes_are_refused_before_an_allocation_fails_under_ulimit_d(servers):
     graph, write = cluster.connect(), edges(5000, 100_000)
     fill(lambda _: graph.write(**write, edge_attr=np.ones((5000, 64), np.float32)), 400)
     assert graph.features([0]).x == 0
+
+
+def test_a_large_write_commits_with_one_server_dead(servers):
+    """Its gateway must then store it too, in the memory that sending it to the others has freed."""
+    cluster = limited(servers(3), 550, 550, 550).load(1000, 1000, 1022)
+    graph = cluster.connect()
+    cluster.kill(2)
+    eventually(lambda: is_acknowledged(graph, **rows(0, 14_000, 1022), key="large"))
+    assert max(peak_mib(cluster, 0), peak_mib(cluster, 1)) <= 550
+
+
+def test_writes_to_a_dead_partition_leave_room_for_others(servers):
+    cluster = servers(5).up().load(100, 100, 1, "--partitions", 5)
+    graph, partitions = cluster.connect(), cluster.status()["partitions"]
+    holders = [{it["server"] for it in partition["replicas"]} for partition in partitions]
+    lost = set(sorted(holders[0])[:2])
+    gateway = cluster.addresses[min(set(cluster.all) - lost)]
+    owners = graph.owner(np.arange(100)).tolist()
+    cluster.kill(*lost)
+
+    def call(key, node, timeout):
+        """Writes an edge from a node to itself, through the one gateway."""
+        end = b"\x08" + struct.pack("<q", node)
+        request = b"\x0a\x08" + f"{key:8}".encode() + b"\x12" + end + b"\x1a" + end
+        return channel.unary_unary("/shoal.v1.Graph/Write").future(request, timeout=timeout)
+
+    with grpc.insecure_channel(gateway, [("grpc.enable_http_proxy", 0)]) as channel:
+
+        def writable():
+            calls = [call(node, node, 3) for node in range(100)]
+            return [node for node, it in enumerate(calls) if not it.exception()]
+
+        healthy = eventually(writable)[0]
+        stuck = [call(1000 + key, owners.index(0), 30) for key in range(1500)]
+        eventually(lambda: sum(it.done() for it in stuck) >= 1500 - 1024)
+        eventually(lambda: not call(999, healthy, 10).exception())
+        # The places were given up, and not freed by their deadline.
+        assert any("too many writes are waiting" in it.details() for it in stuck if it.done())

@@ -27,6 +27,7 @@
 
 pub(crate) mod choice;
 mod fading;
+mod hopeless;
 mod listing;
 mod locate;
 mod newcomers;
@@ -159,7 +160,9 @@ impl Gateway {
         loop {
             let began = Instant::now();
             let room = self.room_for(Step::resolve(&schema, &write, bytes), deadline).await?;
-            let resolved = self.resolve(&schema, &write, bytes, is_retry, deadline).await?;
+            let resolving = self.resolve(&schema, &write, bytes, is_retry, deadline);
+            let shards = || write.ids().iter().map(|&id| schema.shard_of(id));
+            let resolved = self.unless_hopeless(shards, resolving).await?;
             drop(room);
             if schema.names.is_some() && !write.ids_have_names && !resolved.created.is_empty() {
                 if std::mem::replace(&mut is_retry, true) {
@@ -297,13 +300,13 @@ impl Gateway {
                 let admit = Command::Admit { key: name.key_digest(), call: name.call, write };
                 self.ports().catalog.propose(admit, deadline).await?;
             }
-            let room =
-                self.room_for(Step::store(&state, split, self.ports().me.server), deadline).await?;
+            drop(
+                self.room_for(Step::store(&state, split, self.ports().me.server), deadline).await?,
+            );
             let mut attempt = Attempt::new(&self.replicas, &state, graph, write, split);
-            let receipts =
-                store::store(&self.stores, &self.full, &state, graph, write, split, deadline)
-                    .await?;
-            drop(room);
+            let storing =
+                store::store(&self.stores, &self.full, &state, graph, write, split, deadline);
+            let receipts = self.unless_hopeless(|| split.touched.iter().copied(), storing).await?;
             let room = self.room_for(Step::list(split), deadline).await?;
             let commit = Commit {
                 write,

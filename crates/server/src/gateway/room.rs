@@ -5,6 +5,7 @@
 //! each step, the gateway works out from the write's counts what the step will allocate, and gets a
 //! [`Promise`] of that. The figures err on the high side.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,6 +20,7 @@ use super::Gateway;
 use super::locate::IDS_AT_A_TIME;
 use super::request::Write;
 use super::resolved::Resolved;
+use super::rounds::SENT_COPIES;
 use super::split::Split;
 use crate::replicas::Replicas;
 use crate::replicas::headroom::{MEMORY, Promise, Shortage};
@@ -79,13 +81,17 @@ impl Step {
         Self { takes, holds: bytes + size_of_val(&resolved.found[..]) }
     }
 
-    /// A part is encoded for each other server that holds it, and copied to that server's connection.
+    /// The largest call that stores parts on another server. Each call [gets its own
+    /// promise](super::rounds::Rounds::ask), so they go one after another if memory is short.
     pub fn store(state: &State, split: &Split, me: ServerId) -> Self {
-        let copies = |partition| {
+        let mut sent = BTreeMap::new();
+        for (&partition, part) in &split.parts {
             let holders = state.placement(partition).into_iter().flat_map(|it| it.holders());
-            2 * holders.filter(|&holder| holder != me).count()
-        };
-        let takes = split.parts.iter().map(|(&at, part)| copies(at) * part.bytes().len()).sum();
+            for holder in holders.filter(|&holder| holder != me) {
+                *sent.entry(holder).or_default() += part.bytes().len();
+            }
+        }
+        let takes = SENT_COPIES * sent.into_values().max().unwrap_or(0);
         Self { takes, holds: split.bytes() + size_of_val(&split.unsettled[..]) }
     }
 

@@ -24,6 +24,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use crate::replicas::Replicas;
+use crate::replicas::headroom::Shortage;
 use crate::replicas::messages::{Locate, LocateActive, Question, Store};
 
 /// The time between rounds, as a base, an addition for each server, and a maximum. Longer gaps in a
@@ -40,6 +41,8 @@ const URGENCY: Duration = Duration::from_millis(200);
 const STRAGGLERS: Duration = Duration::from_millis(1);
 /// Only questions up to this size wait for a round. A larger one would gain nothing.
 const SMALL_BYTES: usize = 64 << 10;
+/// A question is encoded, and then copied to its connection.
+pub(super) const SENT_COPIES: usize = 2;
 /// No further question joins a call of this size.
 const FULL_BYTES: usize = 4 << 20;
 
@@ -180,14 +183,29 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
         }
     }
 
-    /// As [`Replicas::ask`], but in the next round.
+    /// As [`Replicas::ask`], but in the next round. A large question goes at once, if there is the memory
+    /// to send it.
     pub async fn ask(
         self: &Arc<Self>,
         graph: GraphId,
         to: ServerId,
         question: Q,
     ) -> Result<Q::Answer, String> {
-        if self.is_alone() || question.bytes() > SMALL_BYTES {
+        let (ports, bytes) = (self.replicas.ports(), question.bytes());
+        let mut _room = None;
+        if bytes > SMALL_BYTES && to != ports.me.server {
+            let room = self.replicas.budget().promise(
+                &ports.disk,
+                (SENT_COPIES * bytes) as u64,
+                Instant::now(),
+            );
+            // The caller asks again. Whatever this server lacks, it must not be taken for the other's.
+            _room = Some(
+                room.await
+                    .map_err(|_| format!("server {}: {}", ports.me.server, Shortage::Busy))?,
+            );
+        }
+        if self.is_alone() || bytes > SMALL_BYTES {
             return self.replicas.ask(graph, to, question).await;
         }
         let (caller, answer) = oneshot::channel();
