@@ -99,7 +99,7 @@ class Nodes:
     def explain(self, error: UnknownNode) -> None:
         """Makes an error name nodes by their strings, unless the inputs were given as integers."""
         if self._is_named:
-            self.graph._names.explain(error, self._timeout)
+            self.graph._names.explain(error, self.graph._names.deadline(self._timeout))
 
     def request(self, positions: Ids, seed: int) -> Request:
         """The request for the inputs at these positions."""

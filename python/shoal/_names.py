@@ -1,6 +1,7 @@
 """Turns the nodes that a caller names, by integer or by string, into integer ids."""
 
 import json
+import time
 from contextlib import suppress
 from typing import Any
 
@@ -15,6 +16,21 @@ NO_ID = 0
 SHOWN = 5
 
 
+class Deadline:
+    """The time that one call has for all of its requests, such as the look-ups of its strings."""
+
+    def __init__(self, seconds: float) -> None:
+        self._seconds = seconds
+        self._began: float | None = None
+
+    def left(self) -> float:
+        """The timeout for the next request. The time begins to count with the first."""
+        if self._began is None:
+            self._began = time.monotonic()
+            return self._seconds
+        return max(self._seconds - (time.monotonic() - self._began), 0.0)
+
+
 class Names:
     """A graph's string ids. It connects to their table when they are first needed."""
 
@@ -22,17 +38,21 @@ class Names:
         self._client, self.exist = client, exist
         self._table: _native.Names | None = None
 
-    def ids(self, name: str, value: Any, timeout: float | None, *, lenient: bool = False) -> Ids:
+    def deadline(self, timeout: Any) -> Deadline:
+        """The deadline of a call with this `timeout` argument."""
+        return Deadline(_checks.seconds("timeout", timeout) or self._client.timeout())
+
+    def ids(self, name: str, value: Any, deadline: Deadline, *, lenient: bool = False) -> Ids:
         """Converts nodes to ids for reading.
 
         An unknown string is an error or, if `lenient`, gets an id that no node has.
         """
         if not self.exist or (strings := _strings(name, value)) is None:
             return _checks.ids(name, value)
-        ids = _int64s(self._connect(timeout).ids(strings, False, timeout))
+        ids = _int64s(self._connect(deadline).ids(strings, False, deadline.left()))
         if not lenient and (unknown := [strings[at] for at in np.flatnonzero(ids == NO_ID)]):
             # The strings may be new. Asking for the newest epoch checks that it is not too stale.
-            self._client.snapshot(None, timeout)
+            self._client.snapshot(None, deadline.left())
             unknown = list(dict.fromkeys(unknown))
             more = f" (and {len(unknown) - SHOWN} more)" if len(unknown) > SHOWN else ""
             shown = ", ".join(json.dumps(it, ensure_ascii=False) for it in unknown[:SHOWN])
@@ -42,24 +62,24 @@ class Names:
             )
         return ids
 
-    def hints(self, name: str, value: Any, timeout: float | None) -> Any:
+    def hints(self, name: str, value: Any, deadline: Deadline) -> Any:
         """Placement hints, with any strings converted to ids. Unknown strings are ignored."""
         if not self.exist or (strings := _strings(name, value)) is None:
             return value
-        return self.ids(name, strings, timeout, lenient=True)
+        return self.ids(name, strings, deadline, lenient=True)
 
-    def ids_to_create(self, name: str, value: Any, timeout: float | None) -> Ids:
+    def ids_to_create(self, name: str, value: Any, deadline: Deadline) -> Ids:
         """Converts nodes that a write may create to ids.
 
         In a graph with string ids, a new string is given an id, and an integer is accepted only if
         it is already the id of some string.
         """
         if self.exist and (strings := _strings(name, value)) is not None:
-            return _int64s(self._connect(timeout).ids(strings, True, timeout))
+            return _int64s(self._connect(deadline).ids(strings, True, deadline.left()))
         ids = _checks.ids(name, value)
         if self.exist and len(ids):
             try:
-                self.names(ids, timeout)
+                self.names(ids, deadline)
             except UnknownNode as error:
                 raise InvalidArgument(
                     f"{name} holds {error.ids[0]}, which is no node's id. This graph has string"
@@ -67,26 +87,26 @@ class Names:
                 ) from None
         return ids
 
-    def names(self, ids: Ids, timeout: float | None) -> list[str]:
-        return self._connect(timeout).names(ids.tobytes(), timeout)
+    def names(self, ids: Ids, deadline: Deadline) -> list[str]:
+        return self._connect(deadline).names(ids.tobytes(), deadline.left())
 
     def are_in(self, *given: Any) -> bool:
         """Whether any of these arguments names nodes by their strings."""
         return self.exist and any(it is not None and _strings("ids", it) for it in given)
 
-    def explain(self, error: Error, timeout: float | None) -> None:
+    def explain(self, error: Error, deadline: Deadline) -> None:
         """Puts strings in place of the integer ids in an error, if the cluster can tell them."""
         if not (self.exist and isinstance(error, UnknownNode | InvalidArgument)):
             return
         with suppress(Error):
-            table = self._connect(timeout)
-            error.args = (table.put_names_in(str(error), timeout),)
+            table = self._connect(deadline)
+            error.args = (table.put_names_in(str(error), deadline.left()),)
             if isinstance(error, UnknownNode):
-                error.ids = self.names(np.array(error.ids, np.int64), timeout)
+                error.ids = self.names(np.array(error.ids, np.int64), deadline)
 
-    def _connect(self, timeout: float | None) -> _native.Names:
+    def _connect(self, deadline: Deadline) -> _native.Names:
         if self._table is None:
-            self._table = self._client.names(timeout)
+            self._table = self._client.names(deadline.left())
         return self._table
 
 

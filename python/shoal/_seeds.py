@@ -46,7 +46,8 @@ def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = Fal
     # Strings are looked up a page at a time, so that each call fits its deadline.
     found = [np.empty(0, np.int64)]
     for start in range(0, len(given), NAMES_PER_CALL):
-        ids = graph._names.ids(name, given[start : start + NAMES_PER_CALL], None, lenient=lenient)
+        page, deadline = given[start : start + NAMES_PER_CALL], graph._names.deadline(None)
+        ids = graph._names.ids(name, page, deadline, lenient=lenient)
         if lenient and graph._names.exist and isinstance(graph, Snapshot):
             # A string may have got its id after the snapshot's epoch. Treat such a string as
             # unknown, so that the snapshot always gives the same result.

@@ -180,12 +180,12 @@ class Graph(Reader):
         if (ids is None) != (x is None):
             raise InvalidArgument("ids and x go together: pass both or neither")
         create_missing = _checks.flag("create_missing", create_missing)
-        timeout = _checks.seconds("timeout", timeout)
+        deadline = self._names.deadline(timeout)
         given = [src, dst, ids]
-        ids = self._names.ids_to_create("ids", () if ids is None else ids, timeout)
+        ids = self._names.ids_to_create("ids", () if ids is None else ids, deadline)
         read_ends = self._names.ids_to_create if create_missing else self._names.ids
-        src = read_ends("src", () if src is None else src, timeout)
-        dst = read_ends("dst", () if dst is None else dst, timeout)
+        src = read_ends("src", () if src is None else src, deadline)
+        dst = read_ends("dst", () if dst is None else dst, deadline)
         if len(src) != len(dst):
             raise InvalidArgument(f"src has {len(src)} ids and dst {len(dst)}: they must pair up")
 
@@ -195,7 +195,7 @@ class Graph(Reader):
         def hints(name: str, value: Any, count: int) -> bytes:
             if value is None:
                 return b""
-            return _times.int64s(name, self._names.hints(name, value, timeout), count).tobytes()
+            return _times.int64s(name, self._names.hints(name, value, deadline), count).tobytes()
 
         columns = (
             b"" if time is None else times("time", time, len(src)),
@@ -220,8 +220,10 @@ class Graph(Reader):
             b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype),
             hints("near", near, len(ids)),
         )
-        arguments = edges, rows, columns, options, timeout
-        ack, is_very_late = self._explaining(lambda: self._client.write(*arguments), given, timeout)
+        arguments = edges, rows, columns, options, deadline.left()
+        ack, is_very_late = self._explaining(
+            lambda: self._client.write(*arguments), given, deadline
+        )
         if is_very_late:
             warn(LateWarning(LATE_MESSAGE))
         return Ack(*ack, history=self.history)

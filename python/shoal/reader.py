@@ -7,7 +7,7 @@ import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
-from ._names import Names
+from ._names import Deadline, Names
 from .errors import Error, InvalidArgument
 from .results import Batch, Rows
 
@@ -76,11 +76,12 @@ class Reader:
                 release. See `docs/draw.md`.
             timeout: Seconds, in place of the connection's.
         """
-        given, seeds = seeds, self._ids("seeds", seeds, timeout)
+        deadline = self._names.deadline(timeout)
+        given, seeds = seeds, self._names.ids("seeds", seeds, deadline)
         sampling = {
             "fanouts": _checks.fanouts(fanouts),
             "features": _checks.flag("features", features),
-            "timeout": _checks.seconds("timeout", timeout),
+            "timeout": deadline.left(),
             **_times.sampling(
                 input_time is not None, time_window, temporal_strategy, disjoint, self.time_unit
             ),
@@ -92,7 +93,7 @@ class Reader:
         dtype = _checks.dtype(dtype, self.dtype)
         source = self._source.with_dtype(dtype)
         arguments = seeds.tobytes(), times, _checks.seed(seed), sampling
-        fields = self._explaining(lambda: source.sample(*arguments), [given], timeout)
+        fields = self._explaining(lambda: source.sample(*arguments), [given], deadline)
         return Batch(**self._hand_over(fields, dtype))
 
     def features(
@@ -104,12 +105,13 @@ class Reader:
         timeout: float | None = None,
     ) -> Rows:
         """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given."""
-        given, ids = ids, self._ids("ids", ids, timeout)
+        deadline = self._names.deadline(timeout)
+        given, ids = ids, self._names.ids("ids", ids, deadline)
         times = self._input_time(input_time, len(ids))
         dtype = _checks.dtype(dtype, self.dtype)
         source = self._source.with_dtype(dtype)
-        arguments = ids.tobytes(), times, _checks.seconds("timeout", timeout)
-        fields = self._explaining(lambda: source.features(*arguments), [given], timeout)
+        arguments = ids.tobytes(), times, deadline.left()
+        fields = self._explaining(lambda: source.features(*arguments), [given], deadline)
         return Rows(**self._hand_over(fields | {"rows": len(ids)}, dtype))
 
     def degree(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
@@ -132,11 +134,11 @@ class Reader:
 
     def names(self, ids: ArrayLike, *, timeout: float | None = None) -> list[str]:
         """The string of each integer id, in a graph that was imported with string ids."""
-        return self._names.names(_checks.ids("ids", ids), _checks.seconds("timeout", timeout))
+        return self._names.names(_checks.ids("ids", ids), self._names.deadline(timeout))
 
     def ids_of(self, names: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The permanent integer id of each string, in a graph that was imported with string ids."""
-        return self._ids("names", names, timeout)
+        return self._names.ids("names", names, self._names.deadline(timeout))
 
     def created(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The time of each node's first row.
@@ -156,9 +158,6 @@ class Reader:
         """The clock minus the window, which no edge is older than. None without a window."""
         return None if self.window is None else max(self._source.clock() - self.window, -(2**63))
 
-    def _ids(self, name: str, value: Any, timeout: float | None) -> NDArray[np.int64]:
-        return self._names.ids(name, value, _checks.seconds("timeout", timeout))
-
     def _for_each(
         self,
         read: Callable[[bytes, float | None], _native.Buffer],
@@ -166,16 +165,17 @@ class Reader:
         timeout: float | None,
     ) -> NDArray[np.int64]:
         """Reads one integer for each node."""
-        arguments = self._ids("ids", ids, timeout).tobytes(), _checks.seconds("timeout", timeout)
-        return view(self._explaining(lambda: read(*arguments), [ids], timeout), np.int64)
+        deadline = self._names.deadline(timeout)
+        arguments = self._names.ids("ids", ids, deadline).tobytes(), deadline.left()
+        return view(self._explaining(lambda: read(*arguments), [ids], deadline), np.int64)
 
-    def _explaining(self, call: Callable[[], T], given: list[Any], timeout: float | None) -> T:
+    def _explaining(self, call: Callable[[], T], given: list[Any], deadline: Deadline) -> T:
         """Makes a call. If the nodes were `given` as strings, its errors name them so too."""
         try:
             return call()
         except Error as error:
             if self._names.are_in(*given):
-                self._names.explain(error, _checks.seconds("timeout", timeout))
+                self._names.explain(error, deadline)
             raise
 
     def _input_time(self, value: Any, count: int) -> bytes | None:

@@ -119,6 +119,11 @@ impl Client {
         self.0.check_history(parse(history)?).map_err(call::exception)
     }
 
+    /// The seconds that a call may take unless it has a timeout of its own.
+    fn timeout(&self) -> f64 {
+        self.0.options().timeout.as_secs_f64()
+    }
+
     fn seen(&self) -> u64 {
         self.0.seen().0
     }

@@ -44,3 +44,10 @@ fn a_version_that_is_no_longer_read_makes_way() -> Result<(), std::io::Error> {
     assert!((0..2000).any(|_| read(&cache, 7)));
     Ok(())
 }
+
+#[test]
+fn a_size_near_the_largest_number_is_refused_and_does_not_wrap_around() {
+    for row_bytes in 1..300 {
+        assert!(VersionCache::open(None, usize::MAX, row_bytes).is_err(), "rows of {row_bytes}");
+    }
+}

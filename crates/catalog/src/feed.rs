@@ -8,6 +8,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
+use postcard::experimental::serialized_size;
 use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, PartitionId};
 
@@ -15,9 +16,9 @@ use crate::{EpochRecord, Layout, State, Time};
 
 /// No further epoch is added to an update that already has this many writes.
 const MAX_WRITES: usize = 5_000;
-/// A write's record in the log also lists the nodes that it expected to create but that existed. In
-/// measuring the size of an update, this many of those nodes count as one write.
-const NODES_A_WRITE: usize = 16;
+/// Nor is one added once the epochs in a message, of all graphs together, have this many bytes. A write's
+/// record grows with its partitions and its new nodes, and a message must stay far below its own limit.
+pub(crate) const MAX_BYTES: usize = 4 << 20;
 
 /// What a mirror has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,11 +75,19 @@ impl State {
     /// The update for a mirror at `cursor`. If the mirror is far behind, this is only the first part of
     /// what it lacks. None if the mirror is ahead, or follows another history.
     pub fn update_for(&self, cursor: Cursor) -> Option<Update> {
+        self.update_within(cursor, &mut { MAX_BYTES })
+    }
+
+    /// The same, with epochs only while some of `bytes_left` remains. Their size is taken off it.
+    pub(crate) fn update_within(&self, cursor: Cursor, bytes_left: &mut usize) -> Option<Update> {
         let mut writes = 0;
         let fits = |record: &&Arc<EpochRecord>| {
-            let room = writes < MAX_WRITES;
-            let existing: usize = record.writes.iter().map(|it| it.nodes.existing.len()).sum();
-            writes += record.writes.len() + existing / NODES_A_WRITE;
+            let room = writes < MAX_WRITES && *bytes_left > 0;
+            if room {
+                let bytes = serialized_size(record).expect("a record can always be encoded");
+                writes += record.writes.len();
+                *bytes_left = bytes_left.saturating_sub(bytes);
+            }
             room
         };
         let follows =

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shoal_types::GraphId;
 
+use crate::feed::MAX_BYTES;
 use crate::{Cursor, State, Update};
 
 /// One value for the root catalog and one for each graph's catalog, all as of the same entry.
@@ -64,7 +65,10 @@ impl States {
     /// The updates for a mirror at `cursors`. See [`State::update_for`].
     pub fn updates_for(&self, cursors: &Cursors) -> Option<Updates> {
         let root = self.root.update_for(cursors.root)?;
-        let update = |(&id, state): (_, &Arc<State>)| Some((id, state.update_for(cursors.of(id))?));
+        let mut bytes_left = MAX_BYTES;
+        let update = |(&id, state): (_, &Arc<State>)| {
+            Some((id, state.update_within(cursors.of(id), &mut bytes_left)?))
+        };
         Some(Updates { root, graphs: self.graphs.iter().map(update).collect::<Option<_>>()? })
     }
 

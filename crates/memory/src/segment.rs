@@ -78,8 +78,12 @@ impl Segment {
     }
 
     fn unattached(words: usize, row_bytes: usize) -> io::Result<Self> {
-        let start = (HEADER_BYTES + words * size_of::<u64>()).next_multiple_of(HEADER_BYTES);
-        let rows = start..start + row_bytes;
+        let place_rows = || {
+            let used = words.checked_mul(size_of::<u64>())?.checked_add(HEADER_BYTES)?;
+            let start = used.checked_next_multiple_of(HEADER_BYTES)?;
+            Some(start..start.checked_add(row_bytes)?)
+        };
+        let rows = place_rows().ok_or(io::ErrorKind::OutOfMemory)?;
         Ok(Self { mapping: Mapping::anonymous(rows.end)?, words, rows })
     }
 

@@ -1,8 +1,10 @@
 //! A mirror becomes what a member is, from wherever it starts.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Command, State};
+use shoal_catalog::{Command, State, States};
+use shoal_types::GraphId;
 
 use crate::rig::Rig;
 
@@ -50,6 +52,25 @@ fn a_long_log_comes_in_pieces() {
         rig.entry(Duration::ZERO, commits);
     }
     assert!(follow(&mut State::default(), rig.state()) > 1);
+}
+
+#[test]
+fn no_message_is_large_however_wide_the_writes_and_however_many_the_graphs() {
+    let mut rig = Rig::imported(3, 4096);
+    for _ in 0..50 {
+        let commits = (0..100).map(|_| Command::Commit(rig.stored(&[4095], &[0, 1]))).collect();
+        rig.entry(Duration::ZERO, commits);
+    }
+    let (mut member, mut mirror) = (States::default(), States::default());
+    let state = Arc::new(rig.state().clone());
+    member.graphs.extend((1..=16).map(|id| (GraphId(id), Arc::clone(&state))));
+    let is_whole = (0..100).any(|_| {
+        let updates = member.updates_for(&mirror.cursors()).unwrap();
+        let bytes = postcard::to_stdvec(&updates).unwrap().len();
+        assert!(bytes < 8 << 20, "a message has {bytes} bytes");
+        mirror.absorb(updates)
+    });
+    assert!(is_whole && mirror.graphs == member.graphs);
 }
 
 #[test]
