@@ -24,6 +24,7 @@ from .errors import (
     WriteInDoubt,
 )
 from .graph import Graph, Snapshot, connect
+from .history import History
 from .importing import import_graph
 from .loader import Loader
 from .results import Ack, Batch, LoaderBatch, Rows
@@ -35,6 +36,7 @@ __all__ = [
     "EpochExpired",
     "Error",
     "Graph",
+    "History",
     "InvalidArgument",
     "LagWarning",
     "LateWarning",

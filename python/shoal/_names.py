@@ -52,7 +52,7 @@ class Names:
         ids = _int64s(self._connect(deadline).ids(strings, False, deadline.left()))
         if not lenient and (unknown := [strings[at] for at in np.flatnonzero(ids == NO_ID)]):
             # The strings may be new. Asking for the newest epoch checks that it is not too stale.
-            self._client.snapshot(None, deadline.left())
+            self._client.snapshot(None, None, deadline.left())
             unknown = list(dict.fromkeys(unknown))
             more = f" (and {len(unknown) - SHOWN} more)" if len(unknown) > SHOWN else ""
             shown = ", ".join(json.dumps(it, ensure_ascii=False) for it in unknown[:SHOWN])

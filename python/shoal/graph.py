@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _checks, _native, _times
 from ._names import Names
 from .errors import Error, InvalidArgument, LateWarning, warn
+from .history import mark_in, name_in
 from .reader import Reader, view
 from .results import Ack
 
@@ -54,8 +55,8 @@ def connect(
         share_cache: Whether this user's clients on this host with the same `cache_bytes` use one
             cache between them.
         min_epoch: Never read an older epoch: pass the newest seen before a restart.
-        history: The `history` that `min_epoch` came from. If the graph has since been restored or
-            imported again, this raises `OtherHistory`.
+        history: The `history.mark` that was saved with `min_epoch`. If the graph has since been
+            restored or imported again, this raises `OtherHistory`.
         max_lag: Raise `Unavailable` rather than return a result whose `lag` is over this.
         token: The access token, if the cluster asks for one. By default `SHOAL_TOKEN`.
         tls_ca: The PEM file of the servers' authority. By default `SHOAL_TLS_CA`.
@@ -71,14 +72,15 @@ def connect(
         "timeout": _checks.seconds("timeout", timeout),
         "cache_bytes": None if cache_bytes is None else _checks.size("cache_bytes", cache_bytes),
         "share_cache": _checks.flag("share_cache", share_cache),
-        "history": None if history is None else _checks.text("history", history),
+        "history": None if history is None else name_in(_checks.text("history", history)),
         "mark": None,
         "max_lag": _checks.seconds("max_lag", max_lag, zero=True),
         "token": None if token is None else _checks.text("token", token),
         "tls_ca": None if tls_ca is None else _checks.text("tls_ca", tls_ca),
         "same_host": _checks.flag("same_host", same_host),
     }
-    return Graph(settings, 0 if min_epoch is None else _checks.integer("min_epoch", min_epoch))
+    min_epoch = 0 if min_epoch is None else _checks.integer("min_epoch", min_epoch)
+    return Graph(settings, min_epoch, mark_in(history))
 
 
 class Graph(Reader):
@@ -94,12 +96,12 @@ class Graph(Reader):
     directed: bool
     """Whether edges are directed, so that a node samples only the nodes that point to it."""
 
-    def __init__(self, settings: dict[str, Any], min_epoch: int) -> None:
+    def __init__(self, settings: dict[str, Any], min_epoch: int, saved: str | None = None) -> None:
         self._settings = settings
-        self._client = _native.Client(settings, min_epoch)
+        self._client = _native.Client(settings, min_epoch, saved)
         self._source = self._client.source()
         schema = self._client.schema()
-        self.history, self._names = schema["history"], Names(self._client, schema["has_names"])
+        self._names = Names(self._client, schema["has_names"])
         self.dim, self.dtype = schema["dim"], schema["dtype"]
         self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
         self._communities, self._merges_repeats = schema["communities"], schema["merges_repeats"]
@@ -114,9 +116,9 @@ class Graph(Reader):
 
     @property
     def num_edges(self) -> int:
-        """How many edges the graph stores. An undirected edge counts once. It asks the cluster.
+        """How many edges the graph has. An undirected edge counts once. It asks the cluster.
 
-        With a window, an expired edge counts until compaction frees it. `degree()` is exact.
+        With a window, an edge that has left it does not count.
         """
         return int(self._client.describe(None)["edges"])
 
@@ -255,14 +257,15 @@ class Graph(Reader):
     ) -> "Snapshot":
         """The graph as it was at an epoch, or at a pin's epoch, or by default at the newest.
 
-        With a saved epoch, pass its `history` too. The call then raises `OtherHistory` if the graph
-        has since been restored or imported again.
+        With a saved epoch, pass its `history.mark` too. The call then raises `OtherHistory` if the
+        graph has since been restored or imported again.
         """
         if history is not None:
-            self._client.check_history(_checks.text("history", history))
+            self._client.check_history(name_in(_checks.text("history", history)))
         if at is not None:
             at = _checks.text("a pin", at) if isinstance(at, str) else _checks.integer("epoch", at)
-        return Snapshot(self, self._client.snapshot(at, _checks.seconds("timeout", timeout)))
+        timeout = _checks.seconds("timeout", timeout)
+        return Snapshot(self, self._client.snapshot(at, mark_in(history), timeout))
 
     def unpin(self, name: str, *, timeout: float | None = None) -> None:
         """Lets a pinned epoch expire."""
@@ -296,7 +299,7 @@ class Snapshot(Reader):
         self._snapshot = snapshot
         self._source, self._names = snapshot.source(), graph._names
         self.epoch, self.graph = snapshot.epoch(), graph
-        self.dim, self.dtype, self.history = graph.dim, graph.dtype, graph.history
+        self.dim, self.dtype, self._client = graph.dim, graph.dtype, graph._client
         self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit
         self._has_time, self.window = graph._has_time, graph.window
         self._communities = graph._communities

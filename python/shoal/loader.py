@@ -83,7 +83,7 @@ class Loader:
         timeout: float | None = None,
         retry_for: float | None = None,
     ) -> None:
-        self._history = live_graph(graph).history
+        self._history = str(live_graph(graph).history)
         self.graph, self.fanouts = graph, _checks.fanouts(fanouts)
         world_size = _checks.integer("world_size", world_size, 1, _checks.MAX_INT32)
         job = Job(_checks.integer("rank", rank, 0, world_size - 1), world_size)

@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _checks, _native, _times
 from ._names import Deadline, Names
 from .errors import Error, InvalidArgument
+from .history import History
 from .results import Batch, Rows
 
 T = TypeVar("T")
@@ -31,15 +32,19 @@ class Reader:
 
     Times in results are then integers in this unit.
     """
-    history: str
-    """Names the history that all its epochs belong to. A restore or another import changes it."""
     window: int | None
     """How far behind its clock the graph keeps edges, if it was imported with a window."""
 
+    _client: _native.Client
     _communities: int
     _has_time: bool
     _names: Names
     _source: _native.Source
+
+    @property
+    def history(self) -> History:
+        """The history that all its epochs belong to. A restore or another import changes it."""
+        return History(self._client.mark())
 
     def sample(
         self,

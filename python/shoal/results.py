@@ -10,6 +10,8 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
+from .history import History
+
 
 @dataclass(frozen=True, eq=False, repr=False)
 class Batch:
@@ -35,8 +37,8 @@ class Batch:
     """The number of edges drawn at each hop."""
     epoch: int
     """The graph epoch that every neighbor and every byte of `x` was read at."""
-    history: str
-    """The history that `epoch` belongs to. Save it with the epoch."""
+    history: History
+    """The history that `epoch` belongs to. Save `history.mark` with the epoch."""
     seed: int
     """The random seed. With the epoch, the seed nodes and the fanouts, it replays this batch."""
     lag: float
@@ -87,8 +89,8 @@ class Rows:
     """`[len(ids), dim]`, in the order asked for."""
     epoch: int
     """The graph epoch that every byte of `x` was read at."""
-    history: str
-    """The history that `epoch` belongs to. Save it with the epoch."""
+    history: History
+    """The history that `epoch` belongs to. Save `history.mark` with the epoch."""
     lag: float
     """How stale the result may be. It includes every write that was acknowledged more than `lag`
     seconds before you received it."""
@@ -108,5 +110,5 @@ class Ack:
     """
     late: int = 0
     """How many edges and rows got the clock's time in place of the earlier one that you gave."""
-    history: str = field(kw_only=True)
-    """The history that `epoch` belongs to. Save it with the epoch."""
+    history: History = field(kw_only=True)
+    """The history that `epoch` belongs to. Save `history.mark` with the epoch."""

@@ -53,6 +53,12 @@ fn parse<T: FromStr<Err = shoal_client::Error>>(text: &str) -> PyResult<T> {
     text.parse().map_err(call::exception)
 }
 
+/// Starts the clock of a call that has several steps. The result gives the call with the time that is left.
+fn rest_of<'a>(call: &Call<'a>, options: &Options) -> impl Fn() -> Call<'a> + use<'a> {
+    let (call, began, allowed) = (*call, Instant::now(), call.timeout.unwrap_or(options.timeout));
+    move || Call { timeout: Some(allowed.saturating_sub(began.elapsed())), ..call }
+}
+
 #[derive(FromPyObject)]
 enum EpochOrPin {
     Epoch(u64),
@@ -65,7 +71,7 @@ pub struct Client(shoal_client::Client);
 #[pymethods]
 impl Client {
     #[new]
-    fn new(py: Python, settings: Settings, min_epoch: u64) -> PyResult<Self> {
+    fn new(py: Python, settings: Settings, min_epoch: u64, saved: Option<&str>) -> PyResult<Self> {
         let options = Options {
             timeout: settings.timeout.map_or(Ok(Options::default().timeout), duration)?,
             graph: settings.graph,
@@ -81,10 +87,12 @@ impl Client {
             share_cache: settings.share_cache,
             ..Options::default()
         };
+        let saved = saved.map(parse).transpose()?;
         call(py, None, |call| {
-            shoal_client::Client::connect_with(&settings.addresses, options, call)
+            let rest = rest_of(call, &options);
+            let client = shoal_client::Client::connect_with(&settings.addresses, options, call)?;
+            saved.map_or(Ok(()), |saved| client.check_mark(saved, &rest())).map(|()| Self(client))
         })
-        .map(Self)
     }
 
     fn source(&self) -> Source {
@@ -93,7 +101,6 @@ impl Client {
 
     fn schema<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
         let (schema, fields) = (self.0.schema(), PyDict::new(py));
-        fields.set_item("history", self.0.history().to_string())?;
         fields.set_item("has_names", schema.names.is_some())?;
         fields.set_item("partitions", schema.partitions)?;
         fields.set_item("communities", schema.communities)?;
@@ -179,11 +186,9 @@ impl Client {
     /// What a bookmark holds. Later reads through this client see every write that has moved it.
     fn bookmark(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<Vec<u8>> {
         call(py, timeout, |call| {
-            let (began, allowed) =
-                (Instant::now(), call.timeout.unwrap_or(self.0.options().timeout));
+            let rest = rest_of(call, self.0.options());
             let value = self.0.bookmark(name, call)?;
-            let rest = Call { timeout: Some(allowed.saturating_sub(began.elapsed())), ..*call };
-            self.0.catch_up(&rest).map(|()| value)
+            self.0.catch_up(&rest()).map(|()| value)
         })
     }
 
@@ -195,6 +200,7 @@ impl Client {
         &self,
         py: Python,
         at: Option<EpochOrPin>,
+        saved: Option<&str>,
         timeout: Option<f64>,
     ) -> PyResult<Snapshot> {
         let at = match &at {
@@ -202,7 +208,12 @@ impl Client {
             Some(EpochOrPin::Epoch(epoch)) => At::Epoch(Epoch(*epoch)),
             Some(EpochOrPin::Pin(name)) => At::Pin(name),
         };
-        call(py, timeout, |call| self.0.snapshot(at, call)).map(Snapshot)
+        let saved = saved.map(parse).transpose()?;
+        call(py, timeout, |call| {
+            let rest = rest_of(call, self.0.options());
+            saved.map_or(Ok(()), |saved| self.0.check_mark(saved, call))?;
+            self.0.snapshot(at, &rest()).map(Snapshot)
+        })
     }
 
     fn names(&self, py: Python, timeout: Option<f64>) -> PyResult<Names> {

@@ -11,6 +11,34 @@ use shoal_protocol::{ClusterMap, Error};
 use shoal_types::Epoch;
 
 use crate::options::Options;
+use crate::read::Wanted;
+use crate::{Call, Client};
+
+impl Client {
+    /// Fails unless the graph still has the epoch of a [`Client::mark`] that was saved, with the same
+    /// content. Unlike [`Client::check_history`], this notices a restore that the servers could not, as
+    /// from images of their disks.
+    pub fn check_mark(&self, saved: Mark, call: &Call) -> Result<(), Error> {
+        self.check_history(saved.history)?;
+        let deadline = self.deadline(call);
+        // A read of an epoch also brings the client's lineage up to that epoch.
+        let reach = |epoch| self.reader_until(deadline).probe(Wanted::Newest(epoch));
+        let mut newest = reach(self.mark().epoch)?.epoch;
+        // Replicas may lag, so only the catalog can say that an epoch does not exist.
+        if newest < saved.epoch && saved.epoch <= self.cluster.resolve(None, deadline)? {
+            newest = reach(saved.epoch)?.epoch;
+        }
+        let lineage = &self.cluster.map.load().lineage;
+        if newest < saved.epoch || lineage.has_lost(saved) || lineage.has_passed_by(saved, newest) {
+            return Err(Error::OtherHistory(format!(
+                "this `history` was saved at epoch {}, which the graph has lost since: its disks were \
+                 put back to an earlier state, so the epoch that was saved may now have other contents",
+                saved.epoch
+            )));
+        }
+        Ok(())
+    }
+}
 
 /// The newest epoch that a connection has seen.
 pub struct Seen(ArcSwap<Mark>);

@@ -34,7 +34,9 @@ impl Client {
         let epoch = match at {
             At::Newest => self.hand_over(probe(Wanted::Newest(self.seen()))?)?.epoch,
             At::Pin(name) => {
-                self.cluster.resolve(Some(checked_name("a pin's name", name)?), deadline)?
+                let name = checked_name("a pin's name", name)?;
+                // The epoch is read, so that the client's mark covers it.
+                probe(Wanted::Exactly(self.cluster.resolve(Some(name), deadline)?))?.epoch
             }
             At::Epoch(epoch) => {
                 // Replicas may lag, so they can confirm only that an epoch exists. Only the catalog can

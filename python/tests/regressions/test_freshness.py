@@ -57,7 +57,7 @@ READS = {
 ASK_THE_CATALOG = {"write", "bookmark", "num_nodes", "num_edges", "pins", "unpin"}
 # A string and its integer never change. If one is not found, these ask the catalog too.
 NEVER_CHANGE = {"names", "ids_of"}
-READ_NOTHING = {"local_partitions"}
+READ_NOTHING = {"history", "local_partitions"}
 
 
 def test_no_call_is_left_out():

@@ -1,0 +1,47 @@
+"""The name of a history, and what tells its epochs from those that a disk image has replaced."""
+
+import codecs
+from typing import Any
+
+
+class History(str):
+    """Names one history of a graph. Its text is the same through restarts, failovers and repairs.
+
+    Servers whose disks were all put back from images cannot tell that from a restart. They keep the
+    text, and use epoch numbers again. Only `mark` tells those epochs from the earlier ones.
+    """
+
+    mark: str
+    """The text to save beside an epoch, and to pass as `history=` later.
+
+    It adds which leader of the catalog committed the newest epoch that the client had seen. So it
+    changes as the graph is written, and is not for comparing.
+    """
+
+    def __new__(cls, mark: str) -> "History":
+        history = super().__new__(cls, name_in(mark))
+        history.mark = mark
+        return history
+
+    def __copy__(self) -> "History":
+        return self
+
+    def __deepcopy__(self, _: Any) -> "History":
+        return self
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        # A pickle holds the plain text, so that a checkpoint loads without this package. Of the
+        # functions that `torch.load` allows by default, only this one returns a string.
+        return codecs.encode, (codecs.encode(self, "rot13"), "rot13")
+
+
+def name_in(history: str) -> str:
+    """The plain name of a history, given that name or a mark."""
+    return str(history).partition(".")[0]
+
+
+def mark_in(history: str | None) -> str | None:
+    """The mark in what a user gave as `history=`, if it has one."""
+    if isinstance(history, History):
+        return history.mark
+    return history if history is not None and "." in history else None
