@@ -11,6 +11,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
 use crate::envelope::Envelope;
+use crate::lists::expiry::Expiry;
 use crate::lists::stripe::{data_bytes, entry_bytes};
 use crate::lists::tails::Tails;
 use crate::{Handle, NodeId, Repeats, Schema, Time};
@@ -95,7 +96,8 @@ impl Cost {
     /// record of its tail is there twice during compaction.
     fn of_node(schema: &Schema) -> Self {
         let life = if schema.drops_idle() { 64 } else { 0 };
-        let lasting_memory = 32 + 2 * 16 + 2 * Tails::NODE_BYTES + life;
+        let lasting_memory =
+            32 + 2 * 16 + 2 * Tails::NODE_BYTES + life + 2 * Expiry::slot_bytes(schema);
         Self { lasting_memory, passing_memory: 16, disk: 16 + 32 + 8 }
     }
 }

@@ -6,7 +6,7 @@ use crate::{Schema, Time, packed};
 
 /// The times, attributes and ids of some entries, as columns. A column that the graph lacks is
 /// empty.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EdgeData {
     /// Each edge's time.
     #[serde(with = "packed::numbers")]

@@ -7,6 +7,7 @@ use std::sync::Arc;
 
 use crate::disk::layout::{ListsLayout, Totals};
 use crate::lists::Lists;
+use crate::lists::merge::EntryCount;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
@@ -19,6 +20,8 @@ pub(crate) struct State {
     pub applied: Epoch,
     /// How much the partition has been given, up to the epoch `applied`.
     pub totals: Totals,
+    /// The entries that the epoch `applied` holds, without those that have left the window.
+    pub held: EntryCount,
     /// The neighbor lists. Their tails are shared with later states, and may already hold later epochs.
     pub lists: Arc<Lists>,
     pub nodes: Nodes,

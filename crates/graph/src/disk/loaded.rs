@@ -1,12 +1,12 @@
 //! A file that was read whole into memory, and checked once on the way.
 //!
 //! It is copied into anonymous memory and not mapped, so the kernel never reads it from the disk again,
-//! and reads need no checksum.
+//! and reads need no checksum. The checksum is kept, so that damage to the memory can be found.
 
 use std::io::{self, Read};
 use std::path::Path;
 
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::folder::{FileEntry, drop_from_cache};
 use crate::machine::{Mapping, prefetch};
@@ -20,6 +20,7 @@ const PIECE_BYTES: usize = 256 << 10;
 
 pub(crate) struct Loaded {
     memory: Mapping,
+    checksum: u64,
 }
 
 impl Loaded {
@@ -31,7 +32,7 @@ impl Loaded {
         };
         let (mut file, path) = (entry.open(dir)?, dir.join(&entry.name));
         let bytes = entry.bytes as usize;
-        let Self { mut memory } = Self::filled(bytes, |_| ()).map_err(StoreError::at(&path))?;
+        let mut memory = Mapping::new(bytes + PADDING).map_err(StoreError::at(&path))?;
         let mut hasher = Xxh3Default::new();
         for piece in memory[..bytes].chunks_mut(PIECE_BYTES) {
             file.read_exact(piece).map_err(|error| Damage::new(&path, error))?;
@@ -42,14 +43,19 @@ impl Loaded {
         }
         // The kernel's copy of the file would only double the memory.
         drop_from_cache(&file);
-        Ok(Self { memory })
+        Ok(Self { memory, checksum: entry.checksum })
     }
 
     /// Makes this many bytes that no file holds. `fill` is given them as zeros, with the padding after them.
     pub fn filled(bytes: usize, fill: impl FnOnce(&mut [u8])) -> io::Result<Self> {
         let mut memory = Mapping::new(bytes + PADDING)?;
         fill(&mut memory);
-        Ok(Self { memory })
+        Ok(Self { checksum: xxh3_64(&memory[..bytes]), memory })
+    }
+
+    /// Whether the bytes are still those that were read or made.
+    pub fn is_intact(&self) -> bool {
+        xxh3_64(self.bytes()) == self.checksum
     }
 
     #[inline(always)]

@@ -4,8 +4,10 @@
 //! stripes and its table of nodes do not include yet. A file of the log is deleted once they all
 //! include it.
 
+use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
 
+use foldhash::quality::FixedState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -39,9 +41,28 @@ pub(crate) struct Record {
     #[serde(with = "packed::handles")]
     pub neighbors: Vec<Handle>,
     pub edges: EdgeData,
+    /// The checksum of the other fields, once it has been [sealed](Record::seal).
+    #[serde(skip)]
+    pub checksum: u64,
 }
 
 impl Record {
+    /// Notes its checksum. It is then kept in memory, unchanged, until a checkpoint has saved it.
+    pub fn seal(&mut self) {
+        self.checksum = self.digest();
+    }
+
+    /// Whether it is as it was when it was sealed.
+    pub fn is_intact(&self) -> bool {
+        self.checksum == self.digest()
+    }
+
+    fn digest(&self) -> u64 {
+        let nodes = (&self.created, &self.named, &self.active_ids, &self.active_slots);
+        let entries = (&self.lists, &self.neighbors, &self.edges);
+        FixedState::default().hash_one((self.epoch, self.clock, nodes, entries))
+    }
+
     /// What it costs to replay, in units of one entry.
     pub fn weight(&self) -> u64 {
         let nodes = self.created.len() + self.named.len();

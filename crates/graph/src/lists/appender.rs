@@ -79,6 +79,11 @@ impl Appender {
         self.written.splice(old, new.written).collect::<Vec<_>>()
     }
 
+    /// Marks all the tails as damaged, so that the next scrub or merge fails.
+    pub fn spoil(&mut self) {
+        self.written.iter_mut().for_each(|written| written.filled.spoil());
+    }
+
     /// How far each stripe's tails are filled.
     pub fn filled(&self) -> Arc<[Filled]> {
         self.written.iter().map(|written| written.filled).collect()

@@ -75,6 +75,20 @@ impl Cut<'_> {
             self.word.store(word, Relaxed);
         }
     }
+
+    /// Clears the cut unless what it says is true. `time` gives the time of the list's entry at a
+    /// position, if there is one.
+    pub fn forget_if_wrong(self, time: impl Fn(u64) -> Option<Time>) {
+        let word = self.word.load(Relaxed);
+        let (before, after) = (word >> TIME_BITS & LAST_TICK, word & LAST_TICK);
+        let expired = word >> (2 * TIME_BITS);
+        let is_true = word == 0
+            || (expired == 0 || time(expired - 1).is_some_and(|it| self.ticks.of(it) <= before))
+                && time(expired).is_none_or(|it| after <= self.ticks.of(it.saturating_add(1)));
+        if !is_true {
+            self.word.store(0, Relaxed);
+        }
+    }
 }
 
 #[cfg(test)]
@@ -99,6 +113,26 @@ mod tests {
                 let (expired, is_certain) = cut.expired(horizon);
                 prop_assert!(expired == 0 || before < horizon);
                 prop_assert!(!is_certain || (expired == 7 && before < horizon && horizon <= after));
+            }
+        }
+    }
+
+    #[test]
+    fn a_cut_with_a_flipped_bit_is_forgotten_unless_it_is_still_true() {
+        let times = [10, 20, 30, 40];
+        let cut = Cut { word: &AtomicU64::new(0), ticks: Ticks::new(50, 40) };
+        let scrub = || cut.forget_if_wrong(|at| times.get(at as usize).copied());
+        cut.set(2, Some(20), 30);
+        scrub();
+        assert_eq!(cut.expired(25), (2, true));
+        let sound = cut.word.load(Relaxed);
+        for bit in 0..64 {
+            cut.word.store(sound ^ 1 << bit, Relaxed);
+            scrub();
+            for horizon in 0..50 {
+                let (known, is_certain) = cut.expired(horizon);
+                let expired = times.partition_point(|&time| time < horizon) as u64;
+                assert!(known == expired || (known < expired && !is_certain), "bit {bit}");
             }
         }
     }

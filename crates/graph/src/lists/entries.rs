@@ -114,6 +114,11 @@ impl Entries {
         self.packing.stride
     }
 
+    /// Whether they are unchanged in memory.
+    pub fn is_intact(&self) -> bool {
+        self.memory.is_intact()
+    }
+
     /// The memory that they take.
     pub fn bytes(&self) -> u64 {
         self.memory.bytes().len() as u64

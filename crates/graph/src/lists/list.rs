@@ -4,6 +4,7 @@ use std::ops::Range;
 
 use super::LiveStripe;
 use super::cuts::Cut;
+use super::merge::EntryCount;
 use super::search::Search;
 use super::starts::Bounds;
 use super::stripe::Stripe;
@@ -54,6 +55,18 @@ impl LiveStripe {
     #[inline(always)]
     pub fn list(&self, node: u32, epoch: Epoch) -> List<'_> {
         self.place(node).at(epoch)
+    }
+
+    /// Clears each [cut](super::cuts) that its list does not bear out. Cuts change as they are used, so
+    /// no checksum covers them. The lists themselves must be intact.
+    pub fn forget_wrong_cuts(&self) {
+        for node in 0..self.stripe.layout.nodes {
+            let Some(cut) = self.stripe.starts.cut(node) else { return };
+            cut.forget_if_wrong(|position| {
+                let list = self.place(node).newest();
+                (position < list.len).then(|| list.time(position))
+            });
+        }
     }
 }
 
@@ -168,6 +181,13 @@ impl<'a> List<'a> {
         let before = expired.checked_sub(1).map(|last| self.time(last));
         // Whatever is written to the list later has at least the clock's time.
         cut.set(expired, before, if expired < self.len { self.time(expired) } else { clock });
+    }
+
+    /// Counts the entries at some positions, in the list of the node `own`.
+    pub fn count(&self, positions: Range<u64>, own: Handle) -> EntryCount {
+        let entries = positions.end.saturating_sub(positions.start);
+        let self_loops = positions.filter(|&position| self.neighbor(position) == own).count();
+        EntryCount { entries, self_loops: self_loops as u64 }
     }
 
     /// How many entries are earlier than `time`.

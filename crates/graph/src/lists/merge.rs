@@ -230,10 +230,7 @@ impl<'a> Merge<'a> {
     fn count_expired(&mut self, list: &List, own: impl FnOnce() -> Handle) {
         let end = list.count_before(self.plan.horizon);
         if end > 0 {
-            let (positions, own) = (list.count_before(list.stripe.layout.horizon)..end, own());
-            let entries = positions.end.saturating_sub(positions.start);
-            let self_loops = positions.filter(|&position| list.neighbor(position) == own).count();
-            self.expired += EntryCount { entries, self_loops: self_loops as u64 };
+            self.expired += list.count(list.count_before(list.stripe.layout.horizon)..end, own());
         }
     }
 }

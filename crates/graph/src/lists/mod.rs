@@ -8,6 +8,7 @@
 //! | module | holds |
 //! | --- | --- |
 //! | `appender` | adding entries to the tails, and dropping repeated edges |
+//! | `expiry` | counting the entries that are in the window |
 //! | `merge` | merging tails into stripes |
 //! | `writer` | writing stripes, for an import or a merge |
 //! | `list` | one node's list at one epoch |
@@ -20,6 +21,7 @@
 pub(crate) mod appender;
 pub(crate) mod cuts;
 pub(crate) mod entries;
+pub(crate) mod expiry;
 pub(crate) mod list;
 pub(crate) mod merge;
 mod past;

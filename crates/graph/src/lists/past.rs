@@ -46,6 +46,11 @@ impl Past {
         [0, nodes as usize + 1].contains(&self.starts.numbers::<8>().len())
     }
 
+    /// Whether it is unchanged in memory.
+    pub fn is_intact(&self) -> bool {
+        self.starts.is_intact() && self.words.is_intact()
+    }
+
     pub fn bytes(&self) -> u64 {
         (self.starts.bytes().len() + self.words.bytes().len()) as u64
     }

@@ -11,6 +11,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::cuts::{Cut, Ticks};
 use crate::machine::SharedWords;
+use crate::mix;
 
 static NO_LIST: AtomicU64 = AtomicU64::new(0);
 
@@ -22,6 +23,8 @@ pub(crate) struct Starts {
     step: usize,
     nodes: u32,
     ticks: Ticks,
+    /// The checksum of the starts, without the cuts.
+    checksum: u64,
 }
 
 /// The addresses of one list's start and end, which can be prefetched before they are read.
@@ -38,17 +41,28 @@ impl Bounds<'_> {
     }
 }
 
+fn checksum(starts: impl Iterator<Item = u64>) -> u64 {
+    starts.fold(0, |sum, start| sum.rotate_left(1).wrapping_add(mix(start)))
+}
+
 impl Starts {
     /// `starts` gives each list's start and then the end of the last. `ticks` is the coarse unit in
     /// which cuts store times, or `None` if the graph has no window and so needs no cuts.
     pub fn new(
-        starts: impl ExactSizeIterator<Item = u64>,
+        starts: impl ExactSizeIterator<Item = u64> + Clone,
         ticks: Option<Ticks>,
     ) -> io::Result<Self> {
         let (step, nodes) = (1 + usize::from(ticks.is_some()), starts.len() as u32 - 1);
+        let checksum = checksum(starts.clone());
         let words = SharedWords::new(starts.len() * step)?;
         words.iter().step_by(step).zip(starts).for_each(|(word, start)| word.store(start, Relaxed));
-        Ok(Self { words, step, nodes, ticks: ticks.unwrap_or_default() })
+        Ok(Self { words, step, nodes, ticks: ticks.unwrap_or_default(), checksum })
+    }
+
+    /// Whether the starts are unchanged in memory.
+    pub fn is_intact(&self) -> bool {
+        let starts = self.words.iter().step_by(self.step).map(|word| word.load(Relaxed));
+        checksum(starts) == self.checksum
     }
 
     /// The memory that they take.

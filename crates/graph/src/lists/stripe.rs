@@ -156,6 +156,15 @@ impl Stripe {
             || (self.past.bytes() > 0 && *kept != readable.epochs.up_to(self.epoch()))
     }
 
+    /// Whether all its columns are unchanged in memory.
+    pub fn is_intact(&self) -> bool {
+        self.starts.is_intact()
+            && self.entries.is_intact()
+            && self.data.is_intact()
+            && self.members.is_intact()
+            && self.past.is_intact()
+    }
+
     /// The memory that it takes.
     pub fn memory_bytes(&self) -> u64 {
         total_bytes([&self.data, &self.members])

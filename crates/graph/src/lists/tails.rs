@@ -13,7 +13,7 @@ use std::sync::atomic::Ordering::{Acquire, Release};
 
 use super::stripe::data_bytes;
 use crate::machine::Words;
-use crate::{EdgeData, Epoch, Handle, Schema, Time};
+use crate::{EdgeData, Epoch, Handle, Schema, Time, mix};
 
 /// The entries in the first block, and the unit in which the places of blocks are counted.
 const UNIT: u64 = 4;
@@ -62,8 +62,23 @@ pub(crate) struct Filled {
     pub entries: u64,
     /// The bitwise OR of all the neighbors, from which compaction learns how many bytes each needs.
     pub neighbor_bits: u64,
+    /// The sum of the [`digest`] of every entry.
+    checksum: u64,
     units: u64,
     spines: u64,
+}
+
+impl Filled {
+    /// Makes every later [check](Tails::is_intact) of the tails fail.
+    pub fn spoil(&mut self) {
+        self.checksum = mix(self.checksum ^ 1);
+    }
+}
+
+/// Begins the digest of an entry with its place and its epoch. Its words are then mixed in.
+#[inline(always)]
+fn digest(node: u32, position: u64, epoch: Epoch) -> u64 {
+    mix(u64::from(node) << 32 ^ position) ^ mix(!epoch.0)
 }
 
 /// The block that holds a position, and how far into it.
@@ -174,18 +189,47 @@ impl Tails {
             (block, 0) => self.add_block(filled, node, block),
             _ => tail.address(tail.count()),
         };
-        self.entries.set(address, stamp << STAMP_SHIFT | neighbor.0);
+        let mut digest = digest(node, tail.count(), epoch);
+        let mut set = |at, word| {
+            self.entries.set(at, word);
+            digest = mix(digest ^ word);
+        };
+        set(address, stamp << STAMP_SHIFT | neighbor.0);
         if self.entry_words > 1 {
             let numbers = edges.times.get(index).into_iter().chain(edges.ids.get(index));
             let attrs = edges.attrs[index * schema.attr_bytes()..][..schema.attr_bytes()].chunks(8);
             let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &it| word << 8 | u64::from(it));
             let words = numbers.map(|&number| number as u64).chain(attrs.map(word));
-            (address + 1..).zip(words).for_each(|(at, word)| self.entries.set(at, word));
+            (address + 1..).zip(words).for_each(|(at, word)| set(at, word));
         }
         let head = stamp << STAMP_SHIFT | (tail.count() + 1);
         self.records.set(u64::from(node) * RECORD_WORDS as u64, head);
         filled.entries += 1;
         filled.neighbor_bits |= neighbor.0;
+        filled.checksum = filled.checksum.wrapping_add(digest);
+    }
+
+    /// Whether a reader of `epoch` finds, in the tails of the stripe's `nodes` slots, exactly what was
+    /// appended. `filled` must be as it was at that epoch. Appending may go on meanwhile.
+    pub fn is_intact(&self, nodes: u32, epoch: Epoch, filled: &Filled) -> bool {
+        let (mut entries, mut checksum) = (0, 0_u64);
+        for node in 0..nodes {
+            let tail = self.of(node);
+            let last = tail.last_word().map_or(0, |word| word.load(Acquire));
+            let count = || tail.count_at(epoch);
+            if last >> STAMP_SHIFT != tail.head >> STAMP_SHIFT || count() > filled.entries - entries
+            {
+                return false;
+            }
+            entries += count();
+            for position in 0..count() {
+                let address = tail.address(position);
+                let words = (0..self.entry_words).map(|at| self.entries.get(address + at));
+                let first = digest(node, position, self.epoch(address));
+                checksum = checksum.wrapping_add(words.fold(first, |it, word| mix(it ^ word)));
+            }
+        }
+        (entries, checksum) == (filled.entries, filled.checksum)
     }
 
     /// Gives a tail its next block, and returns the block's address.
@@ -241,7 +285,10 @@ impl<'a> Tail<'a> {
         let (block, offset) = block_of(position);
         let place = match block.checked_sub(INLINE_BLOCKS) {
             None => self.inline(block),
-            Some(further) => self.tails.spines.get(self.spine() + u64::from(further)),
+            // A place has 32 bits. Damage to the others must not make the address overflow.
+            Some(further) => {
+                u64::from(self.tails.spines.get(self.spine() + u64::from(further)) as u32)
+            }
         };
         (place * UNIT + offset) * self.tails.entry_words
     }

@@ -7,8 +7,8 @@
 
 use std::sync::Arc;
 
-use super::Replica;
 use super::compact::Pacer;
+use super::{Applier, Replica};
 use crate::disk::log::Record;
 use crate::lists::merge::EntryCount;
 use crate::nodes::When;
@@ -73,18 +73,26 @@ impl Replica {
             self_loops = entries.filter(|&(&slot, &it)| nodes.handle(slot) == it).count() as u64;
         }
         applier.appender.append(&record);
+        let added = EntryCount { entries: record.lists.len() as u64, self_loops };
+        let Applier { appender, expiry, .. } = &mut *applier;
+        let in_window = expiry.as_mut().map(|expiry| {
+            expiry.advance((&record, added), &appender.lists, &nodes, &self.schema);
+            expiry.held
+        });
         let mut unsaved_bytes = 0;
         if is_logged {
             totals.slots = slot_count;
-            totals.entries += EntryCount { entries: record.lists.len() as u64, self_loops };
+            totals.entries += added;
             totals.logged += record.weight();
             unsaved_bytes = record.bytes();
+            record.seal();
             let record = Arc::new(record);
             applier.since_step.iter_mut().for_each(|records| records.push(record.clone()));
             applier.unsaved.push(record);
         }
         self.publish(&mut applier, |state| {
             (state.applied, state.nodes, state.totals) = (epoch, nodes, totals);
+            state.held = in_window.unwrap_or(totals.entries);
             state.unsaved_bytes += unsaved_bytes;
             state.unsaved_rows_digest ^= rows_digest;
             state.recent.push(&recent);

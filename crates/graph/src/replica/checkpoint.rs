@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::compact::{Pacer, Saver};
+use super::scrub::changed_in_memory;
 use crate::disk::folder::{FileSet, Kind};
 use crate::disk::log::Record;
 use crate::nodes::life::Readable;
@@ -73,9 +74,12 @@ fn save_log(
         pacer.add(small.bytes as usize);
     }
     for record in unsaved {
-        let record = record.encode();
-        file.write(&record)?;
-        pacer.add(record.len());
+        let encoded = record.encode();
+        if !record.is_intact() {
+            return Err(changed_in_memory(&set.folder.dir).into());
+        }
+        file.write(&encoded)?;
+        pacer.add(encoded.len());
     }
     file.finish(files)
 }

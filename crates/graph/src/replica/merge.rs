@@ -144,7 +144,13 @@ impl Replica {
         let end = source.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
         let mut files = Vec::new();
         let work = &mut Work { replica: self, source, pacer };
+        // The first check keeps the merge from following damaged positions. The second finds what was
+        // damaged while it ran.
+        let slots = source.nodes.slot_count;
+        let check = || self.check_lists(&source.lists, run.clone(), &source.filled, epoch, slots);
+        check()?;
         let (stripes, expired) = self.write_stripes(run.clone(), &readable, work, &mut files)?;
+        check()?;
         let new_layouts = Vec::from_iter(stripes.iter().map(|stripe| stripe.layout.clone()));
         let appender = Appender::new(&self.schema, stripes, end);
         // Reserve the new tails' memory now. Otherwise the thread that applies writes would have to
@@ -208,7 +214,11 @@ impl Replica {
         let mut applier = self.applier.lock();
         for round in 0..=CATCH_UP_ROUNDS {
             let behind = applier.since_step.replace(Vec::new()).unwrap_or_default();
-            let mut replay = || behind.iter().for_each(|record| new.replay(record));
+            let mut replay = || {
+                for record in &behind {
+                    if record.is_intact() { new.replay(record) } else { new.spoil() }
+                }
+            };
             if behind.is_empty() || round == CATCH_UP_ROUNDS {
                 replay();
                 break;
@@ -242,6 +252,12 @@ impl Replica {
         nodes.timeline = nodes.timeline.keeping(&readable.epochs);
         let mut files = Vec::new();
         nodes.save(&self.next_files(epoch), &mut files, &mut |bytes| pacer.add(bytes))?;
+        if nodes.drops_idle {
+            // The files say when each node was last active, and epochs that were applied meanwhile have
+            // changed that. A checkpoint must hold nothing of a later epoch than its own, since a
+            // restore may lose that epoch. So the checkpoint is first brought up to them.
+            self.save(&mut self.saver.lock(), pacer)?;
+        }
         let manifest = self.manifest.load_full();
         let old = nodes::files::KINDS.into_iter().flat_map(|kind| manifest.files_of(kind));
         let old = Vec::from_iter(old.map(|file| file.name.clone()));

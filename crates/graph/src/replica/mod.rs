@@ -17,6 +17,7 @@ mod owed;
 mod parallel;
 mod rows;
 mod schedule;
+mod scrub;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -31,6 +32,7 @@ pub use self::owed::Owed;
 use crate::disk::folder::Folder;
 use crate::disk::log::Record;
 use crate::lists::appender::Appender;
+use crate::lists::expiry::Expiry;
 use crate::lists::tails::Tails;
 use crate::nodes::life::Readable;
 use crate::pile::Pile;
@@ -67,6 +69,8 @@ pub struct Replica {
 
 struct Applier {
     appender: Appender,
+    /// Only in a graph with a window.
+    expiry: Option<Expiry>,
     /// What the epochs after the checkpoint changed, in order.
     unsaved: Vec<Arc<Record>>,
     /// While a merge is under way, the changes of the epochs after the one that it reads.
@@ -86,7 +90,8 @@ pub struct Stats {
     /// The entries in all its neighbor lists. One that has left the window counts until compaction has
     /// removed it.
     pub entries: u64,
-    /// Twice its share of the edges: the sum over all partitions, halved, is the graph's edges.
+    /// Twice its share of the edges that the last epoch applied holds: the sum over all partitions,
+    /// halved, is the graph's edges.
     pub edge_ends: u64,
     /// An estimate of the memory that reads of recent epochs use: the rows, the lists and the nodes.
     pub memory_bytes: u64,
@@ -151,10 +156,12 @@ impl Replica {
         let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes.timeline, &schema));
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));
+        let expiry = Expiry::new(&appender.lists, &nodes, &schema);
         let state = State {
             schema,
             applied: epoch,
             totals: layout.totals,
+            held: expiry.as_ref().map_or(layout.totals.entries, |expiry| expiry.held),
             lists: appender.lists.clone(),
             nodes,
             readable,
@@ -175,6 +182,7 @@ impl Replica {
             wanted: ArcSwap::from_pointee(layout.kept.clone()),
             applier: Mutex::new(Applier {
                 appender,
+                expiry,
                 unsaved: Vec::new(),
                 since_step: None,
                 vacant,
@@ -221,7 +229,7 @@ impl Replica {
             nodes: (state.totals.slots - state.vacant).into(),
             existing_nodes: state.nodes.count,
             entries: entries.entries,
-            edge_ends: entries.edge_ends(&self.schema),
+            edge_ends: state.held.edge_ends(&self.schema),
             memory_bytes: self.fixed_bytes() + rows.wanted_bytes,
             disk_bytes: manifest.bytes(),
         }
@@ -231,7 +239,7 @@ impl Replica {
     pub fn fixed_bytes(&self) -> u64 {
         let state = self.state.load();
         state.lists.stripe_bytes()
-            + u64::from(state.totals.slots) * Tails::NODE_BYTES
+            + u64::from(state.totals.slots) * (Tails::NODE_BYTES + Expiry::slot_bytes(&self.schema))
             + state.tail_bytes
             + state.nodes.bytes()
             + state.unsaved_bytes

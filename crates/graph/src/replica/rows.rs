@@ -54,11 +54,6 @@ impl Replica {
         self.rows.warm(bytes)
     }
 
-    /// Checks the rows in memory for damage. `pace` is told each amount checked, and may sleep.
-    pub fn scrub_memory(&self, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
-        self.rows.scrub(pace)
-    }
-
     /// Drops the row versions that have expired, and rewrites the files in which few versions are left.
     pub(super) fn compact_rows(
         &self,

@@ -158,7 +158,7 @@ impl<'a> History<'a> {
         }
     }
 
-    pub fn versions(self) -> impl Iterator<Item = Version> {
+    pub fn versions(self) -> impl Iterator<Item = Version> + Clone {
         (0..self.len()).map(move |at| self.get(at))
     }
 

@@ -278,10 +278,18 @@ impl RowStore {
                 self.index.prefetch_histories(slots.clone());
                 let of_slot = |slot| self.index.history(slot).versions().map(move |it| (slot, it));
                 let in_memory = slots.flat_map(of_slot).filter(|(_, it)| it.frame.is_some());
-                lease.check_all(&Vec::from_iter(in_memory), |_, cell| {
-                    bytes += cell.row.len() as u64;
-                    Ok::<_, Damage>(())
-                })?;
+                let mut check = || {
+                    lease.check_all(&Vec::from_iter(in_memory.clone()), |_, cell| {
+                        bytes += cell.row.len() as u64;
+                        Ok::<_, Damage>(())
+                    })
+                };
+                // A row's checksum covers its node's id, and a lease does not keep a slot from passing
+                // to another node. So a failure counts only if it recurs while the index cannot change.
+                if check().is_err() {
+                    let _ledger = self.ledger.lock();
+                    check()?;
+                }
             }
             drop(lease);
             pace(bytes);

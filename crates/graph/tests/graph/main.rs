@@ -4,6 +4,8 @@
 mod concurrency;
 mod damage;
 mod drawing;
+#[cfg(target_os = "linux")]
+mod flips;
 mod hostile;
 mod limits;
 mod model;

@@ -262,10 +262,15 @@ impl Model {
         assert_eq!((stats.existing_nodes, stats.edge_ends), (nodes as u64, count + loops));
     }
 
-    /// Compares the count of nodes, which must be exact whatever has been compacted.
+    /// Compares the counts of nodes and edges, which must be exact whatever has been compacted.
     pub fn check_count(&self, replica: &Replica) {
         let nodes = self.handles.iter().filter(|&&node| self.exists(node, replica.applied()));
         assert_eq!(replica.stats().existing_nodes, nodes.count() as u64);
+        let ends = self.handles.iter().flat_map(|&own| {
+            let list = self.list(own, replica.applied()).into_iter();
+            list.map(move |it| if self.schema.directed || it == own { 2 } else { 1 })
+        });
+        assert_eq!(replica.stats().edge_ends, ends.sum::<u64>());
     }
 
     /// Reads all of a view in every way. It panics at a wrong answer, and returns the first error.

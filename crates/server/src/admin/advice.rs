@@ -18,10 +18,13 @@ const WARNING_DAYS: f64 = 14.0;
 pub(super) fn status(survey: &Survey) -> ClusterStatus {
     let mut status = survey.status();
     status.problems = problems(&status, survey);
-    let drops_idle = status.schema.is_some_and(|schema| schema.drops_idle());
-    if drops_idle && survey.counts(&status.partitions).is_none() {
-        let problem = "a partition is down or behind, so the count of nodes includes those that have been dropped";
-        status.problems.push(problem.into());
+    let windowed = status.schema.and_then(|it| it.timed).filter(|timed| timed.window.is_some());
+    if let Some(timed) = windowed.filter(|_| survey.counts(&status.partitions).is_none()) {
+        let nodes = ", and the count of nodes includes those that have been dropped";
+        status.problems.push(format!(
+            "a partition is down or behind, so the count of edges includes those that have left the window{}",
+            if timed.drop_idle { nodes } else { "" }
+        ));
     }
     status
 }

@@ -1,0 +1,94 @@
+//! Finds what has changed in memory, as when a bit flips.
+//!
+//! Reads do not check what is already in memory. So the scrub checks it from time to time, and whatever
+//! writes it to a file checks it too. Otherwise the file would get a good checksum for bad contents.
+
+use std::ops::Range;
+
+use super::Replica;
+use crate::lists::Lists;
+use crate::lists::tails::Filled;
+use crate::{Damage, Epoch};
+
+impl Replica {
+    /// Checks the rows and the neighbor lists in memory for damage. `pace` is told each amount checked,
+    /// and may sleep.
+    pub fn scrub_memory(&self, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
+        self.rows.scrub(pace)?;
+        // Stripes may be replaced while `pace` sleeps, so each is found by a slot, and none is held.
+        let mut next = Some(0);
+        while let Some(slot) = next {
+            let state = self.state.load_full();
+            let (index, slots) = (state.lists.index_of(slot), state.nodes.slot_count);
+            self.check_lists(&state.lists, index..index + 1, &state.filled, state.applied, slots)?;
+            let live = &state.lists.stripes[index];
+            live.forget_wrong_cuts();
+            let bytes = live.stripe.memory_bytes() + live.tails.bytes(&state.filled[index]);
+            next = state.lists.stripes.get(index + 1).map(|next| next.stripe.layout.first);
+            drop(state);
+            pace(bytes);
+        }
+        Ok(())
+    }
+
+    /// Checks a run of stripes, and their tails up to `epoch`. At that epoch the tails were filled as
+    /// `filled` says, and the partition had this many `slots`.
+    pub(super) fn check_lists(
+        &self,
+        lists: &Lists,
+        mut run: Range<usize>,
+        filled: &[Filled],
+        epoch: Epoch,
+        slots: u32,
+    ) -> Result<(), Damage> {
+        let is_intact = run.all(|index| {
+            let live = &lists.stripes[index];
+            let end = lists.stripes.get(index + 1).map_or(slots, |next| next.stripe.layout.first);
+            live.stripe.is_intact()
+                && live.tails.is_intact(end - live.stripe.layout.first, epoch, &filled[index])
+        });
+        is_intact.then_some(()).ok_or_else(|| changed_in_memory(&self.folder.dir))
+    }
+}
+
+pub(super) fn changed_in_memory(dir: &std::path::Path) -> Damage {
+    Damage::new(dir, "a neighbor list has changed in this machine's memory")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::rows::NewRow;
+    use crate::{Dtype, GraphId, NodeId, PartitionId, Schema, SegmentWriter};
+
+    #[test]
+    fn a_slot_that_passes_to_another_node_during_a_scrub_is_not_damage() {
+        let dir = tempfile::tempdir().unwrap();
+        let schema = Schema::plain(GraphId(1), 1, 1, Dtype::Float32);
+        let mut writer = SegmentWriter::create(dir.path(), &schema, PartitionId(0)).unwrap();
+        writer.write_directory(&[]).unwrap();
+        writer.finish().unwrap().install(dir.path()).unwrap();
+        let replica = Replica::open(dir.path()).unwrap();
+        std::thread::scope(|scope| {
+            let applier = scope.spawn(|| {
+                for epoch in 2..100 {
+                    let id = |slot| NodeId(epoch * 1000 + i64::from(slot));
+                    let new = |slot| NewRow {
+                        slot,
+                        id: id(slot),
+                        creates: true,
+                        time: 0,
+                        bytes: &[0; 4],
+                    };
+                    replica.rows.append(Epoch(epoch as u64), &Vec::from_iter((0..1000).map(new)));
+                    // Only rows that have been saved can be dropped.
+                    replica.apply(Epoch(epoch as u64), []).unwrap();
+                    replica.compact(&mut |_| ()).unwrap();
+                }
+            });
+            while !applier.is_finished() {
+                replica.scrub_memory(&mut |_| ()).unwrap();
+            }
+        });
+    }
+}

@@ -1,0 +1,15 @@
+# A checkpoint held activity of later epochs
+**Status:** fixed
+
+**How it showed.** With `--drop-idle`, a replica that was kept after a restore went on showing a node that the other replicas had dropped.
+
+**Cause.** Compaction saves the time at which each node was last active, from a table that later epochs keep changing. The files could so hold the effect of an epoch
+after the checkpoint's own. A restore that lost that epoch kept the replica, because it judges by the checkpoint's epoch.
+
+**Fix.** After writing the files of nodes, and before it puts them in the manifest, compaction makes another checkpoint. The checkpoint's epoch then covers all that the files hold.
+
+**Test.** `crates/graph/tests/graph/window.rs::a_checkpoint_holds_no_activity_of_epochs_that_were_applied_while_the_nodes_were_saved`. Without the fix one node outlives its window.
+
+**Cost.** One more checkpoint in each round of compaction, in graphs that drop idle nodes.
+
+**Review.** Not yet reviewed.

@@ -1,0 +1,135 @@
+"""An epoch has exactly one content, whatever happens to a server's memory or its disk."""
+
+import copy
+import io
+import json
+import pickle
+import shutil
+from contextlib import suppress
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import eventually
+
+
+def test_edges_that_left_the_window_are_not_counted(servers):
+    cluster, rng = servers(3).up(), np.random.default_rng(0)
+    src, dst = rng.integers(0, 50, (2, 2000))
+    times = np.sort(rng.integers(0, 100, 2000))
+    edges = {"src": src, "dst": dst, "t": times}
+    graph = shoal.import_graph(cluster.address, {"id": np.arange(50)}, edges, time="t", window=100)
+    for written, clock in enumerate([130, 190], start=1):
+        graph.write(src=[0], dst=[1], time=[clock])
+        held = int((times >= clock - 100).sum()) + written
+        assert eventually(lambda: graph.num_edges) == held
+        assert cluster.status()["edges"] == held
+    cluster.kill(*cluster.all)
+    assert eventually(lambda: cluster.up().connect()).num_edges == held
+
+
+def flip_in_memory(pid, wanted):
+    """Flips a bit wherever a process has these bytes, and says how often."""
+    flips = 0
+    with Path(f"/proc/{pid}/mem").open("r+b", 0) as memory:
+        for span, mode, *rest in map(str.split, Path(f"/proc/{pid}/maps").read_text().splitlines()):
+            start, end = (int(it, 16) for it in span.split("-"))
+            if mode != "rw-p" or len(rest) > 3 or end - start > 256 << 20:
+                continue
+            with suppress(OSError):
+                memory.seek(start)
+                data, at = memory.read(end - start), -1
+                while (at := data.find(wanted, at + 1)) >= 0:
+                    memory.seek(start + at + 3)
+                    flips += memory.write(bytes([data[at + 3] ^ 8]))
+    return flips
+
+
+@pytest.mark.parametrize("count", [1, 3])
+def test_a_list_that_changed_in_memory_is_repaired_and_never_saved(servers, count):
+    cluster, amounts = servers(count).up(), np.float32([12345.678, 23456.789, 34567.891])
+    edges = {"src": [1, 2, 3, 4], "dst": [0, 0, 0, 5], "amount": np.float32([*amounts, 0])}
+    graph = shoal.import_graph(
+        cluster.address, edges=edges, edge_attr="amount", directed=True, partitions=1
+    )
+    eventually(cluster.is_healthy)
+    assert flip_in_memory(cluster.processes[0].pid, amounts.tobytes())
+    many = {"src": [4] * 100_000, "dst": [5] * 100_000, "edge_attr": np.zeros(100_000, "f4")}
+    for _ in range(12):  # This is enough for a merge.
+        graph.write(**many, timeout=60)
+    eventually(lambda: "changed in this machine's memory" in cluster.log(0))
+    eventually(cluster.is_healthy)
+
+    def assert_is_sound():
+        for _ in range(20):
+            batch = cluster.connect(same_host=False).sample([0], [-1])
+            assert batch.edge_attr.ravel().tolist() == amounts.tolist()
+
+    assert_is_sound()
+    cluster.kill(0)
+    cluster.up(0)
+    assert_is_sound()
+
+
+def put_back_image(image, data):
+    """As in an image of a disk, the folders keep their inodes, so that no server can tell."""
+    for path in data.rglob("*"):
+        if path.is_file():
+            path.unlink()
+    shutil.rmtree(data / "graphs")
+    shutil.copytree(image, data, dirs_exist_ok=True, ignore=shutil.ignore_patterns("mark-*"))
+
+
+def write(graph, value):
+    return graph.write(ids=[7], x=np.full((1, 4), value, np.float32))
+
+
+@pytest.mark.parametrize("restarts", [0, 2])
+def test_a_saved_epoch_that_a_disk_image_took_back_is_refused(servers, restarts):
+    cluster = servers(3).up().load(100, 300)
+    kept = write(cluster.connect(), 1)
+    cluster.kill(*cluster.all)
+    for server in cluster.all:
+        shutil.copytree(cluster.data(server), cluster.folder / f"image-{server}")
+    for _ in range(restarts):  # The lost epoch then has more leaders before it than the new one.
+        write(cluster.up().connect(), 2)
+        cluster.kill(*cluster.all)
+    graph = cluster.up().connect()
+    ack = write(graph, 2)
+    graph.snapshot().pin("lost")
+    lost = [ack, graph.features([7]), graph.sample([7], [2]), cluster.connect().snapshot("lost")]
+    lost += list(shoal.Loader(graph, [2], input_nodes=[7]))
+    saved = [it.history for it in lost] + [json.loads(json.dumps(it.history.mark)) for it in lost]
+
+    cluster.kill(*cluster.all)
+    graph = cluster.up().connect()
+    for history in saved:
+        assert graph.snapshot(ack.epoch, history=history).features([7]).x[0, 0] == 2
+        assert cluster.connect(min_epoch=ack.epoch, history=history).history == kept.history
+
+    cluster.kill(*cluster.all)
+    for server in cluster.all:
+        put_back_image(cluster.folder / f"image-{server}", cluster.data(server))
+    graph = cluster.up().connect()
+    assert graph.history == kept.history, "the servers noticed, so this was no image"
+    for _ in range(4):  # The new epochs are at first short of the lost one, and then pass it.
+        for history in saved:
+            with pytest.raises(shoal.OtherHistory):
+                graph.snapshot(ack.epoch, history=history)
+            with pytest.raises(shoal.OtherHistory):
+                cluster.connect(min_epoch=ack.epoch, history=history)
+        write(graph, 3)
+    assert graph.snapshot(kept.epoch, history=kept.history).features([7]).x[0, 0] == 1
+
+
+def test_a_history_is_saved_as_its_plain_text():
+    torch = pytest.importorskip("torch")
+    history, file = shoal.History("00000000abcdef12.3.9f.40"), io.BytesIO()
+    torch.save({"history": history}, file)
+    file.seek(0)
+    copies = [pickle.loads(pickle.dumps(history)), json.loads(json.dumps(history)), f"{history}"]
+    for it in [*copies, torch.load(file, weights_only=True)["history"]]:
+        assert (type(it), it, hash(it)) == (str, "00000000abcdef12", hash(history))
+    assert copy.deepcopy(history).mark == history.mark
