@@ -15,4 +15,5 @@ The script that showed the bug passes too, but proves little now, since its owne
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read this change, and the one that holds the status to the exact count of nodes. It found both at least as strict as before: an owner is ignored only if it
+is from another life of the node, and the audit now knows more owners. It did not run them.

@@ -53,6 +53,7 @@ def one_after_another(make, change):
         made = make()
         change()
     dist.barrier()
+    assert graph.num_nodes  # Asking the catalog makes this rank's reads show the change.
     return made if rank == 0 else make()
 
 
