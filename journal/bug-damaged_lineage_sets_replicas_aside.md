@@ -14,4 +14,5 @@ set aside.
 
 **Cost.** One more small file for each graph, written once for each new leader of the catalog. The earlier release ignores it.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review went through each pair of a sound, damaged, missing and unreadable file, and a crash between the two writes, by reading. It
+found nothing.

@@ -16,4 +16,5 @@ a rebuild now happens. Without the fix the replica never opens again.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review confirmed that the script's second fault no longer lands, since it aims at `copy/`. Aimed at `mend/`, with a failed stat, with
+a failed link and on a single server, the script still finds the graph whole. The repository's test counts both faults.

@@ -12,4 +12,5 @@
 
 **Cost.** A start searches the torn end of a file of parts, which is at most one group of writes.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the search for its edges (a torn end, a record across two windows, an unreadable sector) and played the script again. It
+found nothing. A part whose record is damaged on every server that has it is still lost.

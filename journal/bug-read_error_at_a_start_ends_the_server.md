@@ -13,4 +13,6 @@ the server exited and advised choosing another folder. If a stat of `catalog/` f
 
 **Cost.** A server whose data folder gives I/O errors, or has no room to be created, now waits and logs that, where it used to exit.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found one read that was missed: an error on the file `version` passed for a folder without one, so a folder of an unknown
+format could be opened. That now waits too (`folder.rs::a_version_that_cannot_be_read_is_not_taken_for_none`). The simulated server's start retries only after
+EIO, as a real one does, and still panics at any other error.

@@ -17,4 +17,5 @@ peers. A file that stays unreadable is deleted once the catalog's log has been c
 
 **Cost.** An unreadable file of parts keeps its disk space for up to twenty minutes longer.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the part store for other errors that pass for an absence, checked that no commit can rely on a file that is deleted
+unread, and played the script again. It found nothing.

@@ -13,4 +13,4 @@ an upload that was installed and might have counted towards the import's commit.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the fix and ran its test, and found nothing. It tried no variant on real servers.

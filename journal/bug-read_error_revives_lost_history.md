@@ -16,4 +16,5 @@ and for one that lasts until a restart. Without the fix one answer mixes two his
 
 **Cost.** A new kind of folder name, which exists only until the replica is repaired. The earlier release ignores such a folder, and copies from a peer.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script again, and followed a folder with a limit through mending, lending and a second start by reading. It found
+no way to serve a lost epoch. A partition's folder that can never be listed now keeps its whole server from starting.

@@ -20,4 +20,6 @@ is gone.
 **Cost.** A replica that cannot be mended waits up to about three seconds for a peer's next checkpoint, or a minute if the peers run the earlier release. It
 waits for as long as no peer can write one, as when their disks are full or they have halted.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review flipped, cut and deleted random files of real servers under writes, killed them around their repairs, and did the same while
+they were upgraded one by one from 3343da7. It also failed an open on disks with no free space. No write was lost. It found that [a mend could wait for memory
+for ever](bug-passing_error_strands_a_replica_short_of_memory.md), which is fixed. Loss of power was only simulated, and only for files of parts.

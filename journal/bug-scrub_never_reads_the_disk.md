@@ -15,4 +15,6 @@ damage is never found.
 **Cost.** The scrub now really reads up to 8 MiB a second from the disk, and rows that were only in the page cache are read from the disk once more after each
 round.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script again, and checked that no file of a replica is mapped, which would keep it in the cache. It found that a
+file whose open always gave EIO was never replaced, and ended each round before the files after it. That now counts as damage, like a failed read
+(`repairs.rs::the_scrub_replaces_a_file_that_can_no_longer_be_opened`).

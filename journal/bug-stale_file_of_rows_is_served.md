@@ -17,4 +17,6 @@ a replica is opened. Checking all of them whole would have been simpler, but mak
 of the earlier release whole, until compaction has replaced them. An old server that has copied a new one's checkpoint only counts on from its serial numbers, so the
 files that it writes before it is upgraded are covered by the scrub alone.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script again, and repaired replicas between servers of both releases under writes. It found nothing. The changed
+test still fills the disk at the same four files, and demands the same of each. A whole folder of a lost history, put back by hand with its manifest, would
+still not be noticed.

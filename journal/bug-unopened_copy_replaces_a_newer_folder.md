@@ -14,4 +14,5 @@ they do not pile up.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review killed real servers at random moments of their repairs, under writes, and read the choice among folders of equal and unknown
+epochs. It found nothing.

@@ -125,12 +125,16 @@ impl DataFolder {
 
     /// The format version of the folder's files, if it says. It fails if this program lacks that version.
     pub fn version(&self) -> Result<Option<u8>, StartError> {
-        let read = |name| {
-            let contents = fs::read(self.path.join(name)).ok()?;
-            serde_json::from_str(unseal(&contents)?).ok().map(|Versioned { version }| version)
+        let parse = |contents: &[u8]| {
+            serde_json::from_str(unseal(contents)?).ok().map(|Versioned { version }| version)
+        };
+        let read = |name| match fs::read(self.path.join(name)) {
+            Ok(contents) => Ok(parse(&contents)),
+            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(cause) => Err(StartError::Folder { path: self.path.clone(), cause }),
         };
         // Older builds kept the number in `identity`.
-        match read(VERSION).or_else(|| read(IDENTITY)) {
+        match read(VERSION)?.or(read(IDENTITY)?) {
             Some(found) if !Versions::own().contains(found) => Err(StartError::FolderVersion {
                 path: self.path.clone(),
                 found,
@@ -282,5 +286,13 @@ mod tests {
         folder.write(IDENTITY, json!({ "version": 1 })).unwrap();
         let refusal = folder.version();
         assert!(matches!(refusal, Err(StartError::FolderVersion { found: 1, .. })));
+    }
+
+    #[test]
+    fn a_version_that_cannot_be_read_is_not_taken_for_none() {
+        let dir = tempfile::tempdir().unwrap();
+        fs::create_dir(dir.path().join(VERSION)).unwrap();
+        let version = DataFolder::open(dir.path()).unwrap().version();
+        assert!(matches!(version, Err(StartError::Folder { .. })));
     }
 }

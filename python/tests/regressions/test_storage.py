@@ -121,6 +121,28 @@ def test_a_second_failure_during_a_repair_spares_the_only_copy(servers, call):
     assert values(cluster, ack) == {7}
 
 
+def test_a_replica_that_only_just_fits_in_memory_is_opened_after_a_passing_error(servers):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    cluster.up().load(600_000, 3_000_000, 1, "--partitions", 1).kill(0)
+    cluster.wrappers[0] += ["prlimit", f"--rss={110 << 20}"]
+    errors.fail(0, "open", "*/replicas/*/ids.*", once=True)
+    cluster.start(0)
+    eventually(lambda: errors.failed(0))
+    assert cluster.connect().features([5]).x.shape == (1, 1)
+
+
+def test_replicas_whose_manifests_are_all_damaged_are_built_again(servers):
+    cluster = servers(3)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+    eventually(lambda: len(list(cluster.folder.glob("data-*/graphs/*/earlier/0.*"))) == 3)
+    ack = write_rows(cluster, 7)
+    cluster.kill(*cluster.all)
+    for manifest in cluster.folder.glob("data-*/graphs/*/replicas/*/[0-9]*/manifest"):
+        flip_bit(manifest)
+    assert values(cluster.up(), ack) == {7}
+
+
 @pytest.mark.isolated
 def test_the_scrub_finds_and_mends_damage_that_the_page_cache_hides(servers):
     cluster = servers(3)

@@ -287,13 +287,15 @@ impl Replica {
     /// read, and may sleep.
     pub fn scrub(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
         let (dir, checkpoint) = (&self.folder.dir, self.checkpoint());
-        match Manifest::read(dir) {
+        let mut files = checkpoint.manifest.files.iter();
+        match Manifest::read(dir)
+            .and_then(|_| files.try_for_each(|it| it.verify_on_disk(dir, pace)))
+        {
             Err(StoreError::Absent(_)) => Err(Damage::new(dir, "its manifest is missing"))?,
             Err(StoreError::Io { path, source }) if source.raw_os_error() == Some(libc::EIO) => {
                 Err(Damage::new(&path, source))?
             }
-            manifest => manifest?,
-        };
-        checkpoint.manifest.files.iter().try_for_each(|file| file.verify_on_disk(dir, pace))
+            verified => verified,
+        }
     }
 }

@@ -8,8 +8,9 @@
 //!
 //! The server first tries to *mend* its own checkpoint, which fetches only the files that are damaged or
 //! cannot be read. If no peer has those, it copies a peer's checkpoint, but only one that holds every
-//! write that its own held. Its own folders are deleted last, once the new replica is open. Until then
-//! it keeps trying both ways, and lends its sound files to the peers.
+//! write that its own held. Failing that, it goes back to an [earlier](super::earlier) checkpoint of its
+//! own, if it still has the parts of all the writes since. Its own folders are deleted last, once the new
+//! replica is open. Until then it keeps trying every way, and lends its sound files to the peers.
 
 use std::cmp::Reverse;
 use std::io;
@@ -167,11 +168,16 @@ impl Copier<'_> {
             generations.map_err(|error| format!("cannot list its folders: {error}"))?;
         let state = self.replicas.ports.state();
         let wanted = Wanted { at_least, own: generations.first().map_or(Epoch(0), |it| it.epoch) };
-        let donors = Vec::from_iter(generations.iter().map(|it| it.dir.clone()));
+        let kept = self.replicas.earlier.folders(self.slot.partition);
+        let donors = Vec::from_iter(generations.iter().map(|it| &it.dir).chain(&kept).cloned());
+        let read = move || Vec::from_iter(kept.iter().flat_map(|dir| Checkpoint::read(dir)));
+        let mut earlier = self.replicas.ports.disk.run(read).await;
         let mut readable = generations.into_iter().filter_map(|it| it.checkpoint.ok());
         let own = readable.find(|own| is_committed(own.manifest(), self.slot, &state));
         // If the manifest on disk has been damaged, the one that was read earlier will do.
         let own = own.or_else(|| self.slot.in_repair.lock().clone());
+        // Failing that, an earlier one tells the peers of most of the files that they can have.
+        let own = own.or_else(|| earlier.first().cloned());
         self.slot.in_repair.lock().clone_from(&own);
 
         let mut problems = Vec::new();
@@ -179,7 +185,7 @@ impl Copier<'_> {
         for is_mending in [!self.was_mended, self.was_mended] {
             let result = match (is_mending, &own) {
                 (true, None) => continue,
-                (true, Some(own)) => self.mend(own, &donors).await,
+                (true, Some(own)) => self.mend(self.slot.home.mend(), own, &donors).await,
                 (false, _) => self.copy(wanted, &donors).await,
             };
             let Err(problem) = result else {
@@ -189,18 +195,41 @@ impl Copier<'_> {
             };
             problems.push(problem);
         }
+        earlier.retain(|it| own.as_ref().is_none_or(|own| own.manifest() != it.manifest()));
+        for checkpoint in earlier {
+            if self.go_back(checkpoint, wanted, &donors).await {
+                self.was_mended = true;
+                self.failed.clear();
+                return Ok(());
+            }
+        }
         Err(problems.join(", and "))
     }
 
-    /// Rebuilds this server's own checkpoint, with the peers' copies of the files that are not sound.
-    async fn mend(&mut self, own: &Checkpoint, donors: &[PathBuf]) -> Result<(), String> {
-        let staged = self.stage(self.slot.home.mend(), own.manifest().clone(), donors).await?;
+    /// Puts an earlier checkpoint into service, unless a write would be lost, and returns whether it did.
+    async fn go_back(&mut self, to: Checkpoint, wanted: Wanted, donors: &[PathBuf]) -> bool {
+        let Replicas { ports, parts, .. } = self.replicas;
+        let (parts, manifest, state) = (parts.clone(), to.manifest().clone(), ports.state());
+        ports.disk.run(move || wanted.is_met_with(&parts, &manifest, &state)).await
+            && self.mend(self.slot.home.back(), &to, donors).await.is_ok()
+    }
+
+    /// Rebuilds one of this server's own checkpoints in `dir`, with the peers' copies of the files that
+    /// are not sound.
+    async fn mend(
+        &mut self,
+        dir: PathBuf,
+        own: &Checkpoint,
+        donors: &[PathBuf],
+    ) -> Result<(), String> {
+        let staged = self.stage(dir, own.manifest().clone(), donors).await?;
+        if staged.lacking.is_empty() {
+            // The error has passed. The replica was here before, so like a start this asks for no room.
+            return self.install(staged.staging).await;
+        }
         let are_enough =
             |sources: &[Source]| self.failed.is_empty() && staged.unoffered(sources).is_none();
-        let sources = match staged.lacking[..] {
-            [] => Vec::new(),
-            _ => self.replicas.offers(self.slot, are_enough).await,
-        };
+        let sources = self.replicas.offers(self.slot, are_enough).await;
         self.complete(staged, &sources, donors).await
     }
 

@@ -6,6 +6,8 @@
 //! `earlier/`. It stays until a later one is a minute old. The catalog is told only of the oldest that
 //! is kept, and so the log of epochs and the stored parts that follow it stay as well.
 //!
+//! A [repair](super::copy) goes back to such a checkpoint too, if the replica's own cannot be mended.
+//!
 //! If the retention time is shorter than a minute, that is used instead. A disk that is short of space
 //! keeps no earlier checkpoints.
 
@@ -110,6 +112,13 @@ impl Earlier {
     /// The epoch from which a partition's writes must stay in the log, if any checkpoint of it is kept.
     pub fn oldest(&self, partition: PartitionId) -> Option<Epoch> {
         self.kept.lock().iter().find(|kept| kept.partition == partition).map(|kept| kept.epoch)
+    }
+
+    /// The folders of a partition's earlier checkpoints, latest first.
+    pub fn folders(&self, partition: PartitionId) -> Vec<PathBuf> {
+        let all = self.kept.lock();
+        let own = all.iter().rev().filter(|kept| kept.partition == partition);
+        own.map(|kept| self.dir.join(kept.name())).collect()
     }
 
     /// Those that have a later one which is settled, and those of partitions that are not `wanted`.

@@ -8,6 +8,7 @@
 //!                          upload/    an upload under way
 //!                          copy/      a copy of a peer's checkpoint under way
 //!                          mend/      a repair of this server's own checkpoint under way
+//!                          back/      a repair of one of its earlier checkpoints under way
 //! ```
 //!
 //! A replica is never repaired in place. Its successor is built beside it and renamed to a number that
@@ -57,6 +58,10 @@ impl Home {
 
     pub fn mend(&self) -> PathBuf {
         self.0.join("mend")
+    }
+
+    pub fn back(&self) -> PathBuf {
+        self.0.join("back")
     }
 
     pub fn uploaded(&self) -> PathBuf {

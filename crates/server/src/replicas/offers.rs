@@ -1,18 +1,19 @@
 //! Asks a partition's other replicas which checkpoints and files they can lend.
 
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shoal_catalog::State;
+use shoal_catalog::{EpochRecord, State};
 use shoal_graph::Manifest;
 use shoal_types::Epoch;
 use tokio::time::{Instant, timeout_at};
 
-use super::Replicas;
 use super::messages::Lend;
 use super::slot::Slot;
 use super::transfer::Source;
+use super::{PartName, PartStore, Replicas};
 
 /// How long peers have to offer a checkpoint. Once the offers are enough, the other peers get only
 /// [`LEND_GRACE`] more.
@@ -56,11 +57,30 @@ pub(super) struct Wanted {
 
 impl Wanted {
     pub fn is_met_by(self, manifest: &Manifest, state: &State) -> bool {
-        let (partition, epoch) = (manifest.partition, manifest.epoch);
-        let mut skipped = state.log.after(epoch).take_while(|record| record.epoch <= self.own);
+        self.can_follow_from(manifest, state)
+            && !self.skipped(manifest, state).any(|record| record.changes(manifest.partition))
+    }
+
+    /// Whether every write that the checkpoint lacks can be applied again from `parts`. Blocks.
+    pub fn is_met_with(self, parts: &PartStore, manifest: &Manifest, state: &State) -> bool {
+        let partition = manifest.partition;
+        let mut writes = self.skipped(manifest, state).flat_map(|it| it.writes_to(partition));
+        self.can_follow_from(manifest, state)
+            && writes.all(|write| parts.get(PartName { write, partition }).is_some())
+    }
+
+    fn can_follow_from(self, manifest: &Manifest, state: &State) -> bool {
         // A peer's history is known to match only up to this server's newest epoch.
-        (self.at_least..=state.newest()).contains(&epoch)
-            && state.log.covers(partition, epoch)
-            && !skipped.any(|record| record.changes(partition))
+        (self.at_least..=state.newest()).contains(&manifest.epoch)
+            && state.log.covers(manifest.partition, manifest.epoch)
+    }
+
+    /// The epochs that this server's own folders hold, and the checkpoint does not.
+    fn skipped<'a>(
+        self,
+        manifest: &Manifest,
+        state: &'a State,
+    ) -> impl Iterator<Item = &'a Arc<EpochRecord>> + use<'a> {
+        state.log.after(manifest.epoch).take_while(move |record| record.epoch <= self.own)
     }
 }

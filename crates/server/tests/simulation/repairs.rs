@@ -60,6 +60,10 @@ impl World {
         self.write_row().await;
     }
 
+    pub fn has_all(&self, id: usize) -> bool {
+        self.serving(id, ONLY).is_some_and(|replica| replica.applied() == self.state().newest())
+    }
+
     pub fn set_free_mib(&self, free_mib: Option<u64>) {
         self.machines.iter().for_each(|machine| machine.drive.lock().free_mib = free_mib);
     }
@@ -250,5 +254,66 @@ fn copies_that_cannot_be_opened_do_not_pile_up() {
         sleep(60 * SECOND).await;
         assert!(has_failed.load(Ordering::Relaxed) && world.files(A, "manifest").len() <= 3);
         world.stop_failing();
+    });
+}
+
+/// Has each server save a different number of writes, so that only the import's files are in common.
+async fn save_different_epochs(world: &Arc<World>) {
+    // The servers now keep the import as their earlier checkpoint.
+    sleep(SECOND).await;
+    for id in world.ids() {
+        world.write_row().await;
+        world.catch_up().await;
+        world.serving(id, ONLY).unwrap().compact(&mut |_| ()).unwrap();
+    }
+    world.ids().for_each(|id| world.cut_power(id));
+}
+
+#[test]
+fn replicas_whose_latest_files_are_all_damaged_go_back_and_apply_the_writes_again() {
+    for kinds in [["log", "versions", "manifest"], ["manifest"; 3], ["log"; 3]] {
+        for servers in [1, 3] {
+            scenario(servers, async |world| {
+                save_different_epochs(world).await;
+                world.ids().for_each(|id| world.flip(id, kinds[id], 0));
+                world.restart_all();
+                world.mended().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn a_replica_whose_manifest_is_damaged_still_lends_the_only_sound_copy_of_a_file() {
+    scenario(3, async |world| {
+        save_different_epochs(world).await;
+        world.ids().for_each(|id| world.flip(id, ["rows", "rows", "manifest"][id], 0));
+        // Without its parts, C cannot go back to an earlier checkpoint.
+        world.machines[C].drive.lock().part_files().iter().try_for_each(fs::remove_file).unwrap();
+        world.restart_all();
+        world.mended().await;
+    });
+}
+
+#[test]
+fn a_replica_does_not_go_back_if_it_lacks_a_write_since() {
+    scenario(1, async |world| {
+        save_different_epochs(world).await;
+        let parts = world.machines[A].drive.lock().part_files().remove(0);
+        world.flip_in(A, &parts, fs::metadata(&parts).unwrap().len() as usize - 1);
+        world.fail(A, |call, path| call == Call::Open && is_of_kind(path, "log"));
+        world.restart_all();
+        sleep(100 * SECOND).await;
+        world.stop_failing();
+    });
+}
+
+#[test]
+fn the_scrub_replaces_a_file_that_can_no_longer_be_opened() {
+    scenario(3, async |world| {
+        let broken = world.files(A, "ids").remove(0);
+        let lost = broken.clone();
+        world.fail(A, move |call, path| call == Call::Open && path == lost);
+        world.until("it is replaced", || !broken.exists()).await;
     });
 }

@@ -144,6 +144,17 @@ fn any_call_may_fail_while_damaged_files_are_fetched_from_peers() {
     });
 }
 
+#[test]
+fn any_call_may_fail_while_a_replica_goes_back_to_an_earlier_checkpoint() {
+    sweep(&[Victims::TheOnlyServer, Victims::TheOnlyHolder], async |world| {
+        world.until("A has applied the writes", || world.has_all(A)).await;
+        world.serving(A, ONLY).unwrap().compact(&mut |_| ()).unwrap();
+        world.cut_power(A);
+        world.flip(A, "manifest", 0);
+        world.ids().for_each(|id| world.start(id));
+    });
+}
+
 /// Some dangers need several calls to fail, of which there are too many combinations to try in turn.
 #[test]
 fn calls_may_fail_at_random_among_writes_starts_and_repairs() {

@@ -1,0 +1,16 @@
+# A passing read error kept a replica closed while memory was tight
+
+**Status:** fixed
+
+**How it showed.** An independent review of the repairs started a server whose replica only just fitted in its memory, and failed one open. The replica never
+opened: "the memory is nearly full: 72 MiB are free, and 78 MiB must be". 3343da7 opened it, so the new way of mending had caused this.
+
+**Cause.** A mend asked for memory and a reserve like a copy from a peer. A start opens a replica without asking.
+
+**Fix.** A mend that has nothing to fetch asks for no room (`replicas/copy.rs`).
+
+**Test.** `python/tests/regressions/test_storage.py::test_a_replica_that_only_just_fits_in_memory_is_opened_after_a_passing_error`. Without the fix the read times out.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.
