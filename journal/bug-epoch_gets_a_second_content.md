@@ -14,7 +14,7 @@ at a random number would only make the clash rarer. So what is written to a file
 `torch.load` refuses unknown classes.
 
 **Test.** `python/tests/regressions/test_content.py::test_a_saved_epoch_that_a_disk_image_took_back_is_refused`, with acknowledgements, rows, batches and pins, each as an object and
-through JSON. The old package has no mark, and gives the second content for a `history`.
+through JSON. The old package has no mark, and gives the second content for a `history`. A run on a true image of a loop device refused the object and the mark, and answered the bare name.
 
 **Cost.** Checking a mark takes one more round of calls, and so does `snapshot` of a pin. `history` is a subclass of `str`, which `yaml.safe_dump` refuses: give it `history.mark` or `str(history)`.
 A mark from more than 1,024 leaders ago is checked by its name alone.
