@@ -50,9 +50,11 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
         unopened: None,
     };
     // Nothing has used the folders yet, so a sound one can be opened where it lies. If they cannot be
-    // listed, the first attempt to replace the replica reports that.
+    // listed, the first attempt to replace the replica reports that. A folder whose manifest has just
+    // failed is not known to be the latest.
     if let Ok(generations) = copier.generations().await
         && let Some(latest) = generations.into_iter().next().filter(|it| it.limit.is_none())
+        && !matches!(latest.checkpoint, Err(StoreError::Io { .. }))
         && let Err(error) = copier.open(latest.dir).await
     {
         slot.note(Some(format!("cannot open the replica: {error}")));

@@ -80,7 +80,7 @@ impl Home {
         };
         let mut found = Vec::new();
         for entry in entries {
-            found.extend(Generation::read(entry?.path())?);
+            found.extend(Generation::read(entry?.path()));
         }
         found.sort_by_key(|generation| Reverse((generation.epoch, generation.number)));
         Ok(found)

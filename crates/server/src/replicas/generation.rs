@@ -15,7 +15,8 @@ pub(super) struct Generation {
     pub number: u64,
     /// Its manifest, or why that cannot be had.
     pub checkpoint: Result<Checkpoint, StoreError>,
-    /// It holds no write of a later epoch. Without a manifest, the names of the files tell this.
+    /// It holds no write of a later epoch. Without a manifest, the names of the files tell this. If those
+    /// cannot be read either, it may hold any write up to its limit.
     pub epoch: Epoch,
     /// Set if the manifest could not be read when the [lineage](super::lineage) was checked. The folder
     /// is of the catalog's history only if the manifest's epoch is no later than this.
@@ -24,17 +25,18 @@ pub(super) struct Generation {
 
 impl Generation {
     /// Looks at a folder. It returns `None` if the folder is gone, or is not named like a generation.
-    pub fn read(dir: PathBuf) -> io::Result<Option<Self>> {
-        let Some((number, limit)) = parse_name(&dir) else { return Ok(None) };
+    pub fn read(dir: PathBuf) -> Option<Self> {
+        let (number, limit) = parse_name(&dir)?;
+        let unknown = Epoch(u64::MAX);
         let checkpoint = Checkpoint::read(&dir);
         let epoch = match &checkpoint {
             Ok(checkpoint) => checkpoint.manifest().epoch,
             Err(_) => match latest_in_names(&dir) {
-                Err(error) if is_absence(&error) => return Ok(None),
-                latest => latest?.min(limit.unwrap_or(Epoch(u64::MAX))),
+                Err(error) if is_absence(&error) => return None,
+                latest => latest.unwrap_or(unknown).min(limit.unwrap_or(unknown)),
             },
         };
-        Ok(Some(Self { dir, number, checkpoint, epoch, limit }))
+        Some(Self { dir, number, checkpoint, epoch, limit })
     }
 
     /// Whether its manifest, now that it can be read, shows it to be of a lost history.

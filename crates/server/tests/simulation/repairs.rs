@@ -317,3 +317,41 @@ fn the_scrub_replaces_a_file_that_can_no_longer_be_opened() {
         world.until("it is replaced", || !broken.exists()).await;
     });
 }
+
+#[test]
+fn a_folder_that_can_never_be_listed_is_replaced_by_a_peers_checkpoint() {
+    scenario(3, async |world| {
+        world.write_row().await;
+        let is_the_upload = |dir: &Path| {
+            dir.file_stem().is_some_and(|name| name == "0")
+                && dir.iter().nth_back(2).is_some_and(|root| root == "replicas")
+        };
+        // A rename touches only the folder's parent.
+        world
+            .fail(A, move |call, path| call != Call::Rename && path.ancestors().any(is_the_upload));
+        world.restart_all();
+    });
+}
+
+#[test]
+fn the_only_checkpoint_of_a_write_is_kept_while_its_folder_cannot_be_listed() {
+    for is_restarted in [false, true] {
+        scenario(3, async |world| {
+            world.write_scarce_copies().await;
+            for id in [A, B] {
+                world.fail(id, |call, path| {
+                    let is_generation = path.iter().nth_back(2).is_some_and(|it| it == "replicas");
+                    is_of_kind(path, "manifest") || (call == Call::List && is_generation)
+                });
+                world.started(id).unwrap().replicas.condemn(ONLY, "a passing fault");
+            }
+            if is_restarted {
+                world.restart_all()
+            } else {
+                world.start(C)
+            }
+            sleep(100 * SECOND).await;
+            world.stop_failing();
+        });
+    }
+}
