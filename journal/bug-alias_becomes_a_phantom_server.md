@@ -15,4 +15,5 @@ accepted.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran the original script again. It found nothing more. A leader of an earlier release still takes
+an alias for a server.

@@ -19,4 +19,6 @@ place, so that its tests still meet a rollback that no server can see. Their ass
 **Cost.** One more entry in `catalog/`, which older releases ignore. Still unnoticed when copied in place: a backup made by an older release, one
 without empty folders, and one of a running server that has not restarted since.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review killed all servers again and again during their starts, tore their last writes, and moved servers between the two
+releases. None of it was taken for a copy. It checked `put_back`: an image would bring back a mark that fits, so leaving the present one imitates it
+rightly, and the tests are as strict as before.

@@ -17,4 +17,6 @@ test_a_ruined_log_is_kept_when_a_leader_replaces_it. Those three fail on the old
 
 **Cost.** A start reads the log twice, and takes up to two seconds more for each damaged frame. The copies take room until an operator deletes them.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that every start wrote the whole log as one frame, so that no bit of a log over 64 KiB could be put right
+afterwards. The log is now written in frames of 16 KiB (test_a_flipped_bit_in_every_long_log_loses_nothing_after_a_restart). From reading, a snapshot
+over 64 KiB and its `part-*` files are still only kept, and not mended, so the cluster waits if those are damaged on every member.

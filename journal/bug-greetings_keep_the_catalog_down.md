@@ -15,4 +15,4 @@ several times the limit.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran the original script once. It tried no variants.

@@ -17,4 +17,5 @@ leads a client to the graph.
 **Cost.** A new optional field in the envelope between servers. Older releases ignore it, so it needs no format version, but only a claim from an
 upgraded server protects a founder.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again, and upgraded and downgraded a cluster of four one server at a time. It found nothing
+more here.

@@ -15,4 +15,6 @@ test_founders_that_lost_only_the_catalog_start_no_raft_group. Without the fix ea
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that a waiting member refused every call that named no cluster, even the questions of a member whose
+`identity` was damaged. With one such member and one damaged log, three servers never started. Now only admissions are refused
+(test_a_member_with_a_damaged_identity_hears_one_with_a_damaged_log).

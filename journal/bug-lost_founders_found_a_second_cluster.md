@@ -14,4 +14,7 @@ comes a moment late. The founders then wait for `shoal restore`, which also asks
 
 **Cost.** Between the founding and the first claim, usually a fraction of a second, the founders report an empty, healthy cluster.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review let the claims arrive at six moments in and after the founding, and killed new clusters while they were founded.
+Each recovered. But a founder that left the empty cluster before two others did then exited, taking them for a sign of a wrong folder. It now ignores
+a cluster that it has left (test_a_founder_that_is_claimed_before_the_others_stays_in_its_old_cluster). One case is open:
+bug-founder_is_left_behind_in_an_empty_cluster.md.

@@ -13,4 +13,5 @@ server with data exited at an ordinary restart.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that an error in reading the saved roster, or the file `version`, was taken for a missing file. A start now
+waits for the disk (test_a_start_waits_for_a_file_that_it_cannot_read).

@@ -13,4 +13,5 @@ command is acknowledged again.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again, and reasoned through each joint membership with a set of two. It found none in which
+the survivor could lack a committed entry.

@@ -17,4 +17,6 @@ test_a_second_cluster_that_has_a_graph_keeps_it_and_so_does_the_first. Without t
 **Cost.** A server with the wrong folder now waits and warns in some cases where it used to exit, such as in a cluster of two. A new cluster without a
 graph joins an old one of the same `--cluster-name` that still has its addresses on its roster.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review had two clusters without a graph claim the same server, which then exited. It now stays in the older cluster, and
+never returns to one that it has left. In the middle of an upgrade, the founder kept the empty cluster's newer format version, and so refused the
+servers of the earlier release. It now forgets that version as it leaves (restore/change.rs).

@@ -73,6 +73,8 @@ fn renew(folder: &Path, old: Vec<Mark>, copies: u64) -> io::Result<()> {
     let new = folder.join(format!("mark-{copies}-{:016x}", birthmark(&draft)?));
     fs::rename(draft, &new)?;
     sync_parent(&new)?;
-    old.iter().filter(|mark| mark.path != new).try_for_each(|mark| fs::remove_dir(&mark.path))?;
+    old.iter()
+        .filter(|mark| mark.path != new)
+        .try_for_each(|mark| fs::remove_dir_all(&mark.path))?;
     sync_parent(&new)
 }

@@ -1,6 +1,6 @@
 //! The disk as the group sees it: a few named files, each replaced whole or appended to.
 //!
-//! Every write is durable when it returns, so there is no separate sync to forget. A simulation can
+//! Every such write is durable when it returns, so there is no separate sync to forget. A simulation can
 //! supply its own disk.
 
 use std::fs::{self, OpenOptions};
@@ -24,6 +24,17 @@ pub trait Disk: Send + Sync + 'static {
 
     /// Adds to the end of an existing file, durably.
     fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>>;
+
+    /// Writes over the start of a small file, which it creates if needed. Unless `sync` is set, a loss of
+    /// power may undo or garble the write. A disk need not keep such files at all.
+    fn overwrite(
+        &self,
+        _name: &str,
+        _bytes: Bytes,
+        _sync: bool,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
 
     /// A number that stays the same for this disk and, as far as can be arranged, differs for a copy of
     /// it. A copy may be out of date, so a member that knows it runs on one is not relied on until it
@@ -81,6 +92,20 @@ impl Disk for Folder {
             let mut file = OpenOptions::new().append(true).open(path)?;
             file.write_all(&bytes)?;
             file.sync_data()
+        })
+    }
+
+    fn overwrite(
+        &self,
+        name: &str,
+        bytes: Bytes,
+        sync: bool,
+    ) -> BoxFuture<'static, io::Result<()>> {
+        self.on_file(name, move |path| {
+            let mut file =
+                OpenOptions::new().write(true).create(true).truncate(false).open(path)?;
+            file.write_all(&bytes)?;
+            if sync { file.sync_data() } else { Ok(()) }
         })
     }
 

@@ -62,6 +62,11 @@ impl Group {
         wire::encode(&response.unwrap_or_else(Response::Declined))
     }
 
+    /// Whether a request asks its receiver to become a member of the sender's group.
+    pub fn is_admission(request: &Bytes) -> bool {
+        matches!(wire::decode(request), Ok(wire::Request::Admit(_)))
+    }
+
     /// Commits and applies a command.
     pub async fn propose(&self, command: Bytes) -> Result<Applied, Error> {
         if command.len() > MAX_COMMAND_BYTES {

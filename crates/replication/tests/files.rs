@@ -150,6 +150,8 @@ async fn a_damaged_last_write_is_not_taken_for_a_torn_one() {
 async fn a_last_write_that_is_cut_short_or_has_a_hole_casts_no_doubt() {
     let folder = recorded(4).await;
     let group = start(folder.path()).await;
+    group.read_index().await.unwrap();
+    let end_before = fs::read(folder.path().join("end")).unwrap();
     group.propose(vec![9; 2000].into()).await.unwrap();
     group.shutdown().await;
     let file = folder.path().join("log");
@@ -166,6 +168,8 @@ async fn a_last_write_that_is_cut_short_or_has_a_hole_casts_no_doubt() {
         let mut torn = intact[..length].to_vec();
         torn[hole.clone()].fill(0);
         fs::write(&file, torn).unwrap();
+        // A write that is torn has not been noted as the log's end.
+        fs::write(folder.path().join("end"), &end_before).unwrap();
         let found = replay_and_doubt(folder.path()).await;
         assert_eq!(found, (Some((0..4).collect()), false), "{length} bytes without {hole:?}");
     }

@@ -95,6 +95,10 @@ impl Server {
         }
         let (own, other) = (own.cluster, charter.cluster);
         if layout.names.is_empty() && layout.predecessors.is_empty() {
+            // Two clusters without a graph would otherwise take this server from each other for ever.
+            if !self.folder.has_never_left(other) {
+                return;
+            }
             tracing::warn!(
                 "{from} has this server on the roster of cluster {other}, so it leaves cluster \
                  {own}, which has no graph"

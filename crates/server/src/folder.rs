@@ -7,13 +7,14 @@
 //! file `roster` lists the servers to ask for the catalog, in case those on the command line have all
 //! been replaced.
 
-use std::fs::{self, DirBuilder, File, TryLockError};
+use std::fs::{self, DirBuilder, DirEntry, File, TryLockError};
 use std::io::{self, Write};
 use std::os::unix::fs::{DirBuilderExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use rustix::io::Errno;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shoal_catalog::ClusterId;
@@ -90,6 +91,7 @@ struct Versioned {
 /// A folder that this process has locked.
 pub(crate) struct DataFolder {
     path: PathBuf,
+    roster: Vec<String>,
     /// The folder itself. The lock ends with the process, however that ends.
     _locked: File,
 }
@@ -116,7 +118,9 @@ impl DataFolder {
         if let Some(parent) = path.parent().and_then(|parent| File::open(parent).ok()) {
             parent.sync_all().map_err(failed)?;
         }
-        Ok(Self { path, _locked: locked })
+        let roster = read_sealed(&path.join(ROSTER)).map_err(failed)?;
+        let roster = roster.map_or_else(Vec::new, |Roster { addresses }| addresses);
+        Ok(Self { path, roster, _locked: locked })
     }
 
     pub fn path(&self) -> &Path {
@@ -125,12 +129,8 @@ impl DataFolder {
 
     /// The format version of the folder's files, if it says. It fails if this program lacks that version.
     pub fn version(&self) -> Result<Option<u8>, StartError> {
-        let parse = |contents: &[u8]| {
-            serde_json::from_str(unseal(contents)?).ok().map(|Versioned { version }| version)
-        };
-        let read = |name| match fs::read(self.path.join(name)) {
-            Ok(contents) => Ok(parse(&contents)),
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+        let read = |name| match read_sealed(&self.path.join(name)) {
+            Ok(found) => Ok(found.map(|Versioned { version }| version)),
             Err(cause) => Err(StartError::Folder { path: self.path.clone(), cause }),
         };
         // Older builds kept the number in `identity`.
@@ -146,6 +146,14 @@ impl DataFolder {
 
     pub fn remember_version(&self, version: u8) -> io::Result<()> {
         self.write(VERSION, json!({ "version": version }))
+    }
+
+    /// Forgets the format version, which was that of a cluster that this server leaves.
+    pub fn forget_version(&self) -> io::Result<()> {
+        match fs::remove_file(self.path.join(VERSION)) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        }
     }
 
     /// The cluster that the folder belongs to, if the folder says. It fails if the folder belongs to
@@ -213,11 +221,16 @@ impl DataFolder {
         self.path.join("catalog")
     }
 
-    /// The servers' addresses as last remembered, or none.
+    /// The servers' addresses as they were saved when the folder was opened, or none.
     pub fn roster(&self) -> Vec<String> {
-        let contents = fs::read(self.path.join(ROSTER)).unwrap_or_default();
-        let roster = unseal(&contents).and_then(|json| serde_json::from_str(json).ok());
-        roster.map_or_else(Vec::new, |Roster { addresses }| addresses)
+        self.roster.clone()
+    }
+
+    /// Whether this server is known never to have given up its place in `cluster`.
+    pub fn has_never_left(&self, cluster: ClusterId) -> bool {
+        let kept_in = format!("lost-{cluster}-");
+        let is_other = |entry: DirEntry| !entry.file_name().to_string_lossy().starts_with(&kept_in);
+        fs::read_dir(&self.path).is_ok_and(|mut all| all.all(|entry| entry.is_ok_and(is_other)))
     }
 
     pub fn remember_roster(&self, addresses: &[String]) -> io::Result<()> {
@@ -246,6 +259,15 @@ impl DataFolder {
 fn write_sealed(path: &Path, json: serde_json::Value) -> io::Result<()> {
     let json = json.to_string();
     replace_file(path, format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).as_bytes())
+}
+
+/// Reads what [`write_sealed`] wrote. It is `None` if the file is missing or damaged.
+fn read_sealed<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+    match fs::read(path) {
+        Ok(contents) => Ok(unseal(&contents).and_then(|json| serde_json::from_str(json).ok())),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        Err(error) => Err(error),
+    }
 }
 
 /// Returns a file's first line, if its second line is the right checksum of the first.
@@ -282,7 +304,7 @@ mod tests {
     #[test]
     fn a_folder_of_an_earlier_release_is_refused() {
         let dir = tempfile::tempdir().unwrap();
-        let folder = DataFolder { path: dir.path().to_owned(), _locked: File::open(&dir).unwrap() };
+        let folder = DataFolder::open(dir.path()).unwrap();
         folder.write(IDENTITY, json!({ "version": 1 })).unwrap();
         let refusal = folder.version();
         assert!(matches!(refusal, Err(StartError::FolderVersion { found: 1, .. })));

@@ -52,7 +52,10 @@ pub(crate) async fn greet(
         if peers.adopt(other.clone()).is_related_to(&other) {
             return Ok(());
         }
-        strangers.insert(peer, other);
+        // The founders of a cluster that was founded by mistake leave it one by one (see `claims`).
+        if folder.has_never_left(other.cluster) {
+            strangers.insert(peer, other);
+        }
     }
     let (Some(charter), Some((peer, other))) = (peers.charter(), strangers.first_key_value())
     else {

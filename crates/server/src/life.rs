@@ -27,13 +27,12 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     let port = listener::bind(&config.listen).await.map_err(no_port)?;
     let keys = config.load_keys(port.local_addr().map_err(no_port)?)?;
     let mut stop = std::pin::pin!(stop);
-    let (folder, version, charter) = tokio::select! {
+    let (folder, charter) = tokio::select! {
         biased;
         opened = open_folder(&config.data, &address) => opened?,
         () = &mut stop => return Ok(()),
     };
     let peers = Peers::new(keys.dialer(), &address, config.cluster_name.clone());
-    peers.require_version(version.unwrap_or_default());
     if let Some(charter) = charter {
         // The ballast is a file that reserves disk space. If the disk is full, this deletes it, since
         // the steps of starting need to write.
@@ -41,6 +40,8 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         let restored = || async { restore::complete(&folder, &address, &charter) };
         peers.adopt(once_disk_works(folder.path(), restored).await?);
     }
+    let version = retry_folder(folder.path(), || folder.version()).await?;
+    peers.require_version(version.unwrap_or_default());
     // Do this before listening, so that a folder of another cluster is refused with nothing
     // changed.
     joining::greet(&peers, &folder, &address, &config.cluster).await?;
@@ -101,20 +102,29 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     ending
 }
 
-/// Locks the data folder, and reads its format version and its cluster. It waits out a failing disk.
+/// Locks the data folder, checks its format version, and reads its cluster.
 async fn open_folder(
     path: &Path,
     address: &str,
-) -> Result<(DataFolder, Option<u8>, Option<ClusterIdentity>), StartError> {
+) -> Result<(DataFolder, Option<ClusterIdentity>), StartError> {
     let open = || {
         let folder = DataFolder::open(path)?;
-        let (version, charter) = (folder.version()?, folder.charter(address)?);
-        Ok((folder, version, charter))
+        folder.version()?;
+        let charter = folder.charter(address)?;
+        Ok((folder, charter))
     };
+    retry_folder(path, open).await
+}
+
+/// Takes a step on the data folder, and waits out a failing disk.
+async fn retry_folder<T>(
+    path: &Path,
+    step: impl Fn() -> Result<T, StartError>,
+) -> Result<T, StartError> {
     let step = || async {
-        match open() {
+        match step() {
             Err(StartError::Folder { cause, .. }) => Err(cause),
-            opened => Ok(opened),
+            done => Ok(done),
         }
     };
     once_disk_works(path, step).await?

@@ -1,6 +1,7 @@
 """Damaged or outdated files of the catalog lose no write in silence, and are never overwritten."""
 
 import shutil
+from uuid import uuid4
 
 import numpy as np
 import pytest
@@ -93,3 +94,49 @@ def test_a_backup_that_is_copied_into_the_folders_begins_a_new_history(servers, 
     cluster.up().connect().write(ids=[1], x=row(222))
     with pytest.raises(shoal.OtherHistory):
         cluster.connect(min_epoch=lost.epoch, history=lost.history)
+
+
+def zero_the_last_frame(log):
+    start, end = list(frames(log))[-1]
+    log.write_bytes(log.read_bytes()[:start] + bytes(end - start))
+
+
+def zero_the_last_length(log):
+    start, _ = list(frames(log))[-1]
+    contents = log.read_bytes()
+    log.write_bytes(contents[:start] + bytes(2) + contents[start + 2 :])
+
+
+def cut_off_three_frames(log):
+    start, _ = list(frames(log))[-3]
+    log.write_bytes(log.read_bytes()[:start])
+
+
+@pytest.mark.parametrize("harm", [zero_the_last_frame, zero_the_last_length, cut_off_three_frames])
+def test_damage_that_looks_like_a_torn_write_begins_a_new_history(servers, harm):
+    cluster, ack, [log] = stopped_after_writes(servers, 1)
+    harm(log)
+    assert cluster.up().connect().write(ids=[1], x=row(2)).history != ack.history
+
+
+def test_a_write_that_was_torn_by_a_loss_of_power_keeps_the_history(servers):
+    cluster, ack, logs = stopped_after_writes(servers, 3)
+    for log in logs:
+        start, end = list(frames(log))[-1]
+        contents = log.read_bytes()
+        log.write_bytes(contents + contents[start : start + 30] + bytes(end - start - 30)[:-1])
+    assert cluster.up().connect(history=ack.history).features(NODES).x.all()
+    assert not any("damaged" in cluster.log(it) for it in cluster.all)
+
+
+def test_a_flipped_bit_in_every_long_log_loses_nothing_after_a_restart(servers):
+    cluster = servers(3).up().load()
+    graph, log = cluster.connect(), cluster.data(0) / "catalog/log"
+    while log.stat().st_size < 100_000:
+        ack = graph.write(ids=NODES, x=np.ones((len(NODES), 4), "f4"), key=f"{uuid4()}" * 3)
+    # A start writes the whole log anew.
+    cluster.kill(*cluster.all)
+    cluster.up().kill(*cluster.all)
+    for server in cluster.all:
+        flip_bit(cluster.data(server) / "catalog/log", 20_000 * (server + 1))
+    assert cluster.up().connect(history=ack.history).features(NODES).x.all()

@@ -6,9 +6,11 @@ import socket
 import time
 
 import numpy as np
+import pytest
 
 import shoal
 from cluster import eventually
+from hazards import IoErrors, flip_bit
 from servers import command
 
 NODE = 5000
@@ -110,6 +112,24 @@ def test_founders_that_all_lost_their_disks_wait_for_a_restore(servers):
     assert any(survivor in plan.stdout for survivor in cluster.addresses[3:]), plan
 
 
+def test_a_founder_that_is_claimed_before_the_others_stays_in_its_old_cluster(servers):
+    cluster = servers(4, founders=2)
+    old, new = cluster.founders, ",".join(cluster.addresses[1:])
+    cluster.up(0, 1)
+    eventually((cluster.data(0) / "roster").exists)
+    cluster.kill(0, 1)
+    cluster.wipe(1)
+    cluster.start(1, 2, 3, cluster=new)
+    eventually(lambda: command("status", "--cluster", new).returncode == 0)
+    # Server 0 has only server 1 on its roster, so the other two go on in the new cluster.
+    cluster.start(0, cluster=old)
+    eventually(lambda: cluster.log(1).count("started server=") == 3)
+    # Each cluster's leader claims it once a second.
+    time.sleep(3)
+    assert cluster.is_running(1)
+    assert len(list(cluster.data(1).glob("lost-*"))) == 1
+
+
 def test_founders_that_lost_only_the_catalog_start_no_raft_group(servers):
     cluster = servers(3).up().load()
     cluster.kill(*cluster.all)
@@ -137,6 +157,30 @@ def test_a_cluster_outlives_its_founders(servers):
     cluster.options = own_options
     cluster.start(1)
     assert_whole(cluster, 1, 2, 3, 4)
+
+
+@pytest.mark.parametrize("name", ["roster", "version"])
+def test_a_start_waits_for_a_file_that_it_cannot_read(servers, name):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    cluster.up()
+    eventually((cluster.data(0) / name).exists)
+    cluster.kill(0)
+    errors.fail(0, "open", f"*/{name}")
+    cluster.start(0)
+    eventually(lambda: "waiting for the disk" in cluster.log(0))
+    errors.clear()
+    eventually(cluster.is_healthy)
+
+
+def test_a_member_with_a_damaged_identity_hears_one_with_a_damaged_log(servers):
+    cluster = grown(servers, 3, 3)
+    cluster.kill(*cluster.all)
+    flip_bit(cluster.data(1) / "identity")
+    (cluster.data(2) / "catalog/log").write_bytes(b"ruined")
+    cluster.start(*cluster.all)
+    assert_whole(cluster)
+    eventually(cluster.is_healthy)
 
 
 def test_another_name_for_a_server_does_not_become_a_second_server(servers):

@@ -2,10 +2,10 @@
 //!
 //! Both are sequences of frames: a length, a checksum of the length, a checksum of the payload, and the
 //! payload. The first frame names the format and its version. In `snapshot` one more follows. In `log`
-//! each further frame holds the records of one write, so a power loss can tear only the last.
+//! each further frame holds records. An append adds one frame, so a power loss can tear only the last.
 //!
 //! - A *torn* last frame is cut short, or has zeros where its bytes never reached the disk. Its write
-//!   was never acknowledged, so it is ignored.
+//!   was never acknowledged, so it is ignored, unless the file `end` shows that it once was whole.
 //! - Any other bad last frame was damaged after it was written, and may have been acknowledged. The
 //!   frames before it are used, but the disk counts as an old copy.
 //! - A bad frame with a good one after it makes the whole disk count as lost.
@@ -14,6 +14,7 @@ use std::io;
 
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -27,6 +28,9 @@ const FORMAT: &[u8] = b"shoal raft 1";
 pub const HEADER_BYTES: usize = 24;
 /// The smallest piece of a file that a disk writes or loses as a whole.
 const SECTOR_BYTES: usize = 512;
+/// A log that is written whole is cut into frames of about this size, since a flipped bit can be found
+/// only in a small frame.
+const FRAME_BYTES: usize = 16 << 10;
 
 /// What the file `snapshot` holds.
 #[derive(Serialize, Deserialize)]
@@ -61,11 +65,29 @@ pub fn frame(payload: &impl Serialize) -> Bytes {
     push_frame(Vec::new(), payload).into()
 }
 
-/// A whole file.
+/// A whole file with one payload.
 pub fn file(payload: &impl Serialize) -> Bytes {
+    push_frame(first_frame(), payload).into()
+}
+
+/// A whole log.
+pub fn log(records: &[Record]) -> Bytes {
+    let (mut bytes, mut start, mut size) = (first_frame(), 0, 0);
+    for (at, record) in records.iter().enumerate() {
+        if size >= FRAME_BYTES {
+            bytes = push_frame(bytes, &&records[start..at]);
+            (start, size) = (at, 0);
+        }
+        size += postcard::serialize_with_flavor(record, Size::default())
+            .expect("records are plain data");
+    }
+    push_frame(bytes, &&records[start..]).into()
+}
+
+fn first_frame() -> Vec<u8> {
     let mut bytes = [&[0; HEADER_BYTES], FORMAT].concat();
     seal_frame(&mut bytes);
-    push_frame(bytes, payload).into()
+    bytes
 }
 
 fn push_frame(mut bytes: Vec<u8>, payload: &impl Serialize) -> Vec<u8> {

@@ -11,6 +11,7 @@
 mod applier;
 mod contents;
 mod damage;
+mod end;
 pub mod format;
 mod log;
 mod shared;

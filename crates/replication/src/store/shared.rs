@@ -8,9 +8,9 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::contents::{Contents, Record, SavedSnapshot};
-use super::damage;
 use super::format::{self, LOG, Parsed, SNAPSHOT, Unreadable};
 use super::snapshot::SnapshotFiles;
+use super::{damage, end};
 use crate::Disk;
 
 /// A disk this far behind is treated as failed. Only a leader can get there, since it does not
@@ -72,8 +72,13 @@ impl Store {
             Ok(parsed) => self.with_other_parts(parsed).await?,
             Err(unreadable) => Err(unreadable),
         };
+        let known_end = end::read(disk).await?;
         match parsed {
-            Ok(Parsed { contents, has_damaged_end: false, .. }) => *self.contents() = contents,
+            Ok(Parsed { contents, has_damaged_end: false, .. })
+                if contents.last_log_id() >= known_end =>
+            {
+                *self.contents() = contents;
+            }
             Ok(Parsed { mut contents, .. }) => {
                 let copies = damage::keep_copies(disk, log, snapshot).await?;
                 tracing::error!(

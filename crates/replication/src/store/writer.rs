@@ -6,16 +6,19 @@ use tokio::time::{Instant, sleep, timeout_at};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::contents::Record;
+use super::end::EndFile;
 use super::format::{self, LOG, SNAPSHOT};
 use super::shared::{Due, Store};
 use super::snapshot::is_intact;
 use crate::Disk;
 use crate::timing::SCRUB;
+use crate::types::LogId;
 
 struct Writer {
     store: Store,
     /// The checksum of all that the log file should hold.
     log_checksum: Xxh3,
+    end: EndFile,
 }
 
 impl Store {
@@ -37,7 +40,8 @@ async fn run(store: Store) {
 }
 
 async fn write_log(store: &Store) {
-    let mut writer = Writer { store: store.clone(), log_checksum: Xxh3::new() };
+    let mut writer =
+        Writer { store: store.clone(), log_checksum: Xxh3::new(), end: EndFile::default() };
     let mut next_scrub = Instant::now() + SCRUB;
     loop {
         timeout_at(next_scrub, store.0.work.notified()).await.ok();
@@ -65,15 +69,16 @@ impl Writer {
     /// Makes durable everything that was in memory when it was called.
     async fn write(&mut self) -> io::Result<()> {
         let shared = &self.store.0;
-        let (due, records) = {
+        let (due, records, last) = {
             let mut state = shared.state.lock();
             if let Some(failure) = &state.failure {
                 return Err(io::Error::other(failure.clone()));
             }
-            (mem::replace(&mut state.due, Due::Append), mem::take(&mut state.unwritten))
+            let due = mem::replace(&mut state.due, Due::Append);
+            (due, mem::take(&mut state.unwritten), state.contents.last_log_id())
         };
         match due {
-            Due::Append => self.append(&records).await,
+            Due::Append => self.append(&records, last).await,
             Due::Log => self.replace_log().await,
             Due::BothFiles => {
                 self.replace_snapshot().await?;
@@ -82,25 +87,33 @@ impl Writer {
         }
     }
 
-    async fn append(&mut self, records: &[Record]) -> io::Result<()> {
+    async fn append(&mut self, records: &[Record], last: Option<LogId>) -> io::Result<()> {
         if records.is_empty() {
             return Ok(());
         }
         let frame = format::frame(&records);
         self.log_checksum.update(&frame);
-        self.store.0.disk.append(LOG, frame).await
+        let disk = &*self.store.0.disk;
+        self.end.before_write(disk, last).await?;
+        disk.append(LOG, frame).await?;
+        self.end.after_write(disk, last).await;
+        Ok(())
     }
 
     async fn replace_log(&mut self) -> io::Result<()> {
-        let records = {
+        let (records, last) = {
             let mut state = self.store.0.state.lock();
             state.unwritten.clear();
-            state.contents.records()
+            (state.contents.records(), state.contents.last_log_id())
         };
-        let file = format::file(&records);
+        let file = format::log(&records);
         self.log_checksum.reset();
         self.log_checksum.update(&file);
-        self.store.0.disk.replace(LOG, file).await
+        let disk = &*self.store.0.disk;
+        self.end.before_write(disk, last).await?;
+        disk.replace(LOG, file).await?;
+        self.end.after_write(disk, last).await;
+        Ok(())
     }
 
     async fn replace_snapshot(&self) -> io::Result<()> {

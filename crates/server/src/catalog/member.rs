@@ -77,9 +77,10 @@ impl Member {
     /// Answers another member's Raft message.
     pub async fn answer(&self, request: Envelope) -> Result<Envelope, Status> {
         // A sender that names no cluster may be founding a second one. It must not get a member that
-        // belongs to the first, and is waiting to be seated there.
+        // belongs to the first, and is waiting to be seated there. Its questions are answered, since
+        // it may also be a member whose file `identity` is damaged.
         let is_waiting = self.fence.peers.charter().is_some() && self.group.last_entry().is_none();
-        if is_waiting && request.cluster.is_none() {
+        if is_waiting && request.cluster.is_none() && Group::is_admission(&request.body) {
             return Err(Status::failed_precondition("this server's cluster exists already"));
         }
         let reply = self.group.handle(self.fence.unseal(request)?).await;

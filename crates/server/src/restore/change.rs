@@ -53,6 +53,10 @@ pub(crate) fn complete(
         set_aside(folder, address, &former.charter, &kept)?;
     }
     sync_parent(&kept)?;
+    // A cluster that was founded by mistake may use a later version than the servers of the right one.
+    if !charter.is_related_to(&former.charter) {
+        folder.forget_version()?;
+    }
     match pending {
         Pending::Discard => remove(&folder.catalog())?,
         Pending::Refound if has_next => {
@@ -137,6 +141,7 @@ pub(super) fn remove(dir: &Path) -> io::Result<()> {
 #[cfg(test)]
 mod tests {
     use shoal_catalog::ClusterId;
+    use shoal_protocol::version::Versions;
 
     use super::*;
 
@@ -183,6 +188,18 @@ mod tests {
         complete(&folder, ADDRESS, &new).unwrap();
         fs::write(dir.path().join(draft), "new").unwrap();
         assert_eq!(fs::read(dir.path().join(former.kept_in).join(draft)).unwrap(), b"old");
+    }
+
+    #[test]
+    fn the_format_version_outlasts_a_restore_but_not_a_cluster_founded_by_mistake() {
+        for is_restore in [true, false] {
+            let dir = tempfile::tempdir().unwrap();
+            let (folder, mut new, _) = changing(dir.path(), Pending::Discard);
+            new.predecessors.retain(|_| is_restore);
+            folder.remember_version(Versions::own().newest).unwrap();
+            complete(&folder, ADDRESS, &new).unwrap();
+            assert_eq!(folder.version().unwrap().is_some(), is_restore);
+        }
     }
 
     #[test]
