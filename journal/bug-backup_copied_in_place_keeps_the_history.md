@@ -22,3 +22,4 @@ without empty folders, and one of a running server that has not restarted since.
 **Review.** An independent review killed all servers again and again during their starts, tore their last writes, and moved servers between the two
 releases. None of it was taken for a copy. It checked `put_back`: an image would bring back a mark that fits, so leaving the present one imitates it
 rightly, and the tests are as strict as before.
+But the fault injector's `copy_image` was now noticed too, so the fault tests no longer met a rollback that no server can see. It now keeps the mark.

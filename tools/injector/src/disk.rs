@@ -3,7 +3,7 @@
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::os::unix::fs::{FileExt, MetadataExt};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Command;
 
 /// Deletes a folder, if it is there.
@@ -20,17 +20,36 @@ pub fn wipe(dir: &Path) -> io::Result<()> {
 /// were restored, so a server cannot tell that anything has happened. To imitate a copied folder
 /// instead, [`wipe`] `to` first.
 pub fn copy_image(from: &Path, to: &Path) -> io::Result<()> {
+    let own_marks = marks(to)?;
     if to.exists() {
         remove_what_is_missing(from, to)?;
     }
     // A server allocates its log files at full size and fills them later. A sparse copy does not write
     // out all those zeros.
-    crate::run(Command::new("cp").args(["-aT", "--sparse=always"]).args([from, to]))
+    crate::run(Command::new("cp").args(["-aT", "--sparse=always"]).args([from, to]))?;
+    marks(to)?.iter().filter(|mark| !own_marks.contains(mark)).try_for_each(|mark| wipe(mark))
+}
+
+/// The subfolders by which a server recognizes a backup that was copied into its data folder. An image
+/// would bring back marks that fit their inodes. Only the present ones do, so those are kept instead.
+fn marks(data: &Path) -> io::Result<Vec<PathBuf>> {
+    let entries = match fs::read_dir(data.join("catalog")) {
+        Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries?.collect::<io::Result<Vec<_>>>()?,
+    };
+    Ok(entries.into_iter().filter(is_mark).map(|entry| entry.path()).collect())
+}
+
+fn is_mark(entry: &fs::DirEntry) -> bool {
+    entry.file_name().to_string_lossy().starts_with("mark-")
 }
 
 fn remove_what_is_missing(from: &Path, to: &Path) -> io::Result<()> {
     for entry in fs::read_dir(to)? {
         let entry = entry?;
+        if is_mark(&entry) {
+            continue;
+        }
         let (original, path, inode) =
             (from.join(entry.file_name()), entry.path(), entry.metadata()?);
         if inode.is_dir() && original.is_dir() {
@@ -60,4 +79,19 @@ pub fn flip(path: &Path, places: &[(u64, u8)]) -> io::Result<()> {
         }
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_image_leaves_the_folder_its_present_mark() {
+        let dir = tempfile::tempdir().unwrap();
+        let (image, data) = (dir.path().join("image"), dir.path().join("data"));
+        fs::create_dir_all(image.join("catalog/mark-0-old")).unwrap();
+        fs::create_dir_all(data.join("catalog/mark-0-new")).unwrap();
+        copy_image(&image, &data).unwrap();
+        assert_eq!(marks(&data).unwrap(), [data.join("catalog/mark-0-new")]);
+    }
 }
