@@ -25,6 +25,7 @@ in the history, at the commit that its entry names.
 | writes and storage | decided |
 | --- | --- |
 | [write-path](write-path.md) | What a write waits for, and how that is tested. |
+| [budget](budget.md) | A write's memory and disk are reserved before they are used. |
 | [write-cost](write-cost.md) | Small writes meet at one gateway, and share their calls. |
 | [small-writes](small-writes.md) | A writer that waits for each acknowledgement gets shorter timers. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
@@ -83,3 +84,4 @@ in the history, at the commit that its entry names.
 | [oracle](oracle.md) | How every batch of a benchmark is checked. |
 | [checker](checker.md) | How faults are inflicted and judged, and the bugs that this found. |
 | [audit](audit.md) | What independent audits of the promises found. |
+| [bugs](bugs.md) | Every known bug, as fixed, open or shown impossible, with a file for each that has been worked on. |
