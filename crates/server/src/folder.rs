@@ -297,6 +297,20 @@ pub(crate) async fn once_disk_works<T, F: Future<Output = io::Result<T>>>(
     }
 }
 
+/// The same, for a step that can also fail for other reasons than the disk.
+pub(crate) async fn retry_folder<T>(
+    path: &Path,
+    step: impl Fn() -> Result<T, StartError>,
+) -> Result<T, StartError> {
+    let step = || async {
+        match step() {
+            Err(StartError::Folder { cause, .. }) => Err(cause),
+            done => Ok(done),
+        }
+    };
+    once_disk_works(path, step).await?
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -21,7 +21,7 @@ use tokio::time::{Instant, sleep};
 use crate::StartError;
 use crate::catalog::wire::Greeting;
 use crate::catalog::{Peers, ProposeError};
-use crate::folder::{ClusterIdentity, DataFolder, once_disk_works};
+use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
 use crate::server::Server;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
@@ -143,7 +143,8 @@ impl Server {
         };
         let (founders, predecessors) = (founders.to_vec(), state.layout.predecessors.clone());
         let charter = self.peers.adopt(ClusterIdentity { cluster, founders, predecessors });
-        if self.folder.charter(&self.address)?.is_none() {
+        if retry_folder(self.folder.path(), || self.folder.charter(&self.address)).await?.is_none()
+        {
             let claim = || async { self.folder.claim(&self.address, charter, None) };
             once_disk_works(self.folder.path(), claim).await?;
         }

@@ -11,7 +11,7 @@ use tokio::task::JoinSet;
 
 use crate::catalog::steward::Steward;
 use crate::catalog::{Feeder, Member, Mirror, Peers, Proposer};
-use crate::folder::{ClusterIdentity, DataFolder, once_disk_works};
+use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
 use crate::server::Server;
 use crate::serving::{Context, Serving};
 use crate::{Config, StartError, joining, listener, restore};
@@ -114,20 +114,6 @@ async fn open_folder(
         Ok((folder, charter))
     };
     retry_folder(path, open).await
-}
-
-/// Takes a step on the data folder, and waits out a failing disk.
-async fn retry_folder<T>(
-    path: &Path,
-    step: impl Fn() -> Result<T, StartError>,
-) -> Result<T, StartError> {
-    let step = || async {
-        match step() {
-            Err(StartError::Folder { cause, .. }) => Err(cause),
-            done => Ok(done),
-        }
-    };
-    once_disk_works(path, step).await?
 }
 
 impl Server {

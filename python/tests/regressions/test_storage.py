@@ -83,6 +83,20 @@ def test_servers_that_start_on_failing_disks_wait_for_them(servers, pattern):
         assert values(cluster, ack) == {value}, call
 
 
+def test_a_read_error_while_a_server_joins_does_not_end_it(servers):
+    cluster = servers(3)
+    errors = IoErrors(cluster)
+    cluster.up().kill(0)
+    cluster.pause(1, 2)
+    cluster.start(0)
+    eventually(lambda: cluster.log(0).count("listening") == 2)
+    errors.fail(0, "open", "*/identity", once=True)
+    cluster.resume(1, 2)
+    eventually(lambda: not cluster.is_running(0) or cluster.is_healthy())
+    assert cluster.is_running(0)
+    assert errors.failed(0)
+
+
 def test_parts_that_could_not_be_read_at_a_start_are_not_lost(servers):
     cluster = servers(3)
     errors = IoErrors(cluster)

@@ -1,0 +1,16 @@
+# One read error stopped a joining server
+
+**Status:** fixed
+
+**How it showed.** An audit met it in a storm with I/O errors. A server that waited for the catalog after a restart exited, because one read of its file
+`identity` failed.
+
+**Cause.** That read was the one step of a start that did not wait out a failing disk.
+
+**Fix.** It is retried like the others (`server/src/joining.rs`).
+
+**Test.** `python/tests/regressions/test_storage.py`: `test_a_read_error_while_a_server_joins_does_not_end_it`. Without the fix the server exits.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.
