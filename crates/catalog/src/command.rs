@@ -232,6 +232,13 @@ pub enum Command {
         /// As [`Commit::write`].
         write: WriteId,
     },
+    /// Asks about a key whose write has not been read. If a write with that key has been committed, the
+    /// answer is [`Refusal::KeyReused`](crate::Refusal::KeyReused), and the key is kept for another
+    /// hour. From format version 10.
+    Prolong {
+        /// As [`Commit::key`].
+        key: Digest,
+    },
 }
 
 impl Command {

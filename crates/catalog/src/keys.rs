@@ -8,8 +8,11 @@
 //! table.
 //!
 //! Members take snapshots at different moments, so their segments differ. No answer depends on that.
+//!
+//! A writer may go on sending a committed write to servers that have no room to read it. Its key is then
+//! *prolonged*: it is copied to a small table of its own, in which its time starts again.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -20,6 +23,9 @@ use crate::{Digest, Refusal, Time};
 
 /// How long a key is kept: the hour that writers are promised, and five minutes more.
 const LIFETIME: Duration = Duration::from_secs(65 * 60);
+/// A key that is younger than this still has its hour, so it need not be prolonged.
+const YOUNG: Duration = Duration::from_secs(5 * 60);
+const MAX_PROLONGED: usize = 16_384;
 
 /// The number of bytes of a key's digest that are kept. At 20,000 writes a second, two keys in the
 /// table collide about once in 10^9 years.
@@ -36,11 +42,21 @@ const MAX_SEGMENT_KEYS: usize = 3 << (NUMBER_BITS - 2);
 const MIN_SLOTS: usize = 64;
 
 /// What is remembered of a committed write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Remembered {
     pub epoch: Epoch,
     pub position: Position,
     pub clock: Option<shoal_types::Time>,
+}
+
+/// What the table holds for one key.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Known {
+    /// The shortened digest of the write's contents.
+    contents: [u8; CONTENTS_BYTES],
+    write: Remembered,
+    /// When the write was committed, or its key was last prolonged.
+    since: Time,
 }
 
 /// The keys of writes that were committed one after another, and so have consecutive *positions* in the
@@ -72,6 +88,9 @@ pub(crate) struct Keys {
     sealed: VecDeque<Segment<Bytes>>,
     #[serde(skip)]
     open: Segment<Vec<u8>>,
+    /// By the digest of their key. A snapshot has these at its end, and only from format version 10 on.
+    #[serde(skip)]
+    pub prolonged: BTreeMap<[u8; 16], Known>,
 }
 
 impl Keys {
@@ -83,19 +102,37 @@ impl Keys {
         contents: Digest,
         now: Time,
     ) -> Result<Option<Remembered>, Refusal> {
+        match self.find(key, now) {
+            Some(known) if known.contents != contents.0[..CONTENTS_BYTES] => {
+                Err(Refusal::KeyReused)
+            }
+            known => Ok(known.map(|known| known.write)),
+        }
+    }
+
+    /// Keeps a key for at least another hour, unless too many are being kept. Returns whether a write
+    /// with that key has been committed.
+    pub fn prolong(&mut self, key: Digest, now: Time) -> bool {
+        let Some(known) = self.find(key, now) else { return false };
+        if now.since(known.since) > YOUNG {
+            self.prolonged.retain(|other, it| *other != key.0 && now.since(it.since) <= LIFETIME);
+            if self.prolonged.len() < MAX_PROLONGED {
+                self.prolonged.insert(key.0, Known { since: now, ..known });
+            }
+        }
+        true
+    }
+
+    fn find(&self, key: Digest, now: Time) -> Option<Known> {
         // Searching a segment begins with a CPU cache miss. Touching them all first lets those misses
         // overlap.
         let touch = |segment: &Segment<Bytes>| segment.slot(hash(&key.0).0);
         std::hint::black_box(self.sealed.iter().map(touch).fold(0, |all, slot| all | slot));
 
         let older = || self.sealed.iter().rev().find_map(|segment| segment.find(key));
-        match self.open.find(key).or_else(older) {
-            Some((_, _, at)) if now.since(at) > LIFETIME => Ok(None),
-            Some((first, _, _)) if first != &contents.0[..CONTENTS_BYTES] => {
-                Err(Refusal::KeyReused)
-            }
-            found => Ok(found.map(|(_, write, _)| write)),
-        }
+        let is_alive = |known: &Known| now.since(known.since) <= LIFETIME;
+        let prolonged = self.prolonged.get(&key.0).copied().filter(is_alive);
+        prolonged.or_else(|| self.open.find(key).or_else(older).filter(is_alive))
     }
 
     /// Adds a write, whose position must follow that of the last one.
@@ -173,9 +210,8 @@ impl<B: AsRef<[u8]>> Segment<B> {
         Time(self.epochs().last().map_or(0, |[_, _, at]| u64::from_le_bytes(*at)))
     }
 
-    /// Finds the latest write with this key. Returns the short hash of its contents, where it was
-    /// committed, and when.
-    fn find(&self, key: Digest) -> Option<(&[u8], Remembered, Time)> {
+    /// Finds the latest write with this key.
+    fn find(&self, key: Digest) -> Option<Known> {
         let (home, tag) = hash(&key.0);
         let slots = (home..home + self.slot_count()).map(|place| self.slot(place));
         let number = slots
@@ -186,7 +222,7 @@ impl<B: AsRef<[u8]>> Segment<B> {
                 self.record(number).is_some_and(|it| it[..KEY_BYTES] == key.0[..KEY_BYTES])
             })
             .max()?;
-        let (contents, clock) = self.record(number)?[KEY_BYTES..].split_at(CONTENTS_BYTES);
+        let (contents, clock) = self.record(number)?[KEY_BYTES..].split_first_chunk()?;
         let later = self.epochs().partition_point(|it| u64::from_le_bytes(it[0]) <= number as u64);
         let [_, epoch, at] = self.epochs()[later.checked_sub(1)?].map(u64::from_le_bytes);
         let write = Remembered {
@@ -194,7 +230,7 @@ impl<B: AsRef<[u8]>> Segment<B> {
             position: Position(self.first.0 + number as u64),
             clock: clock.try_into().ok().map(shoal_types::Time::from_le_bytes),
         };
-        Some((contents, write, Time(at)))
+        Some(Known { contents: *contents, write, since: Time(at) })
     }
 }
 

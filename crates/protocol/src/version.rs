@@ -55,6 +55,9 @@ pub const UNCONFIRMED_MAPS: u8 = 10;
 pub const GUARDED_SWAPS: u8 = 10;
 /// From this version on, a writer can withdraw a call that a silent server may still hold.
 pub const WITHDRAWALS: u8 = 10;
+/// From this version on, the catalog keeps the key of a committed write for as long as servers turn its
+/// repeats away.
+pub const PROLONGED_KEYS: u8 = 10;
 
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.

@@ -4,6 +4,7 @@ The servers are given `ulimit -m`, which Shoal reads and the kernel does not enf
 see afterwards how far each has gone.
 """
 
+import itertools
 import resource
 import struct
 from concurrent.futures import ThreadPoolExecutor
@@ -206,3 +207,40 @@ def test_writes_to_a_dead_partition_leave_room_for_others(servers):
         eventually(lambda: not call(999, healthy, 10).exception())
         # The places were given up, and not freed by their deadline.
         assert any("too many writes are waiting" in it.details() for it in stuck if it.done())
+
+
+def test_a_committed_write_that_servers_have_no_room_to_read_is_not_said_to_be_unwritten(servers):
+    cluster = limited(servers(1), 1000).load(1000, 1000, 1022)
+    graph, write = cluster.connect(), rows(0, 2000, 1022)
+    first, key = settle(graph, **write), "settled"
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (50 * MIB, -1))
+
+    def is_told(words, key):
+        try:
+            graph.write(**write, key=key, timeout=2)
+        except (shoal.Unavailable, shoal.WriteInDoubt) as error:
+            return words in str(error)
+        return False
+
+    new_keys = map(str, itertools.count())
+    eventually(lambda: is_told("nothing was written", next(new_keys)))
+    eventually(lambda: is_told("its key has been committed", key))
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (1000 * MIB, -1))
+    eventually(lambda: is_acknowledged(graph, **write, key=key))
+    assert graph.write(**write, key=key).epoch == first.epoch
+
+
+@pytest.mark.parametrize("is_repeat", [True, False], ids=["repeated", "refused"])
+def test_small_writes_that_are_stored_and_not_applied_keep_no_room(servers, is_repeat):
+    """Each is promised some 100 KB, so together they would take all memory for a minute."""
+    cluster = limited(servers(1), 300).load(10_000, 1000, 1)
+    graph, write = cluster.connect(timeout=20), edges(900, 10_000)
+    graph.write(**write, key="first")
+    how = {"key": "first"} if is_repeat else {"bookmark": ("input", "wrong", "1")}
+
+    def send(_):
+        with suppress(shoal.InvalidArgument):
+            graph.write(**write, **how)
+
+    with ThreadPoolExecutor(32) as pool:
+        list(pool.map(send, range(3000)))

@@ -145,9 +145,9 @@ impl Catalogs {
             rest = postcard::to_extend(&arbiters, rest).expect("an arbiter is plain data");
         }
         if let Some(renewals) = &self.renewals {
-            let withdrawals = Vec::from_iter(self.graphs.values().map(|graph| &graph.withdrawals));
-            rest =
-                postcard::to_extend(&(renewals, withdrawals), rest).expect("these are plain data");
+            let of_keys = self.graphs.values().map(|it| (&it.withdrawals, &it.keys.prolonged));
+            let of_keys = Vec::from_iter(of_keys);
+            rest = postcard::to_extend(&(renewals, of_keys), rest).expect("these are plain data");
         }
         [rest.into()].into_iter().chain(keys).collect()
     }
@@ -161,12 +161,12 @@ impl Catalogs {
                 postcard::take_from_bytes::<Vec<Option<Arbiter>>>(arbiters).ok()?;
             all.graphs.values_mut().zip(arbiters).for_each(|(graph, it)| graph.arbiter = it);
             if !rest.is_empty() {
-                let (renewals, withdrawals): (_, Vec<_>) = postcard::from_bytes(rest).ok()?;
+                let (renewals, of_keys): (_, Vec<_>) = postcard::from_bytes(rest).ok()?;
                 all.renewals = Some(renewals);
                 all.graphs
                     .values_mut()
-                    .zip(withdrawals)
-                    .for_each(|(graph, it)| graph.withdrawals = it);
+                    .zip(of_keys)
+                    .for_each(|(graph, it)| (graph.withdrawals, graph.keys.prolonged) = it);
             }
         }
         let mut keys = keys.iter().cloned();

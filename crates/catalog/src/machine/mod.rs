@@ -143,6 +143,10 @@ impl Catalog {
             Command::Recall { key, contents } => {
                 Ok(self.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
             }
+            Command::Prolong { key } => match self.keys.prolong(*key, self.state.now) {
+                true => Err(Refusal::KeyReused),
+                false => Ok(Outcome::Done),
+            },
             Command::Withdraw { key, call } => self.withdraw(*key, *call),
             Command::Admit { key, call, write } => self
                 .withdrawals

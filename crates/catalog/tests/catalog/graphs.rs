@@ -203,3 +203,28 @@ fn an_entry_answers_only_a_few_listings_of_bookmarks() {
     assert!(answered.iter().all(|it| matches!(it, Ok(Outcome::Bookmarks(..)))));
     assert!(refused.iter().all(|it| matches!(it, Err(Refusal::Bookmark(_)))));
 }
+
+#[test]
+fn a_key_lives_for_as_long_as_it_is_prolonged_and_a_snapshot_carries_that() {
+    let mut cluster = Cluster::holding(&["a"]);
+    let key = Rig::imported(3, 3).stored(&[0], &[0, 1]).key;
+    let recall = Command::Recall { key, contents: Digest::of(b"contents") };
+    let wait = |cluster: &mut Cluster, minutes| {
+        for _ in 0..minutes * 30 {
+            let (elapsed, commands) = (Duration::from_secs(2), Vec::new());
+            cluster.catalogs.apply(Entry { elapsed, retention: RETENTION, leader: 1, commands });
+        }
+    };
+    assert_eq!(cluster.command(1, Command::Prolong { key }), Ok(Outcome::Done));
+    cluster.write(1).unwrap();
+    let first = cluster.command(1, recall.clone());
+    assert!(matches!(first, Ok(Outcome::Committed(_))));
+    for minutes in [4, 60, 60, 60] {
+        wait(&mut cluster, minutes);
+        assert_eq!(cluster.command(1, Command::Prolong { key }), Err(Refusal::KeyReused));
+        cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
+    }
+    assert_eq!(cluster.command(1, recall.clone()), first);
+    wait(&mut cluster, 66);
+    assert_eq!(cluster.command(1, recall), Ok(Outcome::Done));
+}

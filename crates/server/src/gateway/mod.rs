@@ -105,6 +105,7 @@ pub struct Gateway {
     newcomers: Mutex<Newcomers>,
     choices: Mutex<Choices>,
     room: Semaphore,
+    look_ups: Semaphore,
     attempts: AtomicU32,
 }
 
@@ -121,6 +122,7 @@ impl Gateway {
             choices: Mutex::default(),
             replicas,
             room: Semaphore::new(IN_FLIGHT_BYTES),
+            look_ups: Semaphore::new(repeats::MAX_LOOK_UPS),
             attempts: 0.into(),
         }
     }
@@ -135,10 +137,20 @@ impl Gateway {
         let deadline = deadline.min(Instant::now() + MAX_PATIENCE);
         let bytes = request.checked_size()?;
         let counted = self.weight(bytes);
-        let _room = self.admit(counted, deadline).await?;
+        let admission = async {
+            let place = self.admit(counted, deadline).await?;
+            let schema = self.schema(deadline).await?;
+            Ok((place, schema, self.room_for(Step::check(&request, bytes), deadline).await?))
+        };
+        let (_place, schema, room) = match admission.await {
+            Ok(admitted) => admitted,
+            Err(refusal) => {
+                let key = request.key.clone();
+                drop(request);
+                return Err(self.turn_away(key, refusal, deadline).await);
+            }
+        };
         let _under_way = self.traffic.enter(request.urgent);
-        let schema = self.schema(deadline).await?;
-        let room = self.room_for(Step::check(&request, bytes), deadline).await?;
         let check = move || Write::check(request, &schema).map(|write| (write.name(), write));
         let (name, write) = self.compute_in(room, bytes, check).await?;
         let mut losses = Losses::default();
@@ -331,7 +343,8 @@ impl Gateway {
             attempt.decided = None;
             let outcome = self.ports().catalog.propose(command, deadline).await;
             attempt.decided = match &outcome {
-                Ok(Outcome::Committed(ack)) => Some(ack.epoch),
+                // A write that is sent again is acknowledged with the epoch of its first commit.
+                Ok(Outcome::Committed(ack)) if ack.epoch > state.newest() => Some(ack.epoch),
                 Err(ProposeError::InDoubt(_)) => None,
                 _ => Some(Epoch(0)),
             };

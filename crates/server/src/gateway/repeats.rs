@@ -4,21 +4,55 @@
 //! never get that far: a disk may be full, a partition may have no majority, or its nodes may have been
 //! dropped as idle. Its writer would then go on trying until the key had expired, and the write would be
 //! applied twice. So the gateway asks the catalog about the key of any write that fails or is slow.
+//!
+//! A server that is overloaded or full may turn a write away before it has read the contents. It cannot
+//! acknowledge that write, since the key may have been used for another. So it has the catalog keep the
+//! key, and tells the writer to go on trying.
 
 use std::time::Duration;
 
-use shoal_catalog::{Ack, Command, Outcome};
+use shoal_catalog::{Ack, Command, Digest, Outcome, Refusal};
 use shoal_protocol::Error;
+use shoal_protocol::version::PROLONGED_KEYS;
 use tokio::time::{Instant, sleep};
 
 use super::Gateway;
 use super::request::Name;
+use crate::catalog::ProposeError;
 
 /// The key of a write is looked up once it has taken this long, or half of its time. Waiting for the
 /// write to fail would leave no time to ask, since most failures are timeouts.
 const SLOW: Duration = Duration::from_secs(1);
+/// The most writes that are being turned away and whose keys are looked up at one time, so that an
+/// overload is not passed on to the catalog. A writer that keeps trying soon gets its turn.
+pub(super) const MAX_LOOK_UPS: usize = 32;
 
 impl Gateway {
+    /// The error for a write of which only the `key` has been read, and which has met this `refusal`.
+    pub(crate) async fn turn_away(&self, key: String, refusal: Error, deadline: Instant) -> Error {
+        let digest = Digest::of(key.as_bytes());
+        let ask = match self.ports().state().layout.uses(PROLONGED_KEYS) {
+            true => Command::Prolong { key: digest },
+            false => Command::Recall { key: digest, contents: digest },
+        };
+        let deadline = deadline.min(Instant::now() + SLOW);
+        let answer = match self.look_ups.try_acquire() {
+            Ok(_turn) => Some(self.ports().catalog.propose(ask, deadline).await),
+            Err(_) => None,
+        };
+        match answer {
+            Some(Ok(Outcome::Done)) => refusal,
+            Some(Ok(_) | Err(ProposeError::Refused(Refusal::KeyReused))) => {
+                let cause = "a write with its key has been committed, but this server is too short of \
+                             memory or too busy to compare the two";
+                Error::WriteInDoubt { key, cause: cause.into() }
+            }
+            _ if matches!(refusal, Error::Unavailable { .. }) => refusal,
+            // A refusal for good needs the catalog's word that the write is not a repeat.
+            _ => Error::unavailable(refusal.to_string()),
+        }
+    }
+
     /// The outcome of `attempt`, unless the write was committed before. It then gets its first
     /// acknowledgement.
     pub(super) async fn unless_committed(

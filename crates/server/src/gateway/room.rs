@@ -30,8 +30,8 @@ use crate::replicas::messages::{Capacity, Release};
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long other servers have to answer a question about their room.
 const ANSWER_TIME: Duration = Duration::from_secs(1);
-/// The replicas are not told what became of parts that are smaller than this together. Their room is
-/// little, and is freed within a minute anyway.
+/// The replicas are not told of the commit of parts that are smaller than this together. Applying them
+/// frees their room, and a replica that does not keeps little, for a minute at most.
 const LEAST_RELEASED_BYTES: usize = 16 << 10;
 /// By this long after a commit, the replicas have heard of it, and the last of them has its parts.
 const AFTER_COMMIT: Duration = Duration::from_secs(1);
@@ -147,6 +147,7 @@ pub(super) struct Attempt {
     graph: GraphId,
     write: WriteId,
     holders: Vec<ServerId>,
+    is_small: bool,
     /// As [`Release::decided`], or `None` while a commit is in doubt.
     pub decided: Option<Epoch>,
 }
@@ -159,14 +160,19 @@ impl Attempt {
         write: WriteId,
         split: &Split,
     ) -> Self {
-        let mut holders = Vec::new();
-        if split.bytes() >= LEAST_RELEASED_BYTES {
-            let placements = split.parts.keys().filter_map(|&it| state.placement(it));
-            holders.extend(placements.flat_map(|placement| placement.holders()));
-            holders.sort_unstable();
-            holders.dedup();
+        let placements = split.parts.keys().filter_map(|&it| state.placement(it));
+        let mut holders = Vec::from_iter(placements.flat_map(|placement| placement.holders()));
+        holders.sort_unstable();
+        holders.dedup();
+        let is_small = split.bytes() < LEAST_RELEASED_BYTES;
+        Self {
+            replicas: replicas.clone(),
+            graph,
+            write,
+            holders,
+            is_small,
+            decided: Some(Epoch(0)),
         }
-        Self { replicas: replicas.clone(), graph, write, holders, decided: Some(Epoch(0)) }
     }
 }
 
@@ -176,9 +182,14 @@ impl Drop for Attempt {
         let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
         let (replicas, holders) = (self.replicas.clone(), std::mem::take(&mut self.holders));
         let (graph, release) = (self.graph, Release { write: self.write, decided });
+        let is_small = self.is_small;
         runtime.spawn(async move {
             if decided > Epoch(0) {
                 tokio::time::sleep(AFTER_COMMIT).await;
+                // The acknowledgement may have been that of another copy of the write.
+                if is_small && release.is_committed(&replicas.ports().state()) {
+                    return;
+                }
             }
             let calls = holders.iter().map(|&holder| replicas.ask(graph, holder, release));
             timeout(ANSWER_TIME, join_all(calls)).await.ok();

@@ -16,7 +16,9 @@ use http_body_util::{BodyExt, StreamBody};
 use hyper::body::Frame;
 use parking_lot::Mutex;
 use shoal_protocol::Error;
-use shoal_protocol::limits::{MAX_MESSAGE_BYTES, MAX_WRITE_BYTES, MAX_WRITE_MESSAGE_BYTES};
+use shoal_protocol::limits::{
+    MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_WRITE_BYTES, MAX_WRITE_MESSAGE_BYTES,
+};
 use tokio::time::{Instant, timeout};
 use tonic::Status;
 use tonic::body::Body;
@@ -28,6 +30,8 @@ use super::{Budget, Disk, Threads};
 const HEAD_BYTES: usize = 5;
 /// The most bytes that the number of a line's message takes, with its tag.
 const NUMBER_BYTES: usize = 11;
+/// The most bytes that the key of a write takes, with its tag and its length.
+const KEY_BYTES: usize = 3 + MAX_NAME_BYTES;
 /// A message up to this size is of no concern by itself. On a line it is not even charged, since a line
 /// reads one message at a time.
 const SMALL_BYTES: usize = 256 << 10;
@@ -74,7 +78,8 @@ impl Admissions {
 
 /// Why the body of a write was not read.
 pub(crate) enum Unread {
-    Short(Shortage),
+    /// With the write's key, if its message began with that.
+    Short(Shortage, Option<String>),
     Failed(Status),
 }
 
@@ -95,11 +100,19 @@ impl Intake {
     pub async fn write(&self, body: Body) -> Result<Body, Unread> {
         let mut reader = Reader::new(body);
         let Some((head, length)) = reader.head().await? else { return Ok(Body::empty()) };
+        if length > MAX_WRITE_MESSAGE_BYTES {
+            reader.drain().await?;
+            let problem = format!(
+                "a write of {length} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
+            );
+            return Err(Status::from(Error::InvalidArgument(problem)).into());
+        }
         let room = match self.admit_write(length).await {
             Ok(room) => room,
-            Err(refusal) => {
+            Err(shortage) => {
+                let start = reader.skip_all_but(KEY_BYTES).await?;
                 reader.drain().await?;
-                return Err(refusal);
+                return Err(Unread::Short(shortage, key_in(&start)));
             }
         };
         let pass = |(mut reader, head, room): (Reader, Option<Bytes>, _)| async move {
@@ -118,22 +131,15 @@ impl Intake {
         Reader::new(body).drain().await.ok();
     }
 
-    async fn admit_write(&self, length: usize) -> Result<Arrival, Unread> {
-        if length > MAX_WRITE_MESSAGE_BYTES {
-            let problem = format!(
-                "a write of {length} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
-            );
-            return Err(Status::from(Error::InvalidArgument(problem)).into());
-        }
+    async fn admit_write(&self, length: usize) -> Result<Arrival, Shortage> {
         // The decoder gathers the message, and copies its numbers to arrays that grow by doubling.
-        let room = self.budget.promise(&self.disk, 3 * length as u64, Instant::now()).await;
+        let _room = self.budget.promise(&self.disk, 3 * length as u64, Instant::now()).await?;
         let bytes = if length > SMALL_BYTES { length } else { 0 };
-        let _room = room.map_err(Unread::Short)?;
         let others = self.arriving.fetch_add(bytes, SeqCst);
         let arrival = Arrival { _room, bytes, arriving: self.arriving.clone() };
         let share = (self.budget.headroom.free_memory() / ARRIVING_SHARE) as usize;
         let fits = bytes == 0 || others == 0 || others + bytes <= share.min(MAX_MESSAGE_BYTES);
-        if fits { Ok(arrival) } else { Err(Unread::Short(Shortage::Busy)) }
+        if fits { Ok(arrival) } else { Err(Shortage::Busy) }
     }
 
     /// Admits each message of a line in turn. Of one that is refused only the number is passed on, so
@@ -167,11 +173,7 @@ impl Intake {
             false => Ok(None),
         };
         if admission.is_err() {
-            let mut start = Vec::new();
-            while reader.left > 0 {
-                start.extend(reader.piece().await?.iter().take(NUMBER_BYTES - start.len()));
-            }
-            head = number_alone(&start);
+            head = number_alone(&reader.skip_all_but(NUMBER_BYTES).await?);
         }
         *admissions.0.lock() = Some(admission);
         Ok(Some(Frame::data(head)))
@@ -187,6 +189,17 @@ fn number_alone(start: &[u8]) -> Bytes {
     message.put_u32(number.len() as u32);
     message.put_slice(number);
     message.into()
+}
+
+/// The key of the write whose message has this `start`. It is field number one, which protobuf's
+/// libraries put first.
+fn key_in(start: &[u8]) -> Option<String> {
+    let (length, rest) = match start {
+        [0x0a, length @ ..0x80, rest @ ..] => (usize::from(*length), rest),
+        [0x0a, low, high, rest @ ..] => (usize::from(low & 0x7f) | usize::from(*high) << 7, rest),
+        _ => return None,
+    };
+    String::from_utf8(rest.get(..length)?.to_vec()).ok()
 }
 
 /// Reads a body in pieces that never span two messages.
@@ -233,6 +246,15 @@ impl Reader {
         let piece = piece.ok_or_else(broken_off)?;
         self.left -= piece.len();
         Ok(piece)
+    }
+
+    /// Reads the present message to its end, and returns its first `bytes`.
+    async fn skip_all_but(&mut self, bytes: usize) -> Result<Vec<u8>, Status> {
+        let mut start = Vec::new();
+        while self.left > 0 {
+            start.extend(self.piece().await?.iter().take(bytes - start.len()));
+        }
+        Ok(start)
     }
 
     async fn drain(&mut self) -> Result<(), Status> {

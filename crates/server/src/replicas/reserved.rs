@@ -10,7 +10,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_catalog::{Time, WriteId};
+use shoal_catalog::{State, Time, WriteId};
 use shoal_graph::Cost;
 use shoal_types::PartitionId;
 use tokio::time::Instant;
@@ -48,6 +48,14 @@ impl Reserved {
     pub fn expire(&self, fence: Time) {
         let mut writes = self.0.lock();
         *writes = writes.split_off(&WriteId { begun: fence, nonce: 0 });
+    }
+}
+
+impl Release {
+    /// Whether `state` shows that these very parts were committed.
+    pub fn is_committed(self, state: &State) -> bool {
+        let record = state.log.record(self.decided);
+        record.is_some_and(|record| record.writes.iter().any(|it| it.write == self.write))
     }
 }
 
@@ -98,13 +106,12 @@ impl Replicas {
     }
 
     /// Ends the promises for a write, but for those of its parts that are committed and not yet applied.
-    pub(super) fn release(&self, Release { write, decided }: Release) {
-        let state = self.ports.state();
+    pub(super) fn release(&self, release: Release) {
+        let (state, Release { write, decided }) = (self.ports.state(), release);
         if state.newest() < decided {
             return;
         }
-        let record = state.log.record(decided);
-        let is_committed = record.is_some_and(|it| it.writes.iter().any(|it| it.write == write));
+        let is_committed = release.is_committed(&state);
         let is_due = |&partition: &PartitionId| {
             is_committed && self.serving(partition).is_some_and(|it| it.applied() < decided)
         };

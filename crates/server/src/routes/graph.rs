@@ -220,7 +220,7 @@ impl Server {
 
     /// The graph that a call is about. It refuses a client of another graph or history, such as one
     /// that was once served at this address.
-    async fn meant_graph(
+    pub(super) async fn meant_graph(
         &self,
         headers: &MetadataMap,
         deadline: Instant,

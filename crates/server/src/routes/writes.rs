@@ -3,12 +3,14 @@
 use std::sync::Arc;
 
 use axum::extract::{Request, State};
+use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
-use shoal_protocol::Error;
 use tonic::Status;
 use tonic::body::Body;
+use tonic::metadata::MetadataMap;
 
+use super::deadline_of;
 use crate::replicas::intake::{Intake, Unread};
 use crate::server::Server;
 
@@ -21,13 +23,14 @@ pub(super) async fn admit(
         return next.run(request).await;
     }
     let (head, body) = request.into_parts();
-    match admitted(&server, Body::new(body)).await {
+    match admitted(&server, &head.headers, Body::new(body)).await {
         Ok(body) => next.run(Request::from_parts(head, axum::body::Body::new(body))).await,
         Err(refusal) => refusal.into_http(),
     }
 }
 
-async fn admitted(server: &Server, body: Body) -> Result<Body, Status> {
+async fn admitted(server: &Server, headers: &HeaderMap, body: Body) -> Result<Body, Status> {
+    let deadline = deadline_of(headers);
     let serving = match server.started() {
         Ok(serving) => serving,
         Err(starting) => {
@@ -35,13 +38,16 @@ async fn admitted(server: &Server, body: Body) -> Result<Body, Status> {
             return Err(starting.into());
         }
     };
-    match serving.intake.write(body).await {
-        Ok(body) => Ok(body),
-        Err(Unread::Failed(status)) => Err(status),
-        // The gateway of any graph can ask whether another server is larger.
-        Err(Unread::Short(shortage)) => Err(Status::from(match serving.graphs.all().first() {
-            Some(graph) => graph.gateway.explain(shortage).await,
-            None => Error::unavailable(shortage.to_string()),
-        })),
-    }
+    let (shortage, key) = match serving.intake.write(body).await {
+        Ok(body) => return Ok(body),
+        Err(Unread::Failed(status)) => return Err(status),
+        Err(Unread::Short(shortage, key)) => (shortage, key),
+    };
+    let graph = server.meant_graph(&MetadataMap::from_headers(headers.clone()), deadline).await?;
+    let gateway = &serving.graphs.wait_for(graph, deadline).await?.gateway;
+    let refusal = gateway.explain(shortage).await;
+    Err(Status::from(match key {
+        Some(key) => gateway.turn_away(key, refusal, deadline).await,
+        None => refusal,
+    }))
 }
