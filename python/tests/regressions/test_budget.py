@@ -244,3 +244,13 @@ def test_small_writes_that_are_stored_and_not_applied_keep_no_room(servers, is_r
 
     with ThreadPoolExecutor(32) as pool:
         list(pool.map(send, range(3000)))
+    graph.write(**edges(30_000, 10_000))
+
+
+def test_a_small_member_of_the_catalog_is_not_given_more_new_nodes_than_it_can_settle(servers):
+    cluster = limited(servers(3), 120, 4000, 4000).load(1000, 1000, 1, "--partitions", 1)
+    graph = cluster.connect()
+    with pytest.raises(shoal.InvalidArgument, match=r"the catalog lacks room .* split the write"):
+        settle(graph, **rows(1000, 1_200_000))
+    eventually(lambda: is_acknowledged(graph, **rows(1000, 100_000), key="smaller"))
+    assert peak_mib(cluster, 0) <= 120

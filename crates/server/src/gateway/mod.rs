@@ -319,6 +319,7 @@ impl Gateway {
             let storing =
                 store::store(&self.stores, &self.full, &state, graph, write, split, deadline);
             let receipts = self.unless_hopeless(|| split.touched.iter().copied(), storing).await?;
+            attempt.reserve_at_members(&state, split.unsettled.len(), deadline).await?;
             let room = self.room_for(Step::list(split), deadline).await?;
             let commit = Commit {
                 write,

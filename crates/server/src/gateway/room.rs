@@ -5,12 +5,13 @@
 //! each step, the gateway works out from the write's counts what the step will allocate, and gets a
 //! [`Promise`] of that. The figures err on the high side.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
 use shoal_catalog::{State, WriteId};
+use shoal_protocol::limits::{MEMORY_FULL, NEVER_FITS};
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId, Schema};
@@ -23,8 +24,8 @@ use super::resolved::Resolved;
 use super::rounds::SENT_COPIES;
 use super::split::Split;
 use crate::replicas::Replicas;
-use crate::replicas::headroom::{MEMORY, Promise, Shortage};
-use crate::replicas::messages::{Capacity, Release};
+use crate::replicas::headroom::{BUSY, MEMORY, Promise, Shortage};
+use crate::replicas::messages::{Capacity, Release, Reserve};
 
 /// How long a step waits for memory that other writes or feature rows have.
 const PATIENCE: Duration = Duration::from_secs(2);
@@ -35,6 +36,10 @@ const ANSWER_TIME: Duration = Duration::from_secs(1);
 const LEAST_RELEASED_BYTES: usize = 16 << 10;
 /// By this long after a commit, the replicas have heard of it, and the last of them has its parts.
 const AFTER_COMMIT: Duration = Duration::from_secs(1);
+/// The memory that each member of the catalog takes to settle one node of a write.
+const SETTLING_BYTES: u64 = 128;
+/// The members are not asked about less than this, which their reserves cover.
+const LEAST_SETTLING_BYTES: u64 = 16 << 20;
 
 /// The memory of one step.
 #[derive(Clone, Copy)]
@@ -146,7 +151,7 @@ pub(super) struct Attempt {
     replicas: Arc<Replicas>,
     graph: GraphId,
     write: WriteId,
-    holders: Vec<ServerId>,
+    holders: BTreeSet<ServerId>,
     is_small: bool,
     /// As [`Release::decided`], or `None` while a commit is in doubt.
     pub decided: Option<Epoch>,
@@ -161,9 +166,7 @@ impl Attempt {
         split: &Split,
     ) -> Self {
         let placements = split.parts.keys().filter_map(|&it| state.placement(it));
-        let mut holders = Vec::from_iter(placements.flat_map(|placement| placement.holders()));
-        holders.sort_unstable();
-        holders.dedup();
+        let holders = placements.flat_map(|placement| placement.holders()).collect();
         let is_small = split.bytes() < LEAST_RELEASED_BYTES;
         Self {
             replicas: replicas.clone(),
@@ -173,6 +176,44 @@ impl Attempt {
             is_small,
             decided: Some(Epoch(0)),
         }
+    }
+
+    /// Has the catalog's members keep the memory to settle this many of the write's nodes. Each of them
+    /// must apply the catalog's log, so it cannot fall behind as a replica that lacks room does.
+    pub async fn reserve_at_members(
+        &mut self,
+        state: &State,
+        nodes: usize,
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let question = Reserve { write: self.write, bytes: nodes as u64 * SETTLING_BYTES };
+        if question.bytes <= LEAST_SETTLING_BYTES {
+            return Ok(());
+        }
+        let addresses = self.replicas.ports().catalog.members();
+        let members = state
+            .layout
+            .roster()
+            .filter(|(_, it)| it.silent_since.is_none() && addresses.contains(&it.address));
+        let members = Vec::from_iter(members.map(|(id, _)| id));
+        self.holders.extend(&members);
+        // A member that has only just fallen silent must not use up the write's time.
+        let patience = deadline.saturating_duration_since(Instant::now()) / 4;
+        let ask = |id| timeout(patience, self.replicas.ask(self.graph, id, question));
+        let answers = join_all(members.into_iter().map(ask)).await;
+        let problems = Vec::from_iter(answers.into_iter().filter_map(|answer| answer.ok()?.err()));
+        let refusal = |words| {
+            let problem = problems.iter().find(|problem| problem.contains(words))?;
+            Some(format!(
+                "nothing was written: the catalog lacks room for the new nodes on {problem}"
+            ))
+        };
+        if let Some(problem) = refusal(NEVER_FITS) {
+            return Err(Error::InvalidArgument(problem));
+        }
+        refusal(MEMORY_FULL)
+            .or_else(|| refusal(BUSY))
+            .map_or(Ok(()), |it| Err(Error::unavailable(it)))
     }
 }
 

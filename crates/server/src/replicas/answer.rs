@@ -109,6 +109,9 @@ impl Replicas {
             }
             Request::Store(question) => self.reply(&self.store(question).await?),
             Request::Release(question) => self.reply(&self.release(question)),
+            Request::Reserve(question) => {
+                self.reply(&self.reserve_to_settle(question).await.map_err(|it| it.to_string())?)
+            }
             Request::Capacity(_) => self.reply(&self.headroom.most_memory()),
             Request::Fetch(question) => {
                 let _room = self.room_to_fetch(&question).await?;

@@ -48,6 +48,10 @@ impl CatalogLink for Catalog {
     async fn is_agreed(&self, state: &State) -> bool {
         self.proposer.is_agreed(state).await
     }
+
+    fn members(&self) -> Vec<String> {
+        self.mirror.seats().borrow().members.clone()
+    }
 }
 
 /// Runs short jobs on tokio's blocking pool. A rate-limited job gets its own thread, which a

@@ -51,6 +51,7 @@ questions! {
     LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
     Release on Writes gives ();
     Capacity on Writes gives u64;
+    Reserve on Writes gives ();
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -116,6 +117,14 @@ pub(crate) struct Release {
 /// format version. A server that does not answer is taken to have enough.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Capacity;
+
+/// Asks a member of the catalog to keep memory for settling a write's nodes, until the [`Release`]. It
+/// needs no format version either, since a server that does not answer is taken to have the room.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) struct Reserve {
+    pub write: WriteId,
+    pub bytes: u64,
+}
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone, Serialize, Deserialize)]

@@ -63,6 +63,8 @@ pub trait CatalogLink: Send + Sync {
     /// Whether a majority of the catalog's members have had this same state. Ask this before deleting a
     /// replica because of a state, since the state came from one member alone.
     async fn is_agreed(&self, state: &State) -> bool;
+    /// The addresses of the catalog's members, as last heard.
+    fn members(&self) -> Vec<String>;
 }
 
 /// Which of two connections a message takes, so that no write queues behind the copying of a replica.

@@ -15,8 +15,8 @@ use shoal_graph::Cost;
 use shoal_types::PartitionId;
 use tokio::time::Instant;
 
-use super::headroom::{Need, Promise, Purpose, Shortage};
-use super::messages::Release;
+use super::headroom::{MEMORY, Need, Promise, Purpose, Shortage};
+use super::messages::{Release, Reserve};
 use super::{PartName, Replicas, SealedPart};
 
 /// Counting the items of more bytes of parts than this would hold up the other tasks of the thread.
@@ -29,6 +29,8 @@ pub(super) struct Reserved(Mutex<BTreeMap<WriteId, Parts>>);
 #[derive(Default)]
 struct Parts {
     promises: BTreeMap<PartitionId, Arc<Promise>>,
+    /// What this server's member of the catalog needs for the write's nodes, beyond those promises.
+    settling: Option<Promise>,
     /// Whether the gateway is done with the write. A part that arrives after that keeps no room.
     is_released: bool,
 }
@@ -91,6 +93,31 @@ impl Replicas {
         Ok(())
     }
 
+    /// Promises the memory in which this server's member of the catalog will settle a write's nodes. That
+    /// ends before the write's parts are applied, so the room that is kept for those counts towards it.
+    pub(super) async fn reserve_to_settle(
+        &self,
+        Reserve { write, bytes }: Reserve,
+    ) -> Result<(), Shortage> {
+        let most = self.headroom.most_memory();
+        if bytes > most {
+            return Err(Shortage::Never { name: MEMORY, needed: bytes, most });
+        }
+        let kept = |parts: &Parts| parts.promises.values().map(|it| it.memory()).max();
+        let kept = self.reserved.0.lock().get(&write).and_then(kept).unwrap_or(0);
+        if bytes <= kept {
+            return Ok(());
+        }
+        let need = Need { disk: 0, memory: bytes - kept };
+        let promise =
+            self.budget.promise_for(Purpose::Stored, &self.ports.disk, need, Instant::now());
+        let promise = promise.await?;
+        let mut writes = self.reserved.0.lock();
+        let parts = writes.entry(write).or_default();
+        parts.settling = Some(promise).filter(|_| !parts.is_released);
+        Ok(())
+    }
+
     async fn costs(&self, parts: Vec<(PartName, SealedPart)>) -> Vec<Cost> {
         let Some(&schema) = self.ports.state().schema() else { return Vec::new() };
         let bytes: usize = parts.iter().map(|(_, part)| part.bytes().len()).sum();
@@ -117,7 +144,7 @@ impl Replicas {
         };
         let mut writes = self.reserved.0.lock();
         let parts = writes.entry(write).or_default();
-        parts.is_released = true;
+        (parts.is_released, parts.settling) = (true, None);
         parts.promises.retain(|partition, _| is_due(partition));
     }
 }

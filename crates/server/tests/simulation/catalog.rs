@@ -116,6 +116,11 @@ impl Process {
 
 #[async_trait]
 impl CatalogLink for Process {
+    /// The simulated catalog runs on none of the servers.
+    fn members(&self) -> Vec<String> {
+        Vec::new()
+    }
+
     fn state(&self) -> Arc<State> {
         self.mirror.lock().clone()
     }

@@ -213,6 +213,13 @@ impl Headroom {
     }
 }
 
+impl Promise {
+    /// The bytes of memory that it keeps.
+    pub fn memory(&self) -> u64 {
+        self.need.memory
+    }
+}
+
 impl Drop for Promise {
     fn drop(&mut self) {
         let (Estimate { ledger, disk, .. }, need) = (&mut *self.headroom.0.lock(), self.need);
