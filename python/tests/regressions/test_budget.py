@@ -254,3 +254,15 @@ def test_a_small_member_of_the_catalog_is_not_given_more_new_nodes_than_it_can_s
         settle(graph, **rows(1000, 1_200_000))
     eventually(lambda: is_acknowledged(graph, **rows(1000, 100_000), key="smaller"))
     assert peak_mib(cluster, 0) <= 120
+
+
+def test_a_small_server_compacts_early_rather_than_refuse_writes_for_long(servers):
+    """These edges take 60 MB once they are compacted, and five times that until then."""
+    cluster = limited(servers(1), 300)
+    edge = {"src": [0], "dst": [999], "a": np.zeros((1, 64), np.float32)}
+    nodes = {"id": np.arange(1000), "x": np.zeros((1000, 1), np.float32)}
+    shoal.import_graph(cluster.address, nodes, edge, edge_attr="a")
+    graph, write = cluster.connect(), edges(2000, 1000) | {"edge_attr": np.ones((2000, 64), "f4")}
+    for key in map(str, range(70)):
+        eventually(lambda key=key: is_acknowledged(graph, **write, key=key))
+    assert_within(cluster, 300)

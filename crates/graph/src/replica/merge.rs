@@ -78,6 +78,18 @@ impl Replica {
         self.merge_step(|schedule| schedule.due(), &mut Pacer::new(pace)).map(drop)
     }
 
+    /// Whether [`Replica::merge_early`] would free a useful amount of memory. An entry that has not been
+    /// merged takes several times its size, with what is [owed](Replica::owed) for it.
+    pub fn wants_early_merge(&self) -> bool {
+        self.schedule(|schedule| schedule.early()).is_some()
+    }
+
+    /// As [`Replica::merge`], but it also takes a step that is not yet due, if that frees memory.
+    pub fn merge_early(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+        let choose = |schedule: &Schedule| schedule.due().or_else(|| schedule.early());
+        self.merge_step(choose, &mut Pacer::new(pace)).map(drop)
+    }
+
     pub(super) fn schedule<T>(&self, ask: impl FnOnce(&Schedule) -> T) -> T {
         let state = self.state.load_full();
         ask(&Schedule::new(&state, &self.wanted.load()))

@@ -29,6 +29,11 @@ const SMALL_TAIL_BYTES: u64 = 64 << 20;
 /// fsyncs.
 const LEAST_ROUND: u64 = 1 << 19;
 
+/// A server that is short of memory does not wait for a round. It takes a step once the partition has
+/// grown by its size divided by this, and by at least `LEAST_EARLY_BYTES` on disk.
+const EARLY_SHARE: u64 = 32;
+const LEAST_EARLY_BYTES: u64 = 1 << 20;
+
 /// If compaction falls this many rounds behind, applying waits until it has taken a step.
 const MOST_ROUNDS: u64 = 3;
 
@@ -68,6 +73,14 @@ impl<'a> Schedule<'a> {
 
     pub fn due(&self) -> Option<Step> {
         self.full(self.state.applied, 4).or_else(|| self.in_turn()).or_else(|| self.expired())
+    }
+
+    /// A step that would free a useful amount of memory, although it may not be due.
+    pub fn early(&self) -> Option<Step> {
+        let (oldest, size) = (self.oldest(), self.turns().map(|turn| turn.size).sum::<u64>());
+        let least = LEAST_EARLY_BYTES / entry_bytes(&self.state.schema, 4);
+        (self.since(oldest.progress) >= least.max(size / EARLY_SHARE))
+            .then(|| self.step(oldest.stripe))
     }
 
     /// A step without which the entries of `epoch` cannot be applied.

@@ -47,12 +47,14 @@ impl Replicas {
     }
 
     /// Merges the tails of the neighbor lists into new stripes. It is a loop of its own so that no
-    /// checkpoint waits for it.
+    /// checkpoint waits for it. If memory is short it merges early, so that no write is refused for
+    /// room that tails take.
     pub(super) async fn merge(self: Arc<Self>) {
         let is_due = |_: &Slot, replica: &Replica| {
-            replica.applied() > Epoch::IMPORT && replica.wants_merge()
+            let is_needed = || self.headroom.is_memory_short() && replica.wants_early_merge();
+            replica.applied() > Epoch::IMPORT && (replica.wants_merge() || is_needed())
         };
-        self.take_steps(is_due, Replica::merge).await;
+        self.take_steps(is_due, Replica::merge_early).await;
     }
 
     async fn take_steps(&self, is_due: impl Fn(&Slot, &Replica) -> bool, step: Step) {

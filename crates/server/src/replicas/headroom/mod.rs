@@ -122,6 +122,11 @@ impl Headroom {
         self.0.lock().disk.is_short()
     }
 
+    /// Whether memory is so short that the replicas should compact their lists early.
+    pub(super) fn is_memory_short(&self) -> bool {
+        self.0.lock().memory.is_short()
+    }
+
     /// Whether the catalog should place no further replica here.
     pub(super) fn is_short(&self) -> bool {
         let Estimate { disk, memory, misfit, .. } = *self.0.lock();
