@@ -21,9 +21,9 @@ after 0.3 to 0.9 s, and a gateway with little memory admits fewer writes.
 
 ## What it costs
 
-No format changes. Two new questions between servers, `Release` and `Capacity`, are hints that an earlier release answers with an error. The estimates err on the high side,
-so a server is full earlier than it was. A restart replays records of over 4 MiB on one thread at a time.
+No format changes. Three new questions between servers, `Release`, `Capacity` and `Reserve`, are hints that an earlier release answers with an error. The estimates err on the high side,
+so a server is full earlier than it was. While its memory is short, it compacts its lists about twice as often, and a small graph's far more often. A restart replays records of over 4 MiB on one thread at a time.
 
 ## What is not charged
 
-HTTP/2's own buffers, and the memory in which the catalog's members hold a write's new nodes. On a small cluster, the replicas' promises for the same nodes cover that.
+HTTP/2's own buffers, and the memory in which the catalog's members hold the new nodes of a write that has no more than 131,072.

@@ -12,4 +12,4 @@
 
 **Cost.** Memory counts as full somewhat earlier.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review could not kill a server. It had six writers send random writes of up to a million edges, rows or new nodes to servers in control groups of 500 and 1,000 MiB until those were full. The kernel killed none, and the new nodes of every acknowledged write were read, also after a restart of those of 500 MiB. But small servers were full far too early: what is owed for lists that are not compacted counted as taken, and no compaction was due. They now compact early (`test_a_small_server_compacts_early_rather_than_refuse_writes_for_long`).

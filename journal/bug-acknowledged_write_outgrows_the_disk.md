@@ -12,4 +12,4 @@
 
 **Cost.** The disk counts as full somewhat earlier.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review filled disks of 250 MiB with random writes from six writers, and watched for three minutes. No compaction failed, the new nodes of every acknowledged write were read, and small writes went on.

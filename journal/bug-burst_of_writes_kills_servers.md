@@ -12,4 +12,4 @@
 
 **Cost.** A small server refuses a crowd as overloaded sooner.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review could not kill a server with a crowd. But it found that a small write which was stored and not applied, as a repeat or a refused one is, kept its room for a minute. A replay of 6,000 such writes shut out all others on servers of 500 MiB. Their room is now released (`test_small_writes_that_are_stored_and_not_applied_keep_no_room`).

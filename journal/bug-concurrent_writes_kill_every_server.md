@@ -12,4 +12,4 @@
 
 **Cost.** A sender that stops for ten seconds in the middle of a message must send it again.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review sent 300 writes of 10 MiB at once over 150 connections to a server in a control group of 500 MiB, also while it was paused. It peaked at 241 MiB, so HTTP/2's buffers did no harm there.

@@ -12,4 +12,4 @@
 
 **Cost.** None. A server of an earlier release still refuses such a message.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review could not commit 2.7 million edges between new nodes on a very busy machine, with either release: placing and splitting them took most of the 30 seconds that a server gives a write. No message was too large. On a slow server such a write must still be split.

@@ -12,4 +12,4 @@
 
 **Cost.** The look-up of a very large write takes several round trips.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review committed 64 MiB of edges, and 64 MiB of rows for 5.5 million new nodes, on servers that have room. It had six writers send random writes of up to a million edges, rows or new nodes to servers in control groups of 500 and 1,000 MiB until those were full. The kernel killed none, and the new nodes of every acknowledged write were read.

@@ -12,4 +12,4 @@
 
 **Cost.** None beyond the budget's.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that the catalog's members were not charged for new nodes: one with a limit of 250 MiB reached 509 when larger servers took two writes of three million. A gateway now has each member reserve that memory (`test_a_small_member_of_the_catalog_is_not_given_more_new_nodes_than_it_can_settle`). So one small member refuses such a write for all.

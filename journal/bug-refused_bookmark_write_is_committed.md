@@ -12,4 +12,4 @@
 
 **Cost.** While a server is silent, such a refusal may take two seconds.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the client's and the catalog's paths for a refusal that a late copy could overturn, and found none. It sent some 900 writes with a wrong bookmark during rolling upgrades from the last release, with old and new clients, and none was applied. A withdrawal lasts 65 minutes, so it does not cover a server that holds an unread request for longer.

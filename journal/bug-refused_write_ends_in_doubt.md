@@ -12,4 +12,4 @@
 
 **Cost.** Format version 10: two commands, a section of the catalog's snapshot, the call `Withdraw` and the field `call`. A write whose key was withdrawn before is stored twice. With a timeout under about 2.2 s there is no time to withdraw, and the outcome is still reported as in doubt.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review checked the order of a withdrawal and a commit in one entry, and the admission of a later call, by reading, and found no fault. The replaced test has the same pauses and limit, and accepts fewer outcomes than before. Until `shoal upgrade` has been run, such a write still ends in doubt.

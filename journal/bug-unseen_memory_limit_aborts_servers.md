@@ -12,4 +12,4 @@
 
 **Cost.** The allocator keeps what it has mapped, so a server under such a limit holds only about a fifth of it, and may need a restart to take writes again.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review looked for needless refusals. Under `ulimit -v` of 4 and 8 GB and `ulimit -d` of 2 GB, a server took 130 MiB of writes, as the last release does. It did not fill such a server.

@@ -16,4 +16,4 @@ So docs/writing.md now says that the minute counts only time with a majority. Th
 
 **Cost.** The promise is weaker than the page said.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review checked the argument and agrees: B, D and E cannot tell the two runs apart, even with perfect clocks, so no limit in real time can be kept without losing an acknowledged write. It also confirmed by reading that the fence and the keys expire in catalog time.
