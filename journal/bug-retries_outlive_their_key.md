@@ -14,4 +14,4 @@ A server that is overloaded, full or too small turns a write away before it has 
 
 **Cost.** One more small command in the catalog's log for each write that is slow or fails. A write that is turned away waits for one too, for a second at most, and a gateway has 32 of those at a time. Keys are prolonged from format version 10 on, and at most 16,384 of a graph at once.
 
-**Review.** An independent review broke the first fix. A committed write of 8 MiB was told "nothing was written" for as long as memory stayed full, because a server refuses a body before it reads the key. The review added the second half of the fix, which nobody else has tried to break.
+**Review.** An independent review broke the first fix. A committed write of 8 MiB was told "nothing was written" for as long as memory stayed full, and after 80 minutes it was applied again, because a server refuses a body before it reads the key. The review added the second half of the fix, which nobody else has tried to break.
