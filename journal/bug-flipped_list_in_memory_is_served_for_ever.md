@@ -13,6 +13,5 @@ a remembered start of the window that its list does not bear out. Damage has the
 `python/tests/regressions/test_content.py::test_a_list_that_changed_in_memory_is_repaired_and_never_saved` does it to real servers, with one replica and with three.
 
 **Cost.** A merge reads its source twice more, and applying an entry hashes it twice. Neither was measured. As with rows, damage can be served until the scrub or a merge reaches it.
-The tables of node ids and lives still have no checksum in memory.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script, ran the tests and read the checks, and found no fault in them. It added checks for [the tables of nodes](bug-flipped_node_in_memory_is_saved.md).

@@ -45,9 +45,19 @@ struct Piece {
     latest: HashMap<NodeId, Entry, RandomState>,
     /// The earlier lives of ids that were dropped and created anew, oldest first.
     earlier: HashMap<NodeId, Vec<Entry>, RandomState>,
+    /// The digests of all its lives, combined by XOR. A change takes out the digest of the life that it
+    /// finds, so it cannot hide damage to that life.
+    checksum: u64,
 }
 
 impl Piece {
+    /// All its lives. Those of one id are oldest first.
+    fn lives(&self) -> impl Iterator<Item = Life> {
+        let earlier =
+            self.earlier.iter().flat_map(|(&id, all)| all.iter().map(move |it| it.of(id)));
+        earlier.chain(self.latest.iter().map(|(&id, entry)| entry.of(id)))
+    }
+
     /// The last life of an id that had begun by an epoch.
     #[inline(always)]
     fn get(&self, id: NodeId, epoch: Epoch) -> Option<Life> {
@@ -72,7 +82,7 @@ fn table_bytes<V>(table: &HashMap<NodeId, V, RandomState>) -> usize {
 }
 
 pub(crate) struct Directory {
-    imported: ImportedDirectory,
+    pub(super) imported: ImportedDirectory,
     pieces: Box<[RwLock<Piece>]>,
 }
 
@@ -109,8 +119,10 @@ impl Directory {
     }
 
     /// Adds a life that is later than any other of its id.
-    pub fn insert(&self, Life { id, handle, born, active }: Life) {
+    pub fn insert(&self, life: Life) {
+        let Life { id, handle, born, active } = life;
         let mut piece = self.pieces[piece_of(id)].write();
+        piece.checksum ^= life.digest();
         if let Some(earlier) = piece.latest.insert(id, Entry { handle, born, active }) {
             // Few ids have more than one earlier life, so the list gets no room to spare.
             piece.earlier.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(earlier);
@@ -122,9 +134,11 @@ impl Directory {
         for activity in activity.chunks(TOGETHER) {
             let mut pieces = self.lock(activity.iter().map(|&(id, _)| id), RwLock::write);
             for &(id, time) in activity {
-                let piece = pieces[piece_of(id)].as_mut().expect("it was locked");
-                if let Some(entry) = piece.latest.get_mut(&id) {
-                    entry.active = entry.active.max(time);
+                let piece = &mut **pieces[piece_of(id)].as_mut().expect("it was locked");
+                if let Some(entry) = piece.latest.get_mut(&id).filter(|it| it.active < time) {
+                    piece.checksum ^= entry.of(id).digest();
+                    entry.active = time;
+                    piece.checksum ^= entry.of(id).digest();
                 }
             }
         }
@@ -132,12 +146,17 @@ impl Directory {
 
     /// Forgets the lives in one piece that are not `needed`.
     pub(super) fn retain(&self, piece: usize, needed: impl Fn(&Life) -> bool) {
-        let Piece { latest, earlier } = &mut *self.pieces[piece].write();
+        let Piece { latest, earlier, checksum } = &mut *self.pieces[piece].write();
+        let mut keeps = |life: Life, is_last_of_several| {
+            let is_kept = is_last_of_several || needed(&life);
+            *checksum ^= if is_kept { 0 } else { life.digest() };
+            is_kept
+        };
         earlier.retain(|&id, entries| {
-            entries.retain(|entry| needed(&entry.of(id)));
+            entries.retain(|entry| keeps(entry.of(id), false));
             !entries.is_empty()
         });
-        latest.retain(|&id, entry| needed(&entry.of(id)) || earlier.contains_key(&id));
+        latest.retain(|&id, entry| keeps(entry.of(id), earlier.contains_key(&id)));
         // Removed entries leave tombstones, and a table that fills up with them doubles although it
         // holds no more.
         latest.shrink_to(latest.len() + latest.len() / 8);
@@ -146,10 +165,14 @@ impl Directory {
 
     /// The lives in one piece. Those of one id are oldest first.
     pub(super) fn lives(&self, piece: usize) -> Vec<Life> {
+        self.pieces[piece].read().lives().collect()
+    }
+
+    /// Whether one piece holds the lives that it was given, and a look-up finds each of them.
+    pub(super) fn is_intact(&self, piece: usize) -> bool {
         let piece = self.pieces[piece].read();
-        let earlier =
-            piece.earlier.iter().flat_map(|(&id, all)| all.iter().map(move |it| it.of(id)));
-        earlier.chain(piece.latest.iter().map(|(&id, entry)| entry.of(id))).collect()
+        let is_found = |life: &Life| piece.get(life.id, life.born).is_some();
+        piece.lives().filter(is_found).fold(0, |sum, life| sum ^ life.digest()) == piece.checksum
     }
 
     /// The memory that it takes.

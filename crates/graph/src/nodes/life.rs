@@ -5,7 +5,7 @@ use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::timeline::Timeline;
 use crate::retention::Retention;
-use crate::{Epoch, Handle, NodeId, Schema, Time};
+use crate::{Epoch, Handle, NodeId, Schema, Time, mix};
 
 /// The lifetime of one node, from its creation until it is dropped. An id that is created again has
 /// another life.
@@ -30,6 +30,13 @@ impl Life {
     #[inline(always)]
     pub fn exists_at(&self, epoch: Epoch, horizon: Time) -> bool {
         self.born <= epoch && is_alive(self.active, horizon)
+    }
+
+    /// What it adds to the checksum of a table of lives.
+    #[inline(always)]
+    pub fn digest(&self) -> u64 {
+        let words = [self.id.0 as u64, self.handle.0, self.born.0, self.active as u64];
+        words.into_iter().fold(1, |digest, word| mix(digest ^ word))
     }
 
     /// Decodes the contents of a file of lives.

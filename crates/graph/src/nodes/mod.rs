@@ -12,8 +12,10 @@
 //! | `life` | when a node exists |
 //! | `census` | how many nodes exist now, if idle ones are dropped |
 //! | `timeline` | the clock and the number of nodes at each epoch |
+//! | `checked` | the checksums of the tables in `slots` |
 
 mod census;
+mod checked;
 mod directory;
 pub(crate) mod files;
 pub(crate) mod imported;
@@ -26,6 +28,7 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 
 use self::census::Census;
+use self::checked::BLOCK_WORDS;
 use self::directory::{Directory, PIECES};
 use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
@@ -236,13 +239,38 @@ impl Nodes {
         slots.filter(|&slot| is_idle(self.slots.life(slot))).collect()
     }
 
-    /// Frees the slots that [`Nodes::idle`] returned, and removes idle nodes from this partition's
-    /// share of the directory.
-    pub fn drop_idle(&self, slots: &[u32], readable: &Readable, epoch: Epoch) {
+    /// Frees slots that [`Nodes::idle`] returned. No epoch may be applied meanwhile.
+    pub fn vacate(&self, slots: &[u32]) {
         slots.iter().for_each(|&slot| self.slots.set_life(slot, VACANT));
+    }
+
+    /// Removes idle nodes from this partition's share of the directory.
+    pub fn forget_idle(&self, readable: &Readable, epoch: Epoch) {
         for piece in 0..if self.drops_idle { PIECES } else { 0 } {
             self.directory.retain(piece, |life| life.born > epoch || readable.needs(life));
         }
+    }
+
+    /// Whether all the tables are unchanged in memory. `pace` is told each amount checked, and may sleep.
+    ///
+    /// Epochs may be applied meanwhile, which can make a block of a table seem damaged. Such a block is
+    /// checked again while holding `writer`, the lock that all who change the slots hold.
+    pub fn is_intact<T>(&self, writer: &Mutex<T>, pace: &mut dyn FnMut(u64)) -> bool {
+        for table in [&self.slots.ids, &self.slots.lives, &self.table.words] {
+            for block in 0..table.blocks() {
+                if !table.is_intact(block) {
+                    let _writer = writer.lock();
+                    if !table.is_intact(block) {
+                        return false;
+                    }
+                }
+                pace(BLOCK_WORDS * 8);
+            }
+        }
+        let piece_bytes = self.directory.bytes() / PIECES as u64;
+        (0..PIECES).inspect(|_| pace(piece_bytes)).all(|piece| self.directory.is_intact(piece))
+            && self.directory.imported.0.is_intact()
+            && self.timeline.is_intact()
     }
 
     /// The memory that it takes.

@@ -9,8 +9,8 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
+use super::checked::CheckedWords;
 use super::life::Life;
-use crate::machine::Words;
 use crate::{Epoch, Handle, NodeId, Time, mix};
 
 /// A slot takes this many words, which is half a cache line. They hold its node's handle, the epoch of
@@ -23,27 +23,27 @@ pub(super) const VACANT: Life =
 
 #[derive(Default)]
 pub(crate) struct Slots {
-    ids: Words,
+    pub(super) ids: CheckedWords,
     /// Only in a graph that drops idle nodes.
-    lives: Words,
+    pub(super) lives: CheckedWords,
 }
 
 impl Slots {
     #[inline(always)]
     pub fn prefetch_id(&self, slot: u32) {
-        self.ids.prefetch(slot.into());
+        self.ids.read().prefetch(slot.into());
     }
 
     #[inline(always)]
     pub fn id(&self, slot: u32) -> NodeId {
-        NodeId(self.ids.get(slot.into()) as i64)
+        NodeId(self.ids.read().get(slot.into()) as i64)
     }
 
     /// Where a slot's id is. This does not read it.
     #[inline(always)]
     pub fn id_word(&self, slot: u32) -> &AtomicU64 {
         static NO_ID: AtomicU64 = AtomicU64::new(0);
-        self.ids.word(slot.into()).unwrap_or(&NO_ID)
+        self.ids.read().word(slot.into()).unwrap_or(&NO_ID)
     }
 
     pub(super) fn set_id(&self, slot: u32, id: NodeId) {
@@ -52,7 +52,7 @@ impl Slots {
 
     #[inline(always)]
     pub fn prefetch_life(&self, slot: u32) {
-        self.lives.prefetch(u64::from(slot) * LIFE_WORDS);
+        self.lives.read().prefetch(u64::from(slot) * LIFE_WORDS);
     }
 
     /// The life in a slot, without its id. The words are read in the opposite order to
@@ -60,7 +60,7 @@ impl Slots {
     /// too.
     #[inline(always)]
     pub(super) fn life(&self, slot: u32) -> Life {
-        let word = |at| self.lives.get(u64::from(slot) * LIFE_WORDS + at);
+        let word = |at| self.lives.read().get(u64::from(slot) * LIFE_WORDS + at);
         let (active, born, handle) = (word(2) as Time, Epoch(word(1)), Handle(word(0)));
         Life { handle, born, active, ..VACANT }
     }
@@ -74,7 +74,9 @@ impl Slots {
     #[inline]
     pub(super) fn note_active(&self, slot: u32, time: Time) {
         let word = u64::from(slot) * LIFE_WORDS + 2;
-        self.lives.set(word, time.max(self.lives.get(word) as Time) as u64);
+        if time > self.lives.read().get(word) as Time {
+            self.lives.set(word, time as u64);
+        }
     }
 }
 
@@ -84,7 +86,7 @@ impl Slots {
 pub(super) struct SlotTable {
     /// Each word is zero if it is unused. Otherwise its upper half is part of the handle's hash, and
     /// its lower half is the slot plus one.
-    words: Arc<Words>,
+    pub words: Arc<CheckedWords>,
     size: u64,
     used: u64,
 }
@@ -106,14 +108,14 @@ impl SlotTable {
 
     #[inline(always)]
     pub fn prefetch(&self, handle: Handle) {
-        self.words.prefetch(mix(handle.0) & (self.size - 1));
+        self.words.read().prefetch(mix(handle.0) & (self.size - 1));
     }
 
     /// The slots that may be a handle's. Nearly always there is only one.
     #[inline(always)]
     pub fn candidates(&self, handle: Handle) -> impl Iterator<Item = u32> {
         let hash = mix(handle.0);
-        let words = (0..self.size).map(move |step| self.words.get(self.place(hash, step)));
+        let words = (0..self.size).map(move |step| self.words.read().get(self.place(hash, step)));
         let ours = words.take_while(|&word| word != 0).filter(move |word| word >> 32 == hash >> 32);
         ours.map(|word| word as u32 - 1)
     }
@@ -121,7 +123,8 @@ impl SlotTable {
     pub fn insert(&mut self, handle: Handle, slot: u32) {
         let hash = mix(handle.0);
         let mut places = (0..self.size).map(|step| self.place(hash, step));
-        let place = places.find(|&place| self.words.get(place) == 0).expect("it is never full");
+        let place =
+            places.find(|&place| self.words.read().get(place) == 0).expect("it is never full");
         self.words.set(place, hash >> 32 << 32 | u64::from(slot + 1));
         self.used += 1;
     }

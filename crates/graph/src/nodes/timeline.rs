@@ -4,7 +4,7 @@ use imbl::Vector;
 use serde::{Deserialize, Serialize};
 
 use crate::retention::Retention;
-use crate::{Epoch, Time};
+use crate::{Epoch, Time, mix};
 
 /// The clock and the number of nodes from one epoch until the epoch of the next `Moment`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -17,26 +17,38 @@ pub(crate) struct Moment {
     pub nodes: u64,
 }
 
+impl Moment {
+    fn digest(self) -> u64 {
+        mix(mix(mix(self.epoch.0) ^ self.clock as u64) ^ self.nodes)
+    }
+}
+
 /// The moments, oldest first. It is never empty, and is cheap to copy.
 #[derive(Clone)]
-pub(crate) struct Timeline(Vector<Moment>);
+pub(crate) struct Timeline {
+    moments: Vector<Moment>,
+    /// The digests of the moments, combined by XOR.
+    checksum: u64,
+}
 
 impl Timeline {
     /// Returns `None` if `moments` is empty or any of its values ever decreases.
     pub fn new(moments: Vec<Moment>) -> Option<Self> {
         let follows =
             |a: &Moment, b: &Moment| a.epoch < b.epoch && a.clock <= b.clock && a.nodes <= b.nodes;
-        (!moments.is_empty() && moments.is_sorted_by(follows)).then(|| Self(moments.into()))
+        (!moments.is_empty() && moments.is_sorted_by(follows))
+            .then(|| Self { checksum: checksum(&moments), moments: moments.into() })
     }
 
     pub fn last(&self) -> Moment {
-        *self.0.back().expect("a timeline is never empty")
+        *self.moments.back().expect("a timeline is never empty")
     }
 
     /// Adds a later moment, unless nothing has changed.
     pub fn push(&mut self, moment: Moment) {
         if (Moment { epoch: moment.epoch, ..self.last() }) != moment {
-            self.0.push_back(moment);
+            self.moments.push_back(moment);
+            self.checksum ^= moment.digest();
         }
     }
 
@@ -44,7 +56,7 @@ impl Timeline {
     pub fn at(&self, epoch: Epoch) -> Moment {
         match self.last() {
             last if last.epoch <= epoch => last,
-            _ => self.0[self.index_at(epoch)],
+            _ => self.moments[self.index_at(epoch)],
         }
     }
 
@@ -56,21 +68,32 @@ impl Timeline {
 
     /// The same timeline for the epochs in `kept`, without the moments that hold at none of them.
     pub fn keeping(&self, kept: &Retention) -> Self {
-        let mut recent = self.0.skip(self.index_at(kept.horizon()));
+        let mut recent = self.moments.skip(self.index_at(kept.horizon()));
         for moment in kept.pins().iter().rev().map(|&pin| self.at(pin)) {
             if recent.front() != Some(&moment) {
                 recent.push_front(moment);
             }
         }
-        Self(recent)
+        // The checksum is changed and not made afresh, so that any damage still shows in it.
+        let checksum = self.checksum ^ checksum(&self.moments) ^ checksum(&recent);
+        Self { moments: recent, checksum }
+    }
+
+    /// Whether the moments are unchanged in memory.
+    pub fn is_intact(&self) -> bool {
+        checksum(&self.moments) == self.checksum
     }
 
     pub fn moments(&self) -> impl ExactSizeIterator<Item = Moment> {
-        self.0.iter().copied()
+        self.moments.iter().copied()
     }
 
     fn index_at(&self, epoch: Epoch) -> usize {
-        let found = self.0.binary_search_by_key(&epoch, |moment| moment.epoch);
+        let found = self.moments.binary_search_by_key(&epoch, |moment| moment.epoch);
         found.unwrap_or_else(|later| later.saturating_sub(1))
     }
+}
+
+fn checksum<'a>(moments: impl IntoIterator<Item = &'a Moment>) -> u64 {
+    moments.into_iter().fold(0, |sum, moment| sum ^ moment.digest())
 }

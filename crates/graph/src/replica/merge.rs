@@ -32,6 +32,9 @@ use crate::{Epoch, FileEntry, Handle, StoreError};
 /// applying is paused for the rest.
 const CATCH_UP_ROUNDS: usize = 8;
 
+/// Applying is paused while this many slots of idle nodes are freed.
+const VACATED_TOGETHER: usize = 4096;
+
 /// The lists and the nodes at the epoch that a step reads.
 struct Source {
     progress: Progress,
@@ -251,7 +254,15 @@ impl Replica {
         let readable =
             Readable::new(in_use.epochs.up_to(epoch), &source.nodes.timeline, &self.schema);
         let idle = source.nodes.idle(&readable, epoch);
-        source.nodes.drop_idle(&idle, &readable, epoch);
+        // A node that only seems idle must not be dropped, since its rows would go with it.
+        if !idle.is_empty() {
+            self.check_nodes(&source.nodes, &mut |_| ())?;
+        }
+        for slots in idle.chunks(VACATED_TOGETHER) {
+            let _applier = self.applier.lock();
+            source.nodes.vacate(slots);
+        }
+        source.nodes.forget_idle(&readable, epoch);
         self.rows.forget(&idle);
         let mut applier = self.applier.lock();
         applier.vacant.extend(idle.iter().rev());
@@ -264,6 +275,7 @@ impl Replica {
         nodes.timeline = nodes.timeline.keeping(&readable.epochs);
         let mut files = Vec::new();
         nodes.save(&self.next_files(epoch), &mut files, &mut |bytes| pacer.add(bytes))?;
+        self.check_nodes(&nodes, &mut |_| ())?;
         if nodes.drops_idle {
             // The files say when each node was last active, and epochs that were applied meanwhile have
             // changed that. A checkpoint must hold nothing of a later epoch than its own, since a

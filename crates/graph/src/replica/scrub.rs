@@ -8,13 +8,16 @@ use std::ops::Range;
 use super::Replica;
 use crate::lists::Lists;
 use crate::lists::tails::Filled;
+use crate::nodes::Nodes;
 use crate::{Damage, Epoch};
 
 impl Replica {
-    /// Checks the rows and the neighbor lists in memory for damage. `pace` is told each amount checked,
-    /// and may sleep.
+    /// Checks the rows, the nodes and the neighbor lists in memory for damage. `pace` is told each amount
+    /// checked, and may sleep.
     pub fn scrub_memory(&self, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
         self.rows.scrub(pace)?;
+        let nodes = self.state.load().nodes.clone();
+        self.check_nodes(&nodes, pace)?;
         // Stripes may be replaced while `pace` sleeps, so each is found by a slot, and none is held.
         let mut next = Some(0);
         while let Some(slot) = next {
@@ -29,6 +32,17 @@ impl Replica {
             pace(bytes);
         }
         Ok(())
+    }
+
+    /// Checks the tables of nodes. The caller must not hold the applier's lock.
+    pub(super) fn check_nodes(
+        &self,
+        nodes: &Nodes,
+        pace: &mut dyn FnMut(u64),
+    ) -> Result<(), Damage> {
+        let problem = "a table of nodes has changed in this machine's memory";
+        let is_intact = nodes.is_intact(&self.applier, pace);
+        is_intact.then_some(()).ok_or_else(|| Damage::new(&self.folder.dir, problem))
     }
 
     /// Checks a run of stripes, and their tails up to `epoch`. At that epoch the tails were filled as

@@ -262,7 +262,7 @@ impl Replicas {
         Ok(())
     }
 
-    /// Looks for rows and lists that have been corrupted in memory, and has their replicas repaired.
+    /// Looks for rows, nodes and lists that have been corrupted in memory, and has their replicas repaired.
     pub(super) async fn scrub_memory(self: Arc<Self>) {
         loop {
             sleep(SCRUB_REST).await;
