@@ -12,4 +12,5 @@ after the checkpoint's own. A restore that lost that epoch kept the replica, bec
 
 **Cost.** One more checkpoint in each round of compaction, in graphs that drop idle nodes.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the test and read the change. Activity is noted only under the lock that the added checkpoint takes, so that checkpoint covers all that the files
+can hold. It found no fault, and did not try it on real servers.

@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script, ran the test and read the change. It found no fault, and wrote no further variant.

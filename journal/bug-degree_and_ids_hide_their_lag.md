@@ -14,4 +14,4 @@ there is no warning.
 
 **Cost.** An unknown string id costs one more call.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script, ran the test, and read the client's calls for one that passes by the check. It found none. It wrote no further variant.

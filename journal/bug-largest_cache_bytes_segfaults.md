@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried eight sizes from 0 to 2^64 - 1, each with a read as of a time and with samples of two types of rows. None crashed.

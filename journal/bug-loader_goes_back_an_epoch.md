@@ -16,4 +16,6 @@ again too, since the node may have been created meanwhile.
 fetches every batch twice, and gains nothing from fetching ahead. So does the loader that fetches further ahead, of two that take turns on one connection. A
 second connection avoids both. `stats["refetches"]` counts them.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran two loaders of different depths and types of rows on one client, between its own writes, reads and snapshots, while another
+client wrote and a server was killed and restarted. No epoch went back, against new servers or old ones. PyG's loaders with workers still have this bug:
+see [their own file](bug-pyg_workers_miss_the_trainers_write.md).

@@ -14,4 +14,5 @@ the lists that lose an entry and subtracts those entries. The count no longer de
 **Cost.** Only in graphs with a window: 8 bytes for each node of a replica, two searches of a list in each epoch in which it loses entries, and one pass over the entries when a replica
 is opened. A jump of the clock over the whole window makes that epoch search every list. The times were not measured.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review compared `num_edges` with a sample of every list on three servers, after each of 25 writes with self-loops. The clock moved by steps from nothing to
+more than the window, and a server was restarted. The count was always exact. On the old servers it was wrong by 500 to 960.

@@ -12,4 +12,4 @@ from passing to a new node. Readers are safe, because a view keeps its nodes. So
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the test and read the change. It found no fault, and did not try it on real servers.

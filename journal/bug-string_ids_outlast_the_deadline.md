@@ -13,4 +13,4 @@ timeout.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script, where both calls ended after 2.0 s. It also tried timeouts from a billion seconds to infinity, which now pass through Python's deadline. It found no fault.

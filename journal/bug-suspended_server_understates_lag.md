@@ -15,4 +15,4 @@ beyond any program in that guest.
 
 **Cost.** Two more readings of a clock for each lag.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script, ran both tests, and read the change to each moment from which a lag is measured. It found no fault. It could not suspend a real machine.

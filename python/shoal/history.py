@@ -1,7 +1,10 @@
 """The name of a history, and what tells its epochs from those that a disk image has replaced."""
 
 import codecs
-from typing import Any
+from typing import Any, SupportsIndex
+
+# The version of pickle that `torch.save` writes. `pickle` and `copy` use later ones.
+TORCH_SAVE_PROTOCOL = 2
 
 
 class History(str):
@@ -23,15 +26,11 @@ class History(str):
         history.mark = mark
         return history
 
-    def __copy__(self) -> "History":
-        return self
-
-    def __deepcopy__(self, _: Any) -> "History":
-        return self
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        # A pickle holds the plain text, so that a checkpoint loads without this package. Of the
-        # functions that `torch.load` allows by default, only this one returns a string.
+    def __reduce_ex__(self, protocol: SupportsIndex) -> tuple[Any, ...]:
+        if int(protocol) > TORCH_SAVE_PROTOCOL:
+            return History, (self.mark,)
+        # `torch.load` refuses a checkpoint that holds an unknown class, so this one gets the plain
+        # text. Of the functions that it allows by default, only this one returns a string.
         return codecs.encode, (codecs.encode(self, "rot13"), "rot13")
 
 

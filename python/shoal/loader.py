@@ -14,7 +14,7 @@ from ._fetching import Fetcher, Loop
 from ._inputs import Nodes
 from ._links import Links, Pairs
 from ._plan import Job, Plan, Step
-from .errors import InvalidArgument
+from .errors import InvalidArgument, OtherHistory
 from .graph import Graph, Snapshot, live_graph
 from .results import LoaderBatch
 
@@ -83,7 +83,7 @@ class Loader:
         timeout: float | None = None,
         retry_for: float | None = None,
     ) -> None:
-        self._history = str(live_graph(graph).history)
+        self._live = live_graph(graph)
         self.graph, self.fanouts = graph, _checks.fanouts(fanouts)
         world_size = _checks.integer("world_size", world_size, 1, _checks.MAX_INT32)
         job = Job(_checks.integer("rank", rank, 0, world_size - 1), world_size)
@@ -169,13 +169,23 @@ class Loader:
 
     def state_dict(self) -> dict[str, Any]:
         """The loader's position, in plain values. One rank's state can be loaded on every rank."""
-        epoch = {"graph": self._history, "epoch": self.fetcher.min_epoch}
+        epoch = {"graph": self._live.history.mark, "epoch": self.fetcher.min_epoch}
         return {"version": STATE_VERSION, **self.plan.state(), **epoch}
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next loop resume at the first batch that had not been returned."""
         if not isinstance(state, Mapping) or state.get("version") != STATE_VERSION:
             raise InvalidArgument("this is not what state_dict() returns in this version of Shoal")
+        is_same_history = self._still_has(state["graph"])
         self.plan.restore(state)
-        if state["graph"] == self._history:
+        if is_same_history:
             self.fetcher.min_epoch = max(self.fetcher.min_epoch, state["epoch"])
+
+    def _still_has(self, mark: str) -> bool:
+        """Whether the graph has the epochs that it had when a state with this mark was saved."""
+        at = self.graph.epoch if isinstance(self.graph, Snapshot) else None
+        try:
+            self._live.snapshot(at, history=mark)
+        except OtherHistory:
+            return False
+        return True

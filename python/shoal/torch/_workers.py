@@ -16,8 +16,6 @@ from pathlib import Path
 from types import FrameType
 from typing import NamedTuple
 
-import torch
-
 from ..errors import InvalidArgument
 
 # How many of each worker's choices are kept. A worker is never ahead by more than the loader's
@@ -47,22 +45,20 @@ class Choices:
 
     def agree(self, newest: int) -> int:
         """The epoch that the batch which this worker is making must read."""
-        worker = torch.utils.data.get_worker_info()
-        assert worker is not None
-        pid, team, batch = os.getpid(), worker.seed - worker.id, _batch_number()
+        pid, (team, batch) = os.getpid(), _team_and_batch()
         with os.fdopen(os.open(self._path, os.O_RDWR | os.O_CREAT, 0o600), "r+") as file:
             fcntl.flock(file, fcntl.LOCK_EX)
             chosen = [Choice(*it) for it in json.loads(file.read() or "[]")]
             living = {it for it in {it.pid for it in chosen} if Path(f"/proc/{it}").exists()}
             own = [it for it in chosen if it.pid == pid]
-            loop = own[-1].loop + (batch <= own[-1].batch) if own else 0
             peers = [it for it in chosen if it.team == team and it.pid in living]
-            # Workers that have ended served earlier loops.
+            loop = own[-1].loop + (batch <= own[-1].batch) if own else 0
+            # This worker may have got no batch in some loops, and so not have counted them.
+            loop = max([loop, *(it.loop for it in peers)])
+            later = [it for it in peers if it.loop == loop and it.batch >= batch]
+            epoch = max([newest, *(it.epoch for it in chosen)])
+            epoch = min([epoch, *(it.epoch for it in later)])
             ended = [it for it in chosen if it.pid not in living]
-            before = [*ended, *(it for it in peers if (it.loop, it.batch) < (loop, batch))]
-            after = [it for it in peers if (it.loop, it.batch) >= (loop, batch)]
-            epoch = max([newest, *(it.epoch for it in before)])
-            epoch = min([epoch, *(it.epoch for it in after)])
             kept = [
                 *sorted(ended, key=lambda it: it.epoch)[-1:],
                 *(it for it in chosen if it.pid in living and it.pid != pid),
@@ -75,21 +71,24 @@ class Choices:
         return epoch
 
 
-def _batch_number() -> int:
-    """Where the batch that this worker is making stands in its loop.
+def _team_and_batch() -> tuple[int, int]:
+    """This worker's team, and where the batch that it is making stands in its loop.
 
-    PyTorch has no interface for this, so it is read from the function that runs the worker.
+    A team is known by the pipe that its batches go into. Its random seed would not do, since two
+    loaders may have the same. PyTorch has no interface for either, so they are read from the
+    function that runs the worker.
     """
     frame: FrameType | None = sys._getframe()
     while frame is not None and frame.f_code.co_name != "_worker_loop":
         frame = frame.f_back
-    number = frame and frame.f_locals.get("idx")
-    if not isinstance(number, int):
+    variables = frame.f_locals if frame else {}
+    number, pipe = variables.get("idx"), getattr(variables.get("data_queue"), "_writer", None)
+    if pipe is None or not isinstance(number, int):
         raise InvalidArgument(
             "with this version of PyTorch, workers cannot keep the epochs of a live graph in order:"
             " use shoal.torch.NeighborLoader, a snapshot, or num_workers=0"
         )
-    return number
+    return os.fstat(pipe.fileno()).st_ino, number
 
 
 def _remove(path: str, owner: int) -> None:

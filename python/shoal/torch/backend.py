@@ -169,17 +169,17 @@ class NeighborSampler(BaseSampler):  # type: ignore[misc]
             raise InvalidArgument("neg_sampling needs ids to draw from: pass negatives=")
         return self._negatives[torch.randint(len(self._negatives), (count,))]
 
-    def _reader(self) -> Graph | Snapshot:
+    def _reader(self, seeds: torch.Tensor) -> Graph | Snapshot:
         """What the next batch is read from. Workers must keep the live graph's epochs in order."""
         if isinstance(self.graph, Snapshot) or torch.utils.data.get_worker_info() is None:
             return self.graph
-        newest = self.graph.snapshot()
-        epoch = self._choices.agree(newest.epoch)
-        return newest if epoch == newest.epoch else self.graph.snapshot(epoch)
+        # Unlike taking a snapshot, this waits for seeds that another client has only just created.
+        self.graph.owner(seeds)
+        return self.graph.snapshot(self._choices.agree(self.graph._client.seen()))
 
     def _sample(self, seeds: torch.Tensor, metadata: tuple[Any, ...]) -> SamplerOutput:
         seed = int(torch.randint(2**63 - 1, ()))
-        batch = self._reader().sample(seeds, self.num_neighbors, seed, features=False)
+        batch = self._reader(seeds).sample(seeds, self.num_neighbors, seed, features=False)
         row, col = torch.from_numpy(batch.edge_index)
         output = _Output(
             node=torch.from_numpy(batch.n_id),

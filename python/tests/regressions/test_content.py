@@ -102,6 +102,11 @@ def test_a_saved_epoch_that_a_disk_image_took_back_is_refused(servers, restarts)
     lost = [ack, graph.features([7]), graph.sample([7], [2]), cluster.connect().snapshot("lost")]
     lost += list(shoal.Loader(graph, [2], input_nodes=[7]))
     saved = [it.history for it in lost] + [json.loads(json.dumps(it.history.mark)) for it in lost]
+    saved += [pickle.loads(pickle.dumps(it)) for it in (ack.history, lost[1].history)]
+    loader = shoal.Loader(graph, [2], input_nodes=[7, 7])
+    next(iter(loader))
+    state = json.loads(json.dumps(loader.state_dict()))
+    saved.append(state["graph"])
 
     cluster.kill(*cluster.all)
     graph = cluster.up().connect()
@@ -114,6 +119,10 @@ def test_a_saved_epoch_that_a_disk_image_took_back_is_refused(servers, restarts)
         put_back_image(cluster.folder / f"image-{server}", cluster.data(server))
     graph = cluster.up().connect()
     assert graph.history == kept.history, "the servers noticed, so this was no image"
+    # A loader that resumes does not wait for the epoch that was lost.
+    loader = shoal.Loader(graph, [2], input_nodes=[7, 7])
+    loader.load_state_dict(state)
+    assert [batch.x[0, 0] for batch in loader] == [1]
     for _ in range(4):  # The new epochs are at first short of the lost one, and then pass it.
         for history in saved:
             with pytest.raises(shoal.OtherHistory):
@@ -129,7 +138,8 @@ def test_a_history_is_saved_as_its_plain_text():
     history, file = shoal.History("00000000abcdef12.3.9f.40"), io.BytesIO()
     torch.save({"history": history}, file)
     file.seek(0)
-    copies = [pickle.loads(pickle.dumps(history)), json.loads(json.dumps(history)), f"{history}"]
+    copies = [pickle.loads(pickle.dumps(history, 2)), json.loads(json.dumps(history)), f"{history}"]
     for it in [*copies, torch.load(file, weights_only=True)["history"]]:
         assert (type(it), it, hash(it)) == (str, "00000000abcdef12", hash(history))
-    assert copy.deepcopy(history).mark == history.mark
+    for it in (copy.deepcopy(history), pickle.loads(pickle.dumps(history))):
+        assert (it, hash(it), it.mark) == ("00000000abcdef12", hash(history), history.mark)

@@ -146,6 +146,43 @@ def test_pygs_workers_hand_over_their_epochs_in_order(servers, persistent):
     assert len(set(epochs)) > 8
 
 
+def pygs_loader(graph, node_sampler, **options):
+    stores = FeatureStore(graph), GraphStore(graph)
+    return NodeLoader(stores, node_sampler, torch.arange(8), num_workers=2, **options)
+
+
+def test_pygs_loaders_that_share_a_sampler_and_a_seed_do_not_go_back(servers):
+    cluster = servers(1).up().load()
+    graph, writer, epochs = cluster.connect(), cluster.connect(), []
+    sampler = NeighborSampler(graph, [2])
+    training, validation = (
+        pygs_loader(graph, sampler, persistent_workers=True, generator=generator.manual_seed(0))
+        for generator in (torch.Generator(), torch.Generator())
+    )
+    for loader in (training, training, validation, training, validation):
+        epochs += [int(data.epoch) for data in loader]
+        writer.write(src=[1], dst=[2])
+    assert epochs == sorted(epochs)
+    assert epochs[0] < epochs[-1]
+
+
+def test_a_worker_that_had_no_batch_in_one_loop_does_not_go_back_in_the_next(servers):
+    cluster = servers(1).up().load()
+    graph, writer, epochs, positions = cluster.connect(), cluster.connect(), [], []
+
+    class LateSampler(NeighborSampler):
+        def sample_from_nodes(self, index):
+            time.sleep(2 * torch.utils.data.get_worker_info().id)
+            return super().sample_from_nodes(index)
+
+    loader = pygs_loader(graph, LateSampler(graph, [2]), sampler=positions, persistent_workers=True)
+    for batches in (1, 1, 2):
+        positions[:] = range(batches)
+        epochs += [int(data.epoch) for data in loader]
+        writer.write(src=[1], dst=[2])
+    assert epochs == sorted(epochs)
+
+
 class Suspension:
     """Makes a process's monotonic clock fall behind, as it does while its machine is suspended."""
 
