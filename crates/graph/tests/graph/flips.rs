@@ -143,3 +143,24 @@ fn a_flip_in_the_time_that_a_node_was_active_is_found_and_is_not_saved() {
 fn a_flip_in_the_clock_of_an_epoch_is_found_and_is_not_saved() {
     assert_a_flip_in_the_nodes_is_found(7, false, |_, clock, time| *clock = time);
 }
+
+#[test]
+fn nodes_that_come_and_go_during_a_scrub_are_not_damage() {
+    let Pair { replica, mut model, mut random, dir: _dir } =
+        Pair::new(timed_schema(Some(30), true), &[2; 300], 8);
+    std::thread::scope(|scope| {
+        let applier = scope.spawn(|| {
+            for epoch in (2..42).map(Epoch) {
+                let part = model.part(&mut random, 100, 100, 200);
+                model.apply(epoch, &part);
+                replica.apply_at(epoch, model.clock(epoch), [&part]).unwrap();
+                replica.retain(epoch, &[]);
+                replica.compact_fully(&mut |_| ()).unwrap();
+            }
+        });
+        while !applier.is_finished() {
+            replica.scrub_memory(&mut |_| ()).unwrap();
+        }
+    });
+    assert!(replica.stats().nodes < 40 * 100, "few nodes were dropped");
+}
