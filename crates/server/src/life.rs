@@ -154,7 +154,7 @@ impl Server {
         tasks.spawn(steward.run());
 
         let proposer = Proposer::new(mirror.clone(), peers.clone(), member.clone(), &address);
-        let (vitals, restoring, serving) = Default::default();
+        let (vitals, restoring, deciding, serving) = Default::default();
         let server = Arc::new(Self {
             address,
             zone: config.zone.clone(),
@@ -166,9 +166,11 @@ impl Server {
             vitals,
             contacts,
             restoring,
+            deciding,
             serving,
         });
         tasks.spawn(server.clone().call_the_roll());
+        tasks.spawn(server.clone().watch_seal());
         tasks.spawn(server.clone().remember_roster());
         tasks.spawn(server.clone().remember_version());
         tasks.spawn(server.clone().take_vitals());

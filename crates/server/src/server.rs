@@ -26,6 +26,8 @@ pub(crate) struct Server {
     /// This is notified once `shoal restore` has chosen this server's copy of the catalog to begin the
     /// new history from.
     pub restoring: Notify,
+    /// This is locked while this server is making a restore, from before it seals the others' holds.
+    pub deciding: tokio::sync::Mutex<()>,
     /// This is set once the catalog has let this process start.
     pub serving: OnceLock<Serving>,
 }

@@ -37,9 +37,16 @@ class IoErrors:
 
     def fail(self, server, call, pattern, once=False):
         """Fails one of `CALLS` on paths that match a shell pattern, in which `*` matches `/`."""
+        self._add(server, call, f"{'once' if once else 'always'} {pattern}\n")
+
+    def pause_at(self, server, call, pattern):
+        """Pauses the server just before its next such call, which is listed among the `failed`."""
+        self._add(server, call, f"pause {pattern}\n")
+
+    def _add(self, server, call, rule):
         assert call in self.CALLS
         draft = self._rules[server] / "draft"
-        draft.write_text(f"{'once' if once else 'always'} {pattern}\n")
+        draft.write_text(rule)
         draft.rename(self._rules[server] / call)
 
     def failed(self, server):

@@ -1,7 +1,8 @@
 /* A library for LD_PRELOAD that makes chosen calls on files fail with EIO.
  *
  * The file $IO_ERRORS/CALL holds "always PATTERN" or "once PATTERN". A rule that holds once deletes its
- * file when it is used. Each call that fails is added to the file $IO_ERRORS/failed. */
+ * file when it is used. Each call that fails is added to the file $IO_ERRORS/failed. "pause PATTERN" holds
+ * once too, but stops the process, and lets the call succeed when the process is continued. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -9,6 +10,7 @@
 #include <fcntl.h>
 #include <fnmatch.h>
 #include <limits.h>
+#include <signal.h>
 #include <stdarg.h>
 #include <stdio.h>
 #include <stdlib.h>
@@ -42,6 +44,10 @@ static int fails(const char *call, const char *path, int fd) {
     if (record) {
         fprintf(record, "%s %s\n", call, path);
         fclose(record);
+    }
+    if (is_hit && strcmp(how, "pause") == 0) {
+        raise(SIGSTOP);
+        is_hit = 0;
     }
     errno = is_hit ? EIO : errno_before;
     return is_hit;

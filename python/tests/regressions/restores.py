@@ -64,9 +64,8 @@ def numbers(cluster, status):
 
 
 def contents(folder, pattern="**/*"):
-    """A hash of each file that matches, but for those of a copy that is still being made."""
+    """A hash of each file that matches, under the folder of a stopped server."""
     files = (path for path in folder.glob(pattern) if path.is_file())
-    files = (path for path in files if path.parent.name not in ("copy", "mend"))
     return {hashlib.sha256(path.read_bytes()).digest(): path for path in files}
 
 

@@ -65,8 +65,12 @@ class Story:
     def settle(self):
         def is_settled():
             status = self.cluster.status()
-            seats = len(status["catalog"]["members"])
-            return status["healthy"] and len(status["servers"]) == len(self.running) and seats >= 3
+            if not (status and status["healthy"]):
+                return False
+            # With a seat yet to be filled, the victims might not be a majority when they die.
+            number = numbers(self.cluster, status)
+            seated = {number.get(id) for id in status["catalog"]["members"]} & self.running
+            return set(number.values()) == self.running and len(seated) == min(5, len(number))
 
         eventually(is_settled)
 

@@ -327,7 +327,7 @@ OPERATIONS = [
     ("write", "*/next/catalog/*"),
     ("sync", "*/next/catalog"),
     ("rename", "*/identity*"),
-    ("stat", "*/graphs"),
+    ("stat", "*/roster"),
     ("link", "*"),
     ("sync", "*/lost-*"),
     ("rename", "*/lost-*"),

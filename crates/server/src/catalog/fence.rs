@@ -13,21 +13,18 @@
 
 use std::io;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{State, States};
 use shoal_protocol::proto::Envelope;
 use tokio::sync::watch;
-use tokio::time::Instant;
 use tonic::Status;
 
-use super::Peers;
 use super::moment::Moment;
 use super::wire::{self, Newest, STALE};
+use super::{Hold, Peers};
 
 /// What a Raft message says about its sender's history.
 #[derive(Serialize, Deserialize)]
@@ -60,40 +57,6 @@ impl Past {
     /// The error with which a message of another history is answered.
     pub fn refusal(&self) -> Status {
         Status::aborted("the two servers hold different histories of the catalog")
-    }
-}
-
-/// Keeps a member out of its group while a restore chooses a log, so that no log grows meanwhile. It
-/// ends by itself unless it is renewed, in case the server that runs the restore has died. Clones share
-/// it.
-#[derive(Clone, Default)]
-pub(crate) struct Hold(Arc<Mutex<Option<(u64, Instant)>>>);
-
-impl Hold {
-    /// How long a hold lasts.
-    pub const LEASE: Duration = Duration::from_secs(5);
-
-    /// Begins or renews the hold of the restore with this random number. It fails if another has one.
-    pub fn take(&self, restore: u64) -> bool {
-        let (mut hold, now) = (self.0.lock(), Instant::now());
-        let is_free = hold.is_none_or(|(holder, until)| holder == restore || until <= now);
-        if is_free {
-            *hold = Some((restore, now + Self::LEASE));
-        }
-        is_free
-    }
-
-    pub fn release(&self, restore: u64) {
-        self.0.lock().take_if(|(holder, _)| *holder == restore);
-    }
-
-    /// The restore that holds this member, if any.
-    pub fn holder(&self) -> Option<u64> {
-        self.0.lock().filter(|&(_, until)| Instant::now() < until).map(|(holder, _)| holder)
-    }
-
-    pub(super) fn check(&self) -> Result<(), Status> {
-        self.holder().map_or(Ok(()), |_| Err(Status::unavailable("a restore is under way")))
     }
 }
 

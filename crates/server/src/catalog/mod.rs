@@ -14,6 +14,7 @@ mod agreement;
 mod committer;
 mod feed;
 mod fence;
+mod hold;
 mod machine;
 mod member;
 mod mirror;
@@ -24,7 +25,8 @@ pub(crate) mod steward;
 pub(crate) mod wire;
 
 pub(crate) use feed::Feeder;
-pub(crate) use fence::{Hold, Past};
+pub(crate) use fence::Past;
+pub(crate) use hold::Hold;
 pub(crate) use member::Member;
 pub(crate) use mirror::Mirror;
 pub(crate) use peers::Peers;

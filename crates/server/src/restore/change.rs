@@ -2,8 +2,9 @@
 //!
 //! First it sets the old history aside, in a folder `lost-*` that is a whole data folder by itself. That
 //! is made of hard links, so it is quick and at first takes no room. The files of replicas, the stored
-//! parts and the catalog's files are never changed by a later process, but only replaced or deleted. So
-//! whatever the new history does, the old one can be brought back. Only an operator deletes that folder.
+//! parts and the catalog's files are never changed by a later process, but only replaced or deleted.
+//! Unfinished work is the exception, so the new history starts without it. Whatever that history does,
+//! the old one can therefore be brought back. Only an operator deletes that folder.
 
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
@@ -12,6 +13,7 @@ use std::path::Path;
 use shoal_replication::durable::sync_parent;
 
 use crate::folder::{ClusterIdentity, DataFolder, Former, Pending};
+use crate::graph_folders::GraphFolders;
 
 const KEPT_PREFIX: &str = "lost-";
 
@@ -57,6 +59,8 @@ pub(crate) fn complete(
     if !charter.is_related_to(&former.charter) {
         folder.forget_version()?;
     }
+    let graphs = GraphFolders::new(folder.path());
+    graphs.list()?.into_iter().try_for_each(|graph| unlink_unfinished(&graphs.of(graph)))?;
     match pending {
         Pending::Discard => remove(&folder.catalog())?,
         Pending::Refound if has_next => {
@@ -66,7 +70,9 @@ pub(crate) fn complete(
         Pending::Refound => {}
     }
     sync_parent(&folder.catalog())?;
-    next.parent().map_or(Ok(()), remove)?;
+    remove(&next)?;
+    // This fails if the folder holds anything else, which would not be the server's.
+    next.parent().map(fs::remove_dir);
     folder.claim(address, charter, None).map(|()| charter.clone())
 }
 
@@ -88,7 +94,14 @@ fn set_aside(
     let draft = kept.with_extension("draft");
     remove(&draft)?;
     fs::create_dir(&draft)?;
-    for name in ["catalog", "graphs", "roster", "version"] {
+    let (graphs, kept_graphs) = (GraphFolders::new(folder.path()), GraphFolders::new(&draft));
+    for graph in graphs.list()? {
+        let to = kept_graphs.of(graph);
+        to.parent().map_or(Ok(()), fs::create_dir_all)?;
+        link_all(&graphs.of(graph), true, &to)?;
+        sync_parent(&to)?;
+    }
+    for name in ["catalog", "roster", "version"] {
         let from = folder.path().join(name);
         match fs::metadata(&from) {
             Ok(found) => link_all(&from, found.is_dir(), &draft.join(name))?,
@@ -103,24 +116,16 @@ fn set_aside(
 }
 
 /// Gives a file, or every file under a folder, a second name.
-///
-/// Unfinished work is the exception, since a later process may write to it again. So the draft of a
-/// small file is copied, and a replica that is still being gathered from elsewhere is left out.
 fn link_all(from: &Path, is_folder: bool, to: &Path) -> io::Result<()> {
-    let copy = || fs::copy(from, to).and_then(|_| File::open(to)?.sync_all());
-    if !is_folder && from.extension().is_some_and(|it| it == "draft" || it == "new") {
-        return copy();
-    }
     if !is_folder {
         let cannot_link =
             [ErrorKind::CrossesDevices, ErrorKind::PermissionDenied, ErrorKind::Unsupported];
         return match fs::hard_link(from, to) {
-            Err(error) if cannot_link.contains(&error.kind()) => copy(),
+            Err(error) if cannot_link.contains(&error.kind()) => {
+                fs::copy(from, to).and_then(|_| File::open(to)?.sync_all())
+            }
             linked => linked,
         };
-    }
-    if ["upload", "copy", "mend"].iter().any(|name| from.ends_with(name)) {
-        return Ok(());
     }
     fs::create_dir(to)?;
     for entry in fs::read_dir(from)? {
@@ -128,6 +133,24 @@ fn link_all(from: &Path, is_folder: bool, to: &Path) -> io::Result<()> {
         link_all(&entry.path(), entry.file_type()?.is_dir(), &to.join(entry.file_name()))?;
     }
     File::open(to)?.sync_all()
+}
+
+/// Takes out of a graph's folder the files that a later process would write to again: the drafts of small
+/// files, and the replicas that were still being gathered. They stay among the files that are kept.
+fn unlink_unfinished(dir: &Path) -> io::Result<()> {
+    for entry in fs::read_dir(dir)? {
+        let (entry, gathered) = (entry?, ["upload", "copy", "mend"]);
+        let path = entry.path();
+        match entry.file_type()?.is_dir() {
+            true if gathered.iter().any(|name| path.ends_with(name)) => remove(&path)?,
+            true => unlink_unfinished(&path)?,
+            false if path.extension().is_some_and(|it| it == "draft" || it == "new") => {
+                fs::remove_file(path)?;
+            }
+            false => {}
+        }
+    }
+    File::open(dir)?.sync_all()
 }
 
 /// Deletes a folder, if it exists.
@@ -179,15 +202,23 @@ mod tests {
     }
 
     #[test]
-    fn what_is_set_aside_does_not_change_when_a_draft_is_written_again() {
+    fn what_is_set_aside_does_not_change_when_unfinished_work_is_taken_up_again() {
         let dir = tempfile::tempdir().unwrap();
         let (folder, new, former) = changing(dir.path(), Pending::Discard);
-        let draft = Path::new("graphs/manifest.new");
-        fs::create_dir(dir.path().join("graphs")).unwrap();
-        fs::write(dir.path().join(draft), "old").unwrap();
+        let names = ["lineage.draft", "0/manifest.new", "copy/rows", "mend/rows", "upload/rows"];
+        let files = names.map(|name| Path::new("graphs/0000000000000001").join(name));
+        let write = |text| {
+            for path in files.iter().map(|file| dir.path().join(file)) {
+                fs::create_dir_all(path.parent().unwrap()).unwrap();
+                fs::write(path, text).unwrap();
+            }
+        };
+        write("old");
         complete(&folder, ADDRESS, &new).unwrap();
-        fs::write(dir.path().join(draft), "new").unwrap();
-        assert_eq!(fs::read(dir.path().join(former.kept_in).join(draft)).unwrap(), b"old");
+        write("new");
+        for file in &files {
+            assert_eq!(fs::read(dir.path().join(&former.kept_in).join(file)).unwrap(), b"old");
+        }
     }
 
     #[test]

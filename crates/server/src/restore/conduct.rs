@@ -149,9 +149,7 @@ impl Attempt<'_> {
             let new = heard_of.into_iter().filter(|address| asked.insert(address.clone()));
             calls.extend(new.map(async |address| (self.account_of(&address).await, address)));
             let Some((account, address)) = calls.next().await else { break };
-            let account = account.map_err(|why| {
-                format!("{why}. Mend that, or stop that server to restore without what it holds")
-            })?;
+            let account = account?;
             heard_of = account.as_ref().map(|it| it.known.clone()).unwrap_or_default();
             match account {
                 Some(account) => drop(accounts.insert(account.address.clone(), account)),
@@ -168,16 +166,19 @@ impl Attempt<'_> {
         if !self.answers(address).await {
             return Ok(None);
         }
+        let with_remedy =
+            |why| format!("{why}. Mend that, or stop that server to restore without what it holds");
         let account = async {
             if let Err(why) = self.hold(address).await? {
                 return Ok(Err(why));
             }
-            self.server.ask_step(address, Step::Account, READING).await
+            let account = self.server.ask_step(address, Step::Account, READING).await?;
+            Ok::<_, String>(account.map_err(with_remedy))
         };
         match account.await {
             Ok(account) => account.map(Some),
             Err(why) if self.answers(address).await => {
-                Err(format!("{why}; it may run an earlier release"))
+                Err(with_remedy(format!("{why}; it may run an earlier release")))
             }
             Err(_) => Ok(None),
         }
@@ -206,7 +207,7 @@ impl Attempt<'_> {
         loop {
             sleep(RENEWAL).await;
             let held = self.held.lock().clone();
-            self.tell(&held, || Step::Hold(restore)).await;
+            self.tell(&held, || Step::Renew(restore)).await;
         }
     }
 

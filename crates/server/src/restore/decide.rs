@@ -1,8 +1,9 @@
 //! The part of a restore that falls to the server with the longest log.
 //!
-//! It writes the new Raft group's files beside the old ones, which changes nothing yet. The restore is
-//! made in one step, when the folder's identity is replaced. If that step fails it is undone, so that a
-//! restore which was reported as failed is not carried out at some later start.
+//! It writes the new Raft group's files beside the old ones, which changes nothing yet. Then it seals the
+//! [`Hold`] on each server, which shows that no log has grown since it was read, and sees to it that none
+//! will. The restore is made in one step, when the folder's identity is replaced. If that step fails it
+//! is undone, so that a restore which was reported as failed is not carried out at some later start.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -14,11 +15,12 @@ use shoal_replication::Folder;
 use shoal_types::GraphId;
 use tokio::task::spawn_blocking;
 
-use super::Step;
 use super::change::remove;
 use super::choice::{Choice, Findings, GraphOutcome, Stock};
 use super::conduct::READING;
 use super::survey::PAGE_PARTS;
+use super::{INTERRUPTED, Step};
+use crate::catalog::Hold;
 use crate::folder::{ClusterIdentity, Former, Pending};
 use crate::replicas::Inventory;
 use crate::server::Server;
@@ -73,7 +75,7 @@ impl Server {
             Ok::<_, String>(stocks)
         });
         let stocks = Vec::from_iter(try_join_all(stocks).await?.into_iter().flatten());
-        let answering = brief.servers.into_iter().map(|(address, _)| address).collect();
+        let answering = brief.servers.iter().map(|(address, _)| address.clone()).collect();
         let is_running = brief.works && brief.restore.is_none();
         let (found, cluster) = (Findings { answering, stocks, is_running }, charter.cluster);
         let choose = move || Choice::make(log, &found, cluster);
@@ -84,16 +86,19 @@ impl Server {
         };
 
         let cannot_write = |error: io::Error| format!("it cannot write to its folder: {error}");
-        let is_in_charge = || {
-            let is_idle = self.folder.pending().map_err(|error| error.to_string())?.is_none();
-            let holds = is_idle && self.member.hold().holder() == Some(restore);
-            holds.then_some(()).ok_or_else(|| "the restore was interrupted; try again".to_owned())
-        };
-        is_in_charge()?;
+        let _deciding = self.deciding.lock().await;
+        let is_idle = self.folder.pending().map_err(|error| error.to_string())?.is_none();
+        if !is_idle || !self.member.hold().renew(restore) {
+            return Err(INTERRUPTED.to_owned());
+        }
         let next = self.folder.next_catalog();
         let disk = remove(&next).and_then(|()| Folder::open(&next)).map_err(cannot_write)?;
         log.refound(disk, &self.address, entries).await.map_err(cannot_write)?;
-        is_in_charge()?;
+        let seals = brief.servers.iter().map(async |(address, _)| {
+            let seal = Step::Seal(restore, self.address.clone());
+            self.ask_step::<()>(address, seal, Hold::LEASE).await?
+        });
+        try_join_all(seals).await?;
         let made = self.change_identity(old, charter).map_err(cannot_write)?;
         if let Made::Yes(_) = made {
             for GraphOutcome { name, epoch, .. } in &graphs {
@@ -101,6 +106,16 @@ impl Server {
             }
         }
         Ok(Decision { graphs, unknown_graphs, made })
+    }
+
+    /// Whether this server is certain to stay in its history, as far as the restores go that have sealed
+    /// a hold. Once it has started again in a new one, it does not answer those who are in the old.
+    pub(super) async fn is_unmade(&self) -> Result<bool, String> {
+        let _deciding = self.deciding.lock().await;
+        match self.folder.pending() {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
+            pending => Ok(pending.map_err(|error| error.to_string())?.is_none()),
+        }
     }
 
     async fn inventory_of(&self, address: &str, graph: GraphId) -> Result<Inventory, String> {

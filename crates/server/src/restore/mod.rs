@@ -20,6 +20,7 @@ mod decide;
 mod survey;
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,13 +44,22 @@ const FOLLOWING: Duration = Duration::from_secs(3);
 /// The delay before the process is replaced, so that the answer to `shoal restore` can be sent.
 const FAREWELL: Duration = Duration::from_millis(200);
 
+/// How often a server whose hold is sealed asks whether the restore has failed.
+const SEAL_POLL: Duration = Duration::from_secs(1);
+const INTERRUPTED: &str = "the restore was interrupted; try again";
+
 /// What one server asks of another during a restore. A restore is named by a random number. Each
 /// answer is a `Result`, whose error is a sentence about the server that gave it.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Step {
     /// Keeps the server's member out of its Raft group for a while. The answer is `()`.
     Hold(u64),
-    /// Ends that, since the restore has failed. The answer is `()`.
+    /// Extends that, unless it has ended. The answer is `()`.
+    Renew(u64),
+    /// Makes that last until the outcome is known to the server at this address, which is about to make
+    /// the restore. The answer is `()`.
+    Seal(u64, String),
+    /// Ends the hold, since the restore has failed. The answer is `()`.
     Release(u64),
     /// The answer is an [`Account`](survey::Account).
     Account,
@@ -59,6 +69,8 @@ pub(crate) enum Step {
     /// Asks the server with the longest log to plan the restore, and perhaps to make it. The answer is a
     /// [`Decision`](decide::Decision).
     Decide(Brief),
+    /// Asks whether the server has left a restore unmade. The answer is a `bool`.
+    IsUnmade,
     /// Says that the restore is made, and gives the cluster's new identity. The answer is `()`.
     Follow(u64, ClusterIdentity),
 }
@@ -70,23 +82,26 @@ impl Server {
     }
 
     pub(crate) async fn take_step(&self, step: Step) -> Bytes {
-        let done = Ok::<(), String>(());
+        let (hold, done) = (self.member.hold(), Ok::<(), String>(()));
+        let done_if = |is_done: bool, why: &str| wire::encode(&is_done.then_some(()).ok_or(why));
         match step {
-            Step::Hold(restore) if self.member.hold().take(restore) => wire::encode(&done),
-            Step::Hold(_) => wire::encode(&Err::<(), _>("another restore is under way")),
+            Step::Hold(restore) => done_if(hold.take(restore), "another restore is under way"),
+            Step::Renew(restore) => done_if(hold.renew(restore), INTERRUPTED),
+            Step::Seal(restore, maker) => done_if(hold.seal(restore, maker), INTERRUPTED),
             Step::Release(restore) => {
-                self.member.hold().release(restore);
+                hold.release(restore);
                 wire::encode(&done)
             }
             Step::Account => wire::encode(&self.account().await),
             Step::Inventory(graph, skip) => wire::encode(&self.inventory(graph, skip).await),
             Step::Decide(brief) => wire::encode(&self.decide(brief).await),
+            Step::IsUnmade => wire::encode(&self.is_unmade().await),
             Step::Follow(restore, charter) => {
                 match self.peers.charter() {
                     Some(own) if charter.succeeds(own) => self.peers.leave_for(charter),
                     Some(_) => {}
                     // A server with an empty folder has no history to leave.
-                    None => self.member.hold().release(restore),
+                    None => hold.release(restore),
                 }
                 wire::encode(&done)
             }
@@ -105,6 +120,27 @@ impl Server {
             Ok(Ok(answer)) => Ok(answer.map_err(|why| format!("{address}: {why}"))),
             Ok(Err(unanswered)) => Err(unanswered.to_string()),
             Err(_) => Err(format!("{address}: it did not answer in {patience:?}")),
+        }
+    }
+
+    /// Releases a sealed hold if the server that was to make the restore says that it has not, for ever.
+    /// If it has, this server learns of that like any other that was not told.
+    pub(crate) async fn watch_seal(self: Arc<Self>) {
+        let mut last = None;
+        loop {
+            sleep(SEAL_POLL).await;
+            let seal = self.member.hold().sealed_by();
+            // A restore that goes well is over before its seal is seen twice.
+            if let Some((restore, maker)) = seal.as_ref().filter(|_| seal == last) {
+                match self.ask_step(maker, Step::IsUnmade, SEAL_POLL).await {
+                    Ok(Ok(true)) => self.member.hold().release(*restore),
+                    _ => tracing::warn!(
+                        "waiting to learn whether {maker} has made a restore: start that server, or \
+                         if it is lost, run `shoal restore` again"
+                    ),
+                }
+            }
+            last = seal;
         }
     }
 

@@ -1,0 +1,115 @@
+//! Keeps a member out of its Raft group during a restore, so that no log grows meanwhile.
+//!
+//! While the restore only looks, the hold is a *lease*. That ends by itself unless it is renewed, in case
+//! the server that runs the restore has died. Just before the restore is made, the hold is *sealed*, and
+//! then no time ends it. The server that makes the restore may be away for long and come back with it
+//! made, and whatever the old group had acknowledged meanwhile would be lost.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::time::Instant;
+use tonic::Status;
+
+/// A restore is named by its random number. Clones share the hold.
+#[derive(Clone, Default)]
+pub(crate) struct Hold(Arc<Mutex<Holders>>);
+
+#[derive(Default)]
+struct Holders {
+    /// The restore that has the lease, and when that ends.
+    lease: Option<(u64, Instant)>,
+    /// The restore that has sealed the hold, and the address of the server that makes it.
+    seal: Option<(u64, String)>,
+}
+
+impl Holders {
+    fn lessee(&self) -> Option<u64> {
+        self.lease.filter(|&(_, until)| Instant::now() < until).map(|(restore, _)| restore)
+    }
+}
+
+impl Hold {
+    /// How long a lease lasts.
+    pub const LEASE: Duration = Duration::from_secs(5);
+
+    /// Begins a lease. It fails if another restore has one. A seal is no obstacle, so that the cluster
+    /// can be restored without a server that was lost as it made a restore.
+    pub fn take(&self, restore: u64) -> bool {
+        let mut holders = self.0.lock();
+        let is_free = holders.lessee().is_none_or(|lessee| lessee == restore);
+        if is_free {
+            holders.lease = Some((restore, Instant::now() + Self::LEASE));
+        }
+        is_free
+    }
+
+    /// Extends a lease. It fails if that has ended, since the log may have grown since.
+    pub fn renew(&self, restore: u64) -> bool {
+        let mut holders = self.0.lock();
+        let has_lasted = holders.lessee() == Some(restore);
+        if has_lasted {
+            holders.lease = Some((restore, Instant::now() + Self::LEASE));
+        }
+        has_lasted
+    }
+
+    /// Holds the member until it is released. It fails if the restore's lease has ended.
+    pub fn seal(&self, restore: u64, maker: String) -> bool {
+        let mut holders = self.0.lock();
+        let has_lasted = holders.lessee() == Some(restore);
+        if has_lasted {
+            holders.seal = Some((restore, maker));
+        }
+        has_lasted
+    }
+
+    /// The restore that has sealed the hold, and the address of the server that makes it.
+    pub fn sealed_by(&self) -> Option<(u64, String)> {
+        self.0.lock().seal.clone()
+    }
+
+    pub fn release(&self, restore: u64) {
+        let mut holders = self.0.lock();
+        holders.lease.take_if(|(holder, _)| *holder == restore);
+        holders.seal.take_if(|(holder, _)| *holder == restore);
+    }
+
+    /// Fails while the member is held.
+    pub(super) fn check(&self) -> Result<(), Status> {
+        let holders = self.0.lock();
+        match holders.lessee().is_some() || holders.seal.is_some() {
+            true => Err(Status::unavailable("a restore is under way")),
+            false => Ok(()),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use tokio::time::sleep;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_lease_that_has_ended_can_be_neither_renewed_nor_sealed() {
+        let hold = Hold::default();
+        assert!(hold.take(1) && !hold.take(2));
+        sleep(Hold::LEASE).await;
+        assert!(!hold.renew(1) && !hold.seal(1, "server:1".into()));
+        assert!(hold.check().is_ok());
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_seal_outlasts_its_lease_and_another_restore_that_fails() {
+        let hold = Hold::default();
+        assert!(hold.take(1) && hold.seal(1, "server:1".into()));
+        sleep(Hold::LEASE).await;
+        assert!(hold.take(2));
+        hold.release(2);
+        assert!(hold.check().is_err());
+        hold.release(1);
+        assert!(hold.check().is_ok());
+    }
+}
