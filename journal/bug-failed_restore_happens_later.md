@@ -12,4 +12,4 @@
 
 **Cost.** `identity` has a new optional field while a change of history is pending.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review paused and killed the chosen server, the command, and all servers at once, at ten steps of a restore. It found that a restore whose outcome was not known still rolled back a cluster that had gone on, which is now fixed (see bug-interrupted_restore_loses_later_writes.md). One case remains and cannot be told from a restore that succeeded: the chosen server dies just after making it, and a majority that it never reached comes back and takes writes. The command then says that the outcome is not known, and those writes end up in `lost-*`.

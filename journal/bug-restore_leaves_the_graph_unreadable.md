@@ -12,4 +12,4 @@
 
 **Cost.** Members hold up to a minute more of the Raft log. A graph cannot go back past the snapshot, since the catalog keeps no earlier bookmarks. The restore then names the partitions.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review lost the parts of a graph with string ids, and then those of its hidden graph, beside a second such graph. Each had exactly the writes up to its printed epoch, and took the others again.

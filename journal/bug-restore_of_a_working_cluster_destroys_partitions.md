@@ -12,4 +12,4 @@
 
 **Cost.** Every restore now restarts the servers, also on a healthy cluster. Writes stop while it surveys.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran two restores at once and in a row, and 283 dry runs under heavy writes, which restarted nothing and gave no false warning. It found that the lease could end as the restore was made, so that the old group acknowledged writes again. The hold is now sealed first (see bug-interrupted_restore_loses_later_writes.md).

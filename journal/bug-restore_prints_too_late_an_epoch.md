@@ -12,4 +12,4 @@
 
 **Cost.** The output has one line for each graph.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review compared the printed epochs with the acknowledged writes for two graphs with string ids, and in about fifty random disasters. It found no difference.

@@ -12,4 +12,4 @@
 
 **Cost.** Parts, the log of epochs and files that compaction has replaced stay one to two minutes longer. With a shorter retention time that is the bound, and a disk that is short of space keeps nothing extra.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review let 65 idle seconds pass between the last write and the disaster, and the partition was again unusable, although the log ended seconds before that write. While a server is away, a checkpoint's age is now counted to the last write (the same test, with `idle_seconds`). On disks of 256 MiB to 1 GiB, with rows rewritten for two minutes and a retention of 10 s, no write was refused. The peak use was up to twice that of the last release, and the parts were gone 30 s after the last write in both. With the default retention, the extra space was given back as the disk ran short.

@@ -12,4 +12,4 @@
 
 **Cost.** A graph that is dropped while a server is down stays on its disk if that server last ran an earlier release, or misses more than 64 elections.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found a sibling: a restore deleted the user's own folder `next` in the data folder. It now deletes only `next/catalog`, and links only the graphs' own folders (test_restore_interrupted.py::test_a_restore_leaves_the_users_own_files_alone).

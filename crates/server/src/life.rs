@@ -149,8 +149,12 @@ impl Server {
             contacts: contacts.clone(),
         };
         let (founders, replace_after) = (founders.to_vec(), config.replace_after);
-        let steward =
-            Steward { member: member.clone(), peers: peers.clone(), founders, replace_after };
+        let steward = Steward {
+            member: member.clone(),
+            peers: peers.clone(),
+            founders: founders.clone(),
+            replace_after,
+        };
         tasks.spawn(steward.run());
 
         let proposer = Proposer::new(mirror.clone(), peers.clone(), member.clone(), &address);
@@ -165,6 +169,7 @@ impl Server {
             proposer,
             vitals,
             contacts,
+            founders,
             restoring,
             deciding,
             serving,

@@ -23,6 +23,8 @@ pub(crate) struct Server {
     pub vitals: Mutex<Vitals>,
     /// The other servers' addresses, from the command line and from the data folder.
     pub contacts: Vec<String>,
+    /// The cluster's founders, from the data folder or else from the command line.
+    pub founders: Vec<String>,
     /// This is notified once `shoal restore` has chosen this server's copy of the catalog to begin the
     /// new history from.
     pub restoring: Notify,

@@ -3,6 +3,7 @@
 import re
 import shutil
 import threading
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 
@@ -11,7 +12,7 @@ import pytest
 
 import shoal
 from cluster import eventually
-from hazards import IoErrors
+from hazards import IoErrors, flip_bit
 from restores import (
     assert_set_aside,
     await_plan,
@@ -133,6 +134,18 @@ def test_a_log_that_is_damaged_is_named(servers):
     assert f"may have had more: {cluster.addresses[1]}" in await_plan(cluster)
 
 
+def test_a_log_is_used_although_its_servers_identity_is_damaged(servers):
+    cluster = servers(3).up().load()
+    cluster.kill(1)
+    write_nodes(cluster.connect(), NODES)
+    cluster.kill(0, 2)
+    cluster.wipe(1, 2)
+    flip_bit(cluster.data(0) / "identity")
+    cluster.start(*cluster.all)
+    restore(cluster)
+    assert written_nodes(cluster, FIRST) == set(NODES)
+
+
 def test_the_printed_epochs_are_those_at_which_the_history_begins(servers):
     """Writers that are connected to no history go on as soon as the cluster is back."""
     cluster = servers(3).up().load().load(100, 100, 4, "--graph", "second")
@@ -240,7 +253,10 @@ def test_a_graph_goes_on_from_before_a_write_whose_parts_are_lost(servers):
     assert written_nodes(cluster, FIRST) == set(NODES)
 
 
-def test_replicas_go_back_to_a_log_that_ends_seconds_before_their_checkpoints(servers):
+@pytest.mark.parametrize("idle_seconds", [0, 65])
+def test_replicas_go_back_to_a_log_that_ends_seconds_before_their_checkpoints(
+    servers, idle_seconds
+):
     cluster = servers(3).up().load(100, 100, 4096, "--partitions", 1)
     graph = cluster.connect()
     cluster.kill(1)
@@ -251,6 +267,7 @@ def test_replicas_go_back_to_a_log_that_ends_seconds_before_their_checkpoints(se
     imported = manifests[0].read_bytes()
     graph.write(ids=np.arange(1100) + 2 * FIRST, x=np.ones((1100, 4096), "f4"))
     eventually(lambda: all(manifest.read_bytes() != imported for manifest in manifests))
+    time.sleep(idle_seconds)
     cluster.kill(1, 2)
     shutil.rmtree(cluster.data(0) / "graphs")
     for server in 1, 2:

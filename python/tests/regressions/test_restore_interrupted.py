@@ -111,7 +111,7 @@ def test_the_command_is_killed_as_the_restore_is_made(servers):
     assert_all_are_there(cluster, epochs)
 
 
-def test_another_restore_goes_on_without_a_server_that_was_lost_as_it_made_one(servers):
+def test_a_server_that_died_as_it_made_a_restore_follows_the_next_one(servers):
     cluster = servers(3)
     errors = IoErrors(cluster)
     cluster.up().load()
@@ -120,9 +120,9 @@ def test_another_restore_goes_on_without_a_server_that_was_lost_as_it_made_one(s
         cluster.kill(chosen)
         assert "not known" in command.communicate(timeout=2 * PATIENCE)[0]
         restore(cluster, chosen)
-    cluster.wipe(chosen)
+    later = write_nodes(cluster.connect(), [2 * FIRST])
     cluster.start(chosen)
-    assert_all_are_there(cluster, epochs)
+    assert_all_are_there(cluster, epochs | later)
 
 
 def test_two_restores_at_once(servers):

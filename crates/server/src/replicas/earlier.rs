@@ -17,7 +17,7 @@ use std::time::Duration;
 use std::{fs, io};
 
 use parking_lot::Mutex;
-use shoal_catalog::State;
+use shoal_catalog::{Server, Standing, State};
 use shoal_graph::{Checkpoint, Manifest};
 use shoal_replication::durable::sync_parent;
 use shoal_types::{Epoch, PartitionId};
@@ -57,7 +57,12 @@ impl Kept {
 
     /// Whether every log that a restore must be able to use has this epoch.
     fn is_settled(&self, state: &State) -> bool {
-        let is_old = |at| state.now.since(at) >= REACH;
+        // The log of a server that is away stays as it is. It is within reach until writes leave it
+        // behind, and time alone does not do that.
+        let is_away = |it: &Server| it.standing == Standing::Serving && it.silent_since.is_some();
+        let last_write = state.log.record(state.newest()).map(|record| record.at);
+        let last_write = last_write.filter(|_| state.layout.servers.values().any(is_away));
+        let is_old = |at| last_write.unwrap_or(state.now).since(at) >= REACH;
         self.epoch <= state.horizon.max(state.log.base())
             || state.log.record(self.epoch).is_some_and(|record| is_old(record.at))
     }

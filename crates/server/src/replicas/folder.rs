@@ -25,6 +25,13 @@ use shoal_types::{GraphId, PartitionId};
 
 use super::generation::Generation;
 
+const UPLOAD: &str = "upload";
+const COPY: &str = "copy";
+const MEND: &str = "mend";
+const BACK: &str = "back";
+/// The names of all the folders in which a replica is gathered. A later process may append to their files.
+pub(crate) const UNFINISHED: [&str; 4] = [UPLOAD, COPY, MEND, BACK];
+
 /// The folder of one partition. All its methods that touch the disk block.
 #[derive(Clone, PartialEq, Eq)]
 pub(super) struct Home(PathBuf);
@@ -49,19 +56,19 @@ impl Home {
     }
 
     pub fn upload(&self) -> PathBuf {
-        self.0.join("upload")
+        self.0.join(UPLOAD)
     }
 
     pub fn copy(&self) -> PathBuf {
-        self.0.join("copy")
+        self.0.join(COPY)
     }
 
     pub fn mend(&self) -> PathBuf {
-        self.0.join("mend")
+        self.0.join(MEND)
     }
 
     pub fn back(&self) -> PathBuf {
-        self.0.join("back")
+        self.0.join(BACK)
     }
 
     pub fn uploaded(&self) -> PathBuf {

@@ -14,6 +14,7 @@ use shoal_replication::durable::sync_parent;
 
 use crate::folder::{ClusterIdentity, DataFolder, Former, Pending};
 use crate::graph_folders::GraphFolders;
+use crate::replicas::folder::UNFINISHED;
 
 const KEPT_PREFIX: &str = "lost-";
 
@@ -139,10 +140,10 @@ fn link_all(from: &Path, is_folder: bool, to: &Path) -> io::Result<()> {
 /// files, and the replicas that were still being gathered. They stay among the files that are kept.
 fn unlink_unfinished(dir: &Path) -> io::Result<()> {
     for entry in fs::read_dir(dir)? {
-        let (entry, gathered) = (entry?, ["upload", "copy", "mend"]);
+        let entry = entry?;
         let path = entry.path();
         match entry.file_type()?.is_dir() {
-            true if gathered.iter().any(|name| path.ends_with(name)) => remove(&path)?,
+            true if UNFINISHED.iter().any(|name| path.ends_with(name)) => remove(&path)?,
             true => unlink_unfinished(&path)?,
             false if path.extension().is_some_and(|it| it == "draft" || it == "new") => {
                 fs::remove_file(path)?;
@@ -205,7 +206,7 @@ mod tests {
     fn what_is_set_aside_does_not_change_when_unfinished_work_is_taken_up_again() {
         let dir = tempfile::tempdir().unwrap();
         let (folder, new, former) = changing(dir.path(), Pending::Discard);
-        let names = ["lineage.draft", "0/manifest.new", "copy/rows", "mend/rows", "upload/rows"];
+        let names = ["lineage.draft", "0/manifest.new", "copy/rows", "mend/rows", "back/rows"];
         let files = names.map(|name| Path::new("graphs/0000000000000001").join(name));
         let write = |text| {
             for path in files.iter().map(|file| dir.path().join(file)) {

@@ -100,8 +100,14 @@ impl Attempt<'_> {
         silent.retain(|address| !log.has_removed(address));
 
         let servers = accounts.iter().map(|(address, it)| (address.clone(), it.graphs.clone()));
-        let brief =
-            Brief { restore: self.restore, works, end: log.end, servers: servers.collect() };
+        let in_doubt = accounts.values().filter_map(|it| it.in_doubt).collect();
+        let brief = Brief {
+            restore: self.restore,
+            works,
+            end: log.end,
+            servers: servers.collect(),
+            in_doubt,
+        };
         let decision = match self.server.ask_step(chosen, Step::Decide(brief), DECIDING).await {
             Ok(decision) => decision.map_err(Failure::Refused)?,
             Err(why) if self.restore.is_some() => return Err(Failure::InDoubt(why)),

@@ -11,12 +11,12 @@ use std::io;
 use futures::future::try_join_all;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::ClusterId;
-use shoal_replication::Folder;
+use shoal_replication::{Folder, SavedLog};
 use shoal_types::GraphId;
 use tokio::task::spawn_blocking;
 
 use super::change::remove;
-use super::choice::{Choice, Findings, GraphOutcome, Stock};
+use super::choice::{Choice, Findings, GraphOutcome, Replay, Stock};
 use super::conduct::READING;
 use super::survey::PAGE_PARTS;
 use super::{INTERRUPTED, Step};
@@ -36,6 +36,8 @@ pub(crate) struct Brief {
     pub(super) end: (u64, u64),
     /// The servers that answer, and the graphs that each has a folder for.
     pub(super) servers: Vec<(String, Vec<GraphId>)>,
+    /// The earlier restores that may have been made, by servers that have been silent since.
+    pub(super) in_doubt: Vec<ClusterId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -60,12 +62,15 @@ impl Server {
     pub(super) async fn decide(&self, brief: Brief) -> Result<Decision, String> {
         let log = self.own_log().await?.filter(|log| log.end() >= brief.end);
         let log = log.ok_or("its log has changed; try again")?;
-        let old = self.peers.charter().ok_or("its folder has no `identity` file")?;
-        let charter = ClusterIdentity {
-            cluster: ClusterId(rand::random()),
-            founders: old.founders.clone(),
-            predecessors: old.predecessors.iter().copied().chain([old.cluster]).collect(),
+        let (old, log) = match self.peers.charter() {
+            Some(charter) => (charter.clone(), log),
+            None => self.charter_in(log).await?,
         };
+        // A server that comes back with an earlier restore made must follow this one.
+        let mut predecessors = [&old.predecessors[..], &brief.in_doubt, &[old.cluster]].concat();
+        predecessors.dedup();
+        let cluster = ClusterId(brief.restore.unwrap_or_default());
+        let charter = ClusterIdentity { cluster, founders: old.founders.clone(), predecessors };
         let stocks = brief.servers.iter().map(async |(address, graphs)| {
             let mut stocks = Vec::new();
             for &graph in graphs {
@@ -77,7 +82,7 @@ impl Server {
         let stocks = Vec::from_iter(try_join_all(stocks).await?.into_iter().flatten());
         let answering = brief.servers.iter().map(|(address, _)| address.clone()).collect();
         let is_running = brief.works && brief.restore.is_none();
-        let (found, cluster) = (Findings { answering, stocks, is_running }, charter.cluster);
+        let found = Findings { answering, stocks, is_running };
         let choose = move || Choice::make(log, &found, cluster);
         let choice = spawn_blocking(choose).await.map_err(|panic| panic.to_string())??;
         let Choice { log, entries, graphs, unknown_graphs } = choice;
@@ -87,8 +92,7 @@ impl Server {
 
         let cannot_write = |error: io::Error| format!("it cannot write to its folder: {error}");
         let _deciding = self.deciding.lock().await;
-        let is_idle = self.folder.pending().map_err(|error| error.to_string())?.is_none();
-        if !is_idle || !self.member.hold().renew(restore) {
+        if !self.is_staying()? || !self.member.hold().renew(restore) {
             return Err(INTERRUPTED.to_owned());
         }
         let next = self.folder.next_catalog();
@@ -99,7 +103,7 @@ impl Server {
             self.ask_step::<()>(address, seal, Hold::LEASE).await?
         });
         try_join_all(seals).await?;
-        let made = self.change_identity(old, charter).map_err(cannot_write)?;
+        let made = self.change_identity(&old, charter).map_err(cannot_write)?;
         if let Made::Yes(_) = made {
             for GraphOutcome { name, epoch, .. } in &graphs {
                 tracing::warn!(graph = name, %epoch, "restored");
@@ -112,10 +116,25 @@ impl Server {
     /// a hold. Once it has started again in a new one, it does not answer those who are in the old.
     pub(super) async fn is_unmade(&self) -> Result<bool, String> {
         let _deciding = self.deciding.lock().await;
-        match self.folder.pending() {
-            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(true),
-            pending => Ok(pending.map_err(|error| error.to_string())?.is_none()),
-        }
+        self.is_staying()
+    }
+
+    /// Whether the folder has no order to change history. An identity that is missing or damaged has none.
+    fn is_staying(&self) -> Result<bool, String> {
+        let charter = self.folder.charter(&self.address).map_err(|error| error.to_string())?;
+        Ok(charter.is_none() || self.folder.pending().map_err(|error| error.to_string())?.is_none())
+    }
+
+    /// The cluster that a log belongs to, for a server whose `identity` file is missing or damaged.
+    async fn charter_in(&self, mut log: SavedLog) -> Result<(ClusterIdentity, SavedLog), String> {
+        let founders = self.founders.clone();
+        let replay = move || {
+            let layout = Replay::of(&mut log)?.states().root.layout.clone();
+            let cluster = layout.cluster.ok_or("no cluster was founded in its log")?;
+            let predecessors = layout.predecessors.clone();
+            Ok((ClusterIdentity { cluster, founders, predecessors }, log))
+        };
+        spawn_blocking(replay).await.map_err(|panic| panic.to_string())?
     }
 
     async fn inventory_of(&self, address: &str, graph: GraphId) -> Result<Inventory, String> {

@@ -48,8 +48,9 @@ const FAREWELL: Duration = Duration::from_millis(200);
 const SEAL_POLL: Duration = Duration::from_secs(1);
 const INTERRUPTED: &str = "the restore was interrupted; try again";
 
-/// What one server asks of another during a restore. A restore is named by a random number. Each
-/// answer is a `Result`, whose error is a sentence about the server that gave it.
+/// What one server asks of another during a restore. A restore is named by a random number, which
+/// becomes the id of the cluster. Each answer is a `Result`, whose error is a sentence about the
+/// server that gave it.
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Step {
     /// Keeps the server's member out of its Raft group for a while. The answer is `()`.

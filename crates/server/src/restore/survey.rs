@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use shoal_catalog::{Layout, Standing};
+use shoal_catalog::{ClusterId, Layout, Standing};
 use shoal_replication::SavedLog;
 use shoal_types::GraphId;
 use tokio::task::spawn_blocking;
@@ -38,6 +38,8 @@ pub(super) struct Account {
     pub log: Option<LogSummary>,
     /// Whether it has no log because its files were damaged.
     pub is_damaged: bool,
+    /// An earlier restore whose outcome it has not learned.
+    pub in_doubt: Option<ClusterId>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -66,11 +68,12 @@ impl Server {
         let (log, folders) = (self.own_log().await?, GraphFolders::new(self.folder.path()));
         let (address, mut known) = (self.address.clone(), self.everyone());
         let is_damaged = log.is_none() && self.member.group().was_damaged();
+        let in_doubt = self.member.hold().sealed_by().map(|(restore, _)| ClusterId(restore));
         let summarize = move || {
             let graphs = folders.list();
             let graphs = graphs.map_err(|error| format!("it cannot list its graphs: {error}"))?;
             let Some(mut log) = log else {
-                return Ok(Account { address, known, graphs, log: None, is_damaged });
+                return Ok(Account { address, known, graphs, log: None, is_damaged, in_doubt });
             };
             let root = Replay::of(&mut log)?.states().root;
             known.extend(log.seats().iter().cloned());
@@ -83,6 +86,7 @@ impl Server {
                 graphs,
                 log: log.filter(|it| it.layout.cluster.is_some()),
                 is_damaged,
+                in_doubt,
             })
         };
         spawn_blocking(summarize).await.map_err(|panic| panic.to_string())?

@@ -1,0 +1,15 @@
+# A restore that was interrupted lost writes that were acknowledged after it
+
+**Status:** fixed
+
+**How it showed.** A cluster that took writes was restored, and the chosen server was paused or killed as it made the restore, or the command was killed and that server was slow to restart. Five seconds later the others took writes again. When the chosen server returned, they followed it and those writes were gone. If the operator had restored again meanwhile, the server could come back as a second cluster, and gave one new client in twenty the old graph.
+
+**Cause.** The hold on the old Raft group was only a lease, which could end after the restore was made and before the others heard of it. It could also be taken again after it had ended. And a second restore knew nothing of the first.
+
+**Fix.** A lease that has ended cannot be renewed. Just before the restore is made, the chosen server seals every server's hold, which fails if a lease has ended (`catalog/hold.rs`). A seal lasts until the server follows the restore, or the chosen server says that it made none. A second restore counts the first among its predecessors, so that the first one's server follows it.
+
+**Test.** python/tests/regressions/test_restore_interrupted.py. Without the fix, three cases lost acknowledged writes.
+
+**Cost.** If the chosen server dies in the moment between the seals and telling the others, the cluster takes no writes until it returns or the operator restores again. A seal is only in memory, so a restart ends it.
+
+**Review.** Not yet reviewed.
