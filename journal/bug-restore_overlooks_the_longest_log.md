@@ -12,4 +12,4 @@
 
 **Cost.** The `lost-*` folders hold disk until an operator deletes them. Servers have a new request, and a restore refuses while a server of an earlier release answers.
 
-**Review.** An independent review restored from folders of the last release, with the new command and the old one. It found that a damaged `identity` file on the only survivor made a restore impossible, as it did before. The cluster is now read from the log (test_a_log_is_used_although_its_servers_identity_is_damaged). It also read every place that writes to an existing file, to explain seed 26. Only drafts and the folders in which a replica is gathered are written again. That seed strikes while replicas move, and in 4 of 24 runs the one server whose files it compares had a `manifest.new` within that second, which the next checkpoint truncates. So that is very likely the cause, though the failure did not recur. Leaving unfinished copies out made the test less strict, so they are kept and compared again. The test could also choose its victims before all seats were filled, and now waits for that.
+**Review.** An independent review restored from folders of the last release, with the new command and the old one. It found that a damaged `identity` file on the only survivor made a restore impossible, as it did before. The cluster is now read from the log (test_a_log_is_used_although_its_servers_identity_is_damaged). It also read every place that writes to an existing file, to explain seed 26. Only drafts and the folders in which a replica is gathered are written again. That seed strikes while replicas move, and in 4 of 24 runs the one server whose files it compares had a `manifest.new` within that second, which the next checkpoint truncates. So that is very likely the cause, though the failure did not recur. Leaving unfinished copies out made the test less strict, so they are kept and compared again. The test could also choose its victims before all seats were filled, and now waits for that. And seed 4 once failed because a partition moved onto the victims after they were chosen, so that the test wiped every copy. Such victims now lose only their catalogs.

@@ -19,7 +19,6 @@ from cluster import eventually
 from restores import (
     assert_set_aside,
     contents,
-    holders,
     members,
     numbers,
     restore,
@@ -94,10 +93,24 @@ class Story:
         self.cluster.wipe(server)
         self.cluster.start(server, cluster=self.cluster.address)
 
+    def placement(self):
+        """For each partition, the servers that have it, and whether one of them is giving it up."""
+        for name in NAMES:
+            status = self.cluster.status("--graph", name)
+            number = numbers(self.cluster, status)
+            for partition in status["partitions"]:
+                replicas = [number[it["server"]] for it in partition["replicas"]]
+                yield set(replicas[:3]), len(replicas) > 3
+
+    def still_spares(self, victims):
+        """Whether each partition has stayed on some other server, although replicas are moving."""
+        pairs = zip(self.placed, self.placement(), strict=True)
+        return all(len((then & now) - victims) > is_moving for then, (now, is_moving) in pairs)
+
     def choose_victims(self):
         """A majority of the members, such that a log and a replica of each partition are left."""
         seated = members(self.cluster)
-        placed = [held for name in NAMES for held in holders(self.cluster, name)]
+        placed = self.placed = [held for held, _ in self.placement()]
         options = list(itertools.combinations(seated, len(seated) // 2 + 1))
         self.rng.shuffle(options)
         sparing = (set(it) for it in options if not any(held <= set(it) for held in placed))
@@ -134,6 +147,8 @@ def test_exactly_the_writes_up_to_the_printed_epoch_survive(servers, seed):
             for writer in writers.values():
                 writer.await_writes()
 
+            if not story.still_spares(wiped):
+                wiped, forgetful = set(), wiped
             others = sorted(story.running - wiped - forgetful - laggards)
             restarted = laggards | forgetful | {it for it in others if rng.random() < 0.6}
             cluster.kill(*wiped, *restarted)
