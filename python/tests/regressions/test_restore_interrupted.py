@@ -7,6 +7,7 @@ import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
+from pathlib import Path
 
 import pytest
 
@@ -49,12 +50,16 @@ def begin_restore(cluster):
     return command
 
 
+def is_paused(cluster, server):
+    return "(stopped)" in Path(f"/proc/{cluster.processes[server].pid}/status").read_text()
+
+
 def pause_restore_at(cluster, errors, call, pattern):
     """Begins a restore. Returns its command, and the first server to be paused at such a call."""
     for server in cluster.all:
         errors.pause_at(server, call, pattern)
     command = begin_restore(cluster)
-    (paused,) = eventually(lambda: [it for it in cluster.all if errors.failed(it)])
+    (paused,) = eventually(lambda: [it for it in cluster.all if is_paused(cluster, it)])
     errors.clear()
     return command, paused
 
@@ -104,7 +109,7 @@ def test_the_command_is_killed_as_the_restore_is_made(servers):
         # The chosen server is then slow to come up in the new history.
         errors.pause_at(chosen, "rename", "*/lost-*")
         cluster.resume(chosen)
-        eventually(lambda: len(errors.failed(chosen)) == 2)
+        eventually(lambda: is_paused(cluster, chosen))
         time.sleep(LAPSE)
         cluster.resume(chosen)
         await_history(cluster, history, is_new=True)
