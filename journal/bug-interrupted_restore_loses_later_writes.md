@@ -8,7 +8,7 @@
 
 **Fix.** A lease that has ended cannot be renewed. Just before the restore is made, the chosen server seals every server's hold, which fails if a lease has ended (`catalog/hold.rs`). A seal lasts until the server follows the restore, or the chosen server says that it made none. A second restore counts the first among its predecessors, so that the first one's server follows it.
 
-**Test.** python/tests/regressions/test_restore_interrupted.py. Without the fix, three cases lost acknowledged writes.
+**Test.** python/tests/regressions/test_restore_interrupted.py. Without the fix, three of its cases failed, and acknowledged writes were missing.
 
 **Cost.** If the chosen server dies in the moment between the seals and telling the others, the cluster takes no writes until it returns or the operator restores again. A seal is only in memory, so a restart ends it.
 

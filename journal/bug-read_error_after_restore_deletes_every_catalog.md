@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** An independent review killed all servers at once at each of six steps of completing a change of history, and then restored twice more. Nothing was lost. It injected no read errors beyond those of the existing tests.
+**Review.** An independent review killed all servers at once at each of four steps of completing a change of history, and then restored twice more. Nothing was lost. It injected no read errors beyond those of the existing tests.
