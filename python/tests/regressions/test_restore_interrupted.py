@@ -1,4 +1,4 @@
-"""A restore of a cluster that takes writes is paused, killed or run twice, and loses none of them."""
+"""A restore under writes is paused, killed or run twice, and loses none of them."""
 
 import itertools
 import re
