@@ -13,4 +13,4 @@ A partition whose servers are heard but do not keep up is not covered.
 
 **Cost.** On a busy gateway such a write fails at once, and its client has to send it again.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that writes to a partition whose disks are full kept their places in the same way. They now give them up too (`test_writes_to_a_partition_with_full_disks_leave_room_for_others`).

@@ -13,4 +13,4 @@ so no format changes. A compile-time assertion ties the limit to the largest wri
 
 **Cost.** None. While the leader or the gateways still run an earlier release, the rows are not counted.
 
-**Review.** An independent review read both paths by which a commit reaches the leader, and found that each carries its count of rows. It did not play the case on real servers.
+**Review.** An independent review read both paths by which a commit reaches the leader, and found that each carries its count of rows. On real servers the three writes got three epochs, and no replica halted. It tried no variant.

@@ -6,6 +6,7 @@ see afterwards how far each has gone.
 
 import itertools
 import resource
+import shutil
 import struct
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
@@ -181,13 +182,33 @@ def test_a_large_write_commits_with_one_server_dead(servers):
 
 
 def test_writes_to_a_dead_partition_leave_room_for_others(servers):
-    cluster = servers(5).up().load(100, 100, 1, "--partitions", 5)
+    cluster = servers(5)
+    check_that_stuck_writes_give_way(cluster, cluster.kill)
+
+
+@pytest.mark.isolated
+def test_writes_to_a_partition_with_full_disks_leave_room_for_others(servers):
+    cluster = servers(5)
+    small_disks(cluster, 150)
+
+    def fill_disks(*servers):
+        for server in servers:
+            free = shutil.disk_usage(cluster.data(server)).free
+            (cluster.data(server) / "other").write_bytes(bytes(free - 25 * MIB))
+        eventually(lambda: " ".join(cluster.status()["problems"]).count("disk is nearly full") >= 2)
+
+    check_that_stuck_writes_give_way(cluster, fill_disks)
+
+
+def check_that_stuck_writes_give_way(cluster, harm):
+    """Harms two replicas of one partition, and floods a gateway with writes that need it."""
+    cluster.up().load(100, 100, 1, "--partitions", 5)
     graph, partitions = cluster.connect(), cluster.status()["partitions"]
     holders = [{it["server"] for it in partition["replicas"]} for partition in partitions]
     lost = set(sorted(holders[0])[:2])
     gateway = cluster.addresses[min(set(cluster.all) - lost)]
     owners = graph.owner(np.arange(100)).tolist()
-    cluster.kill(*lost)
+    harm(*lost)
 
     def call(key, node, timeout):
         """Writes an edge from a node to itself, through the one gateway."""

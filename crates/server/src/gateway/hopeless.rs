@@ -13,6 +13,8 @@ use tokio::time::sleep;
 
 use super::{Gateway, no_majority};
 
+/// Why a write gave up its place.
+pub(super) const CROWDED: &str = "too many writes are waiting";
 /// How often a waiting write looks whether it must give up its place.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
@@ -31,7 +33,7 @@ impl Gateway {
                 if !down.is_empty() {
                     let needed = BTreeSet::from_iter(partitions().filter(|it| down.contains(it)));
                     if !needed.is_empty() {
-                        let problem = "most are silent, and too many writes are waiting".to_owned();
+                        let problem = format!("most are silent, and {CROWDED}");
                         return no_majority(needed.into_iter().collect(), Some(problem));
                     }
                 }

@@ -316,8 +316,7 @@ impl Gateway {
                 self.room_for(Step::store(&state, split, self.ports().me.server), deadline).await?,
             );
             let mut attempt = Attempt::new(&self.replicas, &state, graph, write, split);
-            let storing =
-                store::store(&self.stores, &self.full, &state, graph, write, split, deadline);
+            let storing = store::store(self, &state, graph, write, split, deadline);
             let receipts = self.unless_hopeless(|| split.touched.iter().copied(), storing).await?;
             attempt.reserve_at_members(&state, split.unsettled.len(), deadline).await?;
             let room = self.room_for(Step::list(split), deadline).await?;

@@ -139,10 +139,7 @@ impl Gateway {
         let asked = Split::touching(ids.iter().map(|&id| schema.shard_of(id)));
         let state = self.ports().state();
         let name = self.name(&state);
-        if let Err(error) =
-            store::store(&self.stores, &self.full, &state, schema.graph, name, &asked, deadline)
-                .await
-        {
+        if let Err(error) = store::store(self, &state, schema.graph, name, &asked, deadline).await {
             return error;
         }
         ids.sort_unstable();

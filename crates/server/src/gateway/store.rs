@@ -10,18 +10,17 @@
 //! therefore goes to the full servers first, and to the others only once enough of those have taken it.
 //!
 //! If a part cannot become durable because servers stay short of memory, the write is refused without
-//! waiting for its deadline. If they are too small ever to take it, it is refused for good.
+//! waiting for its deadline. If they are too small ever to take it, it is refused for good. It does wait
+//! for full disks, unless its gateway is busy and other writes need its place.
 //!
 //! A server keeps room for the parts that it has stored. Writes that each have room on one server, and
 //! wait for another's, would wait for ever. So such a write soon gives up, which frees its room.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
 use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use parking_lot::Mutex;
 use shoal_catalog::{Receipt, State, WriteId};
 use shoal_protocol::limits::{MEMORY_FULL, NEARLY_FULL, NEVER_FITS};
 use shoal_protocol::{Error, ServerId, majority};
@@ -29,9 +28,9 @@ use shoal_types::{GraphId, PartitionId};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::no_majority;
-use super::rounds::Rounds;
+use super::hopeless::CROWDED;
 use super::split::Split;
+use super::{Gateway, no_majority};
 use crate::replicas::PartName;
 use crate::replicas::headroom::BUSY;
 use crate::replicas::messages::{Store, Stored};
@@ -66,14 +65,14 @@ struct Holder {
 /// Stores a write's parts on the servers that `state` names. Returns their receipts, or an error that
 /// names the partitions without a majority.
 pub(super) async fn store(
-    rounds: &Arc<Rounds<Store>>,
-    known_full: &Mutex<BTreeSet<ServerId>>,
+    gateway: &Gateway,
     state: &State,
     graph: GraphId,
     write: WriteId,
     split: &Split,
     deadline: Instant,
 ) -> Result<Vec<Receipt>, Error> {
+    let (rounds, known_full) = (&gateway.stores, &gateway.full);
     let mut holders: BTreeMap<ServerId, Holder> = BTreeMap::new();
     for &partition in &split.touched {
         for server in state.placement(partition).into_iter().flat_map(|placed| placed.holders()) {
@@ -147,6 +146,13 @@ pub(super) async fn store(
                 return Err(no_majority(blocked, holders[&server].problem.clone()));
             }
         }
+        if holders[&server].is_full() && gateway.is_busy() {
+            let starved = starved(state, split, &holders, Holder::is_full);
+            if !starved.is_empty() {
+                let problem = holders[&server].problem.as_deref().unwrap_or_default();
+                return Err(no_majority(starved, Some(format!("{problem}, and {CROWDED}"))));
+            }
+        }
         if holders[&server].has_lasting_shortage() {
             let starved = starved(state, split, &holders, Holder::has_lasting_shortage);
             if !starved.is_empty() {
@@ -176,7 +182,11 @@ pub(super) async fn store(
 impl Holder {
     /// Whether it has neither stored the write nor said that it is full, as when it is paused or dead.
     fn is_silent(&self) -> bool {
-        self.receipt.is_none() && !self.problem.as_ref().is_some_and(|it| it.contains(NEARLY_FULL))
+        self.receipt.is_none() && !self.is_full()
+    }
+
+    fn is_full(&self) -> bool {
+        self.problem.as_ref().is_some_and(|problem| problem.contains(NEARLY_FULL))
     }
 
     fn is_too_small(&self) -> bool {
