@@ -12,4 +12,5 @@
 
 **Cost.** Such ranks write one key a second to the store.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that the fix broke loaders with `rank=` that are made in forked workers of a `DataLoader`: they used their rank's connection to the store all at
+once, and failed with `DistStoreError`. A forked child now stays silent (`test_shares.py::test_every_pass_is_whole`, `given_ranks_in_forked_workers`).

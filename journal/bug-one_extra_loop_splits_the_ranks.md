@@ -16,4 +16,8 @@ each other. They need `set_epoch`, as `DistributedSampler` does.
 **Cost.** With `shuffle`, a sampler or `balance`, a loop that does not follow `set_epoch` first waits until the other ranks have left the last pass. After an
 extra loop that takes about two seconds. `in_step` makes one more collective for each loop.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran real ranks with DDP, and broke the fix in six ways. Three scripts that had worked no longer did: all ranks look at a batch within a pass (wrong seeds),
+one rank pauses for over ten minutes after all have left a pass early (an error), and such a pause of a few seconds after a `monitored_barrier`, which skews gloo's counts of collectives. Three were
+missed: one rank looks within a pass, before a resumed pass that is not shuffled, or before training in a group other than the default. All six are fixed, each with a case in
+`test_shares.py::test_every_pass_is_whole`. With gloo, a rank that begins no collective for two seconds now reads PyTorch's flight recorder, which takes about 40 ms. Without that
+recorder, the counts still decide. Nothing was tried with NCCL.

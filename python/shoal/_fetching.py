@@ -163,11 +163,13 @@ class Loop(Steps[LoaderBatch]):
         return self.planned.length
 
     def begin(self) -> None:
-        """Begins the pass.
+        """Begins the pass, or goes on with it.
 
         Creating the iterator does not, because Lightning creates some that it never reads.
         """
-        if not self.has_begun:
+        if self.has_begun:
+            self._plan.go_on(self.planned)
+        else:
             while not self._plan.begin(self.planned):
                 self._ahead = None
                 self.planned = self._plan.next_pass()

@@ -172,6 +172,12 @@ class Plan:
             self._course = Course(Place(planned.start.number + 1, 0), False, planned)
         return True
 
+    def go_on(self, planned: "Pass") -> None:
+        """Makes a loop the latest again, if the later one was only a look into the same pass."""
+        latest = self._course.latest
+        if latest is not None and latest.start.number == planned.start.number:
+            self._course = self._course._replace(latest=planned)
+
     def set_pass(self, number: int) -> None:
         if _checks.integer("the number of a pass", number) == self._course.next.number:
             self._course = self._course._replace(is_chosen=True)

@@ -160,8 +160,8 @@ class BaseLoader:
         """Tells the other ranks which inputs this loader has, if there is a process group yet."""
         if _presence.job()[1] == 1:
             return
-        # Even a rank that compares no loader gives signs of life, for the sake of those that do.
-        _presence.Presence.current()
+        if self._is_on_its_own:
+            _presence.give_signs_of_life()
         if self._is_on_its_own or self._comparison is not None:
             return
         plan, graph = self._loader.plan, live_graph(self.graph)
@@ -246,6 +246,7 @@ class DataLoop(Steps[Data]):
 
     def __init__(self, loader: BaseLoader, loop: Loop) -> None:
         self._loader, self.loop, self._comparison = loader, loop, loader._comparison
+        self._plan = loader._loader.plan
 
     def __len__(self) -> int:
         return len(self._loader)
@@ -253,11 +254,10 @@ class DataLoop(Steps[Data]):
     def peek(self) -> Data:
         if not self.loop.has_begun:
             self._stay_with_the_other_ranks()
-            self.loop.begin()
-        if self._comparison is not None:
-            self._comparison.report(self.loop.planned)
-            if self.loop.planned.is_finished:
-                self._comparison.end_pass(self.loop.planned)
+        self.loop.begin()
+        self._report()
+        if self._comparison is not None and self.loop.planned.is_finished:
+            self._comparison.end_pass(self.loop.planned)
         batch = self.loop.peek()
         try:
             return self._loader._finish(batch)
@@ -266,14 +266,21 @@ class DataLoop(Steps[Data]):
 
     def advance(self) -> None:
         self.loop.advance()
-        if self._comparison is not None and self.loop.planned.is_finished:
+        if self.loop.planned.is_finished:
+            self._report()
+
+    def _report(self) -> None:
+        """Tells the other ranks of this loop, unless they have been told of a later one."""
+        latest = self._plan.course.latest
+        if self._comparison is not None and latest in (None, self.loop.planned):
             self._comparison.report(self.loop.planned)
 
     def _stay_with_the_other_ranks(self) -> None:
         """Begins the last pass again, if the loop over it was this rank's alone."""
-        plan = self._loader._loader.plan
-        _, is_chosen, latest = plan.course
-        if self._comparison is None or is_chosen or latest is None or not plan.deals_by_pass:
+        _, is_chosen, latest = self._plan.course
+        if self._comparison is None or is_chosen or latest is None:
             return
-        if not self._comparison.is_over(latest):
-            plan.move_to(latest.start)
+        # A resumed pass has fewer steps than the next one, even if it has the same order.
+        differs_from_next = self._plan.deals_by_pass or latest.start.step > 0
+        if differs_from_next and not self._comparison.is_over(latest):
+            self._plan.move_to(latest.start)

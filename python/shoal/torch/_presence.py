@@ -10,15 +10,20 @@ a random name, its *life*, which its status gives. A status is believed only onc
 
 import atexit
 import json
+import os
+import pickle
 import secrets
 import threading
 import time
 import warnings
 import weakref
+from contextlib import suppress
 from dataclasses import astuple
 from typing import Any, NamedTuple
 
+import torch
 import torch.distributed as dist
+from torch.utils.data import get_worker_info
 
 from .._fetching import Fetcher
 
@@ -44,16 +49,29 @@ class Status(NamedTuple):
 
     life: str
     beat: int
-    collectives: int
-    """How many collectives it has begun in the default group."""
+    collectives: dict[str, int]
+    """How many collectives it has begun in each of its process groups, by their names."""
+    unfinished: list[str] | None
+    """The groups in which it has a collective that has not finished, if that is known."""
     still_for: float
-    """The time since it began the last of them."""
+    """The time since it began its last collective."""
     waiting_for: float
     """How long it has been waiting for a batch, or 0 if it is not."""
     totals: dict[str, list[Any]]
     """Its loaders' `Totals`, by their names."""
     silent_for: float = 0.0
     """For how long the reader has seen this status unchanged."""
+
+    def is_ahead_of(self, other: "Status") -> bool:
+        """Whether this rank has begun a collective that the other must join, and has not."""
+        counts = self.collectives.items()
+        return any(count > other.collectives.get(group, count) for group, count in counts)
+
+    def surely_waits_for(self, other: "Status") -> bool:
+        """Like `is_ahead_of`, but not misled by gloo's counts, which include sends and receives."""
+        if self.unfinished is None:
+            return self.is_ahead_of(other)
+        return bool((set(self.unfinished) - set(other.unfinished or [])) & set(other.collectives))
 
 
 class Presence:
@@ -76,7 +94,8 @@ class Presence:
         self._lock = threading.Lock()
         # A strong reference would keep the group's threads and sockets after it is destroyed.
         self._group = weakref.ref(dist.group.WORLD)
-        self._beat, self._collectives = 0, (0, time.monotonic())
+        self._beat, self._collectives = 0, (dict[str, int](), time.monotonic())
+        self._last_asked: tuple[dict[str, int], list[str] | None] = {}, None
         # For each rank, its latest status, and when that was first seen here.
         self._heard: dict[int, tuple[str, float]] = {}
         # The statuses from before this rank had one. Ranks that have ended may have left them.
@@ -97,13 +116,7 @@ class Presence:
 
     def status(self) -> Status:
         """This rank's status now."""
-        # The count of collectives comes from a private method of PyTorch's, which some backends
-        # lack. With those backends, a rank is never found to be blocked.
-        try:
-            collectives = self._group()._get_sequence_number_for_group()  # type: ignore[union-attr]
-        except (AttributeError, RuntimeError):
-            collectives = 0
-        now = time.monotonic()
+        collectives, now = _count_collectives(), time.monotonic()
         if collectives != self._collectives[0]:
             self._collectives = collectives, now
         with self._lock:
@@ -111,7 +124,19 @@ class Presence:
         since = min((it.waiting_since or now for it in fetchers.values()), default=now)
         totals = {name: list(astuple(it.totals)) for name, it in fetchers.items()}
         still_for = now - self._collectives[1]
-        return Status(self.life, self._beat, collectives, still_for, now - since, totals)
+        unfinished = self._unfinished(collectives) if still_for >= STILL_SECONDS else None
+        waiting_for = now - since
+        return Status(
+            self.life, self._beat, collectives, unfinished, still_for, waiting_for, totals
+        )
+
+    def _unfinished(self, collectives: dict[str, int]) -> list[str] | None:
+        """Asking is slow, so once all have finished, this asks again only after a new one."""
+        asked_at, unfinished = self._last_asked
+        if unfinished or asked_at != collectives:
+            unfinished = _unfinished_collectives()
+            self._last_asked = collectives, unfinished
+        return unfinished
 
     def others(self) -> dict[int, Status]:
         """The statuses of the other ranks that have made a loader."""
@@ -126,12 +151,14 @@ class Presence:
             statuses[rank] = status._replace(silent_for=now - self._heard[rank][1])
         return statuses
 
-    def obstacle(self, other: Status | None) -> str | None:
+    def obstacle(self, other: Status | None, must_be_sure: bool = False) -> str | None:
         """Why another rank cannot go on while this one waits for it, if that is known."""
         if other is None:
             return None
-        if other.collectives > self.status().collectives and other.still_for >= STILL_SECONDS:
-            return BLOCKED
+        if other.still_for >= STILL_SECONDS:
+            own = self.status()
+            if other.surely_waits_for(own) if must_be_sure else other.is_ahead_of(own):
+                return BLOCKED
         return "has ended or is frozen" if other.silent_for >= SILENT_SECONDS else None
 
     def publish(self) -> Status:
@@ -176,11 +203,58 @@ class Presence:
         """
         reasons = {}
         for rank, other in self.others().items():
-            if other.collectives < own.collectives and other.silent_for >= WARN_AFTER_SECONDS:
+            if own.is_ahead_of(other) and other.silent_for >= WARN_AFTER_SECONDS:
                 reasons[rank] = "has ended or is frozen"
-            elif other.collectives < own.collectives and other.waiting_for >= STILL_SECONDS:
+            elif own.is_ahead_of(other) and other.waiting_for >= STILL_SECONDS:
                 reasons[rank] = "is waiting for a batch from the cluster"
         return reasons
+
+
+_is_forked_from_a_rank = False
+
+
+def _note_fork() -> None:
+    global _is_forked_from_a_rank
+    _is_forked_from_a_rank = job()[1] > 1
+
+
+os.register_at_fork(after_in_child=_note_fork)
+
+
+def give_signs_of_life() -> None:
+    """Lets the ranks that compare a loader see this one, although it compares none.
+
+    A rank's forked child stays silent, since the two share one connection to the store.
+    """
+    if not _is_forked_from_a_rank and get_worker_info() is None:
+        with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
+            Presence.current()
+
+
+def _count_collectives() -> dict[str, int]:
+    """See `Status.collectives`.
+
+    The counts come from a private method of PyTorch's, which some backends lack. With those
+    backends, a rank is never found to be blocked.
+    """
+    counts = {}
+    for group, name in dist.distributed_c10d._world.pg_names.copy().items():
+        with suppress(AttributeError, RuntimeError):
+            counts[str(name)] = group._get_sequence_number_for_group()  # type: ignore[attr-defined]
+    return counts
+
+
+def _unfinished_collectives() -> list[str] | None:
+    """See `Status.unfinished`. It comes from PyTorch's flight recorder, if all groups use gloo."""
+    try:
+        if any(dist.get_backend(it) != "gloo" for it in list(dist.distributed_c10d._world.pg_map)):
+            return None
+        record = pickle.loads(torch._C._distributed_c10d._dump_fr_trace(True, False, True))
+        if not record["pg_status"]:  # The recorder is off, or has seen nothing yet.
+            return None
+        return [it["process_group"][0] for it in record["entries"] if not it["retired"]]
+    except (AttributeError, KeyError, RuntimeError, ValueError):
+        return None
 
 
 def store() -> Any:

@@ -125,7 +125,7 @@ class Comparison:
         try:
             self._tell_progress(latest, "finished" if latest.is_finished else "abandoned")
             told, obstacles = self._wait_for(
-                "progress", f"left pass {number} over this loader", has_left
+                "progress", f"left pass {number} over this loader", has_left, is_in_training=True
             )
         except RuntimeError:  # Rank 0 hosted the store, and has exited.
             return True
@@ -219,13 +219,20 @@ class Comparison:
             self._progress = progress
 
     def _wait_for(
-        self, topic: str, done: str, is_enough: Callable[[Any], bool] = lambda _: True
+        self,
+        topic: str,
+        done: str,
+        is_enough: Callable[[Any], bool] = lambda _: True,
+        is_in_training: bool = False,
     ) -> tuple[dict[int, Any], dict[int, str]]:
         """Waits until every rank has told enough about a topic, and returns what each has told.
 
         If some ranks turn out to be unable to, it also returns those ranks, each with the reason.
-        `done` says in words what is being waited for.
+        `done` says in words what is being waited for. In training, another rank may be evaluating
+        or saving, so this waits as long as a collective would, unless that rank is surely blocked.
         """
+        allowed = store().timeout.total_seconds() if is_in_training else 0
+        first_beats: dict[int, int] = {}
         presence, began, has_warned = self.presence, time.monotonic(), False
         told: dict[int, Any] = {}
         missing = list(range(presence.world_size))
@@ -242,7 +249,14 @@ class Comparison:
             keys = {rank: self._key(rank, name) for rank in missing if rank in self._lives}
             told |= {rank: json.loads(text) for rank, text in _presence.read(keys).items()}
             missing = [rank for rank in missing if rank not in told or not is_enough(told[rank])]
-            reasons = {rank: presence.obstacle(others.get(rank)) for rank in missing if is_long}
+            if is_in_training:
+                # An old status may show a collective that this rank has joined since.
+                for rank, status in others.items():
+                    if status.beat == first_beats.setdefault(rank, status.beat):
+                        others[rank] = status._replace(still_for=0.0)
+            reasons = {
+                r: presence.obstacle(others.get(r), is_in_training) for r in missing if is_long
+            }
             obstacles = {rank: reason for rank, reason in reasons.items() if reason}
             if obstacles or not missing:
                 return told, obstacles
@@ -250,7 +264,7 @@ class Comparison:
                 r: "is busy elsewhere" if r in others else "has made no loader yet" for r in missing
             }
             problem = f"some ranks have not {done}: {describe(doing)}. {ALONE}"
-            if waited > PATIENCE_SECONDS:
+            if waited > max(allowed, PATIENCE_SECONDS):
                 raise InvalidArgument(problem)
             if waited > _presence.WARN_AFTER_SECONDS and not has_warned:
                 warn(RuntimeWarning(f"waiting, since {problem}"))

@@ -1,5 +1,6 @@
 """One rank of the jobs in test_shares.py. It runs one case, and prints what it saw."""
 
+import itertools
 import json
 import os
 import random
@@ -9,10 +10,12 @@ import time
 from contextlib import suppress
 
 import numpy as np
+import torch
 import torch.distributed as dist
+from torch.nn.parallel import DistributedDataParallel
 
 import shoal
-from shoal.torch import NeighborLoader, _presence, in_step
+from shoal.torch import NeighborLoader, _presence, _ranks, in_step
 
 COUNT, BATCH, MISSING = 120, 5, 5000
 address, port, rank, ranks, case = sys.argv[1:]
@@ -33,6 +36,18 @@ def train(batches):
         steps.append(data.input_id[: data.batch_size - data.padding].tolist())
         dist.barrier()
     return steps
+
+
+def fit(loader, group=None, after_step=lambda _: None, passes=2):
+    """The inputs of each step of each pass, in which a model is trained."""
+    model, seen = DistributedDataParallel(torch.nn.Linear(4, 1), process_group=group), []
+    for _ in range(passes):
+        seen.append([])
+        for step, data in enumerate(loader):
+            model(data.x.float()).sum().backward()
+            seen[-1].append(data.input_id.tolist())
+            after_step(step)
+    return seen
 
 
 def fails_once(at_input):
@@ -71,6 +86,81 @@ def a_look_in_step_with_given_ranks():
     if rank == 0:
         next(iter(loader))
     return [train(in_step(loader)) for _ in range(2)]
+
+
+def a_look_of_one_rank_within_a_pass():
+    loader = loader_of(shuffle=True)
+
+    def look(step):
+        if step == 3 and rank == 0:
+            next(iter(loader))
+        assert step < 4 or loader.state_dict()["batch"] == step + 1
+
+    return fit(loader, after_step=look)
+
+
+def a_look_of_all_ranks_within_a_pass():
+    loader = loader_of(shuffle=True)
+
+    def look(step):
+        if step == 3:
+            time.sleep(rank)  # The last rank is back in the pass before the first has seen it look.
+            next(iter(loader))
+
+    return fit(loader, after_step=look, passes=3)
+
+
+def a_look_before_a_resumed_pass():
+    loader = loader_of()
+    first, state = train(itertools.islice(loader, 5)), loader.state_dict()
+    loader = loader_of()
+    loader.load_state_dict(state)
+    if rank == 0:
+        next(iter(loader))
+    return [first + fit(loader, passes=1)[0]]
+
+
+def a_look_before_training_in_another_group():
+    loader, group = loader_of(shuffle=True), dist.new_group()
+    if rank == 0:
+        next(iter(loader))
+    return fit(loader, group)
+
+
+def a_long_pause_after_half_a_pass():
+    loader = loader_of(shuffle=True)
+    train(itertools.islice(loader, 5))
+    _ranks.PATIENCE_SECONDS, patience = 1, _ranks.PATIENCE_SECONDS
+    time.sleep(3 if rank == 0 else 0)
+    batches = iter(loader)
+    first = train(itertools.islice(batches, 1))
+    _ranks.PATIENCE_SECONDS = patience
+    return [first + train(batches)]
+
+
+def a_pause_after_sends_to_the_first_rank():
+    dist.monitored_barrier()  # The first rank's count of collectives is now higher for good.
+    loader = loader_of(shuffle=True)
+    if rank == 0:
+        next(iter(loader))
+    first = train(loader)
+    train(itertools.islice(loader, 5))
+    time.sleep(6 if rank == 0 else 0)
+    return [first, train(loader)]
+
+
+def given_ranks_in_forked_workers():
+    class Shares(torch.utils.data.IterableDataset):
+        def __iter__(self):
+            share = {"rank": 4 * rank + torch.utils.data.get_worker_info().id}
+            for data in loader_of(shuffle=True, world_size=4 * ranks, **share):
+                yield data.input_id.tolist()
+
+    options = {"num_workers": 4, "batch_size": None, "multiprocessing_context": "fork"}
+    passes = [list(torch.utils.data.DataLoader(Shares(), **options)) for _ in range(2)]
+    # The workers share their rank's connection to the store, and so must not use it.
+    assert not _presence.store().check([_presence._key(rank)])
+    return passes
 
 
 def a_whole_loop_of_one_rank():

@@ -52,6 +52,13 @@ def assert_whole(ranks, count=COUNT):
     [
         ("a_look_at_one_batch", 2),
         ("a_look_in_step_with_given_ranks", 2),
+        ("a_look_of_one_rank_within_a_pass", 2),
+        ("a_look_of_all_ranks_within_a_pass", 2),
+        ("a_look_before_a_resumed_pass", 2),
+        ("a_look_before_training_in_another_group", 2),
+        ("a_long_pause_after_half_a_pass", 2),
+        ("a_pause_after_sends_to_the_first_rank", 3),
+        ("given_ranks_in_forked_workers", 2),
         ("a_whole_loop_of_one_rank", 2),
         ("resumed_after_an_error", 2),
         ("balanced_again_after_an_error", 2),
