@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried CSV columns of edge ids and of times without any value. Each was refused, with its row.

@@ -13,4 +13,4 @@ never.
 
 **Cost.** One small key stays in the store for each pass. So do the keys of a pass that the ranks have finished unequally often.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

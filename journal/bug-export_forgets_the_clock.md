@@ -12,4 +12,5 @@
 
 **Cost.** `export.json` has a new field, and must stay beside the tables.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that the fix lost data: an export in nanoseconds that was ingested into a graph in microseconds moved its clock a thousand times too far, and
+emptied the window. The clock is now converted (`test_backups.py::test_an_exports_clock_is_converted_to_the_unit_of_the_graph`).

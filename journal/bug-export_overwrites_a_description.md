@@ -12,4 +12,4 @@
 
 **Cost.** A script that reuses a folder must remove `export.json` too.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

@@ -13,4 +13,4 @@ refused.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried header-only files of nodes, with string ids, without a line end and as the only file, and columns without any value. It found nothing. A file of no bytes has no header, and is refused as before.

@@ -17,4 +17,5 @@ values.
 
 **Cost.** Text with over 15 digits is printed again to be checked.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review compared some twenty kinds of column with the old build. The fix refused exact numbers that are padded with zeros, as a `decimal(38, 18)` is. It
+missed a list of masked rows, and a list of `datetime64` in units of ten seconds. All three are fixed, with cases in `test_input_values.py`.

@@ -14,4 +14,4 @@ seeds are missing.
 
 **Cost.** After an error, every rank fetches that step again.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

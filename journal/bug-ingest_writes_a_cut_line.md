@@ -12,4 +12,4 @@
 
 **Cost.** A finished CSV file needs a last line end to be ingested. Nothing in the file could tell it from one that is cut off.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

@@ -13,4 +13,4 @@ last.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

@@ -12,4 +12,4 @@
 
 **Cost.** A column of NumPy strings is held as Python strings while it is written.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried a list of NumPy's strings and a pandas frame made of them, and found nothing.

@@ -14,4 +14,4 @@ compare. They refuse a live graph when the answers could differ: all nodes, once
 
 **Cost.** With `rank=`, those two cases now need `input_nodes` or a snapshot that the ranks share.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

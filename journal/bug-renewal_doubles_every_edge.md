@@ -17,4 +17,4 @@ A cluster at format version 8 cannot list bookmarks and cannot be renewed. Its e
 **Cost.** An export of a cluster whose catalog is lost takes a minute longer. After such an export, or one with a reader's token, the operator must take
 `--bookmarks` off the printed command.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

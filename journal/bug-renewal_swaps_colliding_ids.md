@@ -13,4 +13,4 @@
 
 **Cost.** `export.json` has a new field, and must stay beside the tables.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

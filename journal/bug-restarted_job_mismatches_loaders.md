@@ -14,4 +14,4 @@ mismatched.
 
 **Cost.** A rank that had already ended when this one made its first loader is waited for as if it had made none.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

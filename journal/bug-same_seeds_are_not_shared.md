@@ -12,4 +12,4 @@
 
 **Cost.** A script that means it must pass `rank=0, world_size=1`.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

@@ -14,4 +14,4 @@ Without the fix seeds are missing.
 
 **Cost.** Such samplers give other orders than before. `state_dict()` has one more entry.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test again, and found nothing. It wrote no variant of its own.

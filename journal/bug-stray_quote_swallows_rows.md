@@ -15,4 +15,6 @@ refused if each line could be a row, since TSV is often written without quoting.
 
 **Cost.** One more pass over each byte of a CSV file when it is opened.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried other line ends, blank lines and pairs of quotes. Rows were still lost in a file whose lines end in a carriage return alone, and in a TSV file with a
+blank line between the two quotes. Both are now refused, and tested. In a CSV file, a stray quote that opens one field and another that ends a later one make a valid field of several lines, and are
+still read as that.

@@ -14,4 +14,5 @@
 
 **Cost.** Whoever changes an export's tables on purpose must correct the counts.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the lock and the renames, and found nothing there. But the check of the counts refused valid tables beside another program's `export.json`.
+Such a file is now ignored (`test_input_values.py::test_another_programs_export_json_is_ignored`).

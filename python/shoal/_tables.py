@@ -96,6 +96,11 @@ def _objects(pa: Any, name: str, values: Any) -> Any:
     Arrow would give all times the type of the first, and so cut a time of day off after a date.
     """
     kinds = set(map(type, values)) - {type(None)}
+    # Arrow would ignore the mask of a row, and take a unit of ten seconds for one of a second.
+    if np.ma.MaskedArray in kinds:
+        return pa.array([it.tolist() if np.ma.is_masked(it) else it for it in values])
+    if kinds == {np.datetime64}:
+        return _flat(pa, name, np.array(values, "M8"), None)
     if not any(issubclass(kind, datetime.date) for kind in kinds) or kinds == {datetime.date}:
         return pa.array(values)
     if not all(issubclass(kind, datetime.date) for kind in kinds):

@@ -111,6 +111,17 @@ def test_an_export_keeps_a_clock_that_was_moved(servers, tmp_path, how):
         graph.sample([0], [-1], input_time=1099, time_window=99)
 
 
+def test_an_exports_clock_is_converted_to_the_unit_of_the_graph(servers, tmp_path):
+    cluster, days = servers(1).up(), np.array(["2025-01-01", "2025-01-02"], "M8[D]")
+    for name, day, unit in [("coarse", days[:1], "us"), ("default", days[1:], "ns")]:
+        edges = {"src": [1], "dst": [2], "time": day.astype(f"M8[{unit}]")}
+        shoal.import_graph(cluster.address, None, edges, time="time", window="30d", name=name)
+    cluster.must("ingest", "--graph", "coarse", "--name", "export", *export(cluster, tmp_path)[1:5])
+    graph = cluster.connect(graph="coarse")
+    assert graph.num_edges == 2
+    assert np.datetime64(graph.snapshot().clock, "us") == days[1]
+
+
 @pytest.mark.parametrize("how", ["import", "ingest"])
 @pytest.mark.parametrize("holder_is_a_node", [True, False])
 def test_colliding_strings_keep_their_integers(servers, tmp_path, how, holder_is_a_node):

@@ -56,6 +56,8 @@ def time_of_edge_to(graph, node):
         ("open.csv", payments(",", {10: '"Joe'})),
         ("closed-by-chance.csv", payments(",", {10: '"Joe', 90: '12" pizza'})),
         ("closed-by-chance.tsv", payments("\t", {10: '"Joe', 90: '12" pizza'})),
+        ("carriage-returns.csv", payments(",", {10: '"Joe', 90: '12" pizza'}).replace("\n", "\r")),
+        ("blank-line.tsv", payments("\t", {10: '"Joe', 50: "rent\n", 90: 'pizza 12"'})),
         ("closed-at-the-end.tsv", payments("\t", {10: '"Joe', 90: 'pizza 12"'})),
     ],
     ids=lambda value: value[:22],
@@ -132,8 +134,9 @@ def test_import_graph_takes_the_name_as_graph_too(server):
         pd.array([1, None], dtype="Float32"),
         np.ma.array([1.0, -999.0], mask=[0, 1]),
         np.ma.array([[1.0], [-999.0]], mask=[[0], [1]]),
+        list(np.ma.array([[1.0], [-999.0]], "f4", mask=[[0], [1]])),
     ],
-    ids=["Int64", "Float32", "mask", "matrix"],
+    ids=["Int64", "Float32", "mask", "matrix", "rows"],
 )
 def test_a_null_in_a_dict_of_arrays_is_a_null(load, x):
     assert load({"id": [1, 2], "x": x}, EDGE, fill_nulls=7).features([2]).x.item() == 7
@@ -158,6 +161,20 @@ def test_text_with_more_digits_than_are_kept_needs_round(load, file, text):
 def test_a_decimal_with_more_digits_than_are_kept_needs_round(load):
     with pytest.raises(shoal.InvalidArgument, match="row 1: x is 9007199254740993"):
         load({"id": [1, 2], "x": [decimal.Decimal("0.5"), decimal.Decimal(2**53 + 1)]}, EDGE)
+
+
+def test_zeros_that_pad_a_number_need_no_round(load, file):
+    text = "0.100000001490116120"
+    for nodes in [
+        file("nodes.csv", f"id,x\n1,0.5\n2,{text}\n"),
+        {"id": [1, 2], "x": [decimal.Decimal("0.5"), decimal.Decimal(text)]},
+    ]:
+        assert load(nodes, EDGE).features([2]).x.item() == np.float32(0.1)
+
+
+def test_another_programs_export_json_is_ignored(load, file):
+    file("export.json", '{"job": "nightly", "version": 1}')
+    assert load(None, file("edges/1.csv", "src,dst\n1,2\n").parent).num_edges == 1
 
 
 def test_text_that_would_become_infinite_is_always_refused(load, file):
@@ -212,7 +229,8 @@ def test_a_time_of_day_after_a_date_is_kept(load, table, times, last):
     assert time_of_edge_to(graph, 3) == np.datetime64(last)
 
 
+@pytest.mark.parametrize("column", [np.asarray, list])
 @pytest.mark.parametrize("unit", ["10s", "D", "M", "5us"])
-def test_a_numpy_time_keeps_its_meaning_in_any_unit(load, unit):
-    times = np.array(["2025-01-01"], f"M8[{unit}]")
+def test_a_numpy_time_keeps_its_meaning_in_any_unit(load, unit, column):
+    times = column(np.array(["2025-01-01"], f"M8[{unit}]"))
     assert time_of_edge_to(load(None, EDGE | {"t": times}, time="t"), 2) == times[0]

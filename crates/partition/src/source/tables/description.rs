@@ -1,7 +1,8 @@
 //! What an export says of itself, in a file beside its two tables.
 
 use serde::Deserialize;
-use shoal_types::Time;
+use serde_json::Value;
+use shoal_types::{Time, TimeUnit};
 
 use super::files;
 use super::table::Table;
@@ -17,12 +18,27 @@ pub(super) struct Description {
     edges: u64,
     /// The graph's clock. If it was moved over a gap, it is later than any time in the tables.
     pub clock: Option<Time>,
+    time: Option<TimeSettings>,
     /// The string ids whose hashes collide, in an order that gives each the integer id that it had.
     #[serde(default)]
     pub colliding_ids: Vec<String>,
 }
 
+#[derive(Deserialize)]
+struct TimeSettings {
+    unit: Option<TimeUnit>,
+}
+
 impl Description {
+    /// The clock in the unit of the graph that the export is loaded into, which may be another unit.
+    pub fn clock_in(&self, unit: Option<TimeUnit>) -> Option<Time> {
+        let clock = self.clock.filter(|&clock| clock != Time::MIN)?;
+        match (self.time.as_ref()?.unit, unit) {
+            (Some(own), Some(unit)) => unit.at(i128::from(clock) * i128::from(own.nanos())),
+            _ => Some(clock),
+        }
+    }
+
     /// If the table at `location` is the folder `name` of an export, checks that it has as many rows as
     /// the export wrote, and returns the export's description.
     pub fn check(location: Option<&str>, name: &str, table: &Table) -> Result<Option<Self>> {
@@ -32,10 +48,16 @@ impl Description {
         };
         let place = format!("{folder}{DESCRIPTION}");
         let Some(text) = files::read_if_there(&place)? else { return Ok(None) };
-        let description: Self = serde_json::from_slice(&text).map_err(|cause| {
+        let damaged = |cause| {
             let problem = format!("it is not an export's description ({cause})");
             Error::input(&place, problem, "Copy it again, or remove it if the tables are no export")
-        })?;
+        };
+        let json: Value = serde_json::from_slice(&text).map_err(damaged)?;
+        // Other programs give their files this name too.
+        if ["epoch", "dtype"].iter().any(|key| json.get(key).is_none()) {
+            return Ok(None);
+        }
+        let description = Self::deserialize(json).map_err(damaged)?;
         let written = if name == "nodes" { description.nodes } else { description.edges };
         if table.rows() != written {
             return Err(Error::input(

@@ -379,7 +379,7 @@ impl Source for Tables {
     }
 
     fn clock(&self) -> Option<Time> {
-        self.description.clock
+        self.description.clock_in(self.columns.time_unit)
     }
 
     fn names(&self) -> Option<&Names> {

@@ -167,9 +167,10 @@ impl Numbers {
 /// Whether `text`, which was parsed as `value`, is what printing `value` gives at some precision. If it
 /// is not, then parsing has dropped digits, as it does from 9007199254740993 and from 1e-400.
 fn is_printed_as(value: f64, text: &str) -> bool {
+    /// The digits without the zeros at either end, with which a decimal type or Java pads a number.
     fn digits(text: &str) -> impl Iterator<Item = u8> {
-        let mantissa = text.bytes().take_while(|byte| !byte.eq_ignore_ascii_case(&b'e'));
-        mantissa.filter(u8::is_ascii_digit).skip_while(|&digit| digit == b'0')
+        let mantissa = text.split(['e', 'E']).next().unwrap_or_default();
+        mantissa.trim_matches(|it| !matches!(it, '1'..='9')).bytes().filter(u8::is_ascii_digit)
     }
     let count = digits(text).count();
     if value == 0.0 || count <= f64::DIGITS as usize {

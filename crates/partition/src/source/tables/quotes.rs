@@ -14,6 +14,7 @@ pub(super) struct QuoteCheck<R> {
     delimiter: u8,
     has_begun: bool,
     state: State,
+    previous: u8,
     /// The current line, counted from 1, and the field's place in its row.
     line: u64,
     column: usize,
@@ -23,7 +24,7 @@ pub(super) struct QuoteCheck<R> {
     header_delimiters: Option<usize>,
     /// How many delimiters the current line has so far, in quotes or not.
     line_delimiters: usize,
-    /// Whether each line of the current row so far would be a whole row if quotes meant nothing.
+    /// Whether each line of the current row so far would be blank or a whole row if quotes meant nothing.
     lines_look_like_rows: bool,
     row_began_on: u64,
     /// For each column in which a field goes on after its closing quote, what is wrong with the first
@@ -47,6 +48,7 @@ impl<R: Read> QuoteCheck<R> {
             delimiter,
             has_begun: false,
             state: State::FieldStart,
+            previous: b'\n',
             line: 1,
             column: 0,
             opened_on: 1,
@@ -65,6 +67,10 @@ impl<R: Read> QuoteCheck<R> {
 
     fn step(&mut self, byte: u8) -> Result<(), String> {
         let (is_delimiter, is_line_end) = (byte == self.delimiter, matches!(byte, b'\r' | b'\n'));
+        let previous = std::mem::replace(&mut self.previous, byte);
+        if (previous, byte) == (b'\r', b'\n') {
+            return Ok(()); // These two bytes are one line end.
+        }
         self.line_delimiters += usize::from(is_delimiter);
         self.state = match (self.state, byte) {
             (State::Quoted, b'"') => State::AfterQuote,
@@ -87,9 +93,11 @@ impl<R: Read> QuoteCheck<R> {
             }
             _ => State::Plain,
         };
-        if byte == b'\n' {
+        if is_line_end {
             if self.state == State::Quoted {
-                self.lines_look_like_rows &= Some(self.line_delimiters) == self.header_delimiters;
+                let is_blank = matches!(previous, b'\r' | b'\n');
+                self.lines_look_like_rows &=
+                    is_blank || Some(self.line_delimiters) == self.header_delimiters;
             } else {
                 self.row_began_on = self.line + 1;
             }
