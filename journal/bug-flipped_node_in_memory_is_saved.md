@@ -8,7 +8,8 @@
 **Fix.** The slots' tables (`crates/graph/src/nodes/checked.rs`), each piece of the directory and the timeline have a checksum. Every change adjusts it by what it removes and adds, so a later write cannot
 hide damage. The memory scrub checks them, and so does compaction before it drops idle nodes and before it commits the files of nodes. Damage has the replica repaired.
 
-**Test.** `crates/graph/tests/graph/flips.rs` flips a bit in each of the four. Without the checks the scrub succeeds.
+**Test.** `crates/graph/tests/graph/flips.rs` flips a bit in each of the four. Without the checks the scrub succeeds. Another test there scrubs while nodes come and go. In one run on three real servers,
+a flip in the directory was found by the next scrub, and the replica was repaired.
 
 **Cost.** Each change to those tables hashes a few words, and saving the nodes reads them once or twice more. Neither was measured. Reads do not check them, so until the scrub arrives
 a damaged id can be served, and a damaged entry of the directory can send a write to the wrong node. Only memory with error correction prevents that.

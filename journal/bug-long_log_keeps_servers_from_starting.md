@@ -1,6 +1,6 @@
 # A long log kept every server from starting
 
-**Status:** fixed
+**Status:** fixed, in that the servers start. The script's limit of 25 s has not been met yet.
 
 **How it showed.** With 2,048 partitions and a server away for two minutes, no server that was restarted ever started again.
 
@@ -13,4 +13,7 @@
 
 **Cost.** A member measures each epoch's record before it sends it.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review played the script with a development build and with a release build, on 32 cores under a load of 100 to 240. Both times the server that had been down
+started, and both times the script still said `BUG`, since the other two did not start within 25 s of the last restart. They are slow and not stuck. Given longer, they started after
+70 s and 55 s with the development build, and after 30 s with the release build, of which 25 s were processor time. A profile showed them in `PartFile::open`, which makes one read
+for each of about 8.6 million stored parts, as it did before the fix. Reading those files in larger pieces should shorten that, and was not tried. Nor was the script played on an idle machine.
