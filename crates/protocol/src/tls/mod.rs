@@ -3,6 +3,7 @@
 //!
 //! A client first sends [`TLS_PREAMBLE`] in the clear, by which a server tells it from an HTTP client.
 
+mod headers;
 #[cfg(test)]
 mod tests;
 
@@ -12,6 +13,7 @@ use std::sync::Arc;
 
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
 
+use self::headers::Headers;
 use crate::access::SERVER_NAME;
 use crate::frames::{Malformed, TLS_PREAMBLE};
 
@@ -36,6 +38,7 @@ pub struct TlsStream<S> {
     /// How many decrypted bytes rustls holds.
     unread_bytes: usize,
     bytes_without_data: usize,
+    headers: Headers,
 }
 
 impl<S: Read + Write> TlsStream<S> {
@@ -63,6 +66,7 @@ impl<S: Read + Write> TlsStream<S> {
             undecrypted,
             unread_bytes: 0,
             bytes_without_data: 0,
+            headers: Headers::default(),
         }
     }
 
@@ -113,12 +117,15 @@ impl<S: Read + Write> TlsStream<S> {
     /// Gives rustls some more bytes, reading the socket once if none are waiting. The end of the stream
     /// is an error.
     fn receive(&mut self) -> io::Result<()> {
-        let Self { socket, tls, received, undecrypted, .. } = self;
+        let Self { socket, tls, received, undecrypted, headers, .. } = self;
+        headers.verdict()?;
         if undecrypted.start == undecrypted.end {
             if undecrypted.end == received.len() {
                 received.resize((4 * received.len()).clamp(RECEIVE_BYTES.0, RECEIVE_BYTES.1), 0);
             }
             *undecrypted = 0..socket.read(received)?;
+            headers.follow(&received[undecrypted.clone()]);
+            headers.verdict()?;
         }
         let bytes = tls.read_tls(&mut &received[undecrypted.clone()])?;
         if bytes == 0 {

@@ -87,6 +87,36 @@ fn both_ends_agree_with_rustls_and_each_other() -> Outcome {
     Ok(())
 }
 
+/// A rustls stream that changes its keys, and asks its peer to, after each message.
+struct Rekeying(StreamOwned<ClientConnection, UnixStream>);
+
+impl Read for Rekeying {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.0.read(buffer)
+    }
+}
+
+impl Write for Rekeying {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        self.0.conn.refresh_traffic_keys().map_err(io::Error::other)?;
+        self.0.flush()
+    }
+}
+
+#[test]
+fn messages_arrive_whole_through_key_updates() -> Outcome {
+    for cipher in 0..ciphers().cipher_suites.len() {
+        let ((client, server), (near, far)) = (configs(cipher)?, UnixStream::pair()?);
+        let theirs = ClientConnection::new(client, SERVER_NAME.try_into()?)?;
+        exchange(Rekeying(StreamOwned::new(theirs, near)), TlsStream::accept(far, server)?)?;
+    }
+    Ok(())
+}
+
 #[test]
 fn a_peer_that_sends_only_key_updates_is_given_up() -> Outcome {
     let ((client, server), (near, far)) = (configs(0)?, UnixStream::pair()?);
@@ -141,9 +171,8 @@ fn a_changed_repeated_or_dropped_record_ends_the_stream() -> Outcome {
         drop(server);
         let mut got = Vec::new();
         assert!(client.read_to_end(&mut got).is_err());
-        // Rustls decrypts a record as if its first three bytes, which never vary, were right.
-        let sound: &[u8] = if attack < 3 { b"firstlater" } else { b"first" };
-        assert!(sound.starts_with(&got), "attack {attack} delivered {got:?}");
+        assert!(b"first".starts_with(&got), "attack {attack} delivered {got:?}");
+        assert!(client.read(&mut [0]).is_err(), "the stream went on after attack {attack}");
     }
     Ok(())
 }

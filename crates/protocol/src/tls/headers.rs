@@ -1,0 +1,46 @@
+//! Checks the three bytes of an encrypted record that rustls does not authenticate.
+//!
+//! A record's header has its type, a version and its length. The first two never vary once records are
+//! encrypted, and rustls decrypts a record as if they were right. With this check, a change to any byte
+//! of such a record ends the stream.
+
+use crate::frames::Malformed;
+
+/// The type and the version of every encrypted record.
+const ENCRYPTED: [u8; 3] = [23, 3, 3];
+const HEADER_BYTES: usize = 5;
+
+/// Follows the records that come from a peer.
+#[derive(Default)]
+pub(super) struct Headers {
+    /// What has come of the next header.
+    header: Vec<u8>,
+    /// How much of the present record's body has yet to come.
+    body_bytes: usize,
+    is_encrypted: bool,
+    was_changed: bool,
+}
+
+impl Headers {
+    /// Takes note of the next bytes from the peer.
+    pub fn follow(&mut self, mut bytes: &[u8]) {
+        loop {
+            let skipped = self.body_bytes.min(bytes.len());
+            self.body_bytes -= skipped;
+            let Some((&byte, rest)) = bytes[skipped..].split_first() else { return };
+            bytes = rest;
+            self.header.push(byte);
+            if let Ok([kind @ .., high, low]) = <[u8; HEADER_BYTES]>::try_from(&self.header[..]) {
+                self.is_encrypted |= kind[0] == ENCRYPTED[0];
+                self.was_changed |= self.is_encrypted && kind != ENCRYPTED;
+                self.body_bytes = u16::from_be_bytes([high, low]).into();
+                self.header.clear();
+            }
+        }
+    }
+
+    /// Fails for good once a header has been wrong.
+    pub fn verdict(&self) -> Result<(), Malformed> {
+        if self.was_changed { Err(Malformed("a TLS record with a changed header")) } else { Ok(()) }
+    }
+}
