@@ -95,6 +95,7 @@ def test_a_web_page_can_neither_change_nor_read_a_cluster_without_keys(servers):
     assert "default" in cluster.must("graphs")
 
     hosts = {"example.org:7400": 403, cluster.address: 200, "localhost:80": 200, "[::1]:1": 200}
+    hosts |= {"host.docker.internal:7400": 200, "localhost.": 200, "localhost.example.org.": 403}
     for path in ["/status.json", "/metrics"]:
         with tcp(cluster.address) as link:
             assert {host: ask(link, path, host=host)[0] for host in hosts} == hosts
@@ -133,6 +134,22 @@ def test_answers_that_are_never_taken_hold_little_memory(locked, keys, held, rig
     time.sleep(3)
     trainer(cluster, keys).snapshot()
     assert peak_mebibytes(cluster.processes[0]) - before < 250
+
+
+def test_calls_for_metrics_that_are_given_up_take_few_threads(locked, keys):
+    cluster, most = locked(options=["--partitions", 64]), 0
+    threads = Path(f"/proc/{cluster.processes[0].pid}/task")
+    before = len(list(threads.iterdir()))
+
+    def give_up(_):
+        with keys.encrypt(tcp(cluster.address)) as link:
+            for _ in range(300):
+                ask(link, "/metrics", [*keys.bearer("read"), ("grpc-timeout", "1m")])
+
+    with ThreadPoolExecutor(8) as pool:
+        for _ in pool.map(give_up, range(8)):
+            most = max(most, len(list(threads.iterdir())))
+    assert most - before < 16
 
 
 def test_strangers_do_not_take_the_places_of_readers(locked, keys, held):

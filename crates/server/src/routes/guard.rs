@@ -137,8 +137,10 @@ impl Guard {
         let Some(own) = &self.loopback_name else { return false };
         let Some(host) = host.map(|it| it.host().to_ascii_lowercase()) else { return true };
         let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
-        let is_public = host.contains('.') && !host.ends_with(".localhost");
-        is_public && !is_address && !host.eq_ignore_ascii_case(own)
+        // Nobody can register a name under these. Containers call their host by one under the second.
+        let is_reserved = |name: &str| name.ends_with(".localhost") || name.ends_with(".internal");
+        let name = host.trim_end_matches('.');
+        name.contains('.') && !is_reserved(name) && !is_address && !name.eq_ignore_ascii_case(own)
     }
 }
 

@@ -48,7 +48,7 @@ pub(crate) fn of(server: &Arc<Server>, keys: Keys, bound: SocketAddr) -> axum::R
     let pages = status_page::routes()
         .route("/health", get(pages::health))
         .route("/ready", get(pages::ready).layer(Extension(pages::Readiness::default())))
-        .route("/metrics", get(pages::metrics))
+        .route("/metrics", get(pages::metrics).layer(Extension(pages::MetricsTurn::default())))
         .fallback(once_started)
         .with_state(server.clone());
     let routes = Routes::from(pages)

@@ -44,10 +44,24 @@ pub(super) async fn ready(
     }
 }
 
-pub(super) async fn metrics(State(server): State<Arc<Server>>) -> impl IntoResponse {
+/// The turn to make the page of metrics.
+#[derive(Clone, Default)]
+pub(super) struct MetricsTurn(Arc<tokio::sync::Mutex<()>>);
+
+pub(super) async fn metrics(
+    State(server): State<Arc<Server>>,
+    Extension(MetricsTurn(turn)): Extension<MetricsTurn>,
+) -> impl IntoResponse {
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
     // The page reads /proc and visits every replica, which would delay Raft on this thread.
-    let page = spawn_blocking(move || server.metrics()).await;
+    // The other thread goes on if the caller gives up, so it keeps the turn. Otherwise such callers could
+    // take all the threads that write to the disk.
+    let turn = turn.lock_owned().await;
+    let page = spawn_blocking(move || {
+        let _turn = turn;
+        server.metrics()
+    });
+    let page = page.await;
     page.map(|page| ([(header::CONTENT_TYPE, kind)], page))
         .map_err(|_| StatusCode::INTERNAL_SERVER_ERROR)
 }
