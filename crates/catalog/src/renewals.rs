@@ -35,9 +35,10 @@ impl Renewals {
         *last = epoch.max(*last);
     }
 
-    /// Notes that `copy` was imported from an export of this epoch of `original`.
+    /// Notes that `copy` has been loaded with an export of this epoch of `original`.
     pub fn note_copy(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {
-        self.copied.entry((original, copy)).or_insert(epoch);
+        let copied = self.copied.entry((original, copy)).or_default();
+        *copied = epoch.max(*copied);
     }
 
     /// Notes a swap of two graphs, each with its newest epoch.

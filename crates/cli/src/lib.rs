@@ -21,6 +21,7 @@ mod import;
 mod ingest;
 mod keys;
 pub mod logging;
+mod origin;
 mod patience;
 mod plan;
 mod restore;

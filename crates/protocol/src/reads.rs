@@ -198,6 +198,8 @@ pub struct UnconfirmedMap {
     pub server: ServerId,
     /// How far its copy of the catalog has got. Of two answers, the higher revision is the newer.
     pub revision: u64,
+    /// The members of the catalog's group, as far as it knows.
+    pub members: Vec<ServerId>,
     /// Whether it knows of no other graph, with which this one could have been swapped.
     pub is_only_graph: bool,
 }

@@ -235,7 +235,10 @@ impl reads::Graphs for Graphs {
         let graphs = root.layout.names.keys().filter(|name| !name.starts_with(COMPANION_PREFIX));
         let (server, revision, is_only_graph) =
             (self.me.server, root.revision, graphs.count() == 1);
-        Reply::Unconfirmed(UnconfirmedMap { map, server, revision, is_only_graph })
+        let seated = self.mirror.seats().borrow().members.clone();
+        let members = root.layout.roster().filter(|(_, it)| seated.contains(&it.address));
+        let members = members.map(|(id, _)| id).collect();
+        Reply::Unconfirmed(UnconfirmedMap { map, server, revision, members, is_only_graph })
     }
 
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {

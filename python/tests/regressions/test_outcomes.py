@@ -43,9 +43,9 @@ def leader_and_others(cluster):
     return leader, [server for server in cluster.all if server != leader]
 
 
-def cut_off(links, cluster, server):
-    """Cuts a server's links, and waits until the streams that it had opened have run dry."""
-    links.cut([server], cluster.all)
+def cut_off(links, cluster, *servers):
+    """Cuts these servers off from the others, and waits until their streams have run dry."""
+    links.cut(servers, set(cluster.all) - set(servers))
     time.sleep(3.5)
 
 

@@ -2,7 +2,6 @@
 
 mod bars;
 mod bookmarks;
-mod origin;
 mod settle;
 mod summary;
 mod time;
@@ -14,16 +13,15 @@ use bytesize::ByteSize;
 use clap::ValueEnum;
 use shoal_generated::{Generated, GeneratedWithTimes};
 use shoal_import::partition::{self, Balanced, Partitioner};
-use shoal_import::source::{Columns, Source, Tables};
+use shoal_import::source::{Columns, Origin, Source, Tables};
 use shoal_import::{Options, Share};
-use shoal_types::{Dtype, Repeats};
+use shoal_types::{Dtype, Epoch, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
 use self::bookmarks::Bookmarks;
-use self::origin::Origin;
 use crate::cluster::{Cluster, GraphName};
-use crate::columns;
 use crate::generator::WithTimes;
+use crate::{columns, origin};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -187,6 +185,17 @@ impl Args {
         Ok(tables)
     }
 
+    /// If the input is an export, which graph it is of, and up to which epoch the import copies it.
+    fn origin(&self) -> anyhow::Result<Option<Origin>> {
+        let origin = match &self.bookmarks {
+            Some(description) => Origin::read(&description.to_string_lossy())?,
+            None if self.generate.is_some() => None,
+            None => Origin::beside(&self.edges)?,
+        };
+        // An empty graph has none of the export's writes until `shoal ingest` has loaded them.
+        Ok(origin.map(|it| if self.empty { Origin { epoch: Epoch(0), ..it } } else { it }))
+    }
+
     fn options(&self) -> Options {
         let build = partition::Options {
             directed: self.directed,
@@ -225,17 +234,16 @@ impl Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let bookmarks =
         args.bookmarks.as_deref().filter(|_| !args.empty).map(Bookmarks::read).transpose()?;
-    let origin = Origin::find(args.bookmarks.as_deref(), &args.edges)?;
     let bars = bars::Bars::new();
-    let (source, options) = (args.source()?, args.options());
+    let (source, options, origin) = (args.source()?, args.options(), args.origin()?);
     let options = Options { dialer: shoal_protocol::Dialer::from_environment()?, ..options };
     let imported =
         shoal_import::import_with_progress(&args.cluster.addresses, &*source, &options, &bars);
     if imported.as_ref().is_ok_and(|imported| imported.committed) {
-        settle::wait(&args.cluster.addresses, &options.graph)?;
         if let Some(origin) = origin {
-            origin.record(&args.cluster.addresses, &options.graph)?;
+            origin::record(origin, &args.cluster.addresses, &options.graph, options.patience)?;
         }
+        settle::wait(&args.cluster.addresses, &options.graph)?;
         if let Some(bookmarks) = bookmarks {
             bookmarks.set(&args.cluster.addresses, &options.graph, options.patience)?;
         }

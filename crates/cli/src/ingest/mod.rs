@@ -21,7 +21,7 @@ use anyhow::{Context, Result, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::admin::Admin;
 use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Source, Time, Write};
-use shoal_import::source::{Columns, Source as _, Tables};
+use shoal_import::source::{Columns, Origin, Source as _, Tables};
 use shoal_protocol::{Dialer, version};
 use shoal_types::format_time;
 
@@ -30,7 +30,7 @@ use self::names::Registrar;
 use self::progress::{Backlog, Progress};
 use crate::cluster::{Cluster, GraphName};
 use crate::patience::{is_passing, patiently};
-use crate::{columns, tables};
+use crate::{columns, origin, tables};
 
 /// About how many bytes of the input are read ahead. It is turned into a number of records by assuming
 /// that each is a row.
@@ -129,6 +129,7 @@ pub fn run(args: Args) -> Result<()> {
         (nodes, edges) => Some(ingest.open(nodes, edges, columns, before)?),
     };
 
+    let origin = edges.as_deref().map(Origin::beside).transpose()?.flatten();
     ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());
     // The graph of an export may have had a later clock than any of its records.
     let is_whole = nodes.is_some() && edges.is_some() && ingest.client.schema().timed.is_some();
@@ -162,6 +163,9 @@ pub fn run(args: Args) -> Result<()> {
     let last = backlog.latest.unwrap_or(Time::MIN);
     if let Some(clock) = last_clock.filter(|&clock| clock > last) {
         ingest.move_clock(last, clock)?;
+    }
+    if let Some(origin) = origin {
+        origin::record(origin, &cluster.addresses, &options.graph, patience)?;
     }
     println!(
         "{all} records of {:?} are in the graph, {} of them new.",

@@ -47,12 +47,14 @@ impl Hearsay {
         }
     }
 
-    /// The newest answer, if it can be relied on. A majority of the servers has heard of every swap
-    /// that returned, so any half of them includes one that has. Fewer will do only if they know of no
-    /// second graph, and the others have had `patience` to answer.
+    /// The newest answer, if it can be relied on. A majority of the catalog's members has heard of every
+    /// swap that returned, so any half of them includes one that has. The other servers may all have
+    /// missed it. Fewer will do only if they know of no second graph, and the rest have had `patience` to
+    /// answer.
     fn verdict(&self, patience: Duration) -> Option<&ClusterMap> {
-        let UnconfirmedMap { map, is_only_graph, .. } = self.newest.as_ref()?;
-        let is_half = 2 * self.servers.len() >= map.servers.len();
+        let UnconfirmedMap { map, members, is_only_graph, .. } = self.newest.as_ref()?;
+        let heard = members.iter().filter(|member| self.servers.contains(member)).count();
+        let is_half = heard > 0 && 2 * heard >= members.len();
         (is_half || (*is_only_graph && self.since?.elapsed() >= patience)).then_some(map)
     }
 }

@@ -2,7 +2,7 @@
 
 use serde::Deserialize;
 use serde_json::Value;
-use shoal_types::{Time, TimeUnit};
+use shoal_types::{Epoch, GraphId, Time, TimeUnit};
 
 use super::files;
 use super::table::Table;
@@ -42,8 +42,7 @@ impl Description {
     /// If the table at `location` is the folder `name` of an export, checks that it has as many rows as
     /// the export wrote, and returns the export's description.
     pub fn check(location: Option<&str>, name: &str, table: &Table) -> Result<Option<Self>> {
-        let folder = location.and_then(|it| it.trim_end_matches('/').strip_suffix(name));
-        let Some(folder) = folder.filter(|it| it.is_empty() || it.ends_with('/')) else {
+        let Some((folder, _)) = location.map(split).filter(|(_, last)| *last == name) else {
             return Ok(None);
         };
         let place = format!("{folder}{DESCRIPTION}");
@@ -69,4 +68,49 @@ impl Description {
         }
         Ok(Some(description))
     }
+}
+
+/// The graph and the epoch that were exported.
+#[derive(Clone, Copy)]
+pub struct Origin {
+    /// The graph's id, which it keeps whatever its name.
+    pub graph: GraphId,
+    /// The export has the writes up to this epoch.
+    pub epoch: Epoch,
+}
+
+impl Origin {
+    /// Reads the description at `place`. It is `None` if there is none, or if it does not name its graph,
+    /// as that of an earlier release does not.
+    pub fn read(place: &str) -> Result<Option<Self>> {
+        #[derive(Deserialize)]
+        struct Named {
+            graph: String,
+            epoch: Epoch,
+        }
+        let text = files::read_if_there(place)?;
+        let named = text.and_then(|text| serde_json::from_slice::<Named>(&text).ok());
+        Ok(named
+            .and_then(|it| Some(Self { graph: GraphId(it.graph.parse().ok()?), epoch: it.epoch })))
+    }
+
+    /// Reads the description beside a table, or else beside the one that it is a link to. The table may
+    /// have any name, since it may be an edited copy of the export's.
+    pub fn beside(table: &str) -> Result<Option<Self>> {
+        let beside = |table: &str| match split(table).0 {
+            // A whole bucket has nothing beside it.
+            folder if folder.ends_with("://") => Ok(None),
+            folder => Self::read(&format!("{folder}{DESCRIPTION}")),
+        };
+        match (beside(table)?, std::fs::canonicalize(table)) {
+            (None, Ok(target)) => beside(&target.to_string_lossy()),
+            (origin, _) => Ok(origin),
+        }
+    }
+}
+
+/// Splits a path or URL into its folder, which is empty or ends in a slash, and its last name.
+fn split(location: &str) -> (&str, &str) {
+    let location = location.trim_end_matches('/');
+    location.split_at(location.rfind('/').map_or(0, |slash| slash + 1))
 }

@@ -35,7 +35,7 @@ use super::{EdgeColumns, EdgeRun, EdgeSink, Names, NodeRun, NodeSink, Place, Sha
 use crate::{Error, Result};
 
 pub use columns::{Columns, FIRST_ROW};
-pub use description::DESCRIPTION;
+pub use description::{DESCRIPTION, Origin};
 pub use numbers::{Casts, push_rounded};
 pub(crate) use table::Table;
 pub use times::parse_timestamp;

@@ -1,0 +1,37 @@
+//! Tells the cluster that a graph was loaded from an export of another of its graphs.
+//!
+//! The catalog can then refuse a swap of the two that would lose the writes after the export.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use shoal_client::Error;
+use shoal_client::admin::Admin;
+use shoal_import::source::Origin;
+use shoal_protocol::Dialer;
+use shoal_protocol::version::GUARDED_SWAPS;
+
+use crate::patience::patiently;
+
+/// Records the origin of the graph `name`, or warns that it cannot be recorded. It is safe to repeat.
+pub fn record(origin: Origin, cluster: &str, name: &str, patience: Duration) -> anyhow::Result<()> {
+    let admin = Admin::new(cluster, &Dialer::from_environment()?)?;
+    let obstacle = patiently(patience, || {
+        if admin.status()?.format_version.is_some_and(|it| it < GUARDED_SWAPS) {
+            return Ok(Some(format!("after `shoal upgrade` to format version {GUARDED_SWAPS}")));
+        }
+        match admin.note_copy(name, origin.graph, origin.epoch) {
+            Err(Error::Unauthorized(_)) => Ok(Some("with the admin token".to_owned())),
+            Err(Error::ChangeInDoubt(cause)) => Err(Error::unavailable(cause)),
+            noted => noted.map(|()| None),
+        }
+    });
+    let again = "the cluster was not told which export this is: run this again";
+    if let Some(how) = obstacle.context(again)? {
+        eprintln!(
+            "warning: `shoal swap` cannot check that this graph has every write of the exported one. \
+             If it is to replace that one, run this again {how}"
+        );
+    }
+    Ok(())
+}

@@ -1,0 +1,85 @@
+"""A swap is guarded however the copy was made, and whichever servers missed it."""
+
+import numpy as np
+import pyarrow.parquet as pq
+import pytest
+
+import shoal
+from cluster import PATIENCE
+from hazards import Links
+from servers import command
+from test_outcomes import cut_off, freeze, two_graphs
+
+
+def export(cluster, folder):
+    """Exports the default graph, and returns the options that name its tables."""
+    cluster.must("export", "--out", folder)
+    return ["--nodes", folder / "nodes", "--edges", folder / "edges"]
+
+
+def is_swap_refused(cluster):
+    done = cluster.command("swap", "default", "next")
+    assert done.returncode == 0 or "writes would be lost" in done.stderr
+    return done.returncode != 0
+
+
+@pytest.mark.parametrize("has_strings", [False, True])
+@pytest.mark.parametrize("way", ["paths", "urls", "links", "frames"])
+def test_a_renewal_from_python_is_guarded(servers, tmp_path, way, has_strings):
+    cluster, out = servers(1).up(), tmp_path / "renewal"
+    one, two = ["a", "b"] if has_strings else [1, 2]
+    nodes = {"id": [one, two], "x": np.float32([1, 2])}
+    old = shoal.import_graph(cluster.address, nodes, {"src": [one], "dst": [two]})
+    export(cluster, out)
+    old.write(src=[two], dst=[two])
+
+    tables, options = [out / "nodes", out / "edges"], {}
+    if way == "urls":
+        tables = [it.as_uri() for it in tables]
+    elif way == "links":
+        for name, table in zip("ab", tables, strict=True):
+            (tmp_path / name).symlink_to(table)
+        tables = [tmp_path / name for name in "ab"]
+    elif way == "frames":
+        tables, options = map(pq.read_table, tables), {"bookmarks": out / "export.json"}
+    shoal.import_graph(cluster.address, *tables, name="next", **options)
+    assert is_swap_refused(cluster)
+
+
+def test_an_empty_graph_counts_as_a_copy_only_once_the_export_is_ingested(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500)
+    old = cluster.connect()
+    old.write(src=[1], dst=[2])
+    cluster.must("import", *export(cluster, tmp_path / "first"), "--empty", "--graph", "next")
+    assert is_swap_refused(cluster)
+
+    old.write(src=[1], dst=[3])
+    cluster.must("ingest", *export(cluster, tmp_path / "last"), "--name", "all", "--graph", "next")
+    assert not is_swap_refused(cluster)
+
+
+def test_a_renewal_by_ingest_is_guarded(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500).load(100, 500, 4, "--empty", "--graph", "next")
+    tables = export(cluster, tmp_path / "renewal")
+    cluster.connect().write(src=[1], dst=[2])
+    cluster.must("ingest", *tables, "--name", "all", "--graph", "next")
+    assert is_swap_refused(cluster)
+
+
+@pytest.mark.isolated
+def test_a_client_does_not_take_the_word_of_most_servers_if_few_are_members(servers):
+    cluster = servers(7)
+    links = Links(cluster)
+    catalog = two_graphs(cluster).status()["catalog"]
+    members = sorted(catalog["members"], key=lambda it: it != catalog["leader"])
+    near = members[:3]
+    far = [server for server in cluster.all if server not in near]
+    cut_off(links, cluster, *far)
+    swap = command("swap", "--cluster", cluster.addresses[near[0]], "default", "next")
+    assert swap.returncode == 0
+
+    freeze(cluster, *near)
+    with pytest.raises(shoal.Unavailable):
+        shoal.connect(cluster.address, timeout=3)
+    cluster.resume(near[1])
+    assert shoal.connect(cluster.address, timeout=PATIENCE).dim == 8
