@@ -80,11 +80,13 @@ def drain(link):
     return received
 
 
+def frame(kind, flags, stream, payload=b""):
+    """A frame of HTTP/2."""
+    return len(payload).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + payload
+
+
 def http2_gets(path, count, window, token=None):
     """An HTTP/2 connection's bytes, which ask for a page `count` times at once."""
-
-    def frame(kind, flags, stream, payload=b""):
-        return len(payload).to_bytes(3, "big") + struct.pack(">BBI", kind, flags, stream) + payload
 
     def text(value):
         return bytes([len(value)]) + value.encode()

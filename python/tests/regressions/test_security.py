@@ -27,6 +27,7 @@ from attacks import (
     ask,
     drain,
     field,
+    frame,
     http2_gets,
     pass_lingering_socket,
     peak_mebibytes,
@@ -134,6 +135,27 @@ def test_answers_that_are_never_taken_hold_little_memory(locked, keys, held, rig
     time.sleep(3)
     trainer(cluster, keys).snapshot()
     assert peak_mebibytes(cluster.processes[0]) - before < 250
+
+
+def test_bodies_that_come_a_byte_at_a_time_hold_little_memory(locked, keys, held):
+    cluster, opening = locked(), http2_gets("/", 1, 0, keys.tokens["write"])
+    before = peak_mebibytes(cluster.processes[0])
+    # Each is a POST with the first request's headers, and then frames of data with one byte each.
+    posts = (
+        frame(1, 4, n, b"\x83\x86\xbf\xbe") + frame(0, 0, n, b"a") * 2000 for n in range(3, 99, 2)
+    )
+    flood = opening + b"".join(posts)
+    links = [held.enter_context(keys.encrypt(tcp(cluster.address))) for _ in range(100)]
+
+    def send(link):
+        with suppress(OSError):
+            link.sendall(flood)
+
+    with ThreadPoolExecutor(len(links)) as pool:
+        list(pool.map(send, links))
+    time.sleep(3)
+    cluster.connect(token=keys.tokens["write"]).write(src=[1], dst=[2])
+    assert peak_mebibytes(cluster.processes[0]) - before < 200
 
 
 def test_calls_for_metrics_that_are_given_up_take_few_threads(locked, keys):

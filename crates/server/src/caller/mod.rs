@@ -39,8 +39,9 @@ use crate::rooms::{Kind, Place, Room, STRANGER_BYTES};
 /// A stranger is asked to leave after the first number of requests, and is cut off after the second.
 const STRANGER_REQUESTS: (usize, usize) = (16, 32);
 /// How much is read at a time from a caller that may not write, and so has only small requests, and from
-/// one that may.
-const TURN_BYTES: (usize, usize) = (4 << 10, 1 << 20);
+/// one that may. If it all comes in frames of one byte, the HTTP library takes about 25 times as much
+/// memory for it, and keeps that until the connection closes.
+const TURN_BYTES: (usize, usize) = (4 << 10, 16 << 10);
 /// The most bytes in the head of an HTTP/1 request.
 const MAX_HEAD_BYTES: usize = 32 << 10;
 
