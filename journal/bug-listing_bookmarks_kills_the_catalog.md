@@ -12,4 +12,4 @@
 
 **Cost.** A server answers about 80 listings a second for each right.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review sent listings from 30 connections that gave each up after 5 ms, to a graph without bookmarks. A writer had no failed call, and the other members' memory did not grow. It did not try the replay of an old log.

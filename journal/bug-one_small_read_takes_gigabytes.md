@@ -12,4 +12,4 @@
 
 **Cost.** A list of changes over 192 KiB is worked out twice.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review checked that the new refusals spare honest clients: one of 3343da7 read batches of 20,000 seeds from 64 partitions, over TCP and on the same host. It tried no new attack.

@@ -12,4 +12,4 @@
 
 **Cost.** A gRPC call without the header `shoal-graph` waits for one or two round trips to the catalog's leader and its majority. In one rough run on a busy machine, 100 writes in a row took 11.5 ms each at the median with a debug build, and 9.5 ms with a release build from before the fix. Shoal's own clients send the header, and pay nothing.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the path of every call that names a graph, and ran the script and the test again. It found no way around the confirmation.

@@ -12,4 +12,4 @@
 
 **Cost.** A larger request is an invalid argument.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review sent floods of pings, resets, open streams, empty frames, one-byte frames and calls with a timeout of a few milliseconds. It found two holes, which are closed and have tests in python/tests/regressions/test_security.py. A read token that gave up on `/metrics` again and again took all 512 threads for blocking work. And a write token took 750 MiB with 100 connections whose bodies came in frames of one byte, so writers are now read 16 KiB at a time. Bodies of writes that wait for memory were not tried.

@@ -12,4 +12,4 @@
 
 **Cost.** Beyond the budget, which is about 2,500 small calls for each gigabyte, calls are refused as unavailable. While 8,192 calls of one right wait for a thread, a connection that has more than 32 is closed, and its writes are then retried by their keys.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review sent 20 MiB writes with no token and with a wrong one, and the servers' own calls under odd spellings of their paths, with and without TLS. Each was refused as unauthorized. A gRPC client that idled for 11 s before its first call, one with a header of 7 kB, and the clients and commands of 3343da7 all worked.

@@ -12,4 +12,4 @@
 
 **Cost.** A new kind of `Failure`, `CHANGE_IN_DOUBT`, and new entries in the catalog's log from format version 10. Swap and drop read the status first. In Python, a move of the clock that is in doubt raises `WriteInDoubt`.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the paths of the errors and ran the tests again. It found no fault, and tried no new kind of failure. A `shoal swap` of 3343da7 still works against the new servers, but sends no histories, so nothing keeps a late one from undoing another.

@@ -13,4 +13,4 @@ In `a_changed_repeated_or_dropped_record_ends_the_stream`, a flip in the three c
 
 **Cost.** About 9% more CPU time for a batch under TLS, by [the earlier measurement](tls.md). After 2^24 records on one connection rustls asks for a key update, at which a peer of the previous release drops the connection, and the call is retried.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that two tests had become weaker. `a_changed_repeated_or_dropped_record_ends_the_stream` let a record through whose type or version was changed, since rustls does not authenticate those. No false data could pass, but the test was right, so it has its old assertion again, and crates/protocol/src/tls/headers.rs checks the three bytes. The exchange through key updates had been dropped, and is back as `messages_arrive_whole_through_key_updates`.

@@ -12,4 +12,4 @@
 
 **Cost.** A proxy that sends a public name to a loopback server without keys gets 403. Servers with `--insecure` on another address do not check the name.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried other host names. None that a web site can have got through, but `localhost.` and `host.docker.internal`, by which Prometheus in a container reaches its host, were refused. They are now answered. With `--insecure` on an address other than loopback, the host is not checked.
