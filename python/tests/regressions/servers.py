@@ -1,6 +1,7 @@
 """Servers that a test starts, stops and harms one by one."""
 
 import json
+import os
 import shutil
 import signal
 import subprocess
@@ -84,8 +85,11 @@ class Servers:
             self.processes[server].wait()
 
     def pause(self, *servers):
+        """Stops these servers, and returns once none of their threads runs."""
         for server in servers:
             self.processes[server].send_signal(signal.SIGSTOP)
+        for server in filter(self.is_running, servers):
+            os.waitid(os.P_PID, self.processes[server].pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
 
     def resume(self, *servers):
         for server in servers:
