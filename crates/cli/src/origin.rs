@@ -10,6 +10,7 @@ use shoal_client::admin::Admin;
 use shoal_import::source::Origin;
 use shoal_protocol::Dialer;
 use shoal_protocol::version::GUARDED_SWAPS;
+use shoal_types::Epoch;
 
 use crate::patience::patiently;
 
@@ -17,10 +18,13 @@ use crate::patience::patiently;
 pub fn record(origin: Origin, cluster: &str, name: &str, patience: Duration) -> anyhow::Result<()> {
     let admin = Admin::new(cluster, &Dialer::from_environment()?)?;
     let obstacle = patiently(patience, || {
-        if admin.status()?.format_version.is_some_and(|it| it < GUARDED_SWAPS) {
+        let status = admin.status()?;
+        if status.format_version.is_some_and(|it| it < GUARDED_SWAPS) {
             return Ok(Some(format!("after `shoal upgrade` to format version {GUARDED_SWAPS}")));
         }
-        match admin.note_copy(name, origin.graph, origin.epoch) {
+        // After a restore, the exported epochs may have been used again for other writes.
+        let goes_on = status.graphs.iter().any(|it| it.history.as_ref() == Some(&origin.history));
+        match admin.note_copy(name, origin.graph, if goes_on { origin.epoch } else { Epoch(0) }) {
             Err(Error::Unauthorized(_)) => Ok(Some("with the admin token".to_owned())),
             Err(Error::ChangeInDoubt(cause)) => Err(Error::unavailable(cause)),
             noted => noted.map(|()| None),

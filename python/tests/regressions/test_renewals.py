@@ -1,12 +1,15 @@
 """A swap is guarded however the copy was made, and whichever servers missed it."""
 
+import shutil
+
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
 import shoal
-from cluster import PATIENCE
+from cluster import PATIENCE, eventually
 from hazards import Links
+from restores import restore
 from servers import command
 from test_outcomes import cut_off, freeze, two_graphs
 
@@ -63,6 +66,24 @@ def test_a_renewal_by_ingest_is_guarded(servers, tmp_path):
     tables = export(cluster, tmp_path / "renewal")
     cluster.connect().write(src=[1], dst=[2])
     cluster.must("ingest", *tables, "--name", "all", "--graph", "next")
+    assert is_swap_refused(cluster)
+
+
+def test_a_write_whose_epoch_a_restore_has_used_again_is_guarded(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500)
+    cluster.kill(0)
+    backup = shutil.copytree(cluster.data(0), tmp_path / "backup")
+    lost = cluster.up().connect().write(src=[1], dst=[2])
+    tables = export(cluster, tmp_path / "renewal")
+    cluster.kill(0)
+    cluster.wipe(0)
+    shutil.copytree(backup, cluster.data(0))
+    cluster.start(0)
+    restore(cluster)
+    eventually(cluster.is_healthy)
+
+    assert cluster.connect().write(src=[1], dst=[3]).epoch <= lost.epoch
+    cluster.must("import", *tables, "--graph", "next")
     assert is_swap_refused(cluster)
 
 

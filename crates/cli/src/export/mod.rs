@@ -235,7 +235,7 @@ fn write(snapshot: &Snapshot, bookmarks: &Bookmarks, out: &Folder) -> Result<[u6
         "dim": schema.dim, "dtype": schema.dtype, "directed": schema.directed, "repeats": schema.repeats,
         "time": schema.timed, "clock": clock, "edge_dim": schema.attr_dim, "edge_ids": schema.edge_ids,
         "bookmarks": bookmarks, "colliding_ids": colliding.unwrap_or_default(),
-        "graph": schema.graph.to_string(),
+        "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });
     out.finish(&format!("{about:#}\n"))?;
     Ok([nodes, edges])

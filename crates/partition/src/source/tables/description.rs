@@ -71,11 +71,12 @@ impl Description {
 }
 
 /// The graph and the epoch that were exported.
-#[derive(Clone, Copy)]
 pub struct Origin {
     /// The graph's id, which it keeps whatever its name.
     pub graph: GraphId,
-    /// The export has the writes up to this epoch.
+    /// The graph's history at the time, as the status shows it.
+    pub history: String,
+    /// The export has the writes up to this epoch of that history.
     pub epoch: Epoch,
 }
 
@@ -86,12 +87,18 @@ impl Origin {
         #[derive(Deserialize)]
         struct Named {
             graph: String,
+            history: String,
             epoch: Epoch,
         }
         let text = files::read_if_there(place)?;
         let named = text.and_then(|text| serde_json::from_slice::<Named>(&text).ok());
-        Ok(named
-            .and_then(|it| Some(Self { graph: GraphId(it.graph.parse().ok()?), epoch: it.epoch })))
+        Ok(named.and_then(|it| {
+            Some(Self {
+                graph: GraphId(it.graph.parse().ok()?),
+                history: it.history,
+                epoch: it.epoch,
+            })
+        }))
     }
 
     /// Reads the description beside a table, or else beside the one that it is a link to. The table may
