@@ -47,16 +47,19 @@ fn exchange(mut asker: impl Read + Write, mut echo: impl Read + Write + Send) ->
         Ok(())
     }
     std::thread::scope(|scope| {
-        scope.spawn(move || {
-            messages().try_for_each(|message| {
+        // The echo's end stays open until both are done, since a key update may follow the last message.
+        let echoing = scope.spawn(move || {
+            for message in messages() {
                 expect(&mut echo, &message, 40_001)?;
-                echo.write_all(&message).and_then(|()| echo.flush())
-            })
+                echo.write_all(&message).and_then(|()| echo.flush())?;
+            }
+            io::Result::Ok(echo)
         });
         for (message, step) in messages().zip([7, 50_000].into_iter().cycle()) {
             asker.write_all(&message).and_then(|()| asker.flush())?;
             expect(&mut asker, &message, step)?;
         }
+        echoing.join().expect("the echo does not panic")?;
         Ok(())
     })
 }
