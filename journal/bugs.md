@@ -8,6 +8,10 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [founder_is_left_behind_in_an_empty_cluster](bug-founder_is_left_behind_in_an_empty_cluster.md) | A founder is left behind in a cluster that was founded by mistake | yes |
+| [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
+| [lone_loader_waits_for_ranks_without_one](bug-lone_loader_waits_for_ranks_without_one.md) | A loader of one rank waits if the other ranks have made no loader at all | no |
+| [pyg_workers_miss_the_trainers_write](bug-pyg_workers_miss_the_trainers_write.md) | PyG's workers hand over batches from before the trainer's own write | yes |
+| [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | no |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lose a partition whose replicas have different files | yes |
 
 No fix has been tried for these yet. Each has a script, which `make test` plays as an expected failure.
@@ -59,124 +63,126 @@ No fix has been tried for these yet. Each has a script, which `make test` plays 
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | no |
+| [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
 
 ## Fixed
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [acknowledged_write_outgrows_memory](bug-acknowledged_write_outgrows_memory.md) | Replicas acknowledged a write that they could not apply | no |
-| [acknowledged_write_outgrows_the_disk](bug-acknowledged_write_outgrows_the_disk.md) | Replicas acknowledged a write that they could not save | no |
+| [acknowledged_write_outgrows_memory](bug-acknowledged_write_outgrows_memory.md) | Replicas acknowledged a write that they could not apply | yes |
+| [acknowledged_write_outgrows_the_disk](bug-acknowledged_write_outgrows_the_disk.md) | Replicas acknowledged a write that they could not save | yes |
 | [alias_becomes_a_phantom_server](bug-alias_becomes_a_phantom_server.md) | Another name for a server became a second server | yes |
-| [all_null_ids_are_dropped](bug-all_null_ids_are_dropped.md) | Rows whose ids were all null were dropped | no |
+| [all_null_ids_are_dropped](bug-all_null_ids_are_dropped.md) | Rows whose ids were all null were dropped | yes |
 | [audit_blames_a_write_for_a_later_owner](bug-audit_blames_a_write_for_a_later_owner.md) | The audit blamed a write for where its node lay later | yes |
 | [backup_copied_in_place_keeps_the_history](bug-backup_copied_in_place_keeps_the_history.md) | A backup that was copied into the folders kept the history | yes |
-| [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | no |
-| [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | no |
-| [checkpoint_keeps_activity_of_lost_epochs](bug-checkpoint_keeps_activity_of_lost_epochs.md) | A checkpoint held activity of later epochs | no |
-| [clock_fails_on_a_slow_link](bug-clock_fails_on_a_slow_link.md) | `graph.clock` failed on a slow link | no |
-| [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | no |
-| [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | no |
+| [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | yes |
+| [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | yes |
+| [checkpoint_keeps_activity_of_lost_epochs](bug-checkpoint_keeps_activity_of_lost_epochs.md) | A checkpoint held activity of later epochs | yes |
+| [clock_fails_on_a_slow_link](bug-clock_fails_on_a_slow_link.md) | `graph.clock` failed on a slow link | yes |
+| [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | yes |
+| [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | yes |
 | [damaged_checkpoints_lose_writes_that_are_still_stored](bug-damaged_checkpoints_lose_writes_that_are_still_stored.md) | Damage to the latest checkpoints lost a partition whose writes were all still stored | no |
 | [damaged_lineage_sets_replicas_aside](bug-damaged_lineage_sets_replicas_aside.md) | A damaged record of the lineage set every replica aside | yes |
-| [dead_partition_starves_other_writes](bug-dead_partition_starves_other_writes.md) | Writes to a dead partition shut out those to healthy ones | no |
-| [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | no |
-| [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | no |
-| [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | no |
-| [export_forgets_the_clock](bug-export_forgets_the_clock.md) | An export forgot the clock | no |
-| [export_overwrites_a_description](bug-export_overwrites_a_description.md) | An export overwrote an earlier `export.json` | no |
-| [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | no |
-| [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | no |
+| [dead_partition_starves_other_writes](bug-dead_partition_starves_other_writes.md) | Writes to a dead partition shut out those to healthy ones | yes |
+| [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
+| [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
+| [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
+| [export_forgets_the_clock](bug-export_forgets_the_clock.md) | An export forgot the clock | yes |
+| [export_overwrites_a_description](bug-export_overwrites_a_description.md) | An export overwrote an earlier `export.json` | yes |
+| [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
+| [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
 | [failed_stat_empties_the_only_copy](bug-failed_stat_empties_the_only_copy.md) | A repair emptied a replica's file through its own hard link | yes |
 | [flipped_bit_hides_later_parts](bug-flipped_bit_hides_later_parts.md) | One damaged record hid every later part in its file | yes |
 | [flipped_bits_erase_the_catalog](bug-flipped_bits_erase_the_catalog.md) | Members overwrote their damaged logs of the catalog | yes |
 | [flipped_last_frame_loses_a_write_in_silence](bug-flipped_last_frame_loses_a_write_in_silence.md) | A damaged last write of the catalog's log passed for a torn one | yes |
-| [flipped_list_in_memory_is_served_for_ever](bug-flipped_list_in_memory_is_served_for_ever.md) | A bit that flipped in a neighbor list was saved under a good checksum | no |
+| [flipped_list_in_memory_is_served_for_ever](bug-flipped_list_in_memory_is_served_for_ever.md) | A bit that flipped in a neighbor list was saved under a good checksum | yes |
+| [flipped_node_in_memory_is_saved](bug-flipped_node_in_memory_is_saved.md) | A bit that flipped in a table of nodes was saved under a good checksum | no |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
-| [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | no |
-| [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | no |
-| [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | no |
-| [hub_with_attributes_cannot_be_exported](bug-hub_with_attributes_cannot_be_exported.md) | A hub with wide attributes could not be exported | no |
-| [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | no |
-| [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | no |
+| [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
+| [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | yes |
+| [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |
+| [hub_with_attributes_cannot_be_exported](bug-hub_with_attributes_cannot_be_exported.md) | A hub with wide attributes could not be exported | yes |
+| [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
+| [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | no |
-| [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | no |
-| [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | no |
-| [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | no |
-| [ingest_writes_a_cut_line](bug-ingest_writes_a_cut_line.md) | An ingest wrote a line that was cut off | no |
-| [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | no |
-| [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | no |
-| [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | no |
-| [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | no |
-| [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | no |
-| [loader_goes_back_an_epoch](bug-loader_goes_back_an_epoch.md) | A loader went back to an older epoch | no |
-| [loader_hangs_in_a_new_group](bug-loader_hangs_in_a_new_group.md) | A loader hung in a new process group | no |
-| [local_data_overrides_the_batch](bug-local_data_overrides_the_batch.md) | The user's `Data` replaced fields of the batch | no |
+| [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
+| [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
+| [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
+| [ingest_writes_a_cut_line](bug-ingest_writes_a_cut_line.md) | An ingest wrote a line that was cut off | yes |
+| [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
+| [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | no |
+| [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
+| [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
+| [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
+| [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
+| [loader_goes_back_an_epoch](bug-loader_goes_back_an_epoch.md) | A loader went back to an older epoch | yes |
+| [loader_hangs_in_a_new_group](bug-loader_hangs_in_a_new_group.md) | A loader hung in a new process group | yes |
+| [local_data_overrides_the_batch](bug-local_data_overrides_the_batch.md) | The user's `Data` replaced fields of the batch | yes |
 | [local_stranger_hangs_all_reads](bug-local_stranger_hangs_all_reads.md) | A passed descriptor blocked every read thread | no |
 | [lone_founder_founds_a_second_cluster](bug-lone_founder_founds_a_second_cluster.md) | A cluster's only founder founded a second one | yes |
 | [lone_founder_runs_a_rogue_catalog](bug-lone_founder_runs_a_rogue_catalog.md) | A founder that knew its cluster still founded a Raft group | yes |
-| [lone_loader_waits_ten_minutes](bug-lone_loader_waits_ten_minutes.md) | A loader of one rank waited ten minutes | no |
-| [long_log_keeps_servers_from_starting](bug-long_log_keeps_servers_from_starting.md) | A long log kept every server from starting | no |
+| [lone_loader_waits_ten_minutes](bug-lone_loader_waits_ten_minutes.md) | A loader of one rank waited ten minutes | yes |
+| [long_log_keeps_servers_from_starting](bug-long_log_keeps_servers_from_starting.md) | A long log kept every server from starting | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
-| [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | no |
-| [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | no |
-| [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | no |
-| [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | no |
-| [one_large_write_kills_every_server](bug-one_large_write_kills_every_server.md) | One write of 61 MiB killed every server | no |
+| [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
+| [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
+| [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
+| [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
+| [one_large_write_kills_every_server](bug-one_large_write_kills_every_server.md) | One write of 61 MiB killed every server | yes |
 | [one_read_error_stops_a_joining_server](bug-one_read_error_stops_a_joining_server.md) | One read error stopped a joining server | no |
-| [one_small_read_takes_gigabytes](bug-one_small_read_takes_gigabytes.md) | One small read took gigabytes | no |
+| [one_small_read_takes_gigabytes](bug-one_small_read_takes_gigabytes.md) | One small read took gigabytes | yes |
 | [one_write_jumps_the_memory_reserve](bug-one_write_jumps_the_memory_reserve.md) | A write of 3 MB took 600 MB | no |
-| [one_write_kills_every_server](bug-one_write_kills_every_server.md) | One write that creates its nodes killed every server | no |
-| [padding_hides_a_real_seed](bug-padding_hides_a_real_seed.md) | Padding hid a real seed | no |
+| [one_write_kills_every_server](bug-one_write_kills_every_server.md) | One write that creates its nodes killed every server | yes |
+| [padding_hides_a_real_seed](bug-padding_hides_a_real_seed.md) | Padding hid a real seed | yes |
 | [passing_error_strands_a_replica_short_of_memory](bug-passing_error_strands_a_replica_short_of_memory.md) | A passing read error kept a replica closed while memory was tight | no |
-| [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | no |
-| [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | no |
-| [ranks_deal_by_different_graphs](bug-ranks_deal_by_different_graphs.md) | Ranks dealt their seeds by different states of the graph | no |
-| [read_error_after_restore_deletes_every_catalog](bug-read_error_after_restore_deletes_every_catalog.md) | One read error after a restore deleted every catalog | no |
+| [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | yes |
+| [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | yes |
+| [ranks_deal_by_different_graphs](bug-ranks_deal_by_different_graphs.md) | Ranks dealt their seeds by different states of the graph | yes |
+| [read_error_after_restore_deletes_every_catalog](bug-read_error_after_restore_deletes_every_catalog.md) | One read error after a restore deleted every catalog | yes |
 | [read_error_at_a_start_ends_the_server](bug-read_error_at_a_start_ends_the_server.md) | A passing disk error at a start ended the server | yes |
 | [read_error_deletes_acknowledged_writes](bug-read_error_deletes_acknowledged_writes.md) | A failed read deleted acknowledged writes | yes |
 | [read_error_deletes_an_upload](bug-read_error_deletes_an_upload.md) | An error in reading an upload's manifest deleted the upload | yes |
 | [read_error_revives_lost_history](bug-read_error_revives_lost_history.md) | A failed read revived a replica of a lost history | yes |
-| [read_token_exhausts_memory_over_grpc](bug-read_token_exhausts_memory_over_grpc.md) | A read token could exhaust memory over gRPC | no |
+| [read_token_exhausts_memory_over_grpc](bug-read_token_exhausts_memory_over_grpc.md) | A read token could exhaust memory over gRPC | yes |
 | [read_token_takes_every_descriptor](bug-read_token_takes_every_descriptor.md) | A read token could take every file descriptor | no |
-| [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | no |
-| [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | no |
-| [renewal_doubles_every_edge](bug-renewal_doubles_every_edge.md) | A renewal doubled every edge of a feed | no |
-| [renewal_swaps_colliding_ids](bug-renewal_swaps_colliding_ids.md) | A renewal swapped the integers of two colliding strings | no |
+| [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
+| [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | yes |
+| [renewal_doubles_every_edge](bug-renewal_doubles_every_edge.md) | A renewal doubled every edge of a feed | yes |
+| [renewal_swaps_colliding_ids](bug-renewal_swaps_colliding_ids.md) | A renewal swapped the integers of two colliding strings | yes |
 | [repair_deletes_the_only_copy](bug-repair_deletes_the_only_copy.md) | A repair replaced the only copy of a write by an older checkpoint | yes |
-| [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | no |
+| [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
 | [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | no |
 | [restore_deletes_replicas_that_had_moved](bug-restore_deletes_replicas_that_had_moved.md) | A restore deleted replicas that had moved | no |
-| [restore_leaves_the_graph_unreadable](bug-restore_leaves_the_graph_unreadable.md) | A restore left the graph unreadable | no |
-| [restore_of_a_working_cluster_destroys_partitions](bug-restore_of_a_working_cluster_destroys_partitions.md) | A restore of a working cluster destroyed partitions | no |
-| [restore_overlooks_the_longest_log](bug-restore_overlooks_the_longest_log.md) | A restore overlooked the longest log | no |
+| [restore_leaves_the_graph_unreadable](bug-restore_leaves_the_graph_unreadable.md) | A restore left the graph unreadable | yes |
+| [restore_of_a_working_cluster_destroys_partitions](bug-restore_of_a_working_cluster_destroys_partitions.md) | A restore of a working cluster destroyed partitions | yes |
+| [restore_overlooks_the_longest_log](bug-restore_overlooks_the_longest_log.md) | A restore overlooked the longest log | yes |
 | [restore_prefers_the_empty_catalog](bug-restore_prefers_the_empty_catalog.md) | A restore preferred an empty catalog to a backup | no |
-| [restore_prints_too_late_an_epoch](bug-restore_prints_too_late_an_epoch.md) | A restore printed too late an epoch | no |
-| [restore_sets_aside_replicas_seconds_ahead](bug-restore_sets_aside_replicas_seconds_ahead.md) | A restore could not use replicas that were seconds ahead | no |
+| [restore_prints_too_late_an_epoch](bug-restore_prints_too_late_an_epoch.md) | A restore printed too late an epoch | yes |
+| [restore_sets_aside_replicas_seconds_ahead](bug-restore_sets_aside_replicas_seconds_ahead.md) | A restore could not use replicas that were seconds ahead | yes |
 | [retired_founders_stop_restarts](bug-retired_founders_stop_restarts.md) | Servers could not start once the founders were retired | yes |
-| [retries_outlive_their_key](bug-retries_outlive_their_key.md) | A committed write was refused until its key expired | no |
-| [same_seeds_are_not_shared](bug-same_seeds_are_not_shared.md) | The same seeds at different times were taken for a split | no |
-| [sampler_resumes_in_another_order](bug-sampler_resumes_in_another_order.md) | A sampler resumed a pass in another order | no |
+| [retries_outlive_their_key](bug-retries_outlive_their_key.md) | A committed write was refused until its key expired | yes |
+| [same_seeds_are_not_shared](bug-same_seeds_are_not_shared.md) | The same seeds at different times were taken for a split | yes |
+| [sampler_resumes_in_another_order](bug-sampler_resumes_in_another_order.md) | A sampler resumed a pass in another order | yes |
 | [scrub_never_reads_the_disk](bug-scrub_never_reads_the_disk.md) | The scrub checked the page cache and not the disk | yes |
-| [scrub_races_with_a_reused_slot](bug-scrub_races_with_a_reused_slot.md) | The memory scrub took a reused slot for damage | no |
+| [scrub_races_with_a_reused_slot](bug-scrub_races_with_a_reused_slot.md) | The memory scrub took a reused slot for damage | yes |
 | [second_server_lost_at_promotion_stops_writes](bug-second_server_lost_at_promotion_stops_writes.md) | A second server that lost its disk while it was made a voter stopped all writes | yes |
-| [server_deletes_a_folder_named_graphs](bug-server_deletes_a_folder_named_graphs.md) | A server deleted whatever was under `graphs/` | no |
+| [server_deletes_a_folder_named_graphs](bug-server_deletes_a_folder_named_graphs.md) | A server deleted whatever was under `graphs/` | yes |
 | [stale_file_of_rows_is_served](bug-stale_file_of_rows_is_served.md) | A file of rows from a lost history was served | yes |
 | [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | no |
 | [strangers_depose_the_leader](bug-strangers_depose_the_leader.md) | Requests for /ready stopped all writes | no |
 | [strangers_evict_readers](bug-strangers_evict_readers.md) | Strangers took the places of readers | no |
-| [strangers_exhaust_memory](bug-strangers_exhaust_memory.md) | Strangers could get a server killed for memory | no |
-| [stray_quote_swallows_rows](bug-stray_quote_swallows_rows.md) | A stray quote swallowed the rows after it | no |
-| [string_ids_outlast_the_deadline](bug-string_ids_outlast_the_deadline.md) | Calls with string ids outlasted their deadline | no |
-| [suspended_server_understates_lag](bug-suspended_server_understates_lag.md) | A suspended server understated its lag | no |
-| [swap_drops_keyed_writes_in_silence](bug-swap_drops_keyed_writes_in_silence.md) | A renewal lost the writes that had no bookmark | no |
-| [swap_in_doubt_says_to_try_again](bug-swap_in_doubt_says_to_try_again.md) | A swap in doubt said that it was safe to try again | no |
+| [strangers_exhaust_memory](bug-strangers_exhaust_memory.md) | Strangers could get a server killed for memory | yes |
+| [stray_quote_swallows_rows](bug-stray_quote_swallows_rows.md) | A stray quote swallowed the rows after it | yes |
+| [string_ids_outlast_the_deadline](bug-string_ids_outlast_the_deadline.md) | Calls with string ids outlasted their deadline | yes |
+| [suspended_server_understates_lag](bug-suspended_server_understates_lag.md) | A suspended server understated its lag | yes |
+| [swap_drops_keyed_writes_in_silence](bug-swap_drops_keyed_writes_in_silence.md) | A renewal lost the writes that had no bookmark | yes |
+| [swap_in_doubt_says_to_try_again](bug-swap_in_doubt_says_to_try_again.md) | A swap in doubt said that it was safe to try again | yes |
 | [three_flipped_bits_lose_a_partition](bug-three_flipped_bits_lose_a_partition.md) | Three flipped bits in different files lost a partition | yes |
-| [tls_records_without_data_hold_read_threads](bug-tls_records_without_data_hold_read_threads.md) | TLS records without data held the read threads | no |
+| [tls_records_without_data_hold_read_threads](bug-tls_records_without_data_hold_read_threads.md) | TLS records without data held the read threads | yes |
 | [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | no |
-| [two_exports_leave_a_partial_backup](bug-two_exports_leave_a_partial_backup.md) | Two exports to one folder left a partial backup | no |
+| [two_exports_leave_a_partial_backup](bug-two_exports_leave_a_partial_backup.md) | Two exports to one folder left a partial backup | yes |
 | [unlistable_folder_stops_a_server](bug-unlistable_folder_stops_a_server.md) | One replica's folder that could not be listed kept its whole server from starting | no |
 | [unopened_copy_replaces_a_newer_folder](bug-unopened_copy_replaces_a_newer_folder.md) | A copy that had failed to open later replaced a newer folder | yes |
-| [unseen_memory_limit_aborts_servers](bug-unseen_memory_limit_aborts_servers.md) | Servers aborted under `ulimit -d` | no |
-| [web_page_drops_the_graph](bug-web_page_drops_the_graph.md) | A web page could drop the graph of a local cluster | no |
+| [unseen_memory_limit_aborts_servers](bug-unseen_memory_limit_aborts_servers.md) | Servers aborted under `ulimit -d` | yes |
+| [web_page_drops_the_graph](bug-web_page_drops_the_graph.md) | A web page could drop the graph of a local cluster | yes |
 | [wiped_founder_locks_out_the_data](bug-wiped_founder_locks_out_the_data.md) | A wiped founder made the servers with the data exit | yes |
