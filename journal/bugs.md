@@ -7,12 +7,18 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [damaged_logs_are_not_pieced_together](bug-damaged_logs_are_not_pieced_together.md) | Damage in every member's log stops the cluster, although each entry is intact elsewhere | yes |
 | [founder_is_left_behind_in_an_empty_cluster](bug-founder_is_left_behind_in_an_empty_cluster.md) | A founder is left behind in a cluster that was founded by mistake | yes |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
+| [live_backup_copied_in_place_keeps_the_history](bug-live_backup_copied_in_place_keeps_the_history.md) | A backup of running servers that is copied back in place keeps the history | yes |
 | [lone_loader_waits_for_ranks_without_one](bug-lone_loader_waits_for_ranks_without_one.md) | A loader of one rank waits if the other ranks have made no loader at all | no |
+| [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | no |
 | [pyg_workers_miss_the_trainers_write](bug-pyg_workers_miss_the_trainers_write.md) | PyG's workers hand over batches from before the trainer's own write | yes |
 | [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | no |
+| [restore_in_doubt_loses_later_writes](bug-restore_in_doubt_loses_later_writes.md) | Writes that are acknowledged while a restore is in doubt can be lost | yes |
+| [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lose a partition whose replicas have different files | yes |
+| [unlistable_partition_stops_a_server](bug-unlistable_partition_stops_a_server.md) | One partition's folder that cannot be listed keeps its whole server from starting | yes |
 
 No fix has been tried for these yet. Each has a script, which `make test` plays as an expected failure.
 
