@@ -17,3 +17,5 @@
 started, and both times the script still said `BUG`, since the other two did not start within 25 s of the last restart. They are slow and not stuck. Given longer, they started after
 70 s and 55 s with the development build, and after 30 s with the release build, of which 25 s were processor time. A profile showed them in `PartFile::open`, which makes one read
 for each of about 8.6 million stored parts, as it did before the fix. Reading those files in larger pieces should shorten that, and was not tried. Nor was the script played on an idle machine.
+
+The script was later run once more, on a release build of 2ec852b at a load average of about 20. All servers started within its limits.
