@@ -121,6 +121,12 @@ def test_two_loaders_of_one_client_never_go_back(servers):
     assert epochs[0] < epochs[-1]
 
 
+def end_workers(*loaders):
+    """Ends persistent workers. The garbage collector would stall a later test for 5 s on each."""
+    for loader in loaders:
+        loader._iterator = None
+
+
 @pytest.mark.parametrize("persistent", [False, True])
 def test_pygs_workers_hand_over_their_epochs_in_order(servers, persistent):
     cluster = servers(1).up().load()
@@ -142,6 +148,7 @@ def test_pygs_workers_hand_over_their_epochs_in_order(servers, persistent):
     for most in (20, 7, 20, 20):
         torch.manual_seed(0)
         epochs += [int(data.epoch) for data in itertools.islice(loader, most)]
+    end_workers(loader)
     assert epochs == sorted(epochs)
     assert len(set(epochs)) > 8
 
@@ -162,6 +169,7 @@ def test_pygs_loaders_that_share_a_sampler_and_a_seed_do_not_go_back(servers):
     for loader in (training, training, validation, training, validation):
         epochs += [int(data.epoch) for data in loader]
         writer.write(src=[1], dst=[2])
+    end_workers(training, validation)
     assert epochs == sorted(epochs)
     assert epochs[0] < epochs[-1]
 
@@ -180,6 +188,7 @@ def test_a_worker_that_had_no_batch_in_one_loop_does_not_go_back_in_the_next(ser
         positions[:] = range(batches)
         epochs += [int(data.epoch) for data in loader]
         writer.write(src=[1], dst=[2])
+    end_workers(loader)
     assert epochs == sorted(epochs)
 
 
