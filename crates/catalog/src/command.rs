@@ -239,6 +239,12 @@ pub enum Command {
         /// As [`Commit::key`].
         key: Digest,
     },
+    /// Removes the log's oldest records, as far as a majority of their replicas has saved them. A replica
+    /// that has not must then copy a peer's files. From format version 10.
+    CutLog {
+        /// The last epoch to remove.
+        through: Epoch,
+    },
 }
 
 impl Command {

@@ -14,10 +14,11 @@ use crate::{State, Time};
 const GRAIN: Duration = Duration::from_millis(500);
 
 /// How long the log keeps an epoch that a majority of the replicas has saved, for a replica that has
-/// not. After that, the slow replica must copy a peer's files instead.
+/// not, unless a server [runs out of room](crate::Command::CutLog) for it. After that, the slow replica
+/// must copy a peer's files instead.
 const PATIENCE: Duration = Duration::from_secs(20 * 60);
 
-/// One entry removes at most this many log records, so that applying it stays quick.
+/// At most this many log records are removed at a time, so that applying an entry stays quick.
 const MAX_CUT: usize = 1_000;
 
 /// When epochs were replaced.
@@ -65,11 +66,12 @@ impl Checkpoints {
     }
 
     /// Removes the oldest log records, if no replica needs them or only a minority that is far behind does.
-    pub(crate) fn cut(&self, state: &mut State) {
+    /// The log does not wait for a minority that lacks an epoch up to `unwanted`.
+    pub(crate) fn cut(&self, state: &mut State, unwanted: Epoch) {
         let partitions = state.layout.placements().len() as u32;
         for _ in 0..MAX_CUT {
             let Some(record) = state.log.records.front() else { return };
-            let overdue = state.now.since(record.at) > PATIENCE;
+            let overdue = record.epoch <= unwanted || state.now.since(record.at) > PATIENCE;
             let needless = record.partitions(partitions).all(|partition| {
                 let holds = |server| {
                     self.0.get(&(partition, server)).is_some_and(|&epoch| epoch >= record.epoch)

@@ -53,6 +53,8 @@ pub const UNCONFIRMED_MAPS: u8 = 10;
 /// From this version on, the catalog knows which graphs were imported from exports of others, and
 /// refuses a swap or a drop that would lose writes or that was meant for other graphs.
 pub const GUARDED_SWAPS: u8 = 10;
+/// From this version on, a server that has no memory for the log of epochs can have the catalog cut it.
+pub const BOUNDED_LOG: u8 = 10;
 /// From this version on, a writer can withdraw a call that a silent server may still hold.
 pub const WITHDRAWALS: u8 = 10;
 /// From this version on, the catalog keeps the key of a committed write for as long as servers turn its

@@ -106,7 +106,7 @@ impl Catalog {
             self.extend_history(record.epoch);
             self.state.log.records.push_back(Arc::new(record));
         }
-        self.checkpoints.cut(&mut self.state);
+        self.checkpoints.cut(&mut self.state, Epoch(0));
         verdicts
     }
 
@@ -135,6 +135,10 @@ impl Catalog {
             Command::Pin { name, epoch, nonce } => self.once(*nonce, |this| this.pin(name, *epoch)),
             Command::Unpin { name, nonce } => self.once(*nonce, |this| this.unpin(name)),
             Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
+            Command::CutLog { through } => {
+                self.checkpoints.cut(&mut self.state, *through);
+                Ok(Outcome::Done)
+            }
             Command::BeginMove { partition, from, to } => self.begin_move(*partition, *from, *to),
             Command::CancelMove { partition, moving } => self.cancel_move(*partition, *moving),
             Command::FinishMove { by, partition, durable } => {

@@ -109,6 +109,18 @@ fn the_log_leaves_one_replica_behind_in_the_end_but_never_two() {
 }
 
 #[test]
+fn a_server_without_room_has_the_log_cut_as_far_as_a_majority_has_saved_it() {
+    let mut rig = Rig::imported(5, 5);
+    let [first, second, third] = [rig.write(0), rig.write(0), rig.write(0)];
+    rig.checkpoint(0, &[0], third);
+    rig.checkpoint(0, &[1], second);
+    for (through, base) in [(first, first), (third, second), (first, second)] {
+        rig.must(Command::CutLog { through });
+        assert_eq!(rig.state().log.base(), base);
+    }
+}
+
+#[test]
 fn a_checkpoint_is_forgotten_when_its_server_restarts() {
     let mut rig = Rig::imported(5, 5);
     let epoch = rig.write(0);

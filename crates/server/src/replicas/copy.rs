@@ -11,6 +11,7 @@
 //! write that its own held. Failing that, it goes back to an [earlier](super::earlier) checkpoint of its
 //! own, if it still has the parts of all the writes since. Its own folders are deleted last, once the new
 //! replica is open. Until then it keeps trying every way, and lends its sound files to the peers.
+//! Only a disk that is too [cramped](super::cramped) for both gives the old folders up earlier.
 
 use std::cmp::Reverse;
 use std::io;
@@ -27,32 +28,41 @@ use tokio::time::{Instant, sleep};
 
 use super::follow::Follower;
 use super::generation::Generation;
-use super::headroom::{Claim, Margin, Need};
+use super::headroom::{Claim, MEMORY, Margin, Need};
 use super::memory::WARM_UP;
 use super::offers::Wanted;
 use super::slot::Slot;
 use super::staging::Staging;
+use super::tenancy::{Tenancy, Turn};
 use super::transfer::{Source, Transfer};
 use super::{Replicas, folder};
 
 /// After a failed attempt the server rests for half as long as the attempt took, within these bounds.
 const LEAST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(10);
+/// How long the memory of a closed replica may take to come back, since reads may still be using it.
+const LAST_READS: Duration = Duration::from_secs(5);
+
+const KEPT: &str = "its old files stay until a majority has sound copies of all their writes";
 
 /// Keeps a replica that follows the log in `slot`, which is this server's holder for one partition's
 /// replica. It runs for as long as it is polled.
 pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
+    let tenancy = replicas.tenancies.lock().entry(slot.partition).or_default().clone();
     let mut copier = Copier {
         replicas: &replicas,
         slot: &slot,
+        tenancy: &tenancy,
+        turn: tenancy.turn().await,
         failed: Vec::new(),
         was_mended: false,
         unopened: None,
     };
-    // Nothing has used the folders yet, so a sound one can be opened where it lies. If they cannot be
-    // listed, the first attempt to replace the replica reports that. A folder whose manifest has just
-    // failed is not known to be the latest.
-    if let Ok(generations) = copier.generations().await
+    // A sound folder can be opened where it lies, unless a replica that has moved away may still write to
+    // it. If the folders cannot be listed, the first attempt to replace the replica reports that. A folder
+    // whose manifest has just failed is not known to be the latest.
+    if !tenancy.is_in_use()
+        && let Ok(generations) = copier.generations().await
         && let Some(latest) = generations.into_iter().next().filter(|it| it.limit.is_none())
         && !matches!(latest.checkpoint, Err(StoreError::Io { .. }))
         && let Err(error) = copier.open(latest.dir).await
@@ -96,6 +106,14 @@ struct Staged {
 }
 
 impl Staged {
+    fn has(&self, file: &FileEntry) -> bool {
+        self.staging.manifest.files.contains(file) && self.lacking.iter().all(|(it, _)| it != file)
+    }
+
+    fn lacking_bytes(&self) -> u64 {
+        self.lacking.iter().map(|(file, held)| file.bytes - held).sum()
+    }
+
     /// A lacking file that none of these peers has.
     fn unoffered(&self, sources: &[Source]) -> Option<&FileEntry> {
         let mut files = self.lacking.iter().map(|(file, _)| file);
@@ -106,6 +124,8 @@ impl Staged {
 struct Copier<'a> {
     replicas: &'a Replicas,
     slot: &'a Arc<Slot>,
+    tenancy: &'a Arc<Tenancy>,
+    turn: Turn,
     /// The peers whose checkpoints could not be copied, latest last. They are tried in that order.
     failed: Vec<ServerId>,
     /// Whether the last replica was made by mending. If that one fails too, its fault may be one that
@@ -125,7 +145,7 @@ impl Copier<'_> {
                 home.generations()?.into_iter().partition(Generation::is_past_limit);
             lost.iter().try_for_each(|lost| lost.set_aside(history)).map(|()| kept)
         };
-        ports.disk.run(job).await
+        ports.disk.run(self.turn.through(job)).await
     }
 
     /// Opens the replica in `dir`, puts it into service, and deletes the partition's other folders. It
@@ -153,13 +173,14 @@ impl Copier<'_> {
             Ok((Arc::new(replica), dir))
         };
         let warm_until = Instant::now() + WARM_UP;
-        let (replica, dir) = ports.disk.run(job).await?;
+        let (replica, dir) = ports.disk.run(self.turn.through(job)).await?;
+        self.tenancy.note_opened(&replica);
         self.replicas.budget.add(&replica);
         self.replicas.budget.divide(&*ports.disk);
         self.replicas.warm(&replica, warm_until).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
         ports.disk.run(move || slot.fill(replica, start_epoch)).await;
-        ports.disk.run(move || home.keep_only(&dir)).await;
+        ports.disk.run(self.turn.through(move || home.keep_only(&dir))).await;
         Ok(())
     }
 
@@ -224,7 +245,7 @@ impl Copier<'_> {
         own: &Checkpoint,
         donors: &[PathBuf],
     ) -> Result<(), String> {
-        let staged = self.stage(dir, own.manifest().clone(), donors).await?;
+        let mut staged = self.stage(dir.clone(), own.manifest().clone(), donors).await?;
         if staged.lacking.is_empty() {
             // The error has passed. The replica was here before, so like a start this asks for no room.
             return self.install(staged.staging).await;
@@ -232,6 +253,17 @@ impl Copier<'_> {
         let are_enough =
             |sources: &[Source]| self.failed.is_empty() && staged.unoffered(sources).is_none();
         let sources = self.replicas.offers(self.slot, are_enough).await;
+        if let Some(shortage) = self.lack_of_disk(&staged) {
+            for (file, _) in &staged.lacking {
+                let patched =
+                    self.transfer(&staged, &sources, donors).patch(file, &own.path(file)).await;
+                patched.map_err(|why| {
+                    format!("{shortage}, and {} cannot be patched: {why}", file.name)
+                })?;
+                tracing::info!(partition = %self.slot.partition, file.name, "patched a damaged file");
+            }
+            staged = self.stage(dir, own.manifest().clone(), donors).await?;
+        }
         self.complete(staged, &sources, donors).await
     }
 
@@ -253,7 +285,41 @@ impl Copier<'_> {
         self.failed.retain(|&failed| failed != chosen.server);
         self.failed.push(chosen.server);
         let staged = self.stage(self.slot.home.copy(), chosen.manifest.clone(), donors).await?;
+        if let Some(shortage) = self.lack_of_disk(&staged).filter(|_| wanted.own >= Epoch::IMPORT) {
+            let transfer = self.transfer(&staged, &sources, donors);
+            let held = transfer.held_by_majority(wanted, |file| staged.has(file)).await;
+            self.give_up(held.ok_or(format!("{shortage}; {KEPT}"))?).await;
+        }
         self.complete(staged, &sources, donors).await
+    }
+
+    /// Deletes all that this server has of the partition but the copy under way. A majority of the
+    /// replicas must have sound checkpoints with all its writes, and with those up to the epoch `held`.
+    async fn give_up(&self, held: Epoch) {
+        let (slot, earlier) = (self.slot.clone(), self.replicas.earlier.clone());
+        tracing::warn!(partition = %slot.partition, "deleting an old replica to make room for a copy");
+        let job = move || {
+            slot.give_up(held);
+            slot.home.keep_only(&slot.home.copy());
+            earlier.give_up(slot.partition);
+        };
+        self.replicas.ports.disk.run(self.turn.through(job)).await;
+        self.replicas.measure_disk().await;
+    }
+
+    /// Why the disk has no room for what a staged checkpoint lacks.
+    fn lack_of_disk(&self, staged: &Staged) -> Option<String> {
+        let shortage = self.claim_room(&staged.staging.manifest, staged.lacking_bytes()).err();
+        shortage.filter(|shortage| !shortage.starts_with(MEMORY))
+    }
+
+    fn transfer<'a>(
+        &'a self,
+        Staged { staging, .. }: &'a Staged,
+        sources: &'a [Source],
+        donors: &'a [PathBuf],
+    ) -> Transfer<'a> {
+        Transfer { replicas: self.replicas, slot: self.slot, staging, sources, donors }
     }
 
     async fn stage(
@@ -267,6 +333,7 @@ impl Copier<'_> {
             let staging = Arc::new(Staging::begin(dir, manifest, &donors)?);
             io::Result::Ok(Staged { lacking: staging.lacking()?, staging })
         };
+        let job = self.turn.through(job);
         self.replicas.ports.disk.behind_reads(bytes, job).await.map_err(|error| error.to_string())
     }
 
@@ -280,19 +347,18 @@ impl Copier<'_> {
         if let Some(file) = staged.unoffered(sources) {
             return Err(format!("{} is damaged or cannot be read, and no peer has it", file.name));
         }
-        let (replicas, slot, Staged { staging, lacking }) = (self.replicas, self.slot, staged);
-        let bytes = lacking.iter().map(|(file, held)| file.bytes - held).sum();
+        let (replicas, slot, bytes) = (self.replicas, self.slot, staged.lacking_bytes());
+        let Staged { staging, lacking, .. } = &staged;
         let claim = self.claim_room(&staging.manifest, bytes)?;
         let (partition, epoch, files) = (slot.partition, staging.manifest.epoch, lacking.len());
         tracing::info!(%partition, %epoch, files, bytes, "copying a replica");
-        let transfer =
-            Transfer { replicas, slot, staging: &staging, claim: &claim, sources, donors };
-        for (file, _) in &lacking {
-            transfer.run(file).await?;
+        let transfer = self.transfer(&staged, sources, donors);
+        for (file, _) in lacking {
+            transfer.run(file, &claim).await?;
         }
         replicas.lineage.record(&replicas.ports.state(), &*replicas.ports.disk).await?;
         drop(claim);
-        self.install(staging).await
+        self.install(staged.staging).await
     }
 
     /// Reserves disk and memory for the copy. The server normally keeps a reserve of each free. A
@@ -301,7 +367,7 @@ impl Copier<'_> {
     /// elsewhere.
     fn claim_room(&self, manifest: &Manifest, disk: u64) -> Result<Arc<Claim>, String> {
         self.replicas.upload_claims.lock().remove(&self.slot.partition);
-        // If an old copy is open, its memory will be freed for the new one.
+        // If an old copy is open, it is closed before the new one is opened.
         let freed = self.slot.replica().map_or(0, |old| old.fixed_bytes());
         let need = Need { disk, memory: manifest.fixed_bytes().saturating_sub(freed) };
         let Replicas { ports, headroom, .. } = self.replicas;
@@ -316,8 +382,8 @@ impl Copier<'_> {
     async fn install(&mut self, staging: Arc<Staging>) -> Result<(), String> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
-        let bytes = staging.manifest.bytes();
-        let job = move || staging.install(&dir).map(|()| dir);
+        let (bytes, memory) = (staging.manifest.bytes(), staging.manifest.fixed_bytes());
+        let job = self.turn.through(move || staging.install(&dir).map(|()| dir));
         let dir = self
             .replicas
             .ports
@@ -329,8 +395,28 @@ impl Copier<'_> {
         if let Some(last) = self.unopened.replace(dir.clone()) {
             self.replicas.ports.disk.run(move || folder::remove(&last)).await;
         }
+        if self.tenancy.was_ever_opened() {
+            self.make_way(memory).await;
+        }
         self.open(dir).await.map_err(|error| error.to_string())?;
         self.unopened = None;
         Ok(())
+    }
+
+    /// Closes the old replica, and waits until the new one can have this much `memory`. It stops waiting
+    /// once the old one has been gone for a while, since like a start it then asks for no room.
+    async fn make_way(&self, memory: u64) {
+        let (slot, Replicas { ports, budget, .. }) = (self.slot.clone(), self.replicas);
+        ports.disk.run(move || slot.close()).await;
+        let mut until = Instant::now() + LAST_READS;
+        while budget.promise(&ports.disk, memory, until).await.is_err() {
+            if self.tenancy.is_in_use() {
+                self.slot.note(Some("waiting for the memory of its old copy".to_owned()));
+                until = Instant::now() + LAST_READS;
+            } else if Instant::now() >= until {
+                return;
+            }
+            sleep(LEAST_REST).await;
+        }
     }
 }

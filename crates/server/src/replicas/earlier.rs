@@ -8,8 +8,8 @@
 //!
 //! A [repair](super::copy) goes back to such a checkpoint too, if the replica's own cannot be mended.
 //!
-//! If the retention time is shorter than a minute, that is used instead. A disk that is short of space
-//! keeps no earlier checkpoints.
+//! If the retention time is shorter than a minute, that is used instead. A server that has
+//! [no room for the log](Replicas::must_shed_log) keeps no earlier checkpoints.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -85,6 +85,8 @@ pub(super) struct Earlier {
     dir: PathBuf,
     /// Oldest first.
     kept: Mutex<Vec<Kept>>,
+    /// Held while the folder `DRAFT` is in use.
+    drafting: Mutex<()>,
 }
 
 impl Earlier {
@@ -96,7 +98,8 @@ impl Earlier {
         shared: Epoch,
         home: impl Fn(PartitionId) -> Home,
     ) -> io::Result<Self> {
-        let this = Self { dir: data.join(FOLDER), kept: Mutex::default() };
+        let this =
+            Self { dir: data.join(FOLDER), kept: Mutex::default(), drafting: Mutex::default() };
         for kept in list(data)?.into_iter().rev() {
             let (home, dir) = (home(kept.partition), this.dir.join(kept.name()));
             if kept.epoch > shared {
@@ -126,6 +129,15 @@ impl Earlier {
         own.map(|kept| self.dir.join(kept.name())).collect()
     }
 
+    /// Deletes a partition's earlier checkpoints. What a failure leaves is found at the next start. Blocks.
+    pub fn give_up(&self, partition: PartitionId) {
+        let mut own = self.kept.lock().clone();
+        own.retain(|kept| kept.partition == partition);
+        if let Err(error) = own.iter().try_for_each(|kept| self.delete(kept)) {
+            tracing::warn!(%partition, %error, "cannot delete an earlier checkpoint");
+        }
+    }
+
     /// Those that have a later one which is settled, and those of partitions that are not `wanted`.
     fn needless(&self, state: &State, wanted: impl Fn(PartitionId) -> bool) -> Vec<Kept> {
         let all = self.kept.lock();
@@ -149,6 +161,7 @@ impl Earlier {
 
     /// Blocks.
     fn add(&self, checkpoint: &Checkpoint) -> io::Result<()> {
+        let _drafting = self.drafting.lock();
         let (manifest, draft) = (checkpoint.manifest(), self.dir.join(DRAFT));
         let serial = self.kept.lock().iter().map(|kept| kept.serial + 1).max().unwrap_or(0);
         let (partition, epoch) = (manifest.partition, manifest.epoch);
@@ -167,7 +180,7 @@ impl Earlier {
 
     /// The folder loses its name first, so that one with a name is always whole. Blocks.
     fn delete(&self, kept: &Kept) -> io::Result<()> {
-        let draft = self.dir.join(DRAFT);
+        let (_drafting, draft) = (self.drafting.lock(), self.dir.join(DRAFT));
         self.kept.lock().retain(|it| it.name() != kept.name());
         folder::remove(&draft);
         fs::rename(self.dir.join(kept.name()), &draft)?;
@@ -183,7 +196,7 @@ impl Replicas {
         let mut has_failed = false;
         loop {
             // After a failure they are all given up, or an old one could keep the log from being cut.
-            let has_room = !std::mem::take(&mut has_failed) && !self.headroom.is_disk_short();
+            let has_room = !std::mem::take(&mut has_failed) && !self.must_shed_log();
             let state = self.ports.state();
             let held = Vec::from_iter(state.layout.held_by(self.ports.me.server));
             let needless = self.earlier.needless(&state, |it| has_room && held.contains(&it));

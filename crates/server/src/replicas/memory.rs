@@ -18,6 +18,7 @@ use shoal_catalog::State;
 use shoal_graph::{Damage, Epoch, Memory, Replica};
 use tokio::time::{Instant, sleep};
 
+use super::backlog::LogBytes;
 use super::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
 use super::{Disk, Replicas};
 use crate::allocator;
@@ -80,12 +81,13 @@ pub struct Budget {
     /// Beyond that it must write a checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
     pub(crate) headroom: Arc<Headroom>,
+    pub(super) log_bytes: LogBytes,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        let (replicas, headroom) = Default::default();
-        Self { replicas, unsaved_bytes: UNSAVED_BYTES.start.into(), headroom }
+        let (replicas, headroom, log_bytes) = Default::default();
+        Self { replicas, unsaved_bytes: UNSAVED_BYTES.start.into(), headroom, log_bytes }
     }
 }
 

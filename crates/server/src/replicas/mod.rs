@@ -11,13 +11,16 @@
 //! [`upkeep`] compacts the files and verifies their checksums, [`space`] frees the disk, [`memory`]
 //! decides how many rows are in memory, and [`headroom`] refuses what would fill the disk or the
 //! memory. A message is charged to it by [`intake`], and a stored part has its room [`reserved`].
+//! [`backlog`] keeps the log of epochs within the memory too.
 //! [`answer`] serves other servers' [`messages`], [`holdings`] serves reads, and [`import`]
 //! takes uploads. For a restore, [`earlier`] keeps older checkpoints and [`inventory`] tells what the
 //! disk holds. Only [`line`](mod@line) and [`live`] know of sockets and threads. The rest reach
 //! those through the traits in [`ports`], so that tests can simulate them.
 
 mod answer;
+mod backlog;
 mod copy;
+mod cramped;
 mod earlier;
 pub(crate) mod folder;
 mod follow;
@@ -42,6 +45,7 @@ mod slot;
 mod space;
 mod staging;
 mod strays;
+mod tenancy;
 mod transfer;
 mod upkeep;
 
@@ -72,6 +76,7 @@ pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
 pub(crate) use self::report::ReplicaReport;
 use self::reserved::Reserved;
 use self::slot::Slot;
+use self::tenancy::Tenancy;
 pub use crate::catalog::ProposeError;
 
 /// All that this process holds of one graph.
@@ -84,6 +89,8 @@ pub struct Replicas {
     earlier: Arc<Earlier>,
     parts: Arc<PartStore>,
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
+    /// One for each partition that this process has ever held.
+    tenancies: Mutex<BTreeMap<PartitionId, Arc<Tenancy>>>,
     budget: Arc<Budget>,
     /// The server's free disk and memory, which all its graphs share.
     headroom: Arc<Headroom>,
@@ -126,6 +133,7 @@ impl Replicas {
             root,
             parts,
             slots: RwLock::default(),
+            tenancies: Mutex::default(),
             headroom: budget.headroom.clone(),
             upload_claims: Mutex::default(),
             reserved: Reserved::default(),
@@ -199,6 +207,7 @@ impl Replicas {
         tasks.spawn(self.clone().manage_memory());
         tasks.spawn(self.clone().scrub_memory());
         tasks.spawn(self.clone().report());
+        tasks.spawn(self.clone().bound_log());
         let mut keepers = BTreeMap::new();
         loop {
             let (state, is_done) = self.rearrange(&mut tasks, &mut keepers).await;

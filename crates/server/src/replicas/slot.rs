@@ -50,6 +50,8 @@ pub(super) struct Slot {
     trouble: Mutex<Option<String>>,
     /// While a copy is under way, the share of its bytes that has arrived.
     pub copied: Mutex<Option<f64>>,
+    /// Set once a replica was given up to make room. Its successor needs no part up to this epoch.
+    pub given_up: Mutex<Option<Epoch>>,
 }
 
 impl Slot {
@@ -66,6 +68,7 @@ impl Slot {
             in_repair,
             trouble,
             copied,
+            given_up: Mutex::default(),
         }
     }
 
@@ -141,12 +144,20 @@ impl Slot {
         self.advanced.notify_waiters();
     }
 
-    /// Lets go of a replica that has moved away. Its files are about to be deleted, and a background
+    /// Lets go of a replica that has moved away or is being replaced. Its files are about to be deleted, and a background
     /// task that then finds them missing must not report damage.
     pub fn close(&self) {
         let former = self.tenant.lock().take();
         self.wake_readers();
         drop(former);
+    }
+
+    /// Lets go of a replica and lends it no more, since a majority has checkpoints up to `held`.
+    pub fn give_up(&self, held: Epoch) {
+        self.close();
+        *self.in_repair.lock() = None;
+        self.loans.lock().clear();
+        *self.given_up.lock() = Some(held);
     }
 
     /// Stops using a damaged replica at once and has it repaired, unless it has been replaced already.

@@ -12,6 +12,7 @@ use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep};
 
 use super::headroom::Gauge;
+use super::slot::Slot;
 use super::{PartName, Replicas};
 use crate::Space;
 
@@ -91,9 +92,11 @@ impl Replicas {
     ) {
         let (slots, parts) = (self.slots(), self.parts.clone());
         let ended: Vec<_> = slots.iter().flat_map(|slot| slot.end_loans()).collect();
-        let checkpoints: HashMap<PartitionId, Epoch> = (slots.iter().filter(|_| early))
-            .filter_map(|slot| Some((slot.partition, slot.replica()?.checkpointed())))
-            .collect();
+        let saved = |slot: &Arc<Slot>| {
+            let own = slot.replica().filter(|_| early).map(|replica| replica.checkpointed());
+            Some((slot.partition, own.max(*slot.given_up.lock())?))
+        };
+        let checkpoints: HashMap<PartitionId, Epoch> = slots.iter().filter_map(saved).collect();
         let job = move || {
             drop(ended);
             let cut = recent.iter().take_while(|record| record.epoch <= state.log.base());

@@ -73,14 +73,13 @@ pub(super) struct Transfer<'a> {
     pub replicas: &'a Replicas,
     pub slot: &'a Slot,
     pub staging: &'a Arc<Staging>,
-    pub claim: &'a Claim,
     pub sources: &'a [Source],
     /// This server's own folders of the partition.
     pub donors: &'a [PathBuf],
 }
 
 /// Where the pieces of a file come from.
-enum Plan<'a> {
+pub(super) enum Plan<'a> {
     /// From these peers in turn.
     Turns(Vec<&'a Source>),
     /// From a vote among two peers and the damaged file at this path.
@@ -89,10 +88,10 @@ enum Plan<'a> {
 
 impl Transfer<'_> {
     /// Fetches a file, by one plan after another until it matches its checksum.
-    pub async fn run(&self, file: &FileEntry) -> Result<(), String> {
+    pub async fn run(&self, file: &FileEntry, claim: &Claim) -> Result<(), String> {
         let mut failure = format!("no peer has {}", file.name);
         for plan in self.plans(file) {
-            match self.follow(&plan, file).await {
+            match self.follow(&plan, file, claim).await {
                 Ok(()) => return Ok(()),
                 Err(problem) => failure = problem,
             }
@@ -100,7 +99,7 @@ impl Transfer<'_> {
         Err(failure)
     }
 
-    fn plans(&self, file: &FileEntry) -> Vec<Plan<'_>> {
+    pub fn plans(&self, file: &FileEntry) -> Vec<Plan<'_>> {
         let mut holders = Vec::from_iter(self.sources.iter().filter(|source| source.has(file)));
         holders.sort_by_key(|source| source.has_failed.load(Relaxed));
         let working =
@@ -114,13 +113,13 @@ impl Transfer<'_> {
     }
 
     /// Completes a file by one plan, and checks it.
-    async fn follow(&self, plan: &Plan<'_>, file: &FileEntry) -> Result<(), String> {
+    async fn follow(&self, plan: &Plan<'_>, file: &FileEntry, claim: &Claim) -> Result<(), String> {
         loop {
             let held = self.with_staged(file, Staging::held).await?;
             let (sender, pieces) = mpsc::channel(self.sources.len());
             futures::try_join!(
                 self.fetch(plan, file, held, sender),
-                self.write(file, held, pieces)
+                self.write(file, held, pieces, claim)
             )?;
             if self.with_staged(file, Staging::check).await? {
                 return Ok(());
@@ -143,7 +142,7 @@ impl Transfer<'_> {
     }
 
     /// Hands over the pieces from `offset` on, in order, with one under way from each peer.
-    async fn fetch(
+    pub async fn fetch(
         &self,
         plan: &Plan<'_>,
         file: &FileEntry,
@@ -224,10 +223,11 @@ impl Transfer<'_> {
         file: &FileEntry,
         mut offset: u64,
         mut pieces: mpsc::Receiver<Bytes>,
+        claim: &Claim,
     ) -> Result<(), String> {
         while let Some(piece) = pieces.recv().await {
             let (staging, entry, bytes) = (self.staging.clone(), file.clone(), piece.len() as u64);
-            self.replicas.headroom.receive(self.claim, bytes, Margin::Narrow)?;
+            self.replicas.headroom.receive(claim, bytes, Margin::Narrow)?;
             let job = move || staging.write(&entry, offset, &piece);
             let written = self.replicas.ports.disk.behind_reads(bytes, job).await;
             written.map_err(|error| format!("cannot write {}: {error}", file.name))?;

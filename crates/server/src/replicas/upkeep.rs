@@ -26,7 +26,7 @@ const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
 const SCRUB_BYTES_PER_S: u64 = 8 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
-/// A replica is checkpointed this soon after a write if the disk is short of space. So is one that a peer
+/// A replica is checkpointed this soon after a write if the server has no room for the log. So is one that a peer
 /// wants to copy, since the peer accepts no checkpoint that is older than its own.
 const EARLY_CHECKPOINT_AGE: Duration = Duration::from_secs(2);
 /// After a full compaction to free space, the next one waits this many times as long as it took, and at
@@ -122,7 +122,7 @@ impl Replicas {
 
     fn needs_compaction(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
         let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
-        let is_urgent = self.headroom.is_disk_short() || slot.is_lending();
+        let is_urgent = self.must_shed_log() || slot.is_lending();
         let age = if is_urgent { EARLY_CHECKPOINT_AGE } else { CHECKPOINT_AGE };
         let is_old = |epoch, at| epoch < state.horizon || state.now.since(at) >= age;
         let mut old = state

@@ -8,12 +8,14 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use shoal_graph::Memory;
 use shoal_server::Space;
 use shoal_server::replicas::{Disk, Job};
 use tokio::time::sleep;
 use tonic::async_trait;
 
 use crate::calls::{self, Call, Rule};
+use crate::room::checkpoint_bytes;
 use crate::world::{Process, World};
 
 #[derive(Default)]
@@ -29,6 +31,10 @@ pub struct Drive {
     pub is_slow: bool,
     /// What is left of a disk of 1 GiB, whose reserve is 64 MiB. None is plenty.
     pub free_mib: Option<u64>,
+    /// If this is set, a repair finds the disk full once the checkpoints take so many bytes.
+    pub room_for_checkpoints: Option<u64>,
+    /// The server's memory, and how much of it is available. None is plenty.
+    pub memory: Option<Memory>,
     /// A compaction or scrub that begins now never ends.
     pub stalls_upkeep: bool,
     /// It was wiped or rolled back, and the catalog has seen no start since.
@@ -166,13 +172,16 @@ impl Process {
 
 #[async_trait]
 impl Disk for Process {
-    fn memory(&self) -> shoal_graph::Memory {
-        shoal_graph::Memory::AMPLE
+    fn memory(&self) -> Memory {
+        self.world.machines[self.id].drive.lock().memory.unwrap_or(Memory::AMPLE)
     }
 
     async fn space(&self, _: &Path) -> Space {
-        let free_mib = self.world.machines[self.id].drive.lock().free_mib;
-        free_mib.map_or(Space::AMPLE, |mib| Space { free: mib << 20, capacity: 1 << 30 })
+        let drive = self.world.machines[self.id].drive.lock();
+        // A repair may use half of the reserve.
+        let left = |room: u64| (32 << 20) + room - checkpoint_bytes(&drive.data());
+        let free = drive.room_for_checkpoints.map(left).or(drive.free_mib.map(|mib| mib << 20));
+        free.map_or(Space::AMPLE, |free| Space { free, capacity: 1 << 30 })
     }
 
     async fn execute(&self, bytes_per_s: Option<u64>, job: Job) {

@@ -4,7 +4,7 @@
 //! the real ones. Time, the network, `fsync` and the catalog's consensus are made up here, so a run
 //! takes milliseconds and repeats exactly. Raft has a simulation of its own.
 //!
-//! [`races`] and [`repairs`] script the known dangers, and [`sweep`] fails each call on a file in turn.
+//! [`races`], [`repairs`] and [`room`] script the known dangers, and [`sweep`] fails each call on a file in turn.
 //! [`random`] looks for the unknown dangers among faults, and
 //! [`combinations`] among the options of graphs and writes. `SHOAL_SEEDS=17..18` replays one seed,
 //! and `SHOAL_TRACE=1` prints what happens in it.
@@ -24,6 +24,7 @@ mod network;
 mod races;
 mod random;
 mod repairs;
+mod room;
 mod seeds;
 mod sharing;
 mod sweep;

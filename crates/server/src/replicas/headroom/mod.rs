@@ -60,13 +60,15 @@ pub(super) struct Need {
 /// The disk and memory that are promised to a replica while it is uploaded, copied or opened. Dropping
 /// this withdraws the promise.
 ///
-/// It keeps replicas that arrive together from counting on the same room. Writes ignore it until the
-/// replica is being opened, since a graph that is in service comes first.
+/// It keeps replicas that arrive together from counting on the same room. Writes ignore its memory until
+/// the replica is being opened, since a graph that is in service comes first. They leave its disk alone
+/// only if the server cannot do without the replica.
 pub(super) struct Claim {
     /// The disk for the bytes that have yet to arrive.
     disk: AtomicU64,
     memory: u64,
     is_opening: bool,
+    margin: Margin,
 }
 
 /// What a server knows of its free disk and memory. They are measured twice a second, and estimated
@@ -127,6 +129,12 @@ impl Headroom {
         self.0.lock().memory.is_short()
     }
 
+    /// The memory that writes may still take before they are refused.
+    pub(super) fn spare_memory(&self) -> u64 {
+        let memory = self.0.lock().memory;
+        memory.free.saturating_sub(memory.reserve)
+    }
+
     /// Whether the catalog should place no further replica here.
     pub(super) fn is_short(&self) -> bool {
         let Estimate { disk, memory, misfit, .. } = *self.0.lock();
@@ -157,12 +165,12 @@ impl Headroom {
         let (claimed, promised) = (estimate.claimed(), estimate.ledger.promised());
         estimate.disk.admit(DISK, need.disk + claimed.disk + promised.disk, margin)?;
         estimate.memory.admit(MEMORY, need.memory + claimed.memory + promised.memory, margin)?;
-        Ok(estimate.add_claim(need, false))
+        Ok(estimate.add_claim(need, false, margin))
     }
 
     /// Promises memory to a replica that is being opened, whether or not it fits.
     pub(super) fn claim_to_open(&self, memory: u64) -> Arc<Claim> {
-        self.0.lock().add_claim(Need { disk: 0, memory }, true)
+        self.0.lock().add_claim(Need { disk: 0, memory }, true, Margin::Narrow)
     }
 
     /// The memory that has been promised to replicas, which feature rows must leave free.
@@ -192,8 +200,15 @@ impl Estimate {
         Need { disk, memory: claims().map(|claim| claim.memory).sum() }
     }
 
-    fn add_claim(&mut self, need: Need, is_opening: bool) -> Arc<Claim> {
-        let claim = Arc::new(Claim { disk: need.disk.into(), memory: need.memory, is_opening });
+    /// The disk that is promised to replicas which the server cannot do without.
+    fn vital_disk(&self) -> u64 {
+        let claims = self.claims.iter().filter_map(Weak::upgrade);
+        claims.filter(|it| it.margin == Margin::Narrow).map(|it| it.disk.load(Relaxed)).sum()
+    }
+
+    fn add_claim(&mut self, need: Need, is_opening: bool, margin: Margin) -> Arc<Claim> {
+        let claim =
+            Arc::new(Claim { disk: need.disk.into(), memory: need.memory, is_opening, margin });
         self.claims.retain(|claim| claim.strong_count() > 0);
         self.claims.push(Arc::downgrade(&claim));
         claim

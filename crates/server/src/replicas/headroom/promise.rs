@@ -253,7 +253,7 @@ impl Estimate {
         if bytes == 0 {
             return Ok(());
         }
-        let free = self.disk.free.saturating_sub(self.ledger.stored.disk);
+        let free = self.disk.free.saturating_sub(self.ledger.stored.disk + self.vital_disk());
         Gauge { free, ..self.disk }.check(DISK, bytes, self.disk.reserve)
     }
 

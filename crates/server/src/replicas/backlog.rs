@@ -1,0 +1,124 @@
+//! Keeps the log of epochs within a share of this server's memory.
+//!
+//! Every write in the log takes memory on every server: its record in the catalog and in the mirror, and
+//! the index of its stored parts. The catalog keeps a write for a replica that is away for up to twenty
+//! minutes, which can be more than a server has room for. So each server estimates what the logs of its
+//! graphs take. If that is too much, it asks the catalog to remove the oldest records as soon as a
+//! majority has saved them. The replica that is away will then [copy](super::copy) a peer's checkpoint.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use shoal_catalog::{Command, EpochRecord, State, WriteRecord};
+use shoal_protocol::version::BOUNDED_LOG;
+use shoal_types::{Epoch, PartitionId};
+use tokio::time::{Instant, sleep};
+
+use super::Replicas;
+
+const TICK: Duration = Duration::from_millis(500);
+const CUT_TIMEOUT: Duration = Duration::from_secs(5);
+/// The logs may take one byte in this many of a server's memory.
+const SHARE: u64 = 8;
+/// They may take this much however full the server is.
+const LEAST_BYTES: u64 = 8 << 20;
+/// About what an epoch, a write and a stored part take, with the slack of the tables that hold them.
+const EPOCH_BYTES: usize = 256;
+const WRITE_BYTES: usize = 352;
+const PART_BYTES: usize = 160;
+/// A record is held by the catalog's member, by its snapshot and by the mirror.
+const COPIES: usize = 3;
+
+/// The estimated memory of the logs of all of a server's graphs.
+#[derive(Default)]
+pub(super) struct LogBytes(AtomicU64);
+
+/// One graph's log, which counts towards [`LogBytes`] until this is dropped.
+struct Backlog<'a> {
+    all_graphs: &'a LogBytes,
+    /// The bytes of each epoch, oldest first.
+    epochs: VecDeque<(Epoch, u64)>,
+    /// Their sum.
+    bytes: u64,
+}
+
+impl Backlog<'_> {
+    fn follow(&mut self, state: &State, bytes_of: impl Fn(&EpochRecord) -> u64) {
+        let (before, last) = (self.bytes, self.epochs.back().map_or(Epoch(0), |&(epoch, _)| epoch));
+        let cut = self.epochs.partition_point(|&(epoch, _)| epoch <= state.log.base());
+        self.bytes -= self.epochs.drain(..cut).map(|(_, bytes)| bytes).sum::<u64>();
+        for record in state.log.after(last) {
+            let bytes = bytes_of(record);
+            self.epochs.push_back((record.epoch, bytes));
+            self.bytes += bytes;
+        }
+        self.all_graphs.0.fetch_add(self.bytes.wrapping_sub(before), Relaxed);
+    }
+
+    /// The last epoch that must go, if every graph is to give up the same share of its log and all
+    /// together are to take no more than `allowed`.
+    fn excess(&self, allowed: u64) -> Option<Epoch> {
+        let all = self.all_graphs.0.load(Relaxed);
+        let excess = all.checked_sub(allowed).filter(|&excess| excess > 0)?;
+        let mut left = (u128::from(self.bytes) * u128::from(excess) / u128::from(all)) as u64;
+        let last = self.epochs.iter().find(|&&(_, bytes)| {
+            left = left.saturating_sub(bytes);
+            left == 0
+        });
+        last.map(|&(epoch, _)| epoch)
+    }
+}
+
+impl Drop for Backlog<'_> {
+    fn drop(&mut self) {
+        self.all_graphs.0.fetch_sub(self.bytes, Relaxed);
+    }
+}
+
+fn write_bytes(
+    write: &WriteRecord,
+    partitions: u32,
+    is_held: impl Fn(&PartitionId) -> bool,
+) -> usize {
+    let nodes = size_of_val(&write.nodes.first_rows[..]) + size_of_val(&write.nodes.existing[..]);
+    let parts = write.partitions.iter().filter(is_held).count();
+    WRITE_BYTES + COPIES * (nodes + partitions as usize / 8) + parts * PART_BYTES
+}
+
+impl Replicas {
+    /// Has the catalog cut the log whenever it takes too much of this server's memory, for ever.
+    pub(super) async fn bound_log(self: Arc<Self>) {
+        let all_graphs = &self.budget.log_bytes;
+        let mut backlog = Backlog { all_graphs, epochs: VecDeque::new(), bytes: 0 };
+        loop {
+            sleep(TICK).await;
+            let state = self.ports.state();
+            let partitions = state.schema().map_or(0, |schema| schema.partitions);
+            let is_held = |it: &PartitionId| self.slots.read().contains_key(it);
+            backlog.follow(&state, |record| {
+                let writes = record.writes.iter().map(|it| write_bytes(it, partitions, is_held));
+                (EPOCH_BYTES + writes.sum::<usize>()) as u64
+            });
+            if all_graphs.0.load(Relaxed) <= LEAST_BYTES || !state.layout.uses(BOUNDED_LOG) {
+                continue;
+            }
+            let share = self.ports.disk.memory().total_bytes / SHARE;
+            let allowed = share.min(self.headroom.spare_memory() / 2).max(LEAST_BYTES);
+            if let Some(through) = backlog.excess(allowed) {
+                let cut = Command::CutLog { through };
+                let _ = self.ports.catalog.propose(cut, Instant::now() + CUT_TIMEOUT).await;
+            }
+        }
+    }
+
+    /// Whether the replicas should save their writes at once and keep no [earlier](super::earlier)
+    /// checkpoints, so that the log and the stored parts can go. That is so if the disk is short of space,
+    /// or if the logs take more memory than is left for writes.
+    pub(super) fn must_shed_log(&self) -> bool {
+        let log_bytes = self.budget.log_bytes.0.load(Relaxed);
+        self.headroom.is_disk_short() || log_bytes > self.headroom.spare_memory().max(LEAST_BYTES)
+    }
+}

@@ -1,0 +1,55 @@
+//! What this process may still be doing with a partition's folder and memory.
+//!
+//! A job on the disk cannot be stopped. So a replica that has been replaced or has moved away may go on
+//! writing a checkpoint, and the task that kept it may go on deleting folders, while the partition is
+//! already being opened again. A [`Tenancy`] lasts as long as the process, and tells the successor of both.
+
+use std::sync::{Arc, Weak};
+
+use parking_lot::Mutex;
+use shoal_graph::Replica;
+use tokio::sync::OwnedMutexGuard;
+
+#[derive(Default)]
+pub(super) struct Tenancy {
+    turn: Arc<tokio::sync::Mutex<()>>,
+    /// The last replica that was opened, and the earlier ones that were still in use then.
+    opened: Mutex<Vec<Weak<Replica>>>,
+}
+
+/// The sole right to make, rename and delete a partition's folders.
+pub(super) struct Turn(Arc<OwnedMutexGuard<()>>);
+
+impl Tenancy {
+    /// Waits until the last turn, and every job that was begun in it, has ended.
+    pub async fn turn(&self) -> Turn {
+        Turn(Arc::new(self.turn.clone().lock_owned().await))
+    }
+
+    pub fn note_opened(&self, replica: &Arc<Replica>) {
+        let mut opened = self.opened.lock();
+        opened.retain(|earlier| earlier.strong_count() > 0);
+        opened.push(Arc::downgrade(replica));
+    }
+
+    pub fn was_ever_opened(&self) -> bool {
+        !self.opened.lock().is_empty()
+    }
+
+    /// Whether any replica of the partition still holds its memory, and may write to its folder.
+    pub fn is_in_use(&self) -> bool {
+        self.opened.lock().iter().any(|replica| replica.strong_count() > 0)
+    }
+}
+
+impl Turn {
+    /// Makes the turn last until a job has ended, even if nobody waits for the job any more.
+    pub fn through<T, J: FnOnce() -> T>(&self, job: J) -> impl FnOnce() -> T + use<T, J> {
+        let turn = self.0.clone();
+        move || {
+            let result = job();
+            drop(turn);
+            result
+        }
+    }
+}

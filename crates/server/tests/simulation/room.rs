@@ -1,0 +1,178 @@
+//! Scripts in which a server is away or under repair, and memory or disk is short.
+
+use std::collections::BTreeMap;
+use std::fs;
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+
+use futures::future::join_all;
+use shoal_catalog::Command;
+use shoal_graph::{Memory, Replica};
+use shoal_protocol::ServerId;
+use tokio::time::sleep;
+
+use crate::calls::Call;
+use crate::disk::files_under;
+use crate::repairs::{A, B, C, ONLY, SECOND};
+use crate::world::{World, schema, simulate};
+
+fn scenario(servers: usize, script: impl AsyncFnOnce(&Arc<World>)) {
+    simulate(0, servers, schema(1), async |world| {
+        world.import(None).await;
+        script(world).await;
+        world.heal().await;
+    });
+}
+
+/// The bytes that the checkpoints in a data folder take. A file with several links counts once.
+pub fn checkpoint_bytes(data: &Path) -> u64 {
+    let files = ["replicas", "earlier"].into_iter().flat_map(|it| files_under(&data.join(it)));
+    let sizes = files.map(|path| fs::metadata(path).unwrap()).map(|it| (it.ino(), it.len()));
+    BTreeMap::from_iter(sizes).values().sum()
+}
+
+fn folder_of(replica: &Replica) -> PathBuf {
+    let checkpoint = replica.checkpoint();
+    checkpoint.path(&checkpoint.manifest().files[0]).parent().unwrap().to_owned()
+}
+
+impl World {
+    fn checkpoint_bytes(&self, id: usize) -> u64 {
+        checkpoint_bytes(&self.machines[id].drive.lock().data())
+    }
+
+    /// Leaves a server no room for any file beside those that it has.
+    fn cramp(&self, id: usize) {
+        let bytes = self.checkpoint_bytes(id);
+        self.machines[id].drive.lock().room_for_checkpoints = Some(bytes);
+    }
+
+    /// Stops C, with a checkpoint that is too old to follow the log, and whose later files no peer has.
+    /// Its disk has room for a peer's checkpoint, but only in place of its own.
+    async fn leave_behind_on_a_full_disk(&self) {
+        for id in 0..20 {
+            self.write(A, &self.compose(&[(1, 2)], &[id])).await.unwrap();
+            self.catch_up().await;
+            self.serving(C, ONLY).unwrap().compact(&mut |_| ()).unwrap();
+        }
+        self.write_scarce_copies().await;
+        self.cramp(C);
+    }
+
+    fn manifests(&self, id: usize) -> usize {
+        let files = files_under(&self.machines[id].drive.lock().data().join("replicas"));
+        files.iter().filter(|path| path.ends_with("manifest")).count()
+    }
+}
+
+#[test]
+fn the_log_that_waits_for_an_absent_server_stays_within_its_share_of_memory() {
+    scenario(3, async |world| {
+        world.kill(C);
+        for id in [A, B] {
+            let mut drive = world.machines[id].drive.lock();
+            drive.memory = Some(Memory { total_bytes: 64 << 20, available_bytes: Some(1 << 30) });
+            // This spares the search of the disk at every commit.
+            drive.forgot_unnoticed = true;
+        }
+        let logged = || -> usize {
+            let log = world.state().log;
+            log.after(log.base()).map(|record| record.writes.len()).sum()
+        };
+        for _ in 0..200 {
+            let writes = Vec::from_iter((0..100).map(|_| world.compose(&[(1, 2)], &[])));
+            let answers = join_all(writes.iter().map(|write| world.write(A, write))).await;
+            assert!(answers.iter().all(Result::is_ok));
+        }
+        sleep(200 * SECOND).await;
+        // The log is cut only as far as it must be.
+        assert!((10_000..17_000).contains(&logged()), "it holds {} writes", logged());
+    });
+}
+
+#[test]
+fn a_damaged_file_is_mended_on_a_disk_without_room_for_a_second_copy() {
+    for damaged in [&[A][..], &[A, B], &[A, B, C]] {
+        scenario(3, async |world| {
+            for &id in damaged {
+                world.cut_power(id);
+                world.flip(id, "ids", 8 * id);
+                world.cramp(id);
+            }
+        });
+    }
+}
+
+#[test]
+fn a_server_without_room_for_two_checkpoints_catches_up() {
+    scenario(3, async |world| world.leave_behind_on_a_full_disk().await);
+}
+
+#[test]
+fn a_checkpoint_is_not_given_up_while_only_one_peer_has_a_sound_one() {
+    for is_damaged in [false, true] {
+        scenario(3, async |world| {
+            world.leave_behind_on_a_full_disk().await;
+            if is_damaged {
+                world.machines[B].drive.lock().stalls_upkeep = true;
+                world.flip(B, "log", 0);
+            } else {
+                world.kill(B);
+            }
+            world.start(C);
+            sleep(100 * SECOND).await;
+            assert!(world.manifests(C) == 1 && world.serving(C, ONLY).is_none());
+            world.kill(B);
+            world.machines[B].drive.lock().stalls_upkeep = false;
+        });
+    }
+}
+
+#[test]
+fn a_replica_that_is_behind_is_closed_before_its_copy_is_opened() {
+    scenario(3, async |world| {
+        let old = world.serving(C, ONLY).unwrap();
+        let (folder, weak) = (folder_of(&old), Arc::downgrade(&old));
+        drop(old);
+        let were_both_open = Arc::new(AtomicBool::new(false));
+        let noted = were_both_open.clone();
+        // A replica lists its folder as it is opened.
+        world.fail(C, move |call, path| {
+            let is_numbered = path.file_name().unwrap().to_str().unwrap().parse::<u64>().is_ok();
+            let is_copy = is_numbered && path != folder && path.parent() == folder.parent();
+            noted.fetch_or(
+                call == Call::List && is_copy && weak.strong_count() > 0,
+                Ordering::Relaxed,
+            );
+            false
+        });
+        world.isolate(C);
+        world.write(A, &world.compose(&[(1, 2)], &[3])).await.unwrap();
+        world.until("the log is cut", || world.state().log.base() == world.state().newest()).await;
+        world.heal().await;
+        assert!(!were_both_open.load(Ordering::Relaxed));
+    });
+}
+
+#[test]
+fn a_replica_that_moves_away_and_back_does_not_share_its_predecessors_folder() {
+    scenario(4, async |world| {
+        let holders = world.replicas_of(ONLY);
+        let (home, away) = (holders[0], world.ids().find(|id| !holders.contains(id)).unwrap());
+        // A checkpoint that is stalled holds the replica in the same way.
+        let predecessor = world.serving(home, ONLY).unwrap();
+        world.fail(home, |call, _| call == Call::List);
+        for (from, to) in [(home, away), (away, home)] {
+            let (from, server) = (Some(ServerId(from as u32)), ServerId(to as u32));
+            world.decide(Command::BeginMove { partition: ONLY, from, to: server }).await.unwrap();
+            if to == home {
+                world.stop_failing();
+            }
+            world.until("it has moved", || world.replicas_of(ONLY).contains(&to)).await;
+            sleep(5 * SECOND).await;
+        }
+        assert_ne!(folder_of(&world.serving(home, ONLY).unwrap()), folder_of(&predecessor));
+    });
+}
