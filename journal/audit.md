@@ -5,7 +5,7 @@ the Python package and the gRPC call. The first wrote a recorder, a model of the
 Each later one reviewed and extended them. Since the fifth, the faults are caused by [the same injector](checker.md#one-injector) as those of `shoal check`.
 
 The sixth checked 542,252 answers through 437 faults at `fbdaf6d`. **No answer was wrong, and no acknowledged write was lost. In the fault `squeeze`, ten reads failed at their deadline
-and two had a lag of over 5 s, which is finding 16.** That finding is open, so `make audit` can end with status 2. Finding 15 of the fifth audit was not seen again, but no change was aimed at it.
+and two had a lag of over 5 s, which is finding 16.** That finding has since been [fixed](bug-short_of_memory_reads_fail.md). Finding 15 of the fifth audit was not seen again, but no change was aimed at it.
 
 ```sh
 make audit                                                              # everything, with seed 1
@@ -35,7 +35,7 @@ The checker noticed all 58 corrupted records. Findings 12 to 15 did not show, an
 
 ### Finding 16
 
-**When every server is short of memory, a read of 10 to 20 MB can fail at its deadline of 5 s. Open.** [memory.md](../docs/memory.md#when-it-is-full) says that reads go on, and the audit allows no failed read in `squeeze`.
+**When every server is short of memory, a read of 10 to 20 MB can fail at its deadline of 5 s. [Fixed](bug-short_of_memory_reads_fail.md) since.** [memory.md](../docs/memory.md#when-it-is-full) says that reads go on, and the audit allows no failed read in `squeeze`.
 It does not take an overloaded machine: it showed in all six scenarios that ran side by side with nothing else. `--seed 1 --only churn,churn-three` plays it.
 
 Each read that failed was the audit's own read of every row, 40,000 or 20,000 of them. It raised `Unavailable` after 4.9 s, so it kept promise 5. The other clients' reads took at most 2.04 s.

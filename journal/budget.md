@@ -12,7 +12,9 @@ Legal writes killed servers, because nothing was reserved before it was allocate
 - **Small steps share an allowance of 16 MiB,** so that a full server still passes writes on and applies what it has stored.
 - **A refusal is final only if every server would give it.** A client sends copies of a write through several gateways, so a small gateway asks the others for their size first.
 
-Reads and repairs are not charged yet. They can call `Budget::promise` as it is.
+Ordinary reads share a sixteenth of the memory, for which the reserves leave room, and a larger one gets a promise ([reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md)).
+
+Repairs are not charged yet. They can call `Budget::promise` as it is.
 
 ## What failed
 

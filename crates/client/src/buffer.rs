@@ -17,7 +17,7 @@ use std::collections::VecDeque;
 use std::fmt;
 use std::marker::PhantomData;
 use std::ops::{Deref, DerefMut};
-use std::os::fd::BorrowedFd;
+use std::os::fd::OwnedFd;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::{Duration, Instant};
@@ -207,7 +207,7 @@ fn no_memory(error: std::io::Error) -> Error {
 impl Buffer<u8> {
     /// The array as a matrix to be filled, and its shared memory file, through which a server on this
     /// host can fill some rows.
-    pub(crate) fn fill(&mut self, row_bytes: usize) -> (Matrix<'_>, Option<BorrowedFd<'_>>) {
+    pub(crate) fn fill(&mut self, row_bytes: usize) -> (Matrix<'_>, Option<&Arc<OwnedFd>>) {
         match &mut self.memory {
             Memory::Heap(words) => (Matrix::new(words.as_mut_bytes(), row_bytes), None),
             Memory::Mapped(mapped, ..) => mapped.array.fill(row_bytes),

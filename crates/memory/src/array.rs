@@ -5,6 +5,11 @@
 //! [`Array::isolate`] solves both by mapping the same file copy-on-write at the same addresses. The
 //! trainer's own writes then stay private. A late server does no harm, since it writes the same bytes
 //! that another server has put there.
+//!
+//! A server keeps an array mapped from one call to the next, which also keeps its memory. So the array's
+//! owner holds a lock on the file, by which the server can tell that it is still wanted. The kernel
+//! ends that lock when the owner dies, or closes *any* descriptor of the file. So the descriptor is
+//! shared within the process, and never duplicated.
 
 use std::cell::RefCell;
 use std::io;
@@ -13,7 +18,8 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
 
-use rustix::fs::{MemfdFlags, SealFlags};
+use rustix::fs::{FlockOperation, MemfdFlags, SealFlags};
+use rustix::process::{Flock, FlockType};
 
 use crate::Matrix;
 use crate::mapping::Mapping;
@@ -28,7 +34,7 @@ pub struct Array(Arc<Inner>);
 struct Inner {
     mapping: Mapping,
     /// What a shared array is mapped from.
-    file: Option<OwnedFd>,
+    file: Option<Arc<OwnedFd>>,
     state: Mutex<State>,
     /// Set after a fork. The child may still read the file, so it must never be reused for another
     /// batch.
@@ -59,6 +65,8 @@ impl Array {
         let file = rustix::fs::memfd_create("shoal-batch", flags)?;
         rustix::fs::ftruncate(&file, mapping.len() as u64)?;
         rustix::fs::fcntl_add_seals(&file, SealFlags::SHRINK | SealFlags::GROW | SealFlags::SEAL)?;
+        // Without the lock, servers only map the array more often.
+        rustix::fs::fcntl_lock(&file, FlockOperation::NonBlockingLockShared).ok();
         // SAFETY: the file is sealed at the mapping's length, and nothing points into it yet.
         unsafe { mapping.replace(file.as_fd(), libc::MAP_SHARED)? };
         let array = Self::over(mapping, Some(file));
@@ -70,7 +78,7 @@ impl Array {
     fn over(mapping: Mapping, file: Option<OwnedFd>) -> Self {
         Self(Arc::new(Inner {
             mapping,
-            file,
+            file: file.map(Arc::new),
             state: Mutex::new(State::Open),
             forked: false.into(),
         }))
@@ -78,14 +86,17 @@ impl Array {
 
     /// The file behind a shared array.
     pub fn file(&self) -> Option<BorrowedFd<'_>> {
-        self.0.file.as_ref().map(OwnedFd::as_fd)
+        self.0.file.as_deref().map(OwnedFd::as_fd)
     }
 
     /// The array as rows to be filled, and the file through which a server can fill some of them.
-    pub fn fill(&mut self, row_bytes: usize) -> (Matrix<'_>, Option<BorrowedFd<'_>>) {
+    pub fn fill(&mut self, row_bytes: usize) -> (Matrix<'_>, Option<&Arc<OwnedFd>>) {
         let mapping = &self.0.mapping;
         // SAFETY: the exclusive borrow keeps the memory mapped, and references out of it.
-        (unsafe { Matrix::from_raw(mapping.start(), mapping.len(), row_bytes) }, self.file())
+        (
+            unsafe { Matrix::from_raw(mapping.start(), mapping.len(), row_bytes) },
+            self.0.file.as_ref(),
+        )
     }
 
     /// A reference to the array's memory that may outlive the array.
@@ -237,6 +248,12 @@ impl Destination {
         // SAFETY: the file is as long as the mapping and cannot shrink, and nothing points into it.
         unsafe { mapping.replace(file, libc::MAP_SHARED)? };
         Ok(Self(mapping))
+    }
+
+    /// Whether the process that made the array in this file still has it.
+    pub fn is_owned(file: BorrowedFd) -> bool {
+        let rival = Flock::from(FlockType::WriteLock);
+        rustix::process::fcntl_getlk(file, &rival).is_ok_and(|lock| lock.is_some())
     }
 
     /// The array as rows.

@@ -44,6 +44,14 @@ impl Error {
              {MAX_BATCH_ROW_BYTES} bytes of rows): ask for fewer nodes or smaller fanouts"
         ))
     }
+
+    /// [`Error::InvalidArgument`] for a read that needs more memory than its servers can give it, even
+    /// for one node at a time.
+    pub fn no_room() -> Self {
+        let problem = "no replica has the memory for the neighbors or the rows of one of the nodes: \
+                       ask for smaller fanouts, or give the servers more memory";
+        Self::InvalidArgument(problem.into())
+    }
 }
 
 impl crate::proto::WriteRequest {

@@ -25,9 +25,11 @@ pub const MAX_HEAD_BYTES: usize = 256 << 10;
 /// The longest body of a request. It has room for all of a batch's nodes, even if each has a position
 /// in the client's array and a *wide* handle, which is one that does not fit in 32 bits.
 pub const MAX_REQUEST_BYTES: usize = 16 * MAX_BATCH_NODES;
-/// The longest body of a reply. It has room for all of a batch's edges, even if each leads to a node
-/// with a wide handle.
+/// The most bytes of one hop's replies, without the edges' times, attributes and ids. It has room for
+/// all of a batch's edges, even if each leads to a node with a wide handle.
 pub const MAX_REPLY_BYTES: usize = 13 * MAX_BATCH_EDGES;
+/// The longest body of one frame of a reply. No server has the memory for a longer one.
+pub const MAX_FRAME_BYTES: usize = 2 << 30;
 
 /// The size of a chunk of rows. Rows are copied four times on their way, and a chunk this small
 /// stays in the CPU cache throughout. It is also just under the 64 KiB that the kernel sends in one
@@ -228,6 +230,9 @@ pub enum Refusal {
     /// The answer would exceed a limit. Every replica would say the same.
     #[error("was asked for too much")]
     TooLarge,
+    /// This server lacks the memory for the answer. Try another replica, or fewer nodes at a time.
+    #[error("has too little memory for the answer")]
+    NoRoom,
 }
 
 /// The epochs that a server holds as it ends a call. The client uses these to confirm that a
@@ -252,10 +257,13 @@ pub struct Report {
     pub busy: u32,
     /// The Unix socket at which a client on the same host can reach this server.
     pub local_socket: Option<LocalSocket>,
-    /// How fast the trainers on this server's host get their batches, if it has any. It must stay the
-    /// last field, so that an older release can ignore it.
+    /// How fast the trainers on this server's host get their batches, if it has any. This field and the
+    /// next must stay the last ones, so that an older release can ignore them.
     #[serde(deserialize_with = "if_sent")]
     pub host_pace: Option<Pace>,
+    /// Whether the server has too little memory for this graph's rows, and so reads them from disk.
+    #[serde(deserialize_with = "if_sent")]
+    pub is_short_of_memory: bool,
 }
 
 /// Appends the nodes of a partition whose rows changed, or nothing at all if they are not known.

@@ -112,11 +112,13 @@ mod tests {
     #[test]
     fn a_report_is_read_with_its_hint_or_without() {
         let plain = Report { busy: 7, ..Report::default() };
-        let hinted = Reply::Done(Report { host_pace: Some(Pace(5)), ..plain.clone() });
+        let paced = Report { host_pace: Some(Pace(5)), ..plain.clone() };
+        let hinted = Reply::Done(Report { is_short_of_memory: true, ..paced.clone() });
         let bytes = postcard::to_stdvec(&hinted).expect("it fits in memory");
         assert_eq!(frames::head(&bytes), Ok(hinted));
-        // Format version 8 ends two bytes sooner.
-        assert_eq!(frames::head(&bytes[..bytes.len() - 2]), Ok(Reply::Done(plain)));
+        // Format version 9 ends one byte sooner, and version 8 three.
+        assert_eq!(frames::head(&bytes[..bytes.len() - 1]), Ok(Reply::Done(paced)));
+        assert_eq!(frames::head(&bytes[..bytes.len() - 3]), Ok(Reply::Done(plain)));
     }
 
     #[test]

@@ -50,6 +50,9 @@ pub const GUARDED_NAMES: u8 = 9;
 /// A client that supports this version can be told that the catalog did not confirm a graph's name. No
 /// file or catalog entry changes for that, so it need not wait until the cluster uses this version.
 pub const UNCONFIRMED_MAPS: u8 = 10;
+/// A client that supports this version can be told that one server lacks the memory for an answer. No
+/// file or catalog entry changes for that, so it need not wait until the cluster uses this version.
+pub const NO_ROOM_REFUSALS: u8 = 10;
 /// From this version on, the catalog knows which graphs were imported from exports of others, and
 /// refuses a swap or a drop that would lose writes or that was meant for other graphs.
 pub const GUARDED_SWAPS: u8 = 10;

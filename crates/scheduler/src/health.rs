@@ -105,6 +105,8 @@ struct Record {
     busy: f32,
     /// How much longer than usual its large answers took (1 means twice as long), and when the last came.
     slowness: Option<(f32, Instant)>,
+    /// Whether its last report said that it reads rows from disk.
+    is_short_of_memory: bool,
 }
 
 impl Record {
@@ -222,6 +224,16 @@ impl Health {
     /// down.
     pub(crate) fn heard_from(&mut self, server: ServerId) {
         self.servers.entry(server).or_default().silences = 0;
+    }
+
+    /// Records what a server's report says about its memory.
+    pub(crate) fn note_memory(&mut self, server: ServerId, is_short: bool) {
+        self.servers.entry(server).or_default().is_short_of_memory = is_short;
+    }
+
+    /// Whether a server said, when it was last heard from, that it reads rows from disk.
+    pub fn is_short_of_memory(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|record| record.is_short_of_memory)
     }
 
     /// Records that a server answered in good time, and said that it had `busy` calls under way.

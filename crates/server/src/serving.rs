@@ -43,11 +43,12 @@ impl Serving {
         let budget = Arc::<Budget>::default();
         let intake = Intake::new(budget.clone());
         let peers = Arc::new(Lines::new(mirror.clone(), keys.dialer(), intake.clone()));
-        let (graphs, working) = Graphs::open(me, &data, (mirror, proposer), peers, budget).await?;
+        let (graphs, working) =
+            Graphs::open(me, &data, (mirror, proposer), peers, budget.clone()).await?;
         let asked = graphs.clone();
         let answering = Answering(Arc::new(move |id| Some(asked.get(id)?.replicas.clone())));
         let routes = answering.routes(intake.clone());
-        let reads = Reads::start(graphs.clone(), keys, Memory::now().total_bytes)?;
+        let reads = Reads::start(graphs.clone(), keys, budget, Memory::now().total_bytes)?;
         Ok((Self { graphs, intake, reads, routes }, working))
     }
 

@@ -60,6 +60,29 @@ class IoErrors:
                 (rules / call).unlink(missing_ok=True)
 
 
+class DirectReads:
+    """Counts or slows the reads with which servers fetch rows that do not fit in memory."""
+
+    def __init__(self, servers):
+        self._folder = servers.folder
+        library = servers.folder / "slow_disk.so"
+        run("cc", "-O", "-shared", "-fPIC", "-o", library, Path(__file__).with_name("slow_disk.c"))
+        (self._folder / "reads").touch()
+        for wrapper in servers.wrappers:
+            wrapper += ["env", f"LD_PRELOAD={library}", f"SLOW_DISK={self._folder}"]
+        try:
+            os.close(os.open(library, os.O_RDONLY | os.O_DIRECT))
+        except OSError:
+            pytest.skip("needs a temporary folder that can be read with O_DIRECT")
+
+    def count(self):
+        return (self._folder / "reads").stat().st_size
+
+    def slow_down(self):
+        """Makes each read take 10 ms."""
+        (self._folder / "slow").touch()
+
+
 def small_disks(servers, mebibytes):
     """Gives each server a disk of its own. The test must be `isolated`."""
     for server in servers.all:

@@ -59,6 +59,10 @@ impl Holdings for OneReplica {
         None
     }
 
+    fn is_short_of_memory(&self) -> bool {
+        false
+    }
+
     fn damaged(&self, _: PartitionId, damage: &str) {
         panic!("a request made a sound replica look damaged: {damage}");
     }
@@ -69,7 +73,8 @@ impl Holdings for OneReplica {
 static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
     let dir = tempfile::TempDir::new().unwrap().keep();
     let holdings = Arc::new(OneReplica(replica(&dir, &schema(Repeats::Keep))));
-    let reads = Reads::start(Arc::new(OneGraph(holdings)), Default::default(), 1 << 30).unwrap();
+    let graphs = Arc::new(OneGraph(holdings));
+    let reads = Reads::start(graphs, Default::default(), Arc::default(), 1 << 30).unwrap();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let mut stream = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
     let (graph, epoch, patience) = (GraphId(0), Epoch(1), Duration::ZERO);

@@ -6,7 +6,7 @@
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
-use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
+use std::os::fd::{AsFd, OwnedFd};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,7 +15,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::Dialer;
 use shoal_protocol::frames::{self, Inbox};
-use shoal_protocol::reads::{LocalSocket, MAX_REPLY_BYTES, Request};
+use shoal_protocol::reads::{LocalSocket, MAX_FRAME_BYTES, Request};
 use shoal_protocol::tls::TlsStream;
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -36,7 +36,7 @@ pub struct Link {
     /// The format version that the greeting demanded of the server, or 0.
     needs: u8,
     /// A file descriptor to send with the next bytes.
-    file: Option<OwnedFd>,
+    file: Option<Arc<OwnedFd>>,
     outbox: Vec<u8>,
     /// How much of `outbox` the socket has taken.
     sent: usize,
@@ -97,7 +97,7 @@ impl Link {
             sent: 0,
             request_start: None,
             opened: Instant::now(),
-            inbox: Inbox::new(MAX_REPLY_BYTES),
+            inbox: Inbox::new(MAX_FRAME_BYTES),
         }
     }
 
@@ -120,8 +120,8 @@ impl Link {
     }
 
     /// Attaches a file descriptor to the next request, if the link can carry one.
-    pub fn attach(&mut self, file: BorrowedFd) -> bool {
-        self.file = self.local.then(|| file.try_clone_to_owned().ok()).flatten();
+    pub fn attach(&mut self, file: &Arc<OwnedFd>) -> bool {
+        self.file = self.local.then(|| file.clone());
         self.file.is_some()
     }
 

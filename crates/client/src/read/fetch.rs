@@ -5,7 +5,8 @@
 //!
 //! A node's *place* is its position in those arrays.
 
-use std::os::fd::BorrowedFd;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
 
 use prefetch_index::prefetch_index;
 use shoal_cache::{Cache, Piece, Price, Visit};
@@ -101,7 +102,7 @@ struct Filling<'f, 's> {
     row_bytes: usize,
     work: Work,
     /// The shared memory behind `x`, if a server on this host is to write into it.
-    file: Option<BorrowedFd<'f>>,
+    file: Option<&'f Arc<OwnedFd>>,
 }
 
 impl Filling<'_, '_> {
@@ -119,6 +120,11 @@ impl Filling<'_, '_> {
             return Err(Error::too_large().into());
         }
         pieces.deal(session.schema.partitions, (0..).zip(fetched_ahead(nodes)));
+        // A server reads its disk for only a few hundred rows at a time. In this order, rows that lie
+        // close together are among the same few hundred, and one read fetches them all.
+        if features && session.is_any_server_short_of_memory() {
+            pieces.sort();
+        }
         // A partition must confirm the epoch even if all its rows come from the cache.
         session.touch(&pieces.nodes);
         let mut remote = session.remote_partitions();

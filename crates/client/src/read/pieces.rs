@@ -31,6 +31,16 @@ impl Pieces {
         }
     }
 
+    /// Puts each partition's nodes in the order of their row numbers, which is mostly that of their rows
+    /// on disk.
+    pub fn sort(&mut self) {
+        for (nodes, places) in self.nodes.iter_mut().zip(&mut self.places) {
+            let mut pairs = Vec::from_iter(nodes.drain(..).zip(places.drain(..)));
+            pairs.sort_unstable_by_key(|pair| pair.0);
+            (*nodes, *places) = pairs.into_iter().unzip();
+        }
+    }
+
     /// How many nodes these partitions have.
     pub fn count(&self, partitions: &[PartitionId]) -> usize {
         partitions.iter().map(|partition| self.nodes[partition.index()].len()).sum()

@@ -12,10 +12,11 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
+use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Reply, Report, Request, Work};
 use shoal_protocol::urgency::Urgency;
 use shoal_protocol::version::FLOAT8_ROWS;
-use shoal_protocol::{ClusterMap, Error, ServerId};
+use shoal_protocol::{ClusterMap, Error, ServerId, edge_data};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
@@ -50,6 +51,8 @@ pub struct Session<'a> {
     pub stragglers: Vec<Straggler>,
     /// The most bytes that any one round has received, apart from rows.
     pub most_drawn_bytes: usize,
+    /// The bytes of the present task's answer so far, without the copies that hedges have brought.
+    taken_bytes: usize,
     read: Read,
     deadline: Deadline<'a>,
     map: Arc<ClusterMap>,
@@ -63,6 +66,8 @@ struct Call<'a> {
     lease: Lease<'a>,
     work: Work,
     received_bytes: usize,
+    /// How many of those have come since its last whole chunk.
+    pending_bytes: usize,
 }
 
 impl<'a> Session<'a> {
@@ -85,6 +90,7 @@ impl<'a> Session<'a> {
             stats: Stats::default(),
             stragglers: Vec::new(),
             most_drawn_bytes: 0,
+            taken_bytes: 0,
             read,
             deadline,
             map: cluster.map.load_full(),
@@ -131,10 +137,20 @@ impl<'a> Session<'a> {
         (0..self.cluster.schema.partitions).map(PartitionId).filter(is_remote).collect()
     }
 
-    /// Has the servers do a task, and passes their answers to `sink`.
+    /// Whether a server has lately said that it reads rows from disk.
+    pub fn is_any_server_short_of_memory(&self) -> bool {
+        let health = lock(&self.process.health);
+        self.map.servers.keys().any(|&server| health.is_short_of_memory(server))
+    }
+
+    /// Has the servers do a task, and passes their answers to `sink`. That takes one round, unless they
+    /// lack the memory for so many nodes at a time.
     pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
-        self.read.begin(task.step(&self.schema), Instant::now());
-        self.run(&task, sink)
+        self.taken_bytes = 0;
+        task.in_slices(sink, |slice, sink| {
+            self.read.begin(slice.step(&self.schema), Instant::now());
+            self.run(slice, sink)
+        })
     }
 
     /// Runs a round that has work for one partition alone.
@@ -166,7 +182,6 @@ impl<'a> Session<'a> {
         let (mut calls, mut leases) = (Vec::<Call>::new(), VecDeque::new());
         // How long the round has been waiting for a connection since it last got one.
         let mut starved = Duration::ZERO;
-        let mut finished_bytes = 0;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacks_connection) = (connections.leases_ended(), false);
@@ -179,7 +194,8 @@ impl<'a> Session<'a> {
                 Action::Send { server, asks, is_hedge } => {
                     let lease = leases.pop_front().filter(|lease| lease.server == server);
                     let lease = lease.expect("calls are sent in the order of their leases");
-                    let mut call = Call { lease, work: task.work, received_bytes: 0 };
+                    let mut call =
+                        Call { lease, work: task.work, received_bytes: 0, pending_bytes: 0 };
                     self.stats.hedges += u64::from(is_hedge);
                     starved = Duration::ZERO;
                     match self.send(&mut call, task, &asks) {
@@ -198,15 +214,11 @@ impl<'a> Session<'a> {
                     for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
                         match self.receive(&mut calls[at], task, sink) {
                             Ok(None) => {}
-                            Ok(Some(report)) => {
-                                finished_bytes += calls[at].received_bytes;
-                                self.finished(calls.swap_remove(at), &report);
-                            }
+                            Ok(Some(report)) => self.finished(calls.swap_remove(at), &report),
                             Err(error) => self.failed(calls.swap_remove(at), &error),
                         }
                     }
-                    let open_bytes: usize = calls.iter().map(|call| call.received_bytes).sum();
-                    self.check_size(task, finished_bytes + open_bytes);
+                    self.check_size(task, calls.iter().map(|call| call.pending_bytes).sum());
                     self.check_interrupted();
                 }
                 Action::Finish(outcome) => return outcome,
@@ -282,12 +294,17 @@ impl<'a> Session<'a> {
             let Some(bytes) = link.receive()? else { break };
             self.read.round().heard(server, bytes);
             call.received_bytes += bytes;
+            call.pending_bytes += bytes;
             self.stats.bytes_received += bytes as u64;
             *self.stats.bytes_by_server.entry(server).or_default() += bytes as u64;
             while let Some((reply, body)) = link.inbox.take()? {
                 match reply {
                     Reply::Chunk(partition) => {
-                        let take = |nodes| sink(Chunk { partition, nodes, work, body });
+                        call.pending_bytes = 0;
+                        let take = |nodes| {
+                            self.taken_bytes += body.len();
+                            sink(Chunk { partition, nodes, work, body })
+                        };
                         self.read.round().chunk(server, partition, take)?;
                     }
                     Reply::Refused(partition, why) => {
@@ -356,12 +373,20 @@ impl<'a> Session<'a> {
     /// Ends a round once all its answers together exceed the limits of a batch. The size of a sample
     /// that reaches nodes of high degree is not known in advance, and each server can only limit its
     /// own answer.
-    fn check_size(&mut self, task: &Task, received_bytes: usize) {
+    ///
+    /// `pending_bytes` are those of chunks that have not arrived whole. All the replicas of a partition
+    /// may be sending the same one.
+    fn check_size(&mut self, task: &Task, pending_bytes: usize) {
         if task.is_for_rows() {
             return;
         }
-        self.most_drawn_bytes = self.most_drawn_bytes.max(received_bytes);
-        if received_bytes > MAX_REPLY_BYTES {
+        self.most_drawn_bytes = self.most_drawn_bytes.max(self.taken_bytes + pending_bytes);
+        let width: usize = edge_data::widths(&self.schema).iter().sum();
+        let most = MAX_REPLY_BYTES + (MAX_BATCH_EDGES * width).min(MAX_BATCH_ROW_BYTES);
+        let copies = || self.map.placement.iter().map(Vec::len).fold(1, usize::max);
+        if self.taken_bytes + pending_bytes > most
+            && self.taken_bytes + pending_bytes / copies() > most
+        {
             self.read.round().fail(Error::too_large());
         }
     }

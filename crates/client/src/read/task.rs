@@ -1,12 +1,13 @@
 //! What a step asks the servers for, and how it gets their answers.
 
 use std::ops::Range;
-use std::os::fd::BorrowedFd;
+use std::os::fd::OwnedFd;
+use std::sync::Arc;
 
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{PerNode, Work};
-use shoal_protocol::{edge_data, handles};
-use shoal_scheduler::{Ask, Step};
+use shoal_protocol::{Error, edge_data, handles};
+use shoal_scheduler::{Ask, Step, Stop};
 use shoal_types::{Handle, NodeId, PartitionId, Schema, Time};
 use zerocopy::IntoBytes;
 
@@ -22,7 +23,7 @@ pub struct Task<'a> {
     pub confirm: bool,
     /// The shared memory of the array that a server on this host may write rows into, and the position
     /// in that array of each node of the pieces.
-    pub in_place: Option<(BorrowedFd<'a>, &'a [Vec<u32>])>,
+    pub in_place: Option<(&'a Arc<OwnedFd>, &'a [Vec<u32>])>,
     /// If set, the calls also ask which rows have changed in each partition that has a piece, and the
     /// answers go to this cache.
     pub invalidations: Option<&'a Invalidations<'a>>,
@@ -94,6 +95,52 @@ impl<'a> Task<'a> {
         }
     }
 
+    /// Has `run` do the task, and pass the answers to `sink`. Where the servers lack the memory for that,
+    /// it is given what is left in *slices*, which are tasks with only the next few nodes of each piece.
+    pub fn in_slices(
+        &self,
+        sink: &mut Sink,
+        mut run: impl FnMut(&Task, &mut Sink) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        let mut done = vec![0; self.pieces.len()];
+        let mut outcome = run(self, &mut |chunk| {
+            let (partition, end) = (chunk.partition.index(), chunk.nodes.end);
+            sink(chunk).map(|()| done[partition] = end)
+        });
+        // The most nodes of one piece in a slice.
+        let mut most = usize::MAX;
+        loop {
+            let left = self.pieces.iter().zip(&done).map(|(piece, done)| piece.len() - done);
+            let longest = left.max().unwrap_or(0);
+            most = match &outcome {
+                Ok(()) if longest > 0 && most < usize::MAX => 2 * most,
+                Err(Stop::Failed(error)) if *error == Error::no_room() && most.min(longest) > 1 => {
+                    most.min(longest).div_ceil(4)
+                }
+                _ => return outcome,
+            };
+            let starts = done.clone();
+            let pieces = slice(self.pieces, &starts, most);
+            let places = self.in_place.map(|(file, places)| (file, slice(places, &starts, most)));
+            let seeds = self.seeds.map(|seeds| slice(seeds, &starts, most));
+            let times = self.times.map(|times| slice(times, &starts, most));
+            let task = Task {
+                pieces: &pieces,
+                in_place: places.as_ref().map(|(file, places)| (*file, &places[..])),
+                seeds: seeds.as_deref(),
+                times: times.as_deref(),
+                ..*self
+            };
+            outcome = run(&task, &mut |chunk| {
+                let (partition, start) = (chunk.partition.index(), starts[chunk.partition.index()]);
+                let end = start + chunk.nodes.end;
+                sink(Chunk { nodes: start + chunk.nodes.start..end, ..chunk })?;
+                done[partition] = end;
+                Ok(())
+            });
+        }
+    }
+
     /// Appends the body of a call that asks for `work` on the nodes in `asks`.
     pub fn put_body(&self, schema: &Schema, work: Work, asks: &[Ask], body: &mut Vec<u8>) {
         for ask in asks {
@@ -110,4 +157,11 @@ impl<'a> Task<'a> {
             }
         }
     }
+}
+
+/// Up to `most` values of each partition's column, from its position in `starts` on.
+fn slice<T: Copy>(columns: &[Vec<T>], starts: &[usize], most: usize) -> Vec<Vec<T>> {
+    let part =
+        |(column, &start): (&Vec<T>, _)| column.iter().skip(start).take(most).copied().collect();
+    columns.iter().zip(starts).map(part).collect()
 }

@@ -6,21 +6,20 @@
 //! `io_submit`, since containers usually forbid `io_uring`. Wherever it fails, the caller makes
 //! ordinary reads.
 
-use std::cell::Cell;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 
 use memmap2::{MmapMut, MmapRaw};
+use parking_lot::Mutex;
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
-/// The most reads that one thread has under way, and the most memory that they take.
+/// The most reads that one caller has under way, and the most memory that they take.
 const DEPTH: usize = 256;
-const BUFFER_BYTES: usize = 2 << 20;
-/// A thread sleeps until this many reads have finished, so that it is not woken for each.
-const WAKE_READS: usize = 32;
+const BUFFER_BYTES: usize = 512 << 10;
 /// No disk has larger sectors, or needs its buffers aligned to more.
 const PAGE_BYTES: usize = 4096;
 
@@ -75,22 +74,18 @@ struct Queue {
     buffer: MmapRaw,
 }
 
-thread_local! {
-    /// The thread's queue. It is taken out while reads are in flight.
-    static QUEUE: Cell<Option<Queue>> = const { Cell::new(None) };
-}
+/// The queues that nobody is using. There are only as many as were ever needed at one time, however
+/// many threads have made reads.
+static IDLE_QUEUES: Mutex<Vec<Queue>> = Mutex::new(Vec::new());
 
-/// Reads `bytes` at each file and offset. It calls `each` with the number and the bytes of every read that
-/// succeeds, in no particular order.
-pub(crate) fn read_many(
-    reads: &[(&DirectFile, u64)],
-    bytes: usize,
-    each: impl FnMut(usize, &[u8]),
-) {
-    if let Some(mut queue) = QUEUE.take().or_else(Queue::new)
-        && queue.read(reads, bytes, each).is_ok()
+/// Reads a range of bytes from each file. It calls `each` with the number and the bytes of every read
+/// that succeeds, in no particular order.
+pub(crate) fn read_many(reads: &[(&DirectFile, Range<u64>)], each: impl FnMut(usize, &[u8])) {
+    let idle = IDLE_QUEUES.lock().pop();
+    if let Some(mut queue) = idle.or_else(Queue::new)
+        && queue.read(reads, each).is_ok()
     {
-        QUEUE.set(Some(queue));
+        IDLE_QUEUES.lock().push(queue);
     }
 }
 
@@ -106,62 +101,75 @@ impl Queue {
     /// After an error, reads may still be under way, so the queue must be dropped.
     fn read(
         &mut self,
-        reads: &[(&DirectFile, u64)],
-        bytes: usize,
+        reads: &[(&DirectFile, Range<u64>)],
         mut each: impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
-        // Each read under way has a place of its own in the buffer.
-        let place_bytes = (bytes + PAGE_BYTES - 1).next_multiple_of(PAGE_BYTES);
-        let places = DEPTH.min(BUFFER_BYTES / place_bytes);
-        let address = |place: usize| self.buffer.as_mut_ptr().wrapping_add(place * place_bytes);
-        let skew = |read: usize| reads[read].1 as usize % reads[read].0.sector_bytes;
-        let (mut free, mut next) = (Vec::from_iter(0..places), 0);
-        let (mut requests, mut events) = (Vec::new(), [Event::default(); DEPTH]);
-        while free.len() < places || (next < reads.len() && places > 0) {
-            while next < reads.len()
-                && let Some(place) = free.pop()
-            {
-                let (file, offset) = reads[next];
-                requests.push(Request {
-                    data: (next * DEPTH + place) as u64,
-                    descriptor: file.file.as_raw_fd() as u32,
-                    buffer: address(place).expose_provenance() as u64,
-                    bytes: (skew(next) + bytes).next_multiple_of(file.sector_bytes) as u64,
-                    offset: offset - skew(next) as u64,
-                    ..Request::default()
-                });
-                next += 1;
+        let (mut requests, mut used) = (Vec::new(), 0usize);
+        for (read, (file, range)) in reads.iter().enumerate() {
+            let offset = range.start - range.start % file.sector_bytes as u64;
+            let bytes = ((range.end - offset) as usize).next_multiple_of(file.sector_bytes);
+            if bytes > BUFFER_BYTES {
+                continue;
             }
-            let pointers: Vec<*mut Request> = requests.iter_mut().map(std::ptr::from_mut).collect();
-            let mut left = &pointers[..];
-            while !left.is_empty() {
-                // SAFETY: the kernel copies the requests. Each fills at most `place_bytes` at a free place,
-                // which is not touched until its event has come, or unmapped until the queue is destroyed.
-                let submit = || unsafe {
-                    libc::syscall(libc::SYS_io_submit, self.context, left.len(), left.as_ptr())
-                };
-                left = &left[count_of(submit)?..];
+            let mut place = used.next_multiple_of(file.sector_bytes);
+            if requests.len() == DEPTH || place + bytes > BUFFER_BYTES {
+                self.complete(&mut requests, reads, &mut each)?;
+                place = 0;
             }
-            requests.clear();
+            requests.push(Request {
+                data: (read * DEPTH + requests.len()) as u64,
+                descriptor: file.file.as_raw_fd() as u32,
+                buffer: self.buffer.as_mut_ptr().wrapping_add(place).expose_provenance() as u64,
+                bytes: bytes as u64,
+                offset,
+                ..Request::default()
+            });
+            used = place + bytes;
+        }
+        self.complete(&mut requests, reads, &mut each)
+    }
 
-            let under_way = places - free.len();
-            let least = if next < reads.len() { under_way.min(WAKE_READS) } else { under_way };
-            let (start, no_timeout) = (events.as_mut_ptr(), std::ptr::null::<libc::timespec>());
+    /// Submits the requests, each of which has a part of the buffer to itself, and waits for them all.
+    fn complete(
+        &mut self,
+        requests: &mut Vec<Request>,
+        reads: &[(&DirectFile, Range<u64>)],
+        each: &mut impl FnMut(usize, &[u8]),
+    ) -> io::Result<()> {
+        let pointers: Vec<*mut Request> = requests.iter_mut().map(std::ptr::from_mut).collect();
+        let mut left = &pointers[..];
+        while !left.is_empty() {
+            // SAFETY: the kernel copies the requests. Each fills its own part of the buffer, which is not
+            // touched until its event has come, or unmapped until the queue is destroyed.
+            let submit = || unsafe {
+                libc::syscall(libc::SYS_io_submit, self.context, left.len(), left.as_ptr())
+            };
+            left = &left[count_of(submit)?..];
+        }
+        let (mut under_way, mut events) = (requests.len(), [Event::default(); DEPTH]);
+        while under_way > 0 {
+            let (start, never) = (events.as_mut_ptr(), std::ptr::null::<libc::timespec>());
             // SAFETY: the call writes at most `DEPTH` events.
             let wait = || unsafe {
-                libc::syscall(libc::SYS_io_getevents, self.context, least, DEPTH, start, no_timeout)
+                libc::syscall(libc::SYS_io_getevents, self.context, under_way, DEPTH, start, never)
             };
             let finished = count_of(wait)?;
+            under_way -= finished;
             for event in &events[..finished] {
-                let (read, place) = (event.data as usize / DEPTH, event.data as usize % DEPTH);
-                if event.result >= (skew(read) + bytes) as i64 {
-                    let start = address(place).wrapping_add(skew(read));
-                    // SAFETY: these bytes are inside the place, and the kernel has finished with it.
-                    each(read, unsafe { std::slice::from_raw_parts(start, bytes) });
+                let (read, request) = (event.data as usize / DEPTH, event.data as usize % DEPTH);
+                let (Range { start, end }, request) = (&reads[read].1, &requests[request]);
+                if event.result >= (end - request.offset) as i64 {
+                    let address = request.buffer + (start - request.offset);
+                    let first = std::ptr::with_exposed_provenance(address as usize);
+                    // SAFETY: these bytes are in the request's part of the buffer, which the kernel has
+                    // finished with.
+                    each(read, unsafe {
+                        std::slice::from_raw_parts(first, (end - start) as usize)
+                    });
                 }
-                free.push(place);
             }
         }
+        requests.clear();
         Ok(())
     }
 }
@@ -197,9 +205,9 @@ mod tests {
             let last = (contents.len() - bytes) as u64;
             let offsets = (0..1000).map(|at| crate::mix(at) % last).chain([last, last + 1]);
             let (reads, mut done): (Vec<_>, _) =
-                (offsets.map(|at| (&direct, at)).collect(), vec![]);
-            read_many(&reads, bytes, |read, got| {
-                assert!(*got == contents[reads[read].1 as usize..][..bytes]);
+                (offsets.map(|at| (&direct, at..at + bytes as u64)).collect(), vec![]);
+            read_many(&reads, |read, got| {
+                assert!(*got == contents[reads[read].1.start as usize..][..bytes]);
                 done.push(read);
             });
             done.sort_unstable();

@@ -24,6 +24,12 @@ impl Replica {
         self.rows.memory()
     }
 
+    /// Whether the feature rows have filled the memory that they may take, so that reads may need the
+    /// disk.
+    pub fn is_crowded(&self) -> bool {
+        self.rows.is_crowded()
+    }
+
     /// Sets how much memory the feature rows may take. Rows that do not fit are read from disk. Until
     /// this is called there is no limit. A lower limit takes effect through [`Replica::evict`].
     pub fn limit_row_memory(&self, bytes: u64) {

@@ -26,6 +26,12 @@ use crate::mix;
 use crate::{Damage, Epoch, NodeId, StoreError};
 
 const MAX_BLOCK_CELLS: usize = 4096;
+/// Cells with at most this much between them are fetched by one direct read, of at most the second size.
+/// A disk limits the number of its reads as well as their bytes.
+#[cfg(target_os = "linux")]
+const MAX_GAP_BYTES: u64 = 16 << 10;
+#[cfg(target_os = "linux")]
+const MAX_RUN_BYTES: u64 = 256 << 10;
 
 /// What a cell holds.
 #[derive(Clone, Copy)]
@@ -248,14 +254,35 @@ pub(super) fn read_cells(
 /// Reads cells with direct I/O. Those that it could not read are left in `cells`.
 #[cfg(target_os = "linux")]
 fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>) {
-    let reads = cells.iter().map(|&(file, location, _)| {
+    cells.sort_unstable_by_key(|cell| cell.1);
+    // Each read is for a run of cells, which begins at the index in `firsts`.
+    let (mut reads, mut firsts) = (Vec::<(&_, Range<u64>)>::new(), Vec::new());
+    for (at, (file, location, cell)) in cells.iter().enumerate() {
         let direct = file.direct.get_or_init(|| direct::DirectFile::open(&file.path));
-        Some((direct.as_ref()?, file.offset(location)))
-    });
-    let Some(reads) = reads.collect::<Option<Vec<_>>>() else { return };
-    let bytes = cells.first().map_or(0, |cell| cell.2.len());
-    direct::read_many(&reads, bytes, |at, read| {
-        std::mem::take(&mut cells[at].2).copy_from_slice(read)
+        let Some(direct) = direct else { return };
+        let start = file.offset(*location);
+        let end = start + cell.len() as u64;
+        match reads.last_mut() {
+            Some((last, run))
+                if std::ptr::eq(*last, direct)
+                    && start <= run.end + MAX_GAP_BYTES
+                    && end <= run.start + MAX_RUN_BYTES =>
+            {
+                run.end = end;
+            }
+            _ => {
+                reads.push((direct, start..end));
+                firsts.push(at);
+            }
+        }
+    }
+    firsts.push(cells.len());
+    direct::read_many(&reads, |read, bytes| {
+        for (file, location, cell) in &mut cells[firsts[read]..firsts[read + 1]] {
+            let (within, cell) =
+                (file.offset(*location) - reads[read].1.start, std::mem::take(cell));
+            cell.copy_from_slice(&bytes[within as usize..][..cell.len()]);
+        }
     });
     cells.retain(|cell| !cell.2.is_empty());
 }

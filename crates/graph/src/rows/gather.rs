@@ -7,14 +7,15 @@
 //! short loop of its own, so that its TLB misses overlap.
 //!
 //! Rows as of a time need a search, and rows that are only on disk are best read together. Those are
-//! all found first, and the pipeline then only prefetches them and passes them on.
+//! all found first, and the pipeline then only prefetches them and passes them on. The rows on disk are
+//! read a few hundred at a time, as the reader reaches them, so that it needs little memory.
 //!
 //! A reader holds a [`Lease`], which fixes the epoch that it reads and keeps the rows that it finds
 //! from being freed.
 
 use std::ops::{Range, RangeInclusive};
 
-use super::file::read_cells;
+use super::file::{Shape, read_cells};
 use super::files::file_at;
 use super::index::{History, TimeSearch};
 use super::lease::Lease;
@@ -28,9 +29,21 @@ const GROUP: usize = 16;
 const BLOCK: usize = 256;
 /// Only this much of a row is prefetched. The processor sees the pattern and fetches the rest.
 const PREFETCH_BYTES: usize = 1024;
-/// The most rows that are found at a time, and the most bytes that they may take if all come from disk.
+/// The most rows that are found at a time, and the most bytes that they may have.
 const MAX_ROWS: usize = 4096;
 const MAX_BYTES: usize = 4 << 20;
+/// The most bytes of rows that are read from disk at a time, unless one row is larger.
+const FETCH_BYTES: usize = 256 << 10;
+
+/// The most memory that it takes to gather this many rows, if they all come from disk.
+pub(crate) fn gathering_bytes(rows: usize, row_bytes: usize) -> usize {
+    /// What is kept about each row that has been found.
+    const FOUND_BYTES: usize = 4 + size_of::<(NodeId, Option<&[u8]>)>() + size_of::<Miss>();
+    let (rows, cell_bytes) = (rows.min(MAX_ROWS), Shape::new(row_bytes, false).cell_bytes);
+    let fetched = (rows * cell_bytes).min(FETCH_BYTES.max(cell_bytes));
+    // A direct read fetches whole sectors, and what lies between rows that are close together.
+    rows * FOUND_BYTES + fetched + (rows * (cell_bytes + (16 << 10))).min(2 * FETCH_BYTES)
+}
 
 /// The rows of some slots, in the order in which they were asked for.
 #[derive(Default)]
@@ -42,7 +55,9 @@ pub(crate) struct Gathered<'a> {
     prefetched: usize,
     next: usize,
     misses: Vec<Miss>,
-    /// The bytes of the rows that had to be read from disk, end to end.
+    /// How many of the misses have been read from disk.
+    next_miss: usize,
+    /// The bytes of the rows that were last read from disk, end to end.
     fetched: Vec<u8>,
     next_fetched: usize,
 }
@@ -93,10 +108,14 @@ impl<'a> Gathered<'a> {
     ) -> Result<(), ReadError> {
         let (end, cell_bytes) = (self.next + count, lease.store.shape.cell_bytes);
         while self.next < end {
-            let group = self.next..end.min(self.next + GROUP);
+            let mut group = self.next..end.min(self.next + GROUP);
             while self.prefetched < self.slots.len().min(group.end + 1) {
                 self.advance(lease)?;
             }
+            if self.first_unread() == Some(group.start) {
+                self.fetch(lease)?;
+            }
+            group.end = self.first_unread().map_or(group.end, |at| at.min(group.end));
             self.next = group.end;
             for &(id, row) in &self.found[group] {
                 let row = row.unwrap_or_else(|| {
@@ -109,12 +128,18 @@ impl<'a> Gathered<'a> {
         Ok(())
     }
 
+    /// The index of the first row that is known to be on disk and has not been read.
+    #[inline(always)]
+    fn first_unread(&self) -> Option<usize> {
+        self.misses.get(self.next_miss).map(|miss| miss.at)
+    }
+
     fn reset(&mut self, slots: &[u32]) {
         slots.clone_into(&mut self.slots);
         self.found.clear();
         self.found.reserve(slots.len());
         self.misses.clear();
-        (self.prefetched, self.next, self.next_fetched) = (0, 0, 0);
+        (self.prefetched, self.next, self.next_miss) = (0, 0, 0);
     }
 
     /// Finds the rows of one more group, if that has not been done, and prefetches them.
@@ -143,7 +168,7 @@ impl<'a> Gathered<'a> {
         Ok(())
     }
 
-    /// Finds all the rows that have not been found yet, and reads those that are only on disk.
+    /// Finds all the rows that have not been found yet, and notes those that are only on disk.
     #[inline(never)]
     fn find_rest(&mut self, lease: &'a Lease, as_of: Option<&[i64]>) -> Result<(), ReadError> {
         let Self { slots, found, misses, .. } = self;
@@ -161,34 +186,35 @@ impl<'a> Gathered<'a> {
         let searched = lease.search(slots, time, |at, history, place| {
             put(slots[at], history.get(place));
         });
-        let fetched =
-            searched.map_err(|error| error.after(first)).and_then(|()| Ok(self.fetch(lease)?));
-        fetched.inspect_err(|_| {
+        searched.map_err(|error| error.after(first)).inspect_err(|_| {
             self.found.truncate(first);
             self.misses.clear();
         })
     }
 
-    /// Reads from disk the rows that were not in memory.
+    /// Reads from disk the next of the rows that were not in memory, in place of the last ones.
+    #[inline(never)]
     fn fetch(&mut self, lease: &Lease) -> Result<(), Damage> {
         let store = &*lease.store;
-        if self.misses.is_empty() {
-            return Ok(());
-        }
         let (files, cell_bytes) = (store.files.current(), store.shape.cell_bytes);
         let file_of = |miss: &Miss| file_at(&files, miss.location);
-        self.fetched.resize(self.misses.len() * cell_bytes, 0);
-        let cells = self.misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes));
+        let misses = &self.misses[self.next_miss..];
+        let misses = &misses[..misses.len().min((FETCH_BYTES / cell_bytes).max(1))];
+        self.fetched.clear();
+        self.fetched.reserve_exact(misses.len() * cell_bytes);
+        self.fetched.resize(misses.len() * cell_bytes, 0);
+        let cells = misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes));
         let cells = cells.map(|(miss, cell)| (file_of(miss), miss.location, cell)).collect();
         read_cells(cells, store.heat.is_crowded())?;
 
-        let mut rows = Vec::with_capacity(self.misses.len());
-        for (miss, bytes) in self.misses.iter().zip(self.fetched.chunks_exact(cell_bytes)) {
+        let mut rows = Vec::with_capacity(misses.len());
+        for (miss, bytes) in misses.iter().zip(self.fetched.chunks_exact(cell_bytes)) {
             let cell = file_of(miss).check(miss.location, bytes)?;
             self.found[miss.at].0 = cell.id;
             rows.push((miss.slot, miss.stamp, cell));
         }
         store.offer(rows);
+        (self.next_miss, self.next_fetched) = (self.next_miss + misses.len(), 0);
         Ok(())
     }
 }

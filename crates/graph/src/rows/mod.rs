@@ -48,7 +48,7 @@ mod residency;
 mod store;
 mod version;
 
-pub(crate) use gather::Gathered;
+pub(crate) use gather::{Gathered, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;
 pub use residency::RowMemory;

@@ -83,6 +83,11 @@ impl RowStore {
         }
     }
 
+    /// Whether the frames were nearly all in use at the last eviction.
+    pub fn is_crowded(&self) -> bool {
+        self.heat.is_crowded()
+    }
+
     /// Whether there are rows that have not been loaded since opening, and room for them.
     pub fn is_cold(&self) -> bool {
         !self.cold.is_empty() && !self.arena.is_nearly_full(1)

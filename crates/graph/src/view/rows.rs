@@ -3,7 +3,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::View;
-use crate::rows::Gathered;
+use crate::rows::{Gathered, gathering_bytes};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
 /// The rows of some nodes, to be read in order, as few at a time as suits the reader.
@@ -18,6 +18,11 @@ pub struct Rows<'a> {
 }
 
 impl Rows<'_> {
+    /// The most memory that reading this many rows takes at a time, if they all come from disk.
+    pub fn most_bytes(rows: usize, row_bytes: usize) -> usize {
+        gathering_bytes(rows, row_bytes)
+    }
+
     /// Calls `each` with the id and the row of the next `count` nodes, or of all that are left. A row
     /// in memory is not copied. Any other is read from disk, which blocks.
     ///

@@ -298,7 +298,8 @@ impl Round {
         }
         let out_of_time = cx.now >= self.deadline;
         if !self.has_everything(cx.map) {
-            return out_of_time.then(|| Err(self.timeout_error(cx.map).into()));
+            let error = out_of_time.then(|| self.timeout_error(cx.map))?;
+            return Some(Err(timeout::with_shortage_of_memory(error, cx).into()));
         }
         // A call that has sent all its chunks is about to send its report, and is worth waiting for.
         if !out_of_time && self.calls.iter().any(Call::is_ending) {

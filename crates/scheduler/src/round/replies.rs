@@ -80,6 +80,12 @@ impl Round {
         match why {
             Refusal::Expired => self.fail(Error::expired(self.terms.epoch)),
             Refusal::TooLarge => self.fail(Error::too_large()),
+            Refusal::NoRoom => {
+                self.set_back(partition, server, Cause::Refused(why), cx.now);
+                if self.lacks_room(partition, cx) {
+                    self.fail(Error::no_room());
+                }
+            }
             // An id that the look-up did not find is the user's mistake, and fails the read. But if a
             // replica lacks a node whose handle was found, the replica is at fault, and the next arm
             // asks another.
@@ -115,6 +121,21 @@ impl Round {
         Ok(())
     }
 
+    /// Whether to stop looking for a replica with the memory for what is left of a piece. After a
+    /// majority has refused, the caller does better to ask for fewer nodes at a time. For a single node
+    /// it cannot, so then the other replicas must have failed too.
+    fn lacks_room(&self, partition: PartitionId, cx: &Context) -> bool {
+        let replicas = cx.map.replicas(partition);
+        let setbacks = replicas.iter().filter_map(|&it| self.setbacks.get(&(partition, it)));
+        let refusals = setbacks.clone().filter(|it| it.why == Cause::Refused(Refusal::NoRoom));
+        refusals.count() >= majority(replicas.len())
+            && match self.left(partition).len() {
+                0 => false,
+                1 => setbacks.count() == replicas.len(),
+                _ => true,
+            }
+    }
+
     /// The call has ended with this report, and its connection is free for another.
     pub fn finished(
         &mut self,
@@ -131,6 +152,7 @@ impl Round {
         self.next_plan = cx.now;
         self.terms.evidence.note(call.sent, report, cx.now);
         cx.health.heard_from(server);
+        cx.health.note_memory(server, report.is_short_of_memory);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
         if !call.late && call.asks.iter().all(|ask| !ask.refused) {
             cx.health.answered(server, report.busy);

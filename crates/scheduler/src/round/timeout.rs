@@ -4,7 +4,7 @@
 use shoal_protocol::{ClusterMap, Error, ServerId, majority};
 use shoal_types::PartitionId;
 
-use super::{Cause, Goal, Round};
+use super::{Cause, Context, Goal, Round};
 
 /// A message names at most this many partitions.
 const PARTITIONS_NAMED: usize = 16;
@@ -100,6 +100,22 @@ impl Round {
         });
         format!("of partition {partition}: {}", replicas.collect::<Vec<_>>().join("; "))
     }
+}
+
+/// Adds to the error of a timeout which of the servers that it is about have said that they read rows
+/// from disk, since that may be why they were slow.
+pub(super) fn with_shortage_of_memory(mut error: Error, cx: &Context) -> Error {
+    if let Error::Unavailable { partitions, message } = &mut error {
+        let mut short = Vec::from_iter(partitions.iter().flat_map(|&at| cx.map.replicas(at)));
+        short.retain(|&&server| cx.health.is_short_of_memory(server));
+        short.sort_unstable();
+        short.dedup();
+        if !short.is_empty() {
+            let names = Vec::from_iter(short.iter().map(ToString::to_string)).join(", ");
+            *message += &format!(". Server {names} is short of memory, and reads rows from disk");
+        }
+    }
+    error
 }
 
 fn names(partitions: &[PartitionId]) -> String {

@@ -58,7 +58,7 @@ impl Meters {
     /// One partition's share of a reader's call was refused.
     pub fn refused(&self, refusal: &Refusal) {
         let reason = match refusal {
-            Refusal::Overloaded => "overloaded",
+            Refusal::Overloaded | Refusal::NoRoom => "overloaded",
             Refusal::Behind => "behind",
             Refusal::NotServing => "not_serving",
             _ => "invalid",

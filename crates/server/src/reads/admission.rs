@@ -3,7 +3,11 @@
 //! A call reserves the bytes that it will need before its body is read. When none are left it waits in
 //! line, for as long as its client is willing to. A reply is made in *chunks* of a fixed number of
 //! nodes, and the size of a chunk's sample depends on their degrees, so it cannot be known in advance.
-//! A chunk that turns out to be large reserves more, from a second budget, and is sampled again.
+//! A chunk that turns out to be large reserves more, and is sampled again.
+//!
+//! Calls share a small, fixed part of the memory, for which the server's reserves leave room. So they go
+//! on when memory is full. Whatever does not fit in that part also needs a promise from the server's
+//! [`Budget`], which evicts rows to make room for it.
 //!
 //! A client that stops in the middle of a call keeps its reservation only while nobody else needs it.
 
@@ -12,12 +16,15 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use shoal_graph::Rows;
 use shoal_protocol::edge_data;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{Read, Refusal, Work};
 use shoal_types::{Handle, Schema};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+use crate::replicas::headroom::{Promise, Shortage};
+use crate::replicas::{Budget, Disk, Threads};
 use crate::rooms::max_descriptors;
 
 /// The bytes that any call may have waiting to be sent, apart from sampled neighbors.
@@ -52,12 +59,15 @@ const STALL: Duration = Duration::from_millis(500);
 /// The least bytes a second that a transfer must move: first while other calls wait for memory, and
 /// second at other times.
 const MIN_RATE: (f64, f64) = (1e6, 1e4);
+/// A transfer whose time is up goes on only while it never stops for this long.
+const LONGEST_SILENCE: Duration = Duration::from_secs(10);
 
 /// A server's budgets.
 pub struct Admission {
-    calls: Budget,
-    large_draws: Budget,
-    heads: Budget,
+    budget: Arc<Budget>,
+    calls: Quota,
+    large_draws: Quota,
+    heads: Quota,
     connections: Gauge,
     max_connections: u64,
     /// Asks the connection that has been idle for longest to close.
@@ -65,41 +75,62 @@ pub struct Admission {
 }
 
 /// Memory that is given back when this is dropped.
-pub type Reservation<'a> = SemaphorePermit<'a>;
+pub struct Reservation<'a> {
+    _quota: SemaphorePermit<'a>,
+    promise: Option<Promise>,
+}
+
+impl Reservation<'_> {
+    /// Says that the memory has been allocated. The server's budget measures it from now on, and would
+    /// otherwise count it twice.
+    pub fn allocated(&mut self) {
+        self.promise = None;
+    }
+}
 
 /// Bytes that are handed out in order of asking.
-struct Budget {
+struct Quota {
     free_kibibytes: Semaphore,
     bytes: usize,
     waiting: Gauge,
 }
 
-impl Budget {
+impl Quota {
     fn new(bytes: u64) -> Self {
         let bytes = bytes as usize;
         Self { free_kibibytes: Semaphore::new(bytes >> 10), bytes, waiting: Gauge::default() }
     }
 
     async fn reserve(&self, bytes: usize, until: Instant) -> Result<Reservation<'_>, Refusal> {
-        let kibibytes = (bytes >> 10) as u32;
-        if let Ok(reservation) = self.free_kibibytes.try_acquire_many(kibibytes) {
+        if let Some(reservation) = self.try_reserve(bytes) {
             return Ok(reservation);
         }
         let _waiting = self.waiting.enter();
-        let turn = self.free_kibibytes.acquire_many(kibibytes);
+        let turn = self.free_kibibytes.acquire_many((bytes >> 10) as u32);
         let reserved = tokio::time::timeout_at(until.into(), turn).await;
-        reserved.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)
+        let _quota = reserved.ok().and_then(Result::ok).ok_or(Refusal::Overloaded)?;
+        Ok(Reservation { _quota, promise: None })
+    }
+
+    fn try_reserve(&self, bytes: usize) -> Option<Reservation<'_>> {
+        let _quota = self.free_kibibytes.try_acquire_many((bytes >> 10) as u32).ok()?;
+        Some(Reservation { _quota, promise: None })
+    }
+
+    fn free_bytes(&self) -> usize {
+        self.free_kibibytes.available_permits() << 10
     }
 }
 
 impl Admission {
     /// For a server that has this much memory in all.
-    pub fn new(memory_bytes: u64) -> Self {
+    pub fn new(budget: Arc<Budget>, memory_bytes: u64) -> Self {
         let memory_bytes = memory_bytes.max(MIN_MEMORY_BYTES);
         Self {
-            calls: Budget::new((memory_bytes / CALLS_SHARE).min(MAX_CALLS_BYTES)),
-            large_draws: Budget::new((memory_bytes / LARGE_SHARE).min(MAX_LARGE_BYTES)),
-            heads: Budget::new((memory_bytes / HEADS_SHARE).min(MAX_CALLS_BYTES)),
+            budget,
+            calls: Quota::new((memory_bytes / CALLS_SHARE).min(MAX_CALLS_BYTES)),
+            large_draws: Quota::new((memory_bytes / LARGE_SHARE).min(MAX_LARGE_BYTES)),
+            heads: Quota::new((memory_bytes / HEADS_SHARE).min(MAX_CALLS_BYTES)),
             connections: Gauge::default(),
             max_connections: (memory_bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS),
             crowded: Notify::new(),
@@ -117,29 +148,57 @@ impl Admission {
         bytes: usize,
         until: Instant,
     ) -> Result<Reservation<'_>, Refusal> {
-        self.large_draws.reserve(bytes, until).await
+        // The calls' own share serves for this while half of it stays free.
+        let is_spare = self.calls.free_bytes() >= bytes + self.calls.bytes / 2;
+        if let Some(reservation) = is_spare.then(|| self.calls.try_reserve(bytes)).flatten() {
+            return Ok(reservation);
+        }
+        let turn = self.large_draws.reserve(bytes, until).await?;
+        self.with_promise(turn, bytes, until).await
     }
 
-    /// Waits for a call's turn. One that needs more than the whole budget runs alone.
+    /// Adds a promise of memory from the server's budget to a reservation.
+    async fn with_promise<'a>(
+        &self,
+        reservation: Reservation<'a>,
+        bytes: usize,
+        until: Instant,
+    ) -> Result<Reservation<'a>, Refusal> {
+        let threads: Arc<dyn Disk> = Arc::new(Threads);
+        match self.budget.promise(&threads, bytes as u64, until.into()).await {
+            Ok(promise) => Ok(Reservation { promise: Some(promise), ..reservation }),
+            Err(Shortage::Busy | Shortage::Rows) => Err(Refusal::Overloaded),
+            Err(Shortage::Full(_) | Shortage::Never { .. }) => Err(Refusal::NoRoom),
+        }
+    }
+
+    /// Waits for a call's turn. One that needs more than the calls' whole share runs alone.
     pub async fn call(&self, bytes: usize, until: Instant) -> Result<Reservation<'_>, Refusal> {
         if bytes > self.large_draws.bytes {
-            return Err(Refusal::TooLarge);
+            return Err(Refusal::NoRoom);
         }
-        self.calls.reserve(bytes.min(self.calls.bytes), until).await
+        let turn = self.calls.reserve(bytes.min(self.calls.bytes), until).await?;
+        match bytes.saturating_sub(self.calls.bytes) {
+            0 => Ok(turn),
+            excess => self.with_promise(turn, excess, until).await,
+        }
     }
 
     /// Waits for room for a chunk that had more neighbors than `edges`. Returns how many it may now have.
+    /// Both numbers count each neighbor [`weight`] times.
     pub async fn larger_draw(
         &self,
         edges: usize,
+        weight: usize,
         until: Instant,
     ) -> Result<(usize, Reservation<'_>), Refusal> {
-        let most = MAX_BATCH_EDGES.min(self.large_draws.bytes / DRAWN_EDGE_BYTES);
+        let limit = MAX_BATCH_EDGES * weight;
+        let most = limit.min(self.large_draws.bytes / DRAWN_EDGE_BYTES);
         if edges >= most {
-            return Err(Refusal::TooLarge);
+            return Err(if edges >= limit { Refusal::TooLarge } else { Refusal::NoRoom });
         }
-        let edges = (8 * edges.max(SMALL_DRAW_EDGES)).min(most);
-        Ok((edges, self.large_draws.reserve(edges * DRAWN_EDGE_BYTES, until).await?))
+        let edges = (2 * edges.max(SMALL_DRAW_EDGES / 2)).min(most);
+        Ok((edges, self.large_reply(edges * DRAWN_EDGE_BYTES, until).await?))
     }
 
     /// Waits until one more reader may be connected, and closes idle connections to make room.
@@ -177,7 +236,11 @@ pub fn call_bytes(read: &Read, body_bytes: usize, schema: Option<&Schema>) -> us
     let edges = chunk_edges(read.work, nodes, schema);
     let columns = usize::from(read.per_node.seeds) + usize::from(read.per_node.times);
     let piece = nodes * (size_of::<Handle>() + size_of::<u32>() + columns * size_of::<u64>());
-    body_bytes + piece + edges * ENCODED_EDGE_BYTES + REPLY_BYTES
+    let rows = match (read.work, schema) {
+        (Work::Rows | Work::RowsInPlace, Some(it)) => Rows::most_bytes(nodes, it.row_bytes()),
+        _ => 0,
+    };
+    body_bytes + piece + rows + edges * ENCODED_EDGE_BYTES + REPLY_BYTES
 }
 
 /// How many neighbors a chunk of this many nodes may give within its call's own reservation.
@@ -187,7 +250,7 @@ pub fn chunk_edges(work: Work, nodes: usize, schema: Option<&Schema>) -> usize {
         Work::Scan { limit, .. } | Work::Lists { limit, .. } => limit,
         _ => 0,
     };
-    let weight = schema.map_or(1, |schema| weight(edge_data::widths(schema).iter().sum()));
+    let weight = schema.map_or(1, edge_weight);
     (nodes.min(work.chunk_nodes(0)) * each as usize * weight).min(SMALL_DRAW_EDGES)
 }
 
@@ -195,6 +258,11 @@ pub fn chunk_edges(work: Work, nodes: usize, schema: Option<&Schema>) -> usize {
 /// that of a plain one. Those bytes are held twice: once as read, and once as sent.
 pub fn weight(more_bytes: usize) -> usize {
     1 + (2 * more_bytes).div_ceil(ENCODED_EDGE_BYTES)
+}
+
+/// The [`weight`] of one of a graph's edges.
+pub fn edge_weight(schema: &Schema) -> usize {
+    weight(edge_data::widths(schema).iter().sum())
 }
 
 /// Bytes on their way to or from a client, during a call.
@@ -205,12 +273,14 @@ pub struct Transfer<'a> {
     pub next_check: Instant,
     /// The transfer fails at this time. Every byte that moves extends it a little.
     until: Instant,
+    /// How many bytes had moved at the last check, and when that number last grew.
+    moved: (usize, Instant),
 }
 
 impl<'a> Transfer<'a> {
     pub fn new(admission: &'a Admission, until: Instant) -> Self {
         let began = Instant::now();
-        Self { admission, began, next_check: began + STALL, until }
+        Self { admission, began, next_check: began + STALL, until, moved: (0, began) }
     }
 
     /// Given the error that ended a wait and the bytes moved so far, says whether to go on.
@@ -220,7 +290,11 @@ impl<'a> Transfer<'a> {
         let earned = |rate| Duration::from_secs_f64(bytes as f64 / rate);
         let is_in_the_way = calls.waiting.count() + large_draws.waiting.count() > 0
             && self.began.elapsed() >= STALL + earned(MIN_RATE.0);
-        let is_late = Instant::now() > self.until + earned(MIN_RATE.1);
+        if bytes > self.moved.0 {
+            self.moved = (bytes, Instant::now());
+        }
+        let extended = (self.until + earned(MIN_RATE.1)).min(self.moved.1 + LONGEST_SILENCE);
+        let is_late = Instant::now() > self.until.max(extended);
         match error.kind() {
             io::ErrorKind::TimedOut if !is_in_the_way && !is_late => Ok(()),
             _ => Err(error),
@@ -269,7 +343,7 @@ mod tests {
 
     #[tokio::test]
     async fn a_call_waits_for_memory_until_its_patience_ends() {
-        let admission = Admission::new(MEMORY);
+        let admission = Admission::new(Arc::default(), MEMORY);
         let first = admission.call(20 << 20, in_an_hour()).await;
         let impatient = admission.call(20 << 20, Instant::now()).await;
         assert_eq!(impatient.err(), Some(Refusal::Overloaded));
@@ -279,23 +353,46 @@ mod tests {
         assert!(admission.call(0, Instant::now()).await.is_ok(), "an empty call must not wait");
         drop(first);
         assert!(patient.await.is_ok());
-        assert_eq!(admission.call(101 << 20, in_an_hour()).await.err(), Some(Refusal::TooLarge));
+        assert_eq!(admission.call(101 << 20, in_an_hour()).await.err(), Some(Refusal::NoRoom));
     }
 
     #[tokio::test]
     async fn draws_grow_to_a_quarter_of_memory_and_take_turns() {
-        let (admission, mut edges) = (Admission::new(MEMORY), SMALL_DRAW_EDGES);
-        while let Ok((more, _)) = admission.larger_draw(edges, in_an_hour()).await {
+        let (admission, mut edges) = (Admission::new(Arc::default(), MEMORY), SMALL_DRAW_EDGES);
+        while let Ok((more, _)) = admission.larger_draw(edges, 1, in_an_hour()).await {
             edges = more;
         }
         assert_eq!(edges, MEMORY as usize / 4 / DRAWN_EDGE_BYTES);
-        let _largest = admission.larger_draw(edges - 1, in_an_hour()).await;
-        assert_eq!(admission.larger_draw(1, Instant::now()).await.err(), Some(Refusal::Overloaded));
+        let _largest = admission.larger_draw(edges - 1, 1, in_an_hour()).await;
+        assert_eq!(
+            admission.larger_draw(edges / 4, 1, Instant::now()).await.err(),
+            Some(Refusal::Overloaded)
+        );
+    }
+
+    #[tokio::test]
+    async fn what_does_not_fit_in_the_share_of_calls_is_promised_by_the_budget() {
+        let admission = Admission::new(Arc::default(), MEMORY);
+        let promised = |it: Result<Reservation, _>| it.unwrap().promise.map(|it| it.memory() >> 20);
+        assert_eq!(promised(admission.call(25 << 20, in_an_hour()).await), None);
+        assert_eq!(promised(admission.call(60 << 20, in_an_hour()).await), Some(35));
+        assert_eq!(promised(admission.large_reply(10 << 20, in_an_hour()).await), None);
+        assert_eq!(promised(admission.large_reply(60 << 20, in_an_hour()).await), Some(60));
+    }
+
+    #[test]
+    fn a_client_that_has_stopped_gains_nothing_by_what_it_read_before() {
+        let admission = Admission::new(Arc::default(), MEMORY);
+        let mut transfer = Transfer::new(&admission, Instant::now());
+        assert!(transfer.check(io::ErrorKind::TimedOut.into(), 1 << 30).is_ok());
+        transfer.moved.1 -= 2 * LONGEST_SILENCE;
+        transfer.until -= STALL;
+        assert!(transfer.check(io::ErrorKind::TimedOut.into(), 1 << 30).is_err());
     }
 
     #[tokio::test]
     async fn a_stalled_client_is_dropped_only_when_another_needs_its_memory() {
-        let admission = Admission::new(MEMORY);
+        let admission = Admission::new(Arc::default(), MEMORY);
         let _all = admission.call(25 << 20, in_an_hour()).await;
         let mut transfer = Transfer::new(&admission, in_an_hour());
         transfer.began -= 2 * STALL;

@@ -1,33 +1,24 @@
-//! One call: it waits for memory, its request is read, and each piece is answered in *chunks* of a
-//! fixed number of nodes. The reply ends with a *report* of the epochs that this server holds.
+//! One call: it waits for memory, its request is read, and each [piece](super::piece) is answered. The
+//! reply ends with a *report* of the epochs that this server holds.
 
 use std::io;
-use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use shoal_graph::{ReadError, Subgraphs, View};
-use shoal_memory::Destination;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
 use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
 use shoal_protocol::urgency::send_buffer_bytes;
-use shoal_types::{Epoch, NodeId, PartitionId, Schema};
+use shoal_protocol::version::{NO_ROOM_REFUSALS, Versions};
+use shoal_types::{NodeId, Schema};
 
 use super::admission::{self, Transfer};
-use super::chunk::{Answer, Chunk, unknown};
-use super::holdings::{At, Holdings};
+use super::holdings::Holdings;
 use super::link::Share;
+use super::piece::{FLUSH_IN_PLACE_BYTES, Piece};
 use super::shared::{Buffers, Shared};
 use super::stream::Stream;
 use crate::monitoring::METERS;
 
-/// A call waits this long for a replica to reach its epoch. After that it says that the replica is
-/// behind, and the client tries another.
-const EPOCH_WAIT: Duration = Duration::from_millis(250);
-/// Chunks are gathered until there is this much to write. One chunk of rows is enough. If the rows go
-/// straight into the client's array, a chunk has only their ids, and the second size applies.
-const FLUSH_BYTES: usize = 28 << 10;
-const FLUSH_IN_PLACE_BYTES: usize = 128 << 10;
 /// After working for this long, a call lets others have its thread.
 pub const TIME_SLICE: Duration = Duration::from_millis(1);
 /// A call for the rows of more nodes than this lets other calls go first.
@@ -38,10 +29,12 @@ pub const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
 const LONGEST_WAIT: Duration = Duration::from_secs(30);
 
 pub struct Call<'a> {
-    shared: &'a Shared,
+    pub shared: &'a Shared,
     stream: &'a mut Stream,
-    read: &'a Read,
-    began: Instant,
+    pub read: &'a Read,
+    pub began: Instant,
+    /// When the call last sent all that it had.
+    pub flushed: Instant,
     /// When the call last gave up its thread of its own accord.
     slice_began: Instant,
     /// Its share of the server's network link, if it sends many rows over the network.
@@ -51,11 +44,12 @@ pub struct Call<'a> {
 impl<'a> Call<'a> {
     pub fn new(shared: &'a Shared, stream: &'a mut Stream, read: &'a Read) -> Self {
         let began = Instant::now();
-        Self { shared, stream, read, began, slice_began: began, share: None }
+        Self { shared, stream, read, began, flushed: began, slice_began: began, share: None }
     }
 
-    /// Answers a request whose body has not been read yet. After an error the connection must close.
-    pub async fn answer(mut self, body_bytes: usize) -> io::Result<()> {
+    /// Answers a request whose body has not been read yet, for a client that supports these format
+    /// versions. After an error the connection must close.
+    pub async fn answer(mut self, body_bytes: usize, versions: Versions) -> io::Result<()> {
         let (shared, read) = (self.shared, self.read);
         if read.pieces.len().max(read.changes_since.len()) > Schema::MAX_PARTITIONS as usize {
             return Err(Malformed("too many pieces").into());
@@ -88,7 +82,7 @@ impl<'a> Call<'a> {
         let mut body = std::mem::take(&mut buffers.body);
         self.receive(&mut body, body_bytes, admitted.is_ok()).await?;
         let array =
-            self.stream.take_file().map(|file| shared.destinations.get(&file)).transpose()?;
+            self.stream.take_file().map(|file| shared.destinations.get(file)).transpose()?;
 
         let map = newest_map();
         if let Some(map) = &map
@@ -107,7 +101,7 @@ impl<'a> Call<'a> {
             let refusal = match (&admitted, &graph) {
                 (Err(refusal), _) | (_, Err(refusal)) => Some(refusal.clone()),
                 (_, Ok((holdings, schema))) => {
-                    let Buffers { nodes, places, seeds, times, .. } = &mut buffers;
+                    let Buffers { nodes, places, seeds, times, out, .. } = &mut buffers;
                     nodes.clear();
                     let place = (partition, schema.partitions);
                     handles::take_piece(&mut rest, place, count as usize, nodes)?;
@@ -127,11 +121,18 @@ impl<'a> Call<'a> {
                     times.extend(
                         column(read.per_node.times)?.iter().map(|it| i64::from_le_bytes(*it)),
                     );
-                    self.piece(&**holdings, partition, schema, &array, &mut buffers).await?.err()
+                    let (holdings, array) = (&**holdings, array.as_deref());
+                    let piece =
+                        Piece { holdings, partition, schema, array, nodes, places, seeds, times };
+                    piece.answer(&mut self, out).await?.err()
                 }
             };
             if let Some(refusal) = refusal {
                 METERS.refused(&refusal);
+                let refusal = match refusal {
+                    Refusal::NoRoom if versions.newest < NO_ROOM_REFUSALS => Refusal::TooLarge,
+                    refusal => refusal,
+                };
                 frames::put(&mut buffers.out, &Reply::Refused(partition, refusal), |_| ());
             }
             // A piece without chunks can add to the reply too.
@@ -162,7 +163,7 @@ impl<'a> Call<'a> {
     }
 
     /// When to stop waiting for memory, or for the client to read.
-    fn wait_limit(&self) -> Instant {
+    pub fn wait_limit(&self) -> Instant {
         Instant::now() + self.read.patience.saturating_sub(self.began.elapsed()).min(LONGEST_WAIT)
     }
 
@@ -186,143 +187,8 @@ impl<'a> Call<'a> {
         Ok(())
     }
 
-    async fn piece(
-        &mut self,
-        holdings: &dyn Holdings,
-        partition: PartitionId,
-        schema: &Schema,
-        array: &Option<Arc<Destination>>,
-        Buffers { nodes: piece, places, seeds, times, out, .. }: &mut Buffers,
-    ) -> io::Result<Result<(), Refusal>> {
-        let Read { work, epoch, patience, per_node, .. } = *self.read;
-        let dtype = self.read.dtype.unwrap_or(schema.dtype);
-        let row_bytes = Schema { dtype, ..*schema }.row_bytes();
-        let at = match work {
-            Work::Locate { or_newer: true } => At::AtLeast(epoch),
-            _ => At::Exactly(epoch),
-        };
-        let admission = &self.shared.admission;
-        let view = match holdings.view(partition, at, self.began + patience.min(EPOCH_WAIT)).await {
-            Ok(view) => view,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        if holdings.map().lineage.mark(epoch).branch != self.read.claim.branch {
-            return Ok(Err(Refusal::Behind));
-        }
-        // A correct client checks its times against the graph's window first, so only a faulty one is
-        // refused here.
-        if work != Work::RowStarts && times.iter().any(|&time| time < view.horizon()) {
-            return Ok(Err(Refusal::Expired));
-        }
-        let array = array.as_deref().map(|array| (array, row_bytes));
-        let array_rows = array.map_or(0, |(array, _)| array.matrix(row_bytes).rows());
-        if places.iter().copied().max().is_some_and(|place| place as usize >= array_rows) {
-            return Err(Malformed("a place outside the array").into());
-        }
-        if let Some(&(_, since)) = self.read.changes_since.iter().find(|one| one.0 == partition) {
-            self.share_thread().await?;
-            if let Err(refusal) = self.changes(&view, partition, since, out).await? {
-                return Ok(Err(refusal));
-            }
-        }
-        let mut places = places.chunks(work.chunk_nodes(row_bytes));
-        let flush_bytes =
-            if work == Work::RowsInPlace { FLUSH_IN_PLACE_BYTES } else { FLUSH_BYTES };
-        let mut rows =
-            if per_node.times { view.rows_as_of(piece, times) } else { view.rows(piece) };
-        let mut times = times.chunks(work.chunk_nodes(row_bytes));
-        let mut seeds = seeds.chunks(work.chunk_nodes(row_bytes));
-        for nodes in piece.chunks(work.chunk_nodes(row_bytes)) {
-            let places = places.next().unwrap_or_default();
-            let subgraphs = Subgraphs {
-                seeds: seeds.next().unwrap_or_default(),
-                until: times.next().unwrap_or_default(),
-                window: per_node.window,
-                last: per_node.last,
-            };
-            // Flushing before a chunk, not after, lets the last one travel with the report.
-            if out.len() >= flush_bytes {
-                self.flush(out).await?;
-            }
-            self.share_thread().await?;
-            if self.began.elapsed() > patience {
-                return Ok(Err(Refusal::Overloaded));
-            }
-            let (mut max_edges, mut large_draw) =
-                (admission::chunk_edges(work, nodes.len(), Some(schema)), None);
-            loop {
-                let chunk = Chunk {
-                    nodes,
-                    rows: &mut rows,
-                    places,
-                    array,
-                    dtype,
-                    max_edges,
-                    subgraphs,
-                    schema,
-                    asked_epoch: epoch,
-                };
-                let put = |out: &mut _| Answer::with(|answer| answer.put(&view, work, chunk, out));
-                match frames::try_put(out, &Reply::Chunk(partition), put) {
-                    Ok(()) => break,
-                    Err(ReadError::Unknown(_)) => return Ok(Err(unknown(&view, piece))),
-                    Err(ReadError::TooLarge) => {}
-                    Err(ReadError::TimeExpired) => return Ok(Err(Refusal::Expired)),
-                    Err(ReadError::Damaged(damage)) => {
-                        holdings.damaged(partition, &damage.to_string());
-                        return Ok(Err(Refusal::NotServing));
-                    }
-                }
-                // Waiting for more memory while holding some could deadlock.
-                drop(large_draw);
-                (max_edges, large_draw) =
-                    match admission.larger_draw(max_edges, self.wait_limit()).await {
-                        Ok((edges, reservation)) => (edges, Some(reservation)),
-                        Err(refusal) => return Ok(Err(refusal)),
-                    };
-            }
-            if large_draw.is_some() {
-                self.flush(out).await?;
-                out.shrink_to(2 * FLUSH_BYTES);
-            }
-        }
-        Ok(Ok(()))
-    }
-
-    /// Answers which of a partition's rows have changed since an epoch.
-    async fn changes(
-        &mut self,
-        view: &View,
-        partition: PartitionId,
-        since: Epoch,
-        out: &mut Vec<u8>,
-    ) -> io::Result<Result<(), Refusal>> {
-        let put = |out: &mut Vec<u8>| {
-            frames::put(out, &Reply::Changes(partition), |out| {
-                Answer::with(|answer| answer.put_changes(view, since, out));
-            });
-        };
-        let before = out.len();
-        put(out);
-        if out.len() <= admission::REPLY_BYTES {
-            return Ok(Ok(()));
-        }
-        // A long list needs a reservation of its own, and is not held while the call waits for one.
-        let bytes = 2 * out.len();
-        out.truncate(before);
-        out.shrink_to(2 * FLUSH_BYTES);
-        let _reserved = match self.shared.admission.large_reply(bytes, self.wait_limit()).await {
-            Ok(reserved) => reserved,
-            Err(refusal) => return Ok(Err(refusal)),
-        };
-        put(out);
-        self.flush(out).await?;
-        out.shrink_to(2 * FLUSH_BYTES);
-        Ok(Ok(()))
-    }
-
     /// Lets other calls run if this one has had its time slice, and ends it if it was cancelled.
-    async fn share_thread(&mut self) -> io::Result<()> {
+    pub async fn share_thread(&mut self) -> io::Result<()> {
         if self.slice_began.elapsed() >= TIME_SLICE {
             self.stream.watch.share_thread().await;
             self.slice_began = Instant::now();
@@ -333,10 +199,9 @@ impl<'a> Call<'a> {
         Ok(())
     }
 
-    async fn flush(&mut self, out: &mut Vec<u8>) -> io::Result<()> {
-        if let Some(bytes) = self.share.as_mut().and_then(|share| share.review(Instant::now())) {
-            self.stream.set_send_buffer(bytes)?;
-        }
+    /// Sends all of `out`, and empties it.
+    pub async fn flush(&mut self, out: &mut Vec<u8>) -> io::Result<()> {
+        self.review_share()?;
         METERS.sent_bytes.inc_by(out.len() as u64);
         let mut transfer = Transfer::new(&self.shared.admission, self.wait_limit());
         let mut rest = &out[..];
@@ -344,7 +209,29 @@ impl<'a> Call<'a> {
             transfer.check(error, out.len() - rest.len())?;
         }
         out.clear();
+        self.flushed = Instant::now();
         Ok(())
+    }
+
+    /// Sends what the client takes of `out` until a time, and leaves the rest there. Returns whether all
+    /// was sent. If not, [`Call::flush`] must follow.
+    pub async fn try_flush(&mut self, out: &mut Vec<u8>, until: Instant) -> io::Result<bool> {
+        self.review_share()?;
+        let mut rest = &out[..];
+        let written = self.stream.write_all(&mut rest, until).await;
+        let sent = out.len() - rest.len();
+        METERS.sent_bytes.inc_by(sent as u64);
+        out.drain(..sent);
+        self.flushed = Instant::now();
+        match written {
+            Err(error) if error.kind() == io::ErrorKind::TimedOut => Ok(false),
+            written => written.map(|()| true),
+        }
+    }
+
+    fn review_share(&mut self) -> io::Result<()> {
+        let bytes = self.share.as_mut().and_then(|share| share.review(Instant::now()));
+        bytes.map_or(Ok(()), |bytes| self.stream.set_send_buffer(bytes))
     }
 
     /// The report that ends a call. It lists no replicas if the client is reading another graph.
@@ -363,6 +250,7 @@ impl<'a> Call<'a> {
             busy,
             local_socket: *self.shared.local_socket.lock(),
             host_pace: self.shared.host_pace.lock().at(Instant::now()),
+            is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
         }
     }
 }

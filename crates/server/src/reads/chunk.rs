@@ -6,19 +6,19 @@ use std::ops::Range;
 
 use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
 use shoal_memory::{Destination, fetched_ahead};
+use shoal_protocol::handles;
 use shoal_protocol::reads::{self, Refusal, Work};
-use shoal_protocol::{edge_data, handles};
 use shoal_types::{Dtype, Epoch, Fanout, Handle, NodeId, Schema, Time};
 use zerocopy::IntoBytes;
 
-use super::admission::weight;
+use super::admission::{edge_weight, weight};
 
 /// The most unknown nodes that one refusal names.
 const MAX_UNKNOWN: usize = 1 << 16;
 /// A client that has missed more changes to a partition than this starts its cache afresh.
 const MAX_CHANGES: usize = 1 << 18;
-/// A thread keeps room for this many handles between chunks.
-const KEPT_HANDLES: usize = 1 << 18;
+/// A thread keeps buffers of this size between chunks.
+const KEPT_BYTES: usize = 2 << 20;
 
 /// One chunk's answer, before it is encoded.
 #[derive(Default)]
@@ -60,7 +60,10 @@ impl Answer {
         thread_local!(static ANSWER: RefCell<Answer> = RefCell::default());
         ANSWER.with_borrow_mut(|answer| {
             let outcome = work(answer);
-            if answer.handles.capacity() > KEPT_HANDLES {
+            let Self { handles, edges, changes, .. } = &*answer;
+            let words = handles.capacity() + edges.times.capacity() + edges.ids.capacity();
+            let changes = changes.capacity() * size_of::<(Handle, Epoch)>();
+            if words * size_of::<Handle>() + edges.attrs.capacity() + changes > KEPT_BYTES {
                 *answer = Self::default();
             }
             outcome
@@ -98,7 +101,7 @@ impl Answer {
         out: &mut Vec<u8>,
     ) -> Result<(), ReadError> {
         let Self { ids, located, counts, handles, edges, converted, .. } = self;
-        let max_edges = room / weight(edge_data::widths(schema).iter().sum());
+        let max_edges = room / edge_weight(schema);
         ids.clear();
         handles.clear();
         edges.clear();

@@ -25,7 +25,9 @@ pub async fn run(shared: &Shared, mut stream: Stream, versions: Versions) -> io:
         let mut head = vec![0; head_bytes];
         stream.read_exact(&mut head, until).await?;
         match frames::head(&head)? {
-            Request::Read(read) => Call::new(shared, &mut stream, &read).answer(body_bytes).await?,
+            Request::Read(read) => {
+                Call::new(shared, &mut stream, &read).answer(body_bytes, versions).await?;
+            }
             Request::Map(..) if body_bytes > 0 => return Err(Malformed("a needless body").into()),
             Request::Map(name, history) => {
                 let reply = match shared.graphs.find_map(&name, history).await {

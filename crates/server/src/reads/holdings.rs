@@ -45,6 +45,8 @@ pub trait Holdings: Send + Sync + 'static {
     async fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal>;
     /// An instant such that no write acknowledged before it is missing from `epoch`.
     fn confirmed(&self, epoch: Epoch) -> Option<Instant>;
+    /// Whether rows are being read from disk for lack of memory.
+    fn is_short_of_memory(&self) -> bool;
     /// Reports that a read met bytes that fail their checksum.
     fn damaged(&self, partition: PartitionId, damage: &str);
 }

@@ -23,10 +23,16 @@ use tokio::time::{sleep, timeout};
 
 use super::Reads;
 use super::shared::Shared;
+use crate::rooms::max_descriptors;
 
-/// A mapping keeps its client's memory alive, so one that has not been used for this long is dropped.
+/// A mapping of a client's array is dropped once it has not been used for this long.
 const KEPT_FOR: Duration = Duration::from_secs(10);
-const MAX_KEPT: usize = 1024;
+/// How often the server looks for arrays that their clients have freed.
+const SWEEP_EVERY: Duration = Duration::from_millis(200);
+/// The most arrays that stay mapped. Each keeps a descriptor open, so they are also limited to the
+/// process's descriptors divided by the second number.
+const MAX_KEPT: u64 = 1024;
+const DESCRIPTORS_SHARE: u64 = 32;
 
 /// The send buffer of a Unix socket. It holds a whole reply, so that the call seldom waits for its
 /// client.
@@ -47,7 +53,7 @@ pub fn open(shared: &Shared) -> Option<tokio::net::UnixListener> {
     open().inspect_err(|error| tracing::warn!(%error, "clients on this host must use TCP")).ok()
 }
 
-/// Accepts clients on this host for ever, and between them unmaps the arrays of those that have gone.
+/// Accepts clients on this host for ever.
 ///
 /// While too many earlier connections are [stuck in closing](super::socket), the socket is withdrawn,
 /// and clients use TCP.
@@ -59,7 +65,6 @@ pub async fn serve(reads: Reads, mut listener: Option<tokio::net::UnixListener>)
                 tracing::debug!(%error, "cannot accept a client on this host");
                 sleep(AFTER_FAILED_ACCEPT).await;
             }
-            shared.destinations.expire();
         }
         tracing::warn!(
             "a process on this host sends sockets that do not close, so clients use TCP"
@@ -71,7 +76,6 @@ pub async fn serve(reads: Reads, mut listener: Option<tokio::net::UnixListener>)
         while !shared.closer.is_idle() {
             shared.closer.add_thread();
             sleep(KEPT_FOR / 4).await;
-            shared.destinations.expire();
         }
         listener = open(shared);
     }
@@ -90,35 +94,55 @@ async fn accept(reads: &Reads, listener: &tokio::net::UnixListener) -> io::Resul
     Ok(())
 }
 
+/// Unmaps, for ever, the arrays that clients have freed or stopped using.
+pub async fn sweep(shared: Arc<Shared>) {
+    loop {
+        sleep(SWEEP_EVERY).await;
+        // Freeing gigabytes takes a while, and this thread keeps the time for all calls.
+        let gone = shared.destinations.take_unwanted();
+        if !gone.is_empty() {
+            shared.closer.close(gone);
+        }
+    }
+}
+
 /// Clients' arrays, by device and inode. Clients use the same few again and again, and mapping one
 /// afresh can cost more than filling it.
+///
+/// A mapping keeps the array's memory alive. So it stays only while its client has the array too, and
+/// thus costs no memory of its own.
 #[derive(Default)]
 pub struct Destinations(Mutex<HashMap<(u64, u64), Kept>>);
 
 struct Kept {
     array: Arc<Destination>,
+    file: OwnedFd,
     used: Instant,
 }
 
 impl Destinations {
-    pub fn get(&self, file: &OwnedFd) -> io::Result<Arc<Destination>> {
-        let facts = rustix::fs::fstat(file)?;
+    pub fn get(&self, file: OwnedFd) -> io::Result<Arc<Destination>> {
+        let facts = rustix::fs::fstat(&file)?;
         let (key, used) = ((facts.st_dev, facts.st_ino), Instant::now());
         if let Some(kept) = self.0.lock().get_mut(&key) {
             kept.used = used;
             return Ok(Arc::clone(&kept.array));
         }
+        // The arrays that have been freed go first, so that they cannot pile up between two sweeps.
+        drop(self.take_unwanted());
         let array = Arc::new(Destination::open(file.as_fd(), 2 * MAX_BATCH_ROW_BYTES)?);
-        let mut kept = self.0.lock();
-        if kept.len() < MAX_KEPT {
-            kept.insert(key, Kept { array: Arc::clone(&array), used });
+        let (most, mut kept) = (MAX_KEPT.min(max_descriptors() / DESCRIPTORS_SHARE), self.0.lock());
+        if (kept.len() as u64) < most {
+            kept.entry(key).or_insert(Kept { array: Arc::clone(&array), file, used });
         }
         Ok(array)
     }
 
-    /// Unmaps the arrays that have not been used recently.
-    pub fn expire(&self) {
-        let _unmapped_after_unlocking: Vec<_> =
-            self.0.lock().extract_if(|_, kept| kept.used.elapsed() > KEPT_FOR).collect();
+    /// Removes the arrays that are no longer worth keeping. Dropping the result unmaps them.
+    fn take_unwanted(&self) -> Vec<Kept> {
+        let is_unwanted = |kept: &Kept| {
+            kept.used.elapsed() > KEPT_FOR || !Destination::is_owned(kept.file.as_fd())
+        };
+        self.0.lock().extract_if(|_, kept| is_unwanted(kept)).map(|(_, kept)| kept).collect()
     }
 }

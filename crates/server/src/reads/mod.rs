@@ -9,7 +9,7 @@
 //! the network [`link`].
 //!
 //! Reads change nothing and take no part in replication. They reach the rest of the server only
-//! through [`Holdings`].
+//! through [`Holdings`] and its budget of memory.
 
 mod admission;
 mod call;
@@ -20,6 +20,7 @@ mod greeting;
 mod holdings;
 mod link;
 mod local_socket;
+mod piece;
 mod pool;
 mod shared;
 mod socket;
@@ -36,6 +37,7 @@ use self::pool::Pool;
 use self::shared::Shared;
 use self::stream::Stream;
 use crate::keys::Keys;
+use crate::replicas::Budget;
 use crate::rooms::{Kind, Place, Room};
 
 /// Serves readers' connections, for as long as the process lives.
@@ -48,9 +50,14 @@ pub struct Reads {
 }
 
 impl Reads {
-    /// Starts to serve these graphs, in a server that has this much memory in all. Clients on this host
-    /// can connect from now on.
-    pub fn start(graphs: Arc<dyn Graphs>, keys: Keys, memory_bytes: u64) -> io::Result<Self> {
+    /// Starts to serve these graphs, in a server that has this budget and this much memory in all.
+    /// Clients on this host can connect from now on.
+    pub fn start(
+        graphs: Arc<dyn Graphs>,
+        keys: Keys,
+        budget: Arc<Budget>,
+        memory_bytes: u64,
+    ) -> io::Result<Self> {
         // The pool gets its timers from a runtime of its own. It lasts as long as the process, and the
         // server's runtime ends sooner.
         let timers = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
@@ -61,7 +68,7 @@ impl Reads {
         let shared = Arc::new(Shared {
             graphs,
             keys,
-            admission: Admission::new(memory_bytes),
+            admission: Admission::new(budget, memory_bytes),
             calls: Default::default(),
             link: Default::default(),
             host_pace: Default::default(),
@@ -73,6 +80,7 @@ impl Reads {
         let strangers = Room::new(Kind::LocalStrangers, memory_bytes);
         let reads = Self { shared, pool: Pool::start(timers.handle().clone())?, strangers };
         timers.spawn(local_socket::serve(reads.clone(), local_socket::open(&reads.shared)));
+        timers.spawn(local_socket::sweep(reads.shared.clone()));
         let keep_time = || timers.block_on(std::future::pending::<()>());
         std::thread::Builder::new().name("shoal-timers".into()).spawn(keep_time)?;
         Ok(reads)

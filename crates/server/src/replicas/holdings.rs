@@ -61,6 +61,11 @@ impl Holdings for Held {
         self.mirror.confirmed(epoch)
     }
 
+    fn is_short_of_memory(&self) -> bool {
+        let slots = self.replicas.slots.read();
+        slots.values().any(|slot| slot.serving().is_some_and(|replica| replica.is_crowded()))
+    }
+
     fn damaged(&self, partition: PartitionId, damage: &str) {
         self.replicas.condemn(partition, damage);
     }

@@ -1,0 +1,263 @@
+//! Answers one piece of a call, which is its nodes in one partition, in *chunks* of a fixed number of
+//! nodes.
+//!
+//! A chunk is read from a *view* of the replica, and nothing that the replica replaces is freed while a
+//! view is held. So no client may decide for how long that is. A view serves for one *stretch* of a few
+//! thousand nodes, and is dropped before any long wait for the client or for memory. The next view is of
+//! the same epoch, and so gives the same answers.
+
+use std::io;
+use std::time::{Duration, Instant};
+
+use shoal_graph::{ReadError, Subgraphs, View};
+use shoal_memory::Destination;
+use shoal_protocol::frames::{self, Malformed};
+use shoal_protocol::reads::{Read, Refusal, Reply, Work};
+use shoal_types::{Epoch, Handle, PartitionId, Schema, Time};
+
+use super::admission::{self, Reservation};
+use super::call::Call;
+use super::chunk::{Answer, Chunk, unknown};
+use super::holdings::{At, Holdings};
+
+/// A call waits this long for a replica to reach its epoch. After that it says that the replica is
+/// behind, and the client tries another.
+const EPOCH_WAIT: Duration = Duration::from_millis(250);
+/// A stretch has as many whole chunks as fit in this many nodes.
+const STRETCH_NODES: usize = 4096;
+/// Once a stretch has lasted this long, it ends rather than wait for the client.
+const STRETCH_TIME: Duration = Duration::from_millis(250);
+/// Chunks are gathered until there is this much to write. One chunk of rows is enough. If the rows go
+/// straight into the client's array, a chunk has only their ids, and the second size applies.
+const FLUSH_BYTES: usize = 28 << 10;
+pub const FLUSH_IN_PLACE_BYTES: usize = 128 << 10;
+/// A slow call sends what it has this often, so that its client does not take the server for dead.
+const FLUSH_EVERY: Duration = Duration::from_millis(10);
+
+/// What a call asks of one partition. The columns after `nodes` are as long as that, or empty.
+pub struct Piece<'a> {
+    pub holdings: &'a dyn Holdings,
+    pub partition: PartitionId,
+    pub schema: &'a Schema,
+    /// The client's array, if the rows are to go straight there.
+    pub array: Option<&'a Destination>,
+    pub nodes: &'a [Handle],
+    pub places: &'a [u32],
+    pub seeds: &'a [u64],
+    pub times: &'a [Time],
+}
+
+/// Why a stretch ended.
+enum End {
+    /// All of its nodes have been answered.
+    Done,
+    /// The client is not taking the reply.
+    Stalled,
+    /// The next chunk has more neighbors than this, which is all that there was memory for.
+    TooLarge(usize),
+    Refused(Refusal),
+}
+
+impl Piece<'_> {
+    /// Appends the answer to `out`, and sends all but the last of it.
+    pub async fn answer(
+        &self,
+        call: &mut Call<'_>,
+        out: &mut Vec<u8>,
+    ) -> io::Result<Result<(), Refusal>> {
+        let (read, admission) = (call.read, &call.shared.admission);
+        let mut view = match self.view(call).await {
+            Ok(view) => Some(view),
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        // A correct client checks its times against the graph's window first, so only a faulty one is
+        // refused here.
+        let horizon = view.as_ref().map_or(Time::MIN, View::horizon);
+        if read.work != Work::RowStarts && self.times.iter().any(|&time| time < horizon) {
+            return Ok(Err(Refusal::Expired));
+        }
+        let array_rows = self.array.map_or(0, |array| array.matrix(self.row_bytes(read)).rows());
+        if self.places.iter().copied().max().is_some_and(|place| place as usize >= array_rows) {
+            return Err(Malformed("a place outside the array").into());
+        }
+        if let Some(&(_, since)) = read.changes_since.iter().find(|one| one.0 == self.partition) {
+            view = None;
+            if let Err(refusal) = self.changes(call, since, out).await? {
+                return Ok(Err(refusal));
+            }
+        }
+        // How many neighbors the next chunk may have, if it has needed memory of its own.
+        let mut large_draw: Option<(usize, Reservation)> = None;
+        let mut next = 0;
+        while next < self.nodes.len() {
+            let view = match view.take() {
+                Some(view) => view,
+                None => match self.view(call).await {
+                    Ok(view) => view,
+                    Err(refusal) => return Ok(Err(refusal)),
+                },
+            };
+            let max_edges = large_draw.as_ref().map(|large| large.0);
+            match self.stretch(call, view, &mut next, max_edges, out).await? {
+                End::Done => {
+                    if let Some((_, reservation)) = large_draw.take() {
+                        send_large(call, reservation, out).await?;
+                    }
+                }
+                End::Stalled => call.flush(out).await?,
+                End::TooLarge(edges) => {
+                    // Waiting for more memory while holding some could deadlock.
+                    drop(large_draw.take());
+                    call.flush(out).await?;
+                    let weight = admission::edge_weight(self.schema);
+                    match admission.larger_draw(edges, weight, call.wait_limit()).await {
+                        Ok(larger) => large_draw = Some(larger),
+                        Err(refusal) => return Ok(Err(refusal)),
+                    }
+                }
+                End::Refused(refusal) => return Ok(Err(refusal)),
+            }
+        }
+        Ok(Ok(()))
+    }
+
+    /// The replica at the call's epoch.
+    async fn view(&self, call: &Call<'_>) -> Result<View, Refusal> {
+        let Read { work, epoch, patience, claim, .. } = *call.read;
+        let at = match work {
+            Work::Locate { or_newer: true } => At::AtLeast(epoch),
+            _ => At::Exactly(epoch),
+        };
+        let until = call.began + patience.min(EPOCH_WAIT);
+        let view = self.holdings.view(self.partition, at, until).await?;
+        let is_same_history = self.holdings.map().lineage.mark(epoch).branch == claim.branch;
+        if is_same_history { Ok(view) } else { Err(Refusal::Behind) }
+    }
+
+    /// The width of a row, in the type that the client wants.
+    fn row_bytes(&self, read: &Read) -> usize {
+        Schema { dtype: read.dtype.unwrap_or(self.schema.dtype), ..*self.schema }.row_bytes()
+    }
+
+    /// Answers one stretch of the nodes from index `next` on, and moves that index past them. If
+    /// `max_edges` is given, the stretch is one chunk, which may have that many neighbors.
+    async fn stretch(
+        &self,
+        call: &mut Call<'_>,
+        view: View,
+        next: &mut usize,
+        max_edges: Option<usize>,
+        out: &mut Vec<u8>,
+    ) -> io::Result<End> {
+        let Read { work, epoch, patience, per_node, dtype, .. } = *call.read;
+        let schema = self.schema;
+        let (row_bytes, until) = (self.row_bytes(call.read), Instant::now() + STRETCH_TIME);
+        let chunk_nodes = work.chunk_nodes(row_bytes);
+        let chunks = if max_edges.is_some() { 1 } else { (STRETCH_NODES / chunk_nodes).max(1) };
+        let stretch = *next..self.nodes.len().min(*next + chunks * chunk_nodes);
+        let mut rows = match per_node.times {
+            true => view.rows_as_of(&self.nodes[stretch.clone()], &self.times[stretch.clone()]),
+            false => view.rows(&self.nodes[stretch.clone()]),
+        };
+        let flush_bytes =
+            if work == Work::RowsInPlace { FLUSH_IN_PLACE_BYTES } else { FLUSH_BYTES };
+        while *next < stretch.end {
+            // Flushing before a chunk, not after, lets the last one travel with the report.
+            let is_due = out.len() >= flush_bytes
+                || (!out.is_empty() && call.flushed.elapsed() >= FLUSH_EVERY);
+            if is_due && !call.try_flush(out, until).await? {
+                return Ok(End::Stalled);
+            }
+            call.share_thread().await?;
+            if call.began.elapsed() > patience {
+                return Ok(End::Refused(Refusal::Overloaded));
+            }
+            let range = *next..stretch.end.min(*next + chunk_nodes);
+            let max_edges = max_edges
+                .unwrap_or_else(|| admission::chunk_edges(work, range.len(), Some(schema)));
+            let chunk = Chunk {
+                nodes: &self.nodes[range.clone()],
+                rows: &mut rows,
+                places: self.places.get(range.clone()).unwrap_or_default(),
+                array: self.array.map(|array| (array, row_bytes)),
+                dtype: dtype.unwrap_or(schema.dtype),
+                max_edges,
+                subgraphs: Subgraphs {
+                    seeds: self.seeds.get(range.clone()).unwrap_or_default(),
+                    until: self.times.get(range.clone()).unwrap_or_default(),
+                    window: per_node.window,
+                    last: per_node.last,
+                },
+                schema,
+                asked_epoch: epoch,
+            };
+            let put = |out: &mut _| Answer::with(|answer| answer.put(&view, work, chunk, out));
+            let Err(error) = frames::try_put(out, &Reply::Chunk(self.partition), put) else {
+                *next = range.end;
+                continue;
+            };
+            return Ok(match error {
+                ReadError::TooLarge => End::TooLarge(max_edges),
+                ReadError::Unknown(_) => End::Refused(unknown(&view, self.nodes)),
+                ReadError::TimeExpired => End::Refused(Refusal::Expired),
+                ReadError::Damaged(damage) => {
+                    self.holdings.damaged(self.partition, &damage.to_string());
+                    End::Refused(Refusal::NotServing)
+                }
+            });
+        }
+        Ok(End::Done)
+    }
+
+    /// Answers which of the partition's rows have changed since an epoch.
+    async fn changes(
+        &self,
+        call: &mut Call<'_>,
+        since: Epoch,
+        out: &mut Vec<u8>,
+    ) -> io::Result<Result<(), Refusal>> {
+        call.share_thread().await?;
+        let before = out.len();
+        if let Err(refusal) = self.put_changes(call, since, out).await {
+            return Ok(Err(refusal));
+        }
+        if out.len() <= admission::REPLY_BYTES {
+            return Ok(Ok(()));
+        }
+        // A long list needs a reservation of its own, and is not held while the call waits for one.
+        let bytes = 2 * out.len();
+        out.truncate(before);
+        out.shrink_to(2 * FLUSH_BYTES);
+        let reservation = match call.shared.admission.large_reply(bytes, call.wait_limit()).await {
+            Ok(reservation) => reservation,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let outcome = self.put_changes(call, since, out).await;
+        send_large(call, reservation, out).await.map(|()| outcome)
+    }
+
+    async fn put_changes(
+        &self,
+        call: &Call<'_>,
+        since: Epoch,
+        out: &mut Vec<u8>,
+    ) -> Result<(), Refusal> {
+        let view = self.view(call).await?;
+        frames::put(out, &Reply::Changes(self.partition), |out| {
+            Answer::with(|answer| answer.put_changes(&view, since, out));
+        });
+        Ok(())
+    }
+}
+
+/// Sends a part of a reply that has a reservation of its own, and gives its memory back.
+async fn send_large(
+    call: &mut Call<'_>,
+    mut reservation: Reservation<'_>,
+    out: &mut Vec<u8>,
+) -> io::Result<()> {
+    reservation.allocated();
+    call.flush(out).await?;
+    out.shrink_to(2 * FLUSH_BYTES);
+    Ok(())
+}

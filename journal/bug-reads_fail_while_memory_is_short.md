@@ -1,0 +1,15 @@
+# A read that waited for disks blamed a lost majority
+
+**Status:** fixed
+
+**How it showed.** Three servers with too little memory for their rows had disks of 1,000 reads a second. A read of all rows failed with "no majority", while every server ran.
+
+**Cause.** The read was slow for the reasons in [short_of_memory_reads_fail](bug-short_of_memory_reads_fail.md), and the client did not know that the servers were reading their disks.
+
+**Fix.** The script's read now succeeds, in 1.3 s. A read that the disks really cannot serve in time names the servers that have said that they are short of memory.
+
+**Test.** python/tests/regressions/test_readers.py::test_a_read_that_waits_too_long_for_disks_says_so, whose error named neither memory nor disk.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.
