@@ -129,13 +129,17 @@ impl FileEntry {
         self.read(dir, &mut |_| Ok(()))
     }
 
-    /// Like [`FileEntry::verify`], but reads the disk itself and not the kernel's cache of it. `pace` is
-    /// told each amount read, and may sleep.
-    pub fn verify_on_disk(&self, dir: &Path, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+    /// Like [`FileEntry::verify`], but reads the disk itself and not the kernel's cache of it. `goes_on`
+    /// is told each amount read, and may sleep. If it returns false, this fails as interrupted.
+    pub fn verify_on_disk(
+        &self,
+        dir: &Path,
+        goes_on: &mut dyn FnMut(u64) -> bool,
+    ) -> Result<(), StoreError> {
         drop_from_cache(&self.open(dir)?);
-        self.read(dir, &mut |piece| {
-            pace(piece.len() as u64);
-            Ok(())
+        self.read(dir, &mut |piece| match goes_on(piece.len() as u64) {
+            true => Ok(()),
+            false => Err(StoreError::at(dir)(io::ErrorKind::Interrupted.into())),
         })
     }
 

@@ -3,16 +3,19 @@
 //! It is a few anonymous mappings, each twice the size of the last, made when first written. A word
 //! that was never written reads as zero and takes no memory.
 
+use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicPtr, AtomicU64};
 
-use memmap2::{MmapMut, MmapRaw};
+use memmap2::{MmapMut, MmapRaw, UncheckedAdvice};
 use parking_lot::Mutex;
 
 use super::prefetch;
 
 /// The first mapping holds this many words. That is 1 MiB, so a small graph takes no huge page.
 const FIRST_WORDS: u64 = 1 << 17;
+/// Every machine's ordinary page size divides this.
+const LARGEST_PAGE_BYTES: u64 = 64 << 10;
 
 /// One thread writes and any number read. Whoever reads a word also sees all that was written before it.
 pub(crate) struct Words {
@@ -59,6 +62,25 @@ impl Words {
     /// Has the kernel supply the memory for the first `count` words now, a huge page at a time.
     pub fn reserve(&self, count: u64) {
         (0..count).step_by(FIRST_WORDS as usize).for_each(|index| self.set(index, self.get(index)));
+    }
+
+    /// Gives the kernel the memory of these words, which must not be written meanwhile. Afterwards each
+    /// of them is zero or unchanged.
+    pub fn give_back(&self, words: Range<u64>) {
+        for mapping in self.mappings.lock().iter() {
+            let count = mapping.len() as u64 / 8;
+            let offset = |index: u64| 8 * (index.saturating_sub(count - FIRST_WORDS)).min(count);
+            let start = offset(words.start).next_multiple_of(LARGEST_PAGE_BYTES);
+            let end = offset(words.end) / LARGEST_PAGE_BYTES * LARGEST_PAGE_BYTES;
+            if start < end {
+                let (start, length) = (start as usize, (end - start) as usize);
+                // SAFETY: the range is whole pages of the mapping, and stays mapped. It is only ever
+                // reached through atomics, to which this is like storing zeros.
+                let _ = unsafe {
+                    mapping.unchecked_advise_range(UncheckedAdvice::DontNeed, start, length)
+                };
+            }
+        }
     }
 
     /// The words from `group * N` to just before `(group + 1) * N`, unless their mapping has not been

@@ -1,7 +1,7 @@
 //! Makes applied epochs durable, at a cost proportional to what they changed.
 //!
 //! A checkpoint adds one file to the replica's log, with a record of what each epoch changed in the
-//! lists and nodes, and one file of row versions. If nothing changed, it only replaces the manifest. So
+//! lists and nodes, and the new versions of rows. If nothing changed, it only replaces the manifest. So
 //! that frequent checkpoints do not pile up files, a new file absorbs the small ones just before it. A
 //! checkpoint also records which epochs have expired, after which they may be forgotten.
 
@@ -44,7 +44,9 @@ impl Replica {
         let readable = Arc::new(Readable::new(kept, &state.nodes.timeline, &self.schema));
         drop(state);
         save_log(&unsaved, &set, &mut manifest.files, pacer)?;
-        let rows = self.rows.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
+        let mut first = Some(set);
+        let next_set = &mut || first.take().unwrap_or_else(|| self.next_files(epoch));
+        let rows = self.rows.save(next_set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
         self.commit(saver, manifest)?;
         self.rows.adopt(rows);
 

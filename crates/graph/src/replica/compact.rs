@@ -9,9 +9,11 @@ use std::collections::HashSet;
 use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
 
+use parking_lot::MutexGuard;
+
 use super::Replica;
 use super::schedule::Step;
-use crate::disk::folder::{FileSet, next_serial};
+use crate::disk::folder::{FileSet, Kind, next_serial};
 use crate::nodes::life::Readable;
 use crate::{Epoch, Manifest, StoreError};
 
@@ -73,7 +75,7 @@ impl Replica {
     pub fn wants_compaction(&self) -> bool {
         let leftovers = self.leftovers.lock();
         self.unsaved_bytes() >= UNSAVED_BYTES
-            || self.rows.wants_compaction(&|epoch| self.horizon_at(epoch))
+            || self.rows.wants_compaction(&self.manifest.load(), &|epoch| self.horizon_at(epoch))
             || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)
             || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
     }
@@ -87,11 +89,11 @@ impl Replica {
     }
 
     /// Takes every step of compaction, due or not. Afterwards the only data of expired epochs on disk
-    /// are rows in the imported file, which is never rewritten. It needs spare room for only one stripe
-    /// at a time.
+    /// are rows in the imported file, which is never rewritten. It needs spare room for only one stripe,
+    /// or one file of rows, at a time.
     pub fn compact_fully(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
         let (pacer, mut next) = (&mut Pacer::new(pace), Some(0));
-        self.compact_with(true, pacer)?;
+        self.compact_rows_fully(pacer)?;
         while let Some(slot) = next {
             let choose = |schedule: &super::schedule::Schedule| {
                 let step;
@@ -102,7 +104,24 @@ impl Replica {
         }
         self.merge_step(|_| Some(Step::Nodes), pacer)?;
         // Dropping idle nodes leaves more rows to be removed.
-        if self.schema.drops_idle() { self.compact_with(true, pacer) } else { Ok(()) }
+        if self.schema.drops_idle() { self.compact_rows_fully(pacer) } else { Ok(()) }
+    }
+
+    /// Each step deletes the files that it has replaced before the next begins, and checkpoints may come
+    /// in between. The number of steps is bounded, so that it ends even while rows go on expiring.
+    fn compact_rows_fully(&self, pacer: &mut Pacer) -> Result<(), StoreError> {
+        self.compact_with(true, pacer)?;
+        let files = self.manifest.load().files_of(Kind::Versions).count();
+        for _ in 0..files {
+            let mut saver = self.saver.lock();
+            let rewritten = self.rewrite_rows(&mut saver, true, pacer);
+            let swept = self.sweep(&saver);
+            MutexGuard::unlock_fair(saver);
+            if !swept.and(rewritten)? {
+                break;
+            }
+        }
+        Ok(())
     }
 
     fn compact_with(&self, is_thorough: bool, pacer: &mut Pacer) -> Result<(), StoreError> {

@@ -39,7 +39,7 @@ use crate::pile::Pile;
 use crate::retention::Retention;
 use crate::rows::{Lease, RowStore};
 use crate::state::State;
-use crate::{Damage, Epoch, FileEntry, Manifest, PartitionId, Schema, StoreError, View, ViewError};
+use crate::{Epoch, FileEntry, Manifest, PartitionId, Schema, StoreError, View, ViewError};
 
 /// One copy of one partition. Share it between threads.
 pub struct Replica {
@@ -281,21 +281,5 @@ impl Replica {
     /// The files as of [`Replica::checkpointed`].
     pub fn checkpoint(&self) -> Checkpoint {
         Checkpoint { manifest: self.manifest.load_full(), dir: self.folder.dir.clone() }
-    }
-
-    /// Reads every file from the disk, to find damage that no read has met. `pace` is told each amount
-    /// read, and may sleep.
-    pub fn scrub(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        let (dir, checkpoint) = (&self.folder.dir, self.checkpoint());
-        let mut files = checkpoint.manifest.files.iter();
-        match Manifest::read(dir)
-            .and_then(|_| files.try_for_each(|it| it.verify_on_disk(dir, pace)))
-        {
-            Err(StoreError::Absent(_)) => Err(Damage::new(dir, "its manifest is missing"))?,
-            Err(StoreError::Io { path, source }) if source.raw_os_error() == Some(libc::EIO) => {
-                Err(Damage::new(&path, source))?
-            }
-            verified => verified,
-        }
     }
 }

@@ -60,7 +60,7 @@ impl Replica {
         self.rows.warm(bytes)
     }
 
-    /// Drops the row versions that have expired, and rewrites the files in which few versions are left.
+    /// Drops the row versions that have expired, and takes one step of rewriting.
     pub(super) fn compact_rows(
         &self,
         saver: &mut Saver,
@@ -70,13 +70,26 @@ impl Replica {
         let pace = &mut |bytes| pacer.add(bytes);
         self.rows.expire(&self.wanted.load());
         self.rows.prune(is_thorough, &|epoch| self.horizon_at(epoch), pace);
+        self.rows.pack_index(pace);
+        self.rewrite_rows(saver, is_thorough, pacer).map(drop)
+    }
+
+    /// Rewrites some of the files in which few versions are left, and says whether there were any.
+    pub(super) fn rewrite_rows(
+        &self,
+        saver: &mut Saver,
+        is_thorough: bool,
+        pacer: &mut Pacer,
+    ) -> Result<bool, StoreError> {
         let mut manifest = Manifest::clone(&self.manifest.load());
-        let set = || self.next_files(self.checkpointed());
-        if let Some(file) = self.rows.rewrite(is_thorough, set, &mut manifest, pace)? {
-            self.commit(saver, manifest)?;
-            self.rows.adopt(file);
-        }
-        Ok(())
+        let next_set = &mut || self.next_files(self.checkpointed());
+        let pace = &mut |bytes| pacer.add(bytes);
+        let Some(files) = self.rows.rewrite(is_thorough, next_set, &mut manifest, pace)? else {
+            return Ok(false);
+        };
+        self.commit(saver, manifest)?;
+        self.rows.adopt(files);
+        Ok(true)
     }
 
     /// A lower bound on the start of the graph's window at `epoch`.

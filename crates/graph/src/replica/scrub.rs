@@ -1,17 +1,54 @@
-//! Finds what has changed in memory, as when a bit flips.
+//! Finds damage that no read has met: in the files, and in memory, as when a bit flips.
 //!
 //! Reads do not check what is already in memory. So the scrub checks it from time to time, and whatever
 //! writes it to a file checks it too. Otherwise the file would get a good checksum for bad contents.
 
 use std::ops::Range;
 
-use super::Replica;
+use super::{Checkpoint, Replica};
 use crate::lists::Lists;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
-use crate::{Damage, Epoch};
+use crate::{Damage, Epoch, Manifest, StoreError};
+
+impl Checkpoint {
+    /// Reads a replica's files from the disk, to find damage. `pace` is told each amount read, and may
+    /// sleep. `current` gives the replica's checkpoint, unless the replica has been closed.
+    ///
+    /// That can take hours, so it holds neither the replica nor its files. It leaves a file as soon as
+    /// compaction has replaced it.
+    pub fn scrub(
+        current: &dyn Fn() -> Option<Self>,
+        pace: &mut dyn FnMut(u64),
+    ) -> Result<(), StoreError> {
+        let Some((dir, files)) = current().map(|it| (it.dir, it.manifest.files.clone())) else {
+            return Ok(());
+        };
+        let verify = |file| {
+            let is_in_use = || current().is_some_and(|it| it.manifest.files.contains(file));
+            let goes_on = &mut |bytes| {
+                pace(bytes);
+                is_in_use()
+            };
+            file.verify_on_disk(&dir, goes_on)
+                .or_else(|error| if is_in_use() { Err(error) } else { Ok(()) })
+        };
+        match Manifest::read(&dir).and_then(|_| files.iter().try_for_each(verify)) {
+            Err(StoreError::Absent(_)) => Err(Damage::new(&dir, "its manifest is missing"))?,
+            Err(StoreError::Io { path, source }) if source.raw_os_error() == Some(libc::EIO) => {
+                Err(Damage::new(&path, source))?
+            }
+            verified => verified,
+        }
+    }
+}
 
 impl Replica {
+    /// [Scrubs](Checkpoint::scrub) its files.
+    pub fn scrub(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+        Checkpoint::scrub(&|| Some(self.checkpoint()), pace)
+    }
+
     /// Checks the rows, the nodes and the neighbor lists in memory for damage. `pace` is told each amount
     /// checked, and may sleep.
     pub fn scrub_memory(&self, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {

@@ -11,11 +11,15 @@ use crate::mix;
 const MAX_CAPACITY: u32 = Frame::MAX - (1 << 26);
 /// Eviction keeps one in this many frames free.
 pub(super) const SLACK: u32 = 32;
+/// The memory of fewer checksums than this is not worth giving back.
+const LEAST_GIVEN_BACK: u32 = 1 << 19;
 
 pub(super) struct Arena {
     pub frames: Frames,
     /// For each frame, the checksum that its row is compared with when memory is checked for damage.
     checksums: Words,
+    /// The greatest number of a frame whose checksum takes memory.
+    last_checksum: AtomicU32,
     /// The rows may use this many frames. Written rows cannot be evicted until a checkpoint has saved
     /// them, so they may exceed it.
     capacity: AtomicU32,
@@ -24,7 +28,7 @@ pub(super) struct Arena {
 impl Arena {
     pub fn new(row_bytes: usize) -> Self {
         let (frames, checksums) = (Frames::new(row_bytes), Words::default());
-        Self { frames, checksums, capacity: AtomicU32::new(MAX_CAPACITY) }
+        Self { frames, checksums, last_checksum: 0.into(), capacity: MAX_CAPACITY.into() }
     }
 
     pub fn capacity(&self) -> u32 {
@@ -46,7 +50,7 @@ impl Arena {
     /// Records that a frame holds a version of a row, which is named by its node's slot and its
     /// [`Stamp`] (its epoch, and its order within that epoch). `digest` is a hash of its bytes.
     pub fn set_checksum(&self, frame: Frame, version: (u32, Stamp), digest: u64) {
-        self.checksums.set(frame.number().into(), checksum(version, digest));
+        self.record(frame, checksum(version, digest));
     }
 
     /// Whether [`Arena::set_checksum`] was given this version and digest for the frame.
@@ -57,7 +61,22 @@ impl Arena {
     /// Gives a row's new frame the checksum of its old one. The checksum is not computed again, so a row
     /// that was damaged before it moved is still caught.
     pub fn copy_checksum(&self, from: Frame, to: Frame) {
-        self.checksums.set(to.number().into(), self.checksums.get(from.number().into()));
+        self.record(to, self.checksums.get(from.number().into()));
+    }
+
+    /// Gives the kernel the memory of the checksums above the last frame in use. Like the calls that
+    /// record a checksum, it must be made under the ledger's lock.
+    pub fn give_back_checksums(&self) {
+        let (last, peak) = (self.frames.last(), self.last_checksum.load(Relaxed));
+        if peak.saturating_sub(last) >= LEAST_GIVEN_BACK {
+            self.checksums.give_back(u64::from(last) + 1..u64::from(peak) + 1);
+            self.last_checksum.store(last, Relaxed);
+        }
+    }
+
+    fn record(&self, frame: Frame, checksum: u64) {
+        self.checksums.set(frame.number().into(), checksum);
+        self.last_checksum.store(self.last_checksum.load(Relaxed).max(frame.number()), Relaxed);
     }
 
     pub fn prefetch_checksum(&self, frame: Frame) {

@@ -49,15 +49,15 @@ impl ColdBlocks {
         }
     }
 
-    /// Lists a new file in place of those that it replaces, if they had not been loaded yet. A file
+    /// Lists new files in place of those that they replace, if they had not been loaded yet. A file
     /// that stayed listed would stay open, and so keep its space on disk.
-    pub fn replace(&self, old: &[Arc<RowFile>], new: Option<&Arc<RowFile>>) {
+    pub fn replace(&self, old: &[Arc<RowFile>], new: &[Arc<RowFile>]) {
         let mut queue = self.queue.lock();
         let listed = queue.len();
         queue.retain(|block| !old.iter().any(|file| Arc::ptr_eq(file, &block.file)));
         if queue.len() < listed {
             drop(queue);
-            self.list(new.cloned().as_slice());
+            self.list(new);
         }
     }
 }

@@ -1,10 +1,13 @@
 //! Saves written rows, and gives back the space of those that have expired.
 //!
-//! A checkpoint appends the rows written since the last one, as one new file. *Pruning* drops from the
+//! A checkpoint appends the rows written since the last one, in new files. *Pruning* drops from the
 //! in-memory index of row versions the versions that no readable epoch needs. Once less than half of a
 //! file's versions are still needed, it is *rewritten*: those versions move to a new file. That copies
 //! fewer bytes than it frees, so the work is proportional to what was written. The imported file, which
 //! is most of the bytes, is never rewritten.
+//!
+//! A rewrite takes only about one [full file](super::output) of versions at a time. So it needs little
+//! room on the disk, however much there is to free.
 //!
 //! Pruning is not durable, and need not be: a version that comes back after a restart is pruned again.
 //! But a rewrite deletes versions, so its manifest records which epochs can still be read.
@@ -14,10 +17,11 @@
 
 use std::sync::Arc;
 
-use super::file::{Key, RowFile, RowFileWriter};
+use super::file::{Key, RowFile};
 use super::index::History;
 use super::lease::Lease;
 use super::ledger::{FileUse, GROUP, Ledger, Pruning};
+use super::output::{Output, file_bytes};
 use super::store::RowStore;
 use super::version::{HorizonAt, Version, is_needed};
 use crate::disk::folder::{FileSet, Kind};
@@ -27,8 +31,6 @@ use crate::{Epoch, Manifest, StoreError};
 /// Pruning is due when it could drop at least one in this many of the versions that are not their
 /// node's newest.
 const PRUNING_SHARE: u64 = 8;
-/// A rewrite copies about this much at most, so that the next checkpoint does not wait long.
-const STEP_BYTES: u64 = 256 << 20;
 /// A rewrite is not worth its fsyncs for less space than this.
 const LEAST_GAIN_BYTES: u64 = 4 << 20;
 /// Files of about the same size are joined this many at a time.
@@ -39,9 +41,9 @@ const MANY_FILES: usize = 64;
 
 /// A change to the row files that has been written, and takes effect once its manifest is committed.
 #[must_use]
-pub(crate) struct NewFile {
-    /// The new file, unless it would be empty. `keys` names the versions in it, in order.
-    file: Option<Arc<RowFile>>,
+pub(crate) struct NewFiles {
+    /// `keys` names the versions in these files, in order.
+    files: Vec<Arc<RowFile>>,
     keys: Vec<Key>,
     replaces: Vec<Arc<RowFile>>,
     /// The manifest's epoch.
@@ -49,16 +51,17 @@ pub(crate) struct NewFile {
 }
 
 impl RowStore {
-    /// Writes the rows up to the epoch of `manifest` that are only in memory, and adds their file to it.
+    /// Writes the rows up to the epoch of `manifest` that are only in memory, and adds their files to it.
+    /// `next_set` gives the name of each file.
     pub fn save(
         self: &Arc<Self>,
-        set: &FileSet,
+        next_set: &mut dyn FnMut() -> FileSet,
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
-    ) -> Result<NewFile, StoreError> {
+    ) -> Result<NewFiles, StoreError> {
         let is_due = |key: &Key| key.stamp.epoch() <= manifest.epoch;
         let keys: Vec<_> = self.ledger.lock().unsaved.iter().copied().take_while(is_due).collect();
-        let mut writer = RowFileWriter::new(set.create(Kind::Versions), self.shape);
+        let mut writer = Output::new(self.shape, file_bytes(manifest), next_set);
         for keys in keys.chunks(Lease::for_upkeep(self).rows_at_a_time() / 8 + 1) {
             let lease = Lease::for_upkeep(self);
             self.index.prefetch_histories(keys.iter().map(|key| key.slot));
@@ -74,25 +77,26 @@ impl RowStore {
         self.finish(writer, keys, Vec::new(), manifest)
     }
 
-    /// Copies the versions that are still needed out of the files that are worth rewriting, and changes
-    /// `manifest` to match. With `is_thorough`, that is every file of versions of which more than about
-    /// a sixteenth has been pruned.
+    /// Copies the versions that are still needed out of some of the files that are worth rewriting, and
+    /// changes `manifest` to match. With `is_thorough`, a file is worth it once more than about a
+    /// sixteenth of it has been pruned.
     pub fn rewrite(
         self: &Arc<Self>,
         is_thorough: bool,
-        set: impl FnOnce() -> FileSet,
+        next_set: &mut dyn FnMut() -> FileSet,
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
-    ) -> Result<Option<NewFile>, StoreError> {
+    ) -> Result<Option<NewFiles>, StoreError> {
         let (sources, kept) = {
             let ledger = self.ledger.lock();
-            (self.files_to_rewrite(&ledger, is_thorough), ledger.garbage.readable().clone())
+            let sources = self.files_to_rewrite(&ledger, manifest, is_thorough);
+            (sources, ledger.garbage.readable().clone())
         };
         if sources.is_empty() {
             return Ok(None);
         }
-        let (set, mut moved, mut buffer) = (set(), Vec::new(), Vec::new());
-        let mut writer = RowFileWriter::new(set.create(Kind::Versions), self.shape);
+        let (mut moved, mut buffer) = (Vec::new(), Vec::new());
+        let mut writer = Output::new(self.shape, file_bytes(manifest), next_set);
         for (file, block) in sources.iter().flat_map(|it| it.blocks().map(move |block| (it, block)))
         {
             let (keys, lease) = (file.keys(block.clone())?, Lease::for_upkeep(self));
@@ -117,28 +121,32 @@ impl RowStore {
             }
         }
         manifest.files.retain(|entry| !sources.iter().any(|file| file.entry == *entry));
-        (manifest.rows_kept, manifest.serial) = (kept, set.serial);
+        manifest.rows_kept = kept;
         self.finish(writer, moved, sources, manifest).map(Some)
     }
 
     fn finish(
         &self,
-        writer: RowFileWriter,
+        writer: Output,
         keys: Vec<Key>,
         replaces: Vec<Arc<RowFile>>,
         manifest: &mut Manifest,
-    ) -> Result<NewFile, StoreError> {
-        let entry = writer.finish()?;
-        let file = entry.as_ref().map(|entry| self.files.open(entry, self.shape)).transpose()?;
-        manifest.files.extend(entry);
-        Ok(NewFile { file, keys, replaces, epoch: manifest.epoch })
+    ) -> Result<NewFiles, StoreError> {
+        let mut files = Vec::new();
+        for entry in writer.finish()? {
+            files.push(self.files.open(&entry, self.shape, &files)?);
+            manifest.files.push(entry);
+        }
+        Ok(NewFiles { files, keys, replaces, epoch: manifest.epoch })
     }
 
-    /// Starts to use a file whose manifest has been committed.
-    pub fn adopt(&self, NewFile { file, keys, replaces, epoch }: NewFile) {
-        self.cold.replace(&replaces, file.as_ref());
-        if let Some(file) = file {
+    /// Starts to use the files of a manifest that has been committed.
+    pub fn adopt(&self, NewFiles { files, keys, replaces, epoch }: NewFiles) {
+        self.cold.replace(&replaces, &files);
+        let mut left = &keys[..];
+        for file in files {
             let start = file.locations.start;
+            let keys = left.split_off(..file.locations.len()).expect("each version has a key");
             let newest = keys.iter().map(|key| key.stamp.epoch()).max().unwrap_or_default();
             self.publish_file(&mut self.ledger.lock(), FileUse { file, live: 0, newest });
             for (first, keys) in (start..).step_by(GROUP).zip(keys.chunks(GROUP)) {
@@ -162,6 +170,7 @@ impl RowStore {
         let saved = ledger.unsaved.partition_point(|key| key.stamp.epoch() <= epoch);
         ledger.unsaved.drain(..saved);
         ledger.saved = epoch;
+        ledger.shrink_queues();
         replaces.iter().for_each(|file| drop(ledger.files.remove(&file.locations.start)));
         ledger.garbage.add_files(replaces);
         self.recycle(ledger);
@@ -174,11 +183,12 @@ impl RowStore {
         kept.pins().iter().copied().zip(bytes).filter(|&(_, bytes)| bytes > 0).collect()
     }
 
-    /// Whether pruning or rewriting would give back a useful amount of space.
-    pub fn wants_compaction(&self, horizon_at: HorizonAt) -> bool {
+    /// Whether pruning, packing the index or rewriting would give back a useful amount of space.
+    pub fn wants_compaction(&self, manifest: &Manifest, horizon_at: HorizonAt) -> bool {
         let ledger = self.ledger.lock();
         self.is_pruning_due(&ledger, horizon_at)
-            || !self.files_to_rewrite(&ledger, false).is_empty()
+            || ledger.heap.is_emptying_due()
+            || !self.files_to_rewrite(&ledger, manifest, false).is_empty()
     }
 
     /// Estimates whether pruning would drop enough versions to be worth its time. Once every epoch
@@ -255,6 +265,28 @@ impl RowStore {
         self.recycle(ledger);
     }
 
+    /// Moves the histories out of the [sparsest parts](super::heap) of the index's memory, if that is
+    /// due, so that those go back to the kernel.
+    pub fn pack_index(&self, pace: &mut dyn FnMut(usize)) {
+        let (nodes, chosen) = {
+            let ledger = &mut *self.ledger.lock();
+            if !ledger.heap.is_emptying_due() {
+                return;
+            }
+            (ledger.nodes, ledger.heap.begin_emptying())
+        };
+        let mut slots = (0..nodes).filter(|&slot| self.index.lies_in(slot, &chosen)).peekable();
+        while slots.peek().is_some() {
+            let group = Vec::from_iter(slots.by_ref().take(GROUP));
+            self.index.prefetch_histories(group.iter().copied());
+            let mut ledger = self.ledger.lock();
+            group.into_iter().for_each(|slot| ledger.keep_only(&self.index, slot, |_| true));
+            drop(ledger);
+            pace(GROUP * 16);
+        }
+        self.recycle(&mut self.ledger.lock());
+    }
+
     fn prune_node(&self, ledger: &mut Ledger, slot: u32, kept: &Retention, horizon_at: HorizonAt) {
         let stays: Vec<_> = self.needs(self.index.history(slot), kept, horizon_at).collect();
         ledger.keep_only(&self.index, slot, |at| stays[at]);
@@ -278,14 +310,20 @@ impl RowStore {
 
     /// The files that the next rewrite should take: those that are mostly pruned, and small ones if
     /// there are several.
-    fn files_to_rewrite(&self, ledger: &Ledger, is_thorough: bool) -> Vec<Arc<RowFile>> {
+    fn files_to_rewrite(
+        &self,
+        ledger: &Ledger,
+        manifest: &Manifest,
+        is_thorough: bool,
+    ) -> Vec<Arc<RowFile>> {
+        let full = file_bytes(manifest);
         let bytes = |cells: u32| u64::from(cells) * self.shape.version_bytes();
         let dead = |usage: &FileUse| usage.file.locations.len() as u32 - usage.live;
         let mut files: Vec<_> =
             ledger.files.values().filter(|usage| usage.file.entry.is(Kind::Versions)).collect();
         files.sort_by_key(|usage| usage.live);
         let tier = |usage: &&FileUse| usage.live.max(1).ilog(JOINED_FILES as u32);
-        let small = if files.len() > MANY_FILES { STEP_BYTES / 4 } else { SMALL_FILE_BYTES };
+        let small = if files.len() > MANY_FILES { full / 4 } else { SMALL_FILE_BYTES };
         let joined = (JOINED_FILES..=files.len()).map(|end| end - JOINED_FILES..end).find(|run| {
             let (first, last) = (&files[run.start], &files[run.end - 1]);
             tier(first) == tier(last) && bytes(last.live) < small
@@ -295,7 +333,7 @@ impl RowStore {
         let (mut chosen, mut copied_bytes, mut gained_bytes) = (Vec::new(), 0, 0);
         for (at, usage) in files.into_iter().enumerate() {
             let is_sparse = dead(usage) > if is_thorough { usage.live / 16 } else { usage.live };
-            if joined.contains(&at) || (is_sparse && (is_thorough || copied_bytes < STEP_BYTES)) {
+            if joined.contains(&at) || (is_sparse && copied_bytes < full / 2) {
                 chosen.push(usage.file.clone());
                 copied_bytes += bytes(usage.live);
                 gained_bytes += bytes(dead(usage));

@@ -24,10 +24,18 @@ impl Files {
         Self { folder, published: ArcSwap::default() }
     }
 
-    /// Opens a file, and gives it the first free range of locations that is long enough.
-    pub fn open(&self, entry: &FileEntry, shape: Shape) -> Result<Arc<RowFile>, StoreError> {
+    /// Opens a file, and gives it the first free range of locations that is long enough. `unpublished`
+    /// are the files that have been opened and that readers cannot find yet.
+    pub fn open(
+        &self,
+        entry: &FileEntry,
+        shape: Shape,
+        unpublished: &[Arc<RowFile>],
+    ) -> Result<Arc<RowFile>, StoreError> {
         let (count, mut start) = (entry.bytes / shape.version_bytes(), 0);
-        for file in self.published.load().iter() {
+        let mut others = [&self.published.load(), unpublished].concat();
+        others.sort_by_key(|file| file.locations.start);
+        for file in others {
             if u64::from(file.locations.start - start) >= count {
                 break;
             }

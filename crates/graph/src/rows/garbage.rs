@@ -20,7 +20,7 @@ use arc_swap::ArcSwap;
 
 use super::file::RowFile;
 use super::files::Files;
-use super::index::{Array, Heap};
+use super::heap::{Array, Heap};
 use crate::Epoch;
 use crate::machine::{Frame, Frames};
 use crate::retention::Retention;

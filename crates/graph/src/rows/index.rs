@@ -14,18 +14,13 @@ use std::num::NonZeroU32;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
+use super::heap::{Array, Heap, LENGTH_BITS};
 use super::version::{Stamp, Version};
 use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
 use crate::{Epoch, NodeId};
 
 /// A head has room for epochs below this. A row that is written later is found through its history.
 const HEAD_EPOCHS: u64 = (1 << (64 - Frame::BITS)) - 1;
-
-/// A word describes an array of versions: this many bits hold its length, and the rest hold its start.
-/// The start can then address eight times as many records as the 2^30 versions that a partition may
-/// hold. That is enough, since arrays that grow by doubling waste at most three records for each one in
-/// use.
-const LENGTH_BITS: u32 = 31;
 
 const NO_LOCATION: u32 = u32::MAX;
 
@@ -42,73 +37,6 @@ pub(super) struct Index {
     records: Words,
     /// The time of each record, if the graph has times.
     times: Words,
-}
-
-/// The range of records that holds one node's versions. Its room is its length rounded up to a power of
-/// two.
-#[derive(Clone, Copy)]
-pub(super) struct Array {
-    start: u64,
-    length: u32,
-}
-
-impl Array {
-    #[inline(always)]
-    fn record(self, at: u32) -> u64 {
-        self.start + u64::from(at)
-    }
-}
-
-/// The allocator of arrays, which knows which records are free.
-#[derive(Default)]
-pub(super) struct Heap {
-    end: u64,
-    /// At `k`, the starts of free arrays of `2^k` records.
-    free: [Vec<u64>; 32],
-    /// At `k`, how many records the arrays with room for `2^k` hold beyond half of their room.
-    past_half: [u64; 32],
-}
-
-impl Heap {
-    fn allocate(&mut self, length: u32) -> Array {
-        let room = length.next_power_of_two();
-        let start = self.free[room.ilog2() as usize].pop().unwrap_or_else(|| {
-            assert!(self.end >> (64 - LENGTH_BITS) == 0, "writes are refused long before this");
-            self.end += u64::from(room);
-            self.end - u64::from(room)
-        });
-        Array { start, length }
-    }
-
-    pub fn free(&mut self, array: Array) {
-        self.free[array.length.next_power_of_two().ilog2() as usize].push(array.start);
-    }
-
-    /// Notes that a node's history has changed from one length to another.
-    fn recount(&mut self, from: u32, to: u32) {
-        let place = |length: u32| {
-            let room = length.next_power_of_two();
-            (room.ilog2() as usize, u64::from(length - room / 2))
-        };
-        let ((old_size, old), (new_size, new)) = (place(from), place(to));
-        self.past_half[new_size] += new;
-        self.past_half[old_size] -= old;
-    }
-
-    /// How many records the arrays will take when they next double, as far as past versions have
-    /// brought them towards that. Nodes that are rewritten together all double in the same write.
-    ///
-    /// An array that is full has half of its room past the half, and will take twice its room. So with
-    /// four records for each further version, the heap never grows by more than this foretells.
-    pub fn owed_records(&self) -> u64 {
-        let reusable = |size: usize| (self.free[size].len() as u64) << size;
-        (2..31).map(|size| (4 * self.past_half[size]).saturating_sub(reusable(size + 1))).sum()
-    }
-
-    /// How many records have ever been in use at once.
-    pub fn records(&self) -> u64 {
-        self.end
-    }
 }
 
 /// One node's versions, oldest first.
@@ -395,6 +323,20 @@ impl Index {
         Some(old).filter(|old| old.length > 0)
     }
 
+    /// Whether a node's array is in one of the `chosen` chunks of the heap.
+    pub fn lies_in(&self, slot: u32, chosen: &[bool]) -> bool {
+        let array = self.array(slot);
+        array.length > 0 && chosen.get(array.chunk()) == Some(&true)
+    }
+
+    /// Gives the kernel the memory of the chunks that the heap has emptied.
+    pub fn give_back(&self, heap: &mut Heap) {
+        heap.end_emptying(|records| {
+            self.records.give_back(2 * records.start..2 * records.end);
+            self.times.give_back(records);
+        });
+    }
+
     fn write(&self, record: u64, version: Version) {
         let location = version.location.unwrap_or(NO_LOCATION);
         let frame = version.frame.map_or(0, Frame::number);
@@ -460,9 +402,8 @@ mod tests {
     #[test]
     fn a_search_finds_the_version_of_any_time_wherever_the_array_lies() {
         let (index, mut heap) = (Index::new(0, true), Heap::default());
-        // The second mapping of times begins inside one of these arrays.
-        heap.end = (1 << 17) - 100;
-        for count in 1..70 {
+        // The second mapping of times begins inside the first of these arrays.
+        for count in [(1 << 17) + 100].into_iter().chain(1..70) {
             let version = |at: u32| Version {
                 stamp: Stamp::new(Epoch::IMPORT, at),
                 time: i64::from(at / 2 * 2),
@@ -471,7 +412,7 @@ mod tests {
             };
             let versions = Vec::from_iter((0..count).map(version));
             index.replace(&mut heap, count, &versions);
-            for time in -1..=i64::from(count) {
+            for time in (i64::from(count) - 200).max(-1)..=i64::from(count) {
                 let mut search = index.history(count).search(time);
                 while search.is_wide() {
                     search.step();

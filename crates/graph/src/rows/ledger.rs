@@ -9,13 +9,16 @@ use std::sync::Arc;
 
 use super::file::{Key, RowFile};
 use super::garbage::Garbage;
-use super::index::{Heap, Index};
+use super::heap::Heap;
+use super::index::Index;
 use super::version::{Location, Stamp, Version};
 use crate::Epoch;
 use crate::retention::Retention;
 
 /// The ledger's lock is held for changes to this many rows at a time.
 pub(super) const GROUP: usize = 512;
+/// A queue with room for no more versions than this is not worth shrinking.
+const LEAST_QUEUE: usize = 1 << 16;
 
 /// Only the thread that has locked the ledger may change the index or the list of files.
 pub(super) struct Ledger {
@@ -89,6 +92,17 @@ impl Ledger {
             version.frame.into_iter().for_each(|frame| self.garbage.add_frame(frame));
         }
         self.garbage.add_array(index.replace(&mut self.heap, slot, &staying));
+    }
+
+    /// Gives back the memory that the queues needed only at a past peak.
+    pub fn shrink_queues(&mut self) {
+        fn shrink<T>(queue: &mut VecDeque<T>) {
+            if queue.capacity() > LEAST_QUEUE.max(4 * queue.len()) {
+                queue.shrink_to(LEAST_QUEUE.max(2 * queue.len()));
+            }
+        }
+        shrink(&mut self.unsaved);
+        shrink(&mut self.replaced);
     }
 
     /// Takes a version out of memory, if it is also on disk.

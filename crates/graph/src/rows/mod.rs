@@ -14,8 +14,10 @@
 //! | --- | --- |
 //! | `version` | which version answers a read, by epoch and by time |
 //! | `index` | from a node's slot to its versions |
+//! | `heap` | the memory of the index, and when to give some of it back |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
+//! | `output` | the files that are being written, and how large they may be |
 //! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
 //! | `garbage` | what waits for readers to finish before it is freed |
 //! | `heat` | how often each node is read |
@@ -38,11 +40,13 @@ mod file;
 mod files;
 mod garbage;
 mod gather;
+mod heap;
 mod heat;
 mod import;
 mod index;
 mod lease;
 mod ledger;
+mod output;
 mod packing;
 mod residency;
 mod store;

@@ -84,7 +84,7 @@ impl RowStore {
         };
         let mut ledger = store.ledger.lock();
         for entry in manifest.files_of(Kind::Rows) {
-            let file = store.files.open(entry, imported_shape(schema))?;
+            let file = store.files.open(entry, imported_shape(schema), &[])?;
             store.add_file(&mut ledger, file, step.is_some())?;
         }
         if ledger.versions != u64::from(imported) {
@@ -95,7 +95,7 @@ impl RowStore {
             if entry.has_ambiguous_name() {
                 entry.verify(&folder.dir)?;
             }
-            store.add_file(&mut ledger, store.files.open(entry, store.shape)?, true)?;
+            store.add_file(&mut ledger, store.files.open(entry, store.shape, &[])?, true)?;
         }
         store.sort_histories(&mut ledger);
         drop(ledger);
@@ -240,5 +240,7 @@ impl RowStore {
     /// Frees the frames, files and index memory that no lease can reach any more.
     pub(super) fn recycle(&self, ledger: &mut Ledger) {
         ledger.garbage.free(&self.generation, &self.arena.frames, &mut ledger.heap, &self.files);
+        self.index.give_back(&mut ledger.heap);
+        self.arena.give_back_checksums();
     }
 }

@@ -88,7 +88,8 @@ impl Step {
     /// labelled edge.
     pub fn shows(self, version: &Version, next: &Version, horizon: i64) -> bool {
         let range = self.range(version, Some(next));
-        (!range.is_empty() && horizon <= *range.end())
+        // Rows have no time while the graph has no clock yet, and such a row hides all before it.
+        (next.time > i64::MIN && !range.is_empty() && horizon <= *range.end())
             || (version.stamp.is_creation() && horizon <= version.time)
     }
 }

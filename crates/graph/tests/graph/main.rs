@@ -10,6 +10,7 @@ mod hostile;
 mod limits;
 mod model;
 mod random_histories;
+mod reclaiming;
 mod row_memory;
 mod row_times;
 mod upkeep;

@@ -46,7 +46,7 @@ impl Staging {
         fs::write(dir.join(EXPECTED), manifest.encode())?;
         let this = Self { dir, manifest };
         for (file, _) in this.lacking()? {
-            let is_intact = |donor: &&PathBuf| file.verify_on_disk(donor, &mut |_| ()).is_ok();
+            let is_intact = |donor: &&PathBuf| file.verify_on_disk(donor, &mut |_| true).is_ok();
             if let Some(donor) = donors.iter().find(is_intact) {
                 this.discard(&file)?;
                 // If the link fails, the file is lacking like any other, until the next attempt.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::{Command, State};
-use shoal_graph::{Replica, StoreError};
+use shoal_graph::{Checkpoint, Replica, StoreError};
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
 
@@ -153,12 +153,16 @@ impl Replicas {
         loop {
             sleep(SCRUB_REST).await;
             for slot in self.slots() {
-                let Some(replica) = slot.replica() else { continue };
+                // A replica that is dropped or moved away meanwhile must not stay in memory for the scrub.
+                let Some(replica) = slot.replica().map(|it| Arc::downgrade(&it)) else { continue };
                 let scrubbed = replica.clone();
-                let job = move |pace: &mut dyn FnMut(u64)| scrubbed.scrub(pace);
+                let current = move || Some(scrubbed.upgrade()?.checkpoint());
+                let job = move |pace: &mut dyn FnMut(u64)| Checkpoint::scrub(&current, pace);
                 match self.ports.disk.paced(Some(SCRUB_BYTES_PER_S), job).await {
                     Ok(()) => {}
-                    Err(StoreError::Damaged(damage)) => slot.condemn(&replica, &damage),
+                    Err(StoreError::Damaged(damage)) => {
+                        replica.upgrade().iter().for_each(|it| slot.condemn(it, &damage));
+                    }
                     Err(error) => {
                         tracing::warn!(partition = %slot.partition, %error, "cannot scrub")
                     }

@@ -1,0 +1,49 @@
+//! Writes versions of rows to new files, none of which is large.
+//!
+//! A file is deleted only once the versions in it that are still needed have been copied to another. So
+//! the size of a file is the room that it takes to free any of it, and it must fit in a full server's
+//! reserve of disk, which is 64 MiB plus an eighth of its replicas.
+
+use std::ops::Range;
+
+use super::file::{Cell, Key, RowFileWriter, Shape};
+use crate::disk::folder::{FileEntry, FileSet, Kind};
+use crate::{Manifest, StoreError};
+
+/// A file holds up to the replica's size divided by this, within [`FILE_BYTES`].
+const FILE_SHARE: u64 = 16;
+const FILE_BYTES: Range<u64> = 16 << 20..256 << 20;
+
+/// The size at which a new file of this replica is full.
+pub(super) fn file_bytes(manifest: &Manifest) -> u64 {
+    (manifest.bytes() / FILE_SHARE).clamp(FILE_BYTES.start, FILE_BYTES.end)
+}
+
+pub(super) struct Output<'a> {
+    shape: Shape,
+    file_bytes: u64,
+    /// Gives the name of each file.
+    next_set: &'a mut dyn FnMut() -> FileSet,
+    open: Option<RowFileWriter>,
+    full: Vec<FileEntry>,
+}
+
+impl<'a> Output<'a> {
+    pub fn new(shape: Shape, file_bytes: u64, next_set: &'a mut dyn FnMut() -> FileSet) -> Self {
+        Self { shape, file_bytes, next_set, open: None, full: Vec::new() }
+    }
+
+    pub fn push(&mut self, key: Key, cell: Cell) -> Result<(), StoreError> {
+        if let Some(full) = self.open.take_if(|writer| writer.bytes() >= self.file_bytes) {
+            self.full.extend(full.finish()?);
+        }
+        let begin = || RowFileWriter::new((self.next_set)().create(Kind::Versions), self.shape);
+        self.open.get_or_insert_with(begin).push(key, cell)
+    }
+
+    /// Returns the files, which hold the versions in the order in which they were pushed.
+    pub fn finish(mut self) -> Result<Vec<FileEntry>, StoreError> {
+        self.full.extend(self.open.map(RowFileWriter::finish).transpose()?.flatten());
+        Ok(self.full)
+    }
+}
