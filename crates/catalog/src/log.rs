@@ -64,7 +64,7 @@ pub struct EpochRecord {
     pub epoch: Epoch,
     /// When it was committed.
     pub at: Time,
-    /// In commit order. There is at least one, unless an operator moved the clock.
+    /// In commit order. There is at least one, unless the epoch only moves the clock.
     pub writes: Vec<WriteRecord>,
     /// The graph's clock at the end of this epoch, if the epoch moved it.
     pub new_clock: Option<shoal_types::Time>,

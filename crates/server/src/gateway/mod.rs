@@ -14,7 +14,8 @@
 //! commit lists those nodes ([`listing`]), and the catalog decides which of them exist. In the rare
 //! case that it cannot, the write has *lost a race*, and the gateway starts again from the look-up.
 //!
-//! Before each of these steps, the write is promised the memory that the step takes ([`room`]).
+//! Before each of these steps, the write is promised the memory that the step takes ([`room`]). If
+//! writes find no room for long, the graph's clock is moved all the same ([`stalled`]).
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), and [`choice`] tells writers
 //! which gateways to use.
@@ -41,6 +42,7 @@ mod rounds;
 mod row_order;
 mod sizes;
 mod split;
+mod stalled;
 mod store;
 mod times;
 
@@ -66,6 +68,7 @@ use self::request::Write;
 use self::room::{Attempt, Step};
 use self::rounds::{Rounds, Traffic};
 use self::split::Split;
+use self::stalled::Stall;
 use crate::catalog::ProposeError;
 use crate::replicas::headroom::Promise;
 use crate::replicas::messages::Store;
@@ -104,6 +107,7 @@ pub struct Gateway {
     traffic: Arc<Traffic>,
     newcomers: Mutex<Newcomers>,
     choices: Mutex<Choices>,
+    stall: Arc<Mutex<Stall>>,
     room: Semaphore,
     look_ups: Semaphore,
     attempts: AtomicU32,
@@ -120,6 +124,7 @@ impl Gateway {
             traffic,
             newcomers: Mutex::default(),
             choices: Mutex::default(),
+            stall: Arc::default(),
             replicas,
             room: Semaphore::new(IN_FLIGHT_BYTES),
             look_ups: Semaphore::new(repeats::MAX_LOOK_UPS),
@@ -156,7 +161,8 @@ impl Gateway {
         let mut losses = Losses::default();
         let carrying = self.carry(schema, write, (bytes, counted), &mut losses, deadline);
         let outcome = self.unless_committed(&name, carrying, deadline).await;
-        outcome.map_err(|error| losses.explain(error, deadline))
+        let outcome = outcome.map_err(|error| losses.explain(error, deadline));
+        self.note_stall(&schema, name.times, outcome)
     }
 
     /// Looks up, splits, stores and commits a write, and starts again whenever it loses a race.

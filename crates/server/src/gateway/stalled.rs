@@ -1,0 +1,128 @@
+//! Moves the clock of a graph with a window while its writes are refused for lack of room.
+//!
+//! Old edges leave the window only when the clock moves, and ordinarily only a committed write moves it.
+//! So a graph that had filled its servers would stay full for ever. Instead, once a gateway has refused
+//! writes for a while, it moves the clock as an operator would, in an epoch of its own.
+//!
+//! Edges that have left the window never come back, so it is careful in three ways. A write that is
+//! refused once and given up moves nothing. The clock goes only to the *earliest* time in the writes that
+//! were refused, so one with a wrong time does not count beside others, and none of them becomes late.
+//! And it never goes further at once than `--max-jump`, or than two windows if the graph has no such limit.
+
+use std::time::Duration;
+
+use shoal_catalog::{Ack, Command, Outcome, WriteTimes};
+use shoal_protocol::Error;
+use shoal_protocol::limits::NEARLY_FULL;
+use shoal_types::{Schema, Time};
+use tokio::time::Instant;
+
+use super::Gateway;
+
+/// The clock moves once writes have been refused for this long. A call gives up sooner on full memory.
+const LASTING: Duration = Duration::from_secs(5);
+/// Refusals that are further apart than this have nothing to do with each other.
+const FORGOTTEN: Duration = Duration::from_secs(120);
+const MOST_WINDOWS: i64 = 2;
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
+
+const REMEDY: &str = "Old edges leave the window as the clock follows the refused writes, and \
+                      `shoal clock --move-to` moves it further";
+
+/// The writes with times that a gateway has refused since it last committed one.
+#[derive(Default)]
+pub(super) struct Stall {
+    /// The graph's clock was at least this.
+    clock: Option<Time>,
+    refusals: Option<Refusals>,
+}
+
+struct Refusals {
+    first: Instant,
+    last: Instant,
+    earliest: Time,
+}
+
+impl Stall {
+    /// Notes a refusal. If they have lasted, it returns their earliest time and begins anew.
+    fn refuse(&mut self, times: WriteTimes, now: Instant) -> Option<Time> {
+        // Such a write would not have moved the clock, and does not hold it back either.
+        if Some(times.latest) <= self.clock {
+            return None;
+        }
+        self.refusals.take_if(|it| now - it.last > FORGOTTEN);
+        let new = Refusals { first: now, last: now, earliest: times.earliest };
+        let refusals = self.refusals.get_or_insert(new);
+        (refusals.last, refusals.earliest) = (now, refusals.earliest.min(times.earliest));
+        self.refusals.take_if(|it| now - it.first >= LASTING).map(|it| it.earliest)
+    }
+}
+
+impl Gateway {
+    /// Notes the `outcome` of a write with these `times`, and returns it.
+    pub(super) fn note_stall(
+        &self,
+        schema: &Schema,
+        times: Option<WriteTimes>,
+        mut outcome: Result<Ack, Error>,
+    ) -> Result<Ack, Error> {
+        let Some((rules, times)) = schema.timed.zip(times) else { return outcome };
+        let Some(window) = rules.window else { return outcome };
+        match &mut outcome {
+            Ok(_) => self.stall.lock().refusals = None,
+            Err(Error::Unavailable { message, .. }) if message.contains(NEARLY_FULL) => {
+                *message = format!("{message}. {REMEDY}");
+                if let Some(to) = self.stall.lock().refuse(times, Instant::now()) {
+                    self.follow(to, rules.max_jump.unwrap_or(window.saturating_mul(MOST_WINDOWS)));
+                }
+            }
+            Err(_) => {}
+        }
+        outcome
+    }
+
+    /// Moves the clock in the background, unless that would be a longer jump than `most`.
+    fn follow(&self, to: Time, most: i64) {
+        let (replicas, stall) = (self.replicas.clone(), self.stall.clone());
+        tokio::spawn(async move {
+            let deadline = Instant::now() + CATALOG_TIMEOUT;
+            let catalog = &replicas.ports().catalog;
+            let move_to = async |to| match catalog.propose(Command::MoveClock(to), deadline).await {
+                Ok(Outcome::Clock(clock)) => Some(clock),
+                _ => None,
+            };
+            // The clock never moves back, so this only reads it, and the jump can only get shorter.
+            let mut clock = move_to(Time::MIN).await?;
+            if clock < to && to.saturating_sub(clock) <= most {
+                tracing::warn!(
+                    from = clock,
+                    to,
+                    "moving the clock to the writes that find no room"
+                );
+                clock = move_to(to).await?;
+            }
+            stall.lock().clock = Some(clock);
+            Some(())
+        });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_clock_follows_the_earliest_of_lasting_refusals() {
+        let (mut stall, began) = (Stall { clock: Some(10), refusals: None }, Instant::now());
+        let mut refuse = |second, earliest, latest| {
+            let times = WriteTimes { earliest, latest, first_row_after_edge: None };
+            stall.refuse(times, began + Duration::from_secs(second))
+        };
+        assert_eq!(refuse(0, 900, 900), None);
+        assert_eq!(refuse(500, 900, 900), None, "the first was given up long ago");
+        assert_eq!(refuse(501, 20, 30), None);
+        assert_eq!(refuse(506, 5, 10), None, "it has no time after the clock");
+        assert_eq!(refuse(507, 900, 900), Some(20));
+        assert_eq!(refuse(508, 900, 900), None);
+    }
+}

@@ -1,0 +1,21 @@
+# A full graph with a window stayed full for ever
+
+**Status:** fixed
+
+**How it showed.** A burst filled a server's memory. The feed went on with times at which every stored edge was outside the window, and was refused until an operator moved the clock.
+
+**Cause.** Edges expire only when the clock moves, and only a committed write moved it.
+
+**Fix.** `server/src/gateway/stalled.rs`. Once a gateway has refused writes for lack of memory or disk for five seconds, and has committed none with times, it proposes the catalog's
+existing `MoveClock`. That makes a new epoch, so no epoch changes its content and pins keep their edges. Three rules guard against a wrong time. One refusal moves nothing. The clock goes to the
+*earliest* time in the refused writes. And it goes no further at once than `--max-jump`, or two windows without one. The refusal now names `shoal clock --move-to`.
+
+A writer that only ever repeats one write moves the clock no further than that write's first time. If the window up to there does not fit, nothing may expire, and the graph needs more room.
+
+**Test.** `python/tests/regressions/test_reclaiming.py::test_a_full_window_follows_the_feed_but_no_wild_time`, on a full disk. Without the fix it waited in vain for the clock to move.
+`stalled.rs` has a unit test of the rules. The script fills memory instead, and its writes resumed after 13 s.
+
+**Cost.** Behavior: the clock can pass the latest committed time. A writer that skips refused writes and sends them later finds them late. A time that is wrong by less than the limit, and that is
+sent for five seconds with no earlier one beside it, expires what it would have expired by committing. A write that is too large for a full server even to read says nothing of its times, and is not followed. No format changes.
+
+**Review.** Not yet reviewed.
