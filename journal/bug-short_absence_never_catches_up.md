@@ -12,8 +12,8 @@ proof: a majority of the replicas must offer checkpoints with all its writes, an
 the old checkpoint stay. Stored parts now leave the disk that is promised to such a copy alone, or a stream of writes would take it.
 
 **Test.** crates/server/tests/simulation/room.rs::a_server_without_room_for_two_checkpoints_catches_up. Without the fix it never does.
-`a_checkpoint_is_not_given_up_while_only_one_peer_has_a_sound_one` checks the proof. They replace the script, whose fault lands only if the replicas happen to
-have few files in common.
+`a_checkpoint_is_not_given_up_while_only_one_peer_has_a_sound_one` checks the proof. They replace the script, whose fault depends on when the replicas happen to
+save. In a run where it landed, 3343da7 needed 464 MiB of the 180 that were free, and with the fix the server gave up its checkpoint and copied 431 MiB.
 
 **Cost.** Such a copy reads the files three times over the network. While one of the two peers is down or damaged, the server waits.
 

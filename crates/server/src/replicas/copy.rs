@@ -53,7 +53,7 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
         replicas: &replicas,
         slot: &slot,
         tenancy: &tenancy,
-        turn: tenancy.turn().await,
+        turn: tenancy.turn(replicas.folder_jobs.clone()).await,
         failed: Vec::new(),
         was_mended: false,
         unopened: None,
@@ -65,7 +65,7 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
         && let Ok(generations) = copier.generations().await
         && let Some(latest) = generations.into_iter().next().filter(|it| it.limit.is_none())
         && !matches!(latest.checkpoint, Err(StoreError::Io { .. }))
-        && let Err(error) = copier.open(latest.dir).await
+        && let Err(error) = copier.open(latest.dir.clone(), latest.fixed_bytes()).await
     {
         slot.note(Some(format!("cannot open the replica: {error}")));
         if matches!(error, StoreError::Incompatible { .. }) {
@@ -145,27 +145,26 @@ impl Copier<'_> {
                 home.generations()?.into_iter().partition(Generation::is_past_limit);
             lost.iter().try_for_each(|lost| lost.set_aside(history)).map(|()| kept)
         };
-        ports.disk.run(self.turn.through(job)).await
+        ports.disk.run(self.turn.admit(job).await).await
     }
 
     /// Opens the replica in `dir`, puts it into service, and deletes the partition's other folders. It
-    /// must hold every write that they hold.
-    async fn open(&self, dir: PathBuf) -> Result<(), StoreError> {
+    /// must hold every write that they hold. It takes `memory` besides its rows.
+    async fn open(&self, dir: PathBuf, memory: u64) -> Result<(), StoreError> {
         let (slot, ports) = (self.slot.clone(), &self.replicas.ports);
         let state = ports.state();
         let start_epoch = state.newest().max(self.replicas.start_epoch);
         let (horizon, pinned) = (state.horizon, state.pinned());
-        let headroom = self.replicas.headroom.clone();
-        let earlier_claim = self.replicas.upload_claims.lock().remove(&slot.partition);
+        // Reserve the memory for this replica's neighbor lists, or the replicas that are open already
+        // would fill it with their rows.
+        let claim = self.replicas.headroom.claim_to_open(memory);
+        self.replicas.upload_claims.lock().remove(&slot.partition);
         let job = move || {
             let manifest = Manifest::read(&dir)?;
             if !is_committed(&manifest, &slot, &state) {
                 return Err(StoreError::Absent(dir));
             }
-            // Reserve the memory for this replica's neighbor lists, or the replicas that are open
-            // already would fill it with their rows.
-            let _claim = headroom.claim_to_open(manifest.fixed_bytes());
-            drop(earlier_claim);
+            let _claim = claim;
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
             let replica = Replica::open(&dir)?;
@@ -173,14 +172,14 @@ impl Copier<'_> {
             Ok((Arc::new(replica), dir))
         };
         let warm_until = Instant::now() + WARM_UP;
-        let (replica, dir) = ports.disk.run(self.turn.through(job)).await?;
+        let (replica, dir) = ports.disk.run(self.turn.admit(job).await).await?;
         self.tenancy.note_opened(&replica);
         self.replicas.budget.add(&replica);
-        self.replicas.budget.divide(&*ports.disk);
+        self.replicas.budget.measure(&ports.disk).await;
         self.replicas.warm(&replica, warm_until).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
         ports.disk.run(move || slot.fill(replica, start_epoch)).await;
-        ports.disk.run(self.turn.through(move || home.keep_only(&dir))).await;
+        ports.disk.run(self.turn.admit(move || home.keep_only(&dir)).await).await;
         Ok(())
     }
 
@@ -303,7 +302,7 @@ impl Copier<'_> {
             slot.home.keep_only(&slot.home.copy());
             earlier.give_up(slot.partition);
         };
-        self.replicas.ports.disk.run(self.turn.through(job)).await;
+        self.replicas.ports.disk.run(self.turn.admit(job).await).await;
         self.replicas.measure_disk().await;
     }
 
@@ -333,7 +332,7 @@ impl Copier<'_> {
             let staging = Arc::new(Staging::begin(dir, manifest, &donors)?);
             io::Result::Ok(Staged { lacking: staging.lacking()?, staging })
         };
-        let job = self.turn.through(job);
+        let job = self.turn.admit(job).await;
         self.replicas.ports.disk.behind_reads(bytes, job).await.map_err(|error| error.to_string())
     }
 
@@ -383,7 +382,7 @@ impl Copier<'_> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
         let (bytes, memory) = (staging.manifest.bytes(), staging.manifest.fixed_bytes());
-        let job = self.turn.through(move || staging.install(&dir).map(|()| dir));
+        let job = self.turn.admit(move || staging.install(&dir).map(|()| dir)).await;
         let dir = self
             .replicas
             .ports
@@ -398,7 +397,7 @@ impl Copier<'_> {
         if self.tenancy.was_ever_opened() {
             self.make_way(memory).await;
         }
-        self.open(dir).await.map_err(|error| error.to_string())?;
+        self.open(dir, memory).await.map_err(|error| error.to_string())?;
         self.unopened = None;
         Ok(())
     }

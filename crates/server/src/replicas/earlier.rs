@@ -11,6 +11,7 @@
 //! If the retention time is shorter than a minute, that is used instead. A server that has
 //! [no room for the log](Replicas::must_shed_log) keeps no earlier checkpoints.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -83,8 +84,8 @@ pub(super) fn list(data: &Path) -> io::Result<Vec<Kept>> {
 /// The earlier checkpoints of one graph.
 pub(super) struct Earlier {
     dir: PathBuf,
-    /// Oldest first.
-    kept: Mutex<Vec<Kept>>,
+    /// Those of each partition, oldest first.
+    kept: Mutex<BTreeMap<PartitionId, Vec<Kept>>>,
     /// Held while the folder `DRAFT` is in use.
     drafting: Mutex<()>,
 }
@@ -111,7 +112,7 @@ impl Earlier {
                 fs::rename(dir, &generation)?;
                 sync_parent(&generation)?;
             } else {
-                this.kept.lock().insert(0, kept);
+                this.kept.lock().entry(kept.partition).or_default().insert(0, kept);
             }
         }
         Ok(this)
@@ -119,40 +120,39 @@ impl Earlier {
 
     /// The epoch from which a partition's writes must stay in the log, if any checkpoint of it is kept.
     pub fn oldest(&self, partition: PartitionId) -> Option<Epoch> {
-        self.kept.lock().iter().find(|kept| kept.partition == partition).map(|kept| kept.epoch)
+        self.of(partition).first().map(|kept| kept.epoch)
+    }
+
+    fn of(&self, partition: PartitionId) -> Vec<Kept> {
+        self.kept.lock().get(&partition).cloned().unwrap_or_default()
     }
 
     /// The folders of a partition's earlier checkpoints, latest first.
     pub fn folders(&self, partition: PartitionId) -> Vec<PathBuf> {
-        let all = self.kept.lock();
-        let own = all.iter().rev().filter(|kept| kept.partition == partition);
-        own.map(|kept| self.dir.join(kept.name())).collect()
+        self.of(partition).iter().rev().map(|kept| self.dir.join(kept.name())).collect()
     }
 
     /// Deletes a partition's earlier checkpoints. What a failure leaves is found at the next start. Blocks.
     pub fn give_up(&self, partition: PartitionId) {
-        let mut own = self.kept.lock().clone();
-        own.retain(|kept| kept.partition == partition);
-        if let Err(error) = own.iter().try_for_each(|kept| self.delete(kept)) {
+        if let Err(error) = self.of(partition).iter().try_for_each(|kept| self.delete(kept)) {
             tracing::warn!(%partition, %error, "cannot delete an earlier checkpoint");
         }
     }
 
     /// Those that have a later one which is settled, and those of partitions that are not `wanted`.
     fn needless(&self, state: &State, wanted: impl Fn(PartitionId) -> bool) -> Vec<Kept> {
-        let all = self.kept.lock();
-        let is_needless = |&(at, kept): &(usize, &Kept)| {
-            let mut later = all[at + 1..].iter().filter(|it| it.partition == kept.partition);
-            !wanted(kept.partition) || later.any(|it| it.is_settled(state))
-        };
-        all.iter().enumerate().filter(is_needless).map(|(_, kept)| kept.clone()).collect()
+        let mut needless = Vec::new();
+        for (&partition, own) in self.kept.lock().iter() {
+            let settled = own.iter().rposition(|kept| kept.is_settled(state)).unwrap_or(0);
+            needless.extend_from_slice(if wanted(partition) { &own[..settled] } else { own });
+        }
+        needless
     }
 
     /// Whether a replica's checkpoint should be kept. One is added only once the last has settled, so
     /// there are never more than two.
     fn wants(&self, state: &State, manifest: &Manifest) -> bool {
-        let all = self.kept.lock();
-        all.iter().rfind(|kept| kept.partition == manifest.partition).is_none_or(|last| {
+        self.of(manifest.partition).last().is_none_or(|last| {
             last.is_settled(state)
                 && last.epoch <= manifest.epoch
                 && last.manifest.as_deref() != Some(manifest)
@@ -163,7 +163,8 @@ impl Earlier {
     fn add(&self, checkpoint: &Checkpoint) -> io::Result<()> {
         let _drafting = self.drafting.lock();
         let (manifest, draft) = (checkpoint.manifest(), self.dir.join(DRAFT));
-        let serial = self.kept.lock().iter().map(|kept| kept.serial + 1).max().unwrap_or(0);
+        let serial =
+            self.of(manifest.partition).iter().map(|kept| kept.serial + 1).max().unwrap_or(0);
         let (partition, epoch) = (manifest.partition, manifest.epoch);
         let kept = Kept { partition, epoch, serial, manifest: Some(Arc::new(manifest.clone())) };
         folder::create(&self.dir)?;
@@ -172,8 +173,8 @@ impl Earlier {
         let named = linked.and_then(|()| fs::rename(&draft, self.dir.join(kept.name())));
         named.inspect_err(|_| folder::remove(&draft))?;
         let mut all = self.kept.lock();
-        let at = all.partition_point(|it| it.epoch <= epoch);
-        all.insert(at, kept);
+        let own = all.entry(partition).or_default();
+        own.insert(own.partition_point(|it| it.epoch <= epoch), kept);
         drop(all);
         sync_parent(&draft)
     }
@@ -181,7 +182,7 @@ impl Earlier {
     /// The folder loses its name first, so that one with a name is always whole. Blocks.
     fn delete(&self, kept: &Kept) -> io::Result<()> {
         let (_drafting, draft) = (self.drafting.lock(), self.dir.join(DRAFT));
-        self.kept.lock().retain(|it| it.name() != kept.name());
+        self.kept.lock().entry(kept.partition).or_default().retain(|it| it.name() != kept.name());
         folder::remove(&draft);
         fs::rename(self.dir.join(kept.name()), &draft)?;
         sync_parent(&draft)?;
@@ -198,7 +199,7 @@ impl Replicas {
             // After a failure they are all given up, or an old one could keep the log from being cut.
             let has_room = !std::mem::take(&mut has_failed) && !self.must_shed_log();
             let state = self.ports.state();
-            let held = Vec::from_iter(state.layout.held_by(self.ports.me.server));
+            let held = BTreeSet::from_iter(state.layout.held_by(self.ports.me.server));
             let needless = self.earlier.needless(&state, |it| has_room && held.contains(&it));
             let replicas = self.slots().into_iter().filter_map(|slot| slot.replica());
             let mut wanted = Vec::from_iter(replicas.map(|replica| replica.checkpoint()));

@@ -39,6 +39,11 @@ impl Generation {
         Some(Self { dir, number, checkpoint, epoch, limit })
     }
 
+    /// The memory that opening it takes, without the feature rows.
+    pub fn fixed_bytes(&self) -> u64 {
+        self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.manifest().fixed_bytes())
+    }
+
     /// Whether its manifest, now that it can be read, shows it to be of a lost history.
     pub fn is_past_limit(&self) -> bool {
         self.limit.is_some_and(|limit| self.epoch > limit)

@@ -170,7 +170,7 @@ impl Replicas {
 
     /// An import may fill a server that holds nothing else, but must leave other graphs room to grow.
     fn upload_margin(&self) -> Margin {
-        if self.budget.replicas().is_empty() { Margin::Narrow } else { Margin::Wide }
+        if self.budget.has_replicas() { Margin::Wide } else { Margin::Narrow }
     }
 
     /// Adds to a file of an upload that was offered.

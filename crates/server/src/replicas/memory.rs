@@ -8,7 +8,7 @@
 
 use std::ops::Range;
 use std::sync::atomic::AtomicU64;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
@@ -82,12 +82,16 @@ pub struct Budget {
     unsaved_bytes: AtomicU64,
     pub(crate) headroom: Arc<Headroom>,
     pub(super) log_bytes: LogBytes,
+    /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
+    measurements: AtomicU64,
+    measuring: tokio::sync::Mutex<()>,
 }
 
 impl Default for Budget {
     fn default() -> Self {
-        let (replicas, headroom, log_bytes) = Default::default();
-        Self { replicas, unsaved_bytes: UNSAVED_BYTES.start.into(), headroom, log_bytes }
+        let (replicas, headroom, log_bytes, measurements, measuring) = Default::default();
+        let unsaved_bytes = UNSAVED_BYTES.start.into();
+        Self { replicas, unsaved_bytes, headroom, log_bytes, measurements, measuring }
     }
 }
 
@@ -104,6 +108,10 @@ impl Budget {
     pub(crate) fn lacking_bytes(&self) -> u64 {
         let rows = self.replicas().into_iter().map(|replica| replica.row_memory());
         rows.map(|rows| rows.wanted_bytes.saturating_sub(rows.used_bytes)).sum()
+    }
+
+    pub(super) fn has_replicas(&self) -> bool {
+        self.replicas.lock().iter().any(|known| known.strong_count() > 0)
     }
 
     /// The replicas of all graphs.
@@ -177,8 +185,19 @@ impl Budget {
         }
     }
 
+    /// Returns once a [`Budget::divide`] that began after this call has ended. It looks at every replica,
+    /// so it runs on the disk's threads, and all callers that wait together share one.
+    pub(super) async fn measure(self: &Arc<Self>, disk: &Arc<dyn Disk>) {
+        let begun = self.measurements.load(SeqCst);
+        let _turn = self.measuring.lock().await;
+        if self.measurements.compare_exchange(begun, begun + 1, SeqCst, SeqCst).is_ok() {
+            let (budget, own_disk) = (self.clone(), disk.clone());
+            disk.run(move || drop(budget.divide(&*own_disk))).await;
+        }
+    }
+
     /// Measures memory, divides that for rows among all the replicas, and reports what is left for
-    /// writes. Returns the replicas.
+    /// writes. Returns the replicas. Blocks.
     pub(crate) fn divide(&self, disk: &dyn Disk) -> Vec<Arc<Replica>> {
         let replicas = self.replicas();
         self.headroom.measure_memory(|| self.divide_among(&replicas, disk));
@@ -252,7 +271,7 @@ impl Replicas {
     /// Loads a replica's rows until all are in memory, its share of memory is full, or the time is up.
     pub(super) async fn warm(&self, replica: &Arc<Replica>, until: Instant) -> Result<(), Damage> {
         while replica.is_cold() && Instant::now() < until {
-            self.budget.divide(&*self.ports.disk);
+            self.budget.measure(&self.ports.disk).await;
             let threads =
                 (replica.row_memory().wanted_bytes / WARMING_BYTES).clamp(1, WARMING_THREADS);
             let load = |_| {

@@ -49,7 +49,7 @@ mod tenancy;
 mod transfer;
 mod upkeep;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -60,6 +60,7 @@ use shoal_catalog::State;
 use shoal_graph::Replica;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, PartitionId};
+use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 
 use self::earlier::Earlier;
@@ -79,6 +80,9 @@ use self::slot::Slot;
 use self::tenancy::Tenancy;
 pub use crate::catalog::ProposeError;
 
+/// Thousands of replicas may be opened together, and must leave threads for storing writes.
+const FOLDER_JOBS: usize = 32;
+
 /// All that this process holds of one graph.
 pub struct Replicas {
     ports: Ports,
@@ -91,6 +95,8 @@ pub struct Replicas {
     slots: RwLock<BTreeMap<PartitionId, Arc<Slot>>>,
     /// One for each partition that this process has ever held.
     tenancies: Mutex<BTreeMap<PartitionId, Arc<Tenancy>>>,
+    /// A permit for each job on the replicas' folders that may run at once.
+    folder_jobs: Arc<Semaphore>,
     budget: Arc<Budget>,
     /// The server's free disk and memory, which all its graphs share.
     headroom: Arc<Headroom>,
@@ -134,6 +140,7 @@ impl Replicas {
             parts,
             slots: RwLock::default(),
             tenancies: Mutex::default(),
+            folder_jobs: Arc::new(Semaphore::new(FOLDER_JOBS)),
             headroom: budget.headroom.clone(),
             upload_claims: Mutex::default(),
             reserved: Reserved::default(),
@@ -142,7 +149,7 @@ impl Replicas {
             upload_locks: Mutex::default(),
         });
         replicas.measure_disk().await;
-        replicas.budget.divide(&*replicas.ports.disk);
+        replicas.budget.measure(&replicas.ports.disk).await;
         Ok((replicas.clone(), replicas.run(appender)))
     }
 
@@ -245,7 +252,8 @@ impl Replicas {
             homes.extend(held.map(|partition| (partition, self.home(schema.graph, partition))));
         }
         self.upload_claims.lock().retain(|partition, _| homes.contains_key(partition));
-        stale.retain(|home| !homes.values().any(|held| held == home));
+        let held = HashSet::<&Path>::from_iter(homes.values().map(Home::path));
+        stale.retain(|home| !held.contains(home.path()));
 
         for slot in self.slots().iter().filter(|slot| !homes.contains_key(&slot.partition)) {
             self.slots.write().remove(&slot.partition);

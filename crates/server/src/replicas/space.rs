@@ -66,13 +66,15 @@ impl Replicas {
     /// Measures the free disk and the reserve for the replicas of all graphs. Whether a write or a new
     /// replica fits is decided from these.
     pub(super) async fn measure_disk(&self) {
-        let (mut replica_bytes, mut owed_bytes) = (0, 0);
         // Read the replicas' sizes before the free space, so that a checkpoint that is written
         // meanwhile is counted at least once.
-        for replica in self.budget.replicas() {
-            replica_bytes += replica.stats().disk_bytes;
-            owed_bytes += replica.owed().disk;
-        }
+        let budget = self.budget.clone();
+        let job = move || {
+            let sizes =
+                budget.replicas().into_iter().map(|it| (it.stats().disk_bytes, it.owed().disk));
+            sizes.fold((0, 0), |sum, (held, owed)| (sum.0 + held, sum.1 + owed))
+        };
+        let (replica_bytes, owed_bytes) = self.ports.disk.run(job).await;
         let space = self.ports.disk.space(&self.root).await;
         let free = space.free.saturating_sub(owed_bytes);
         let reserve = reserve(space, replica_bytes);

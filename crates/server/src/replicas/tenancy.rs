@@ -8,7 +8,7 @@ use std::sync::{Arc, Weak};
 
 use parking_lot::Mutex;
 use shoal_graph::Replica;
-use tokio::sync::OwnedMutexGuard;
+use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 #[derive(Default)]
 pub(super) struct Tenancy {
@@ -18,12 +18,16 @@ pub(super) struct Tenancy {
 }
 
 /// The sole right to make, rename and delete a partition's folders.
-pub(super) struct Turn(Arc<OwnedMutexGuard<()>>);
+pub(super) struct Turn {
+    guard: Arc<OwnedMutexGuard<()>>,
+    jobs: Arc<Semaphore>,
+}
 
 impl Tenancy {
-    /// Waits until the last turn, and every job that was begun in it, has ended.
-    pub async fn turn(&self) -> Turn {
-        Turn(Arc::new(self.turn.clone().lock_owned().await))
+    /// Waits until the last turn, and every job that was begun in it, has ended. Each job of the new
+    /// turn will need a permit of `jobs`.
+    pub async fn turn(&self, jobs: Arc<Semaphore>) -> Turn {
+        Turn { guard: Arc::new(self.turn.clone().lock_owned().await), jobs }
     }
 
     pub fn note_opened(&self, replica: &Arc<Replica>) {
@@ -43,12 +47,13 @@ impl Tenancy {
 }
 
 impl Turn {
-    /// Makes the turn last until a job has ended, even if nobody waits for the job any more.
-    pub fn through<T, J: FnOnce() -> T>(&self, job: J) -> impl FnOnce() -> T + use<T, J> {
-        let turn = self.0.clone();
+    /// Waits until a job may run. The turn then lasts until the job has ended, even if nobody waits for
+    /// the job any more.
+    pub async fn admit<T, J: FnOnce() -> T>(&self, job: J) -> impl FnOnce() -> T + use<T, J> {
+        let held = (self.guard.clone(), self.jobs.clone().acquire_owned().await);
         move || {
             let result = job();
-            drop(turn);
+            drop(held);
             result
         }
     }

@@ -41,6 +41,7 @@ pub struct Drive {
     pub forgot_unnoticed: bool,
     pub has_flipped_bits: bool,
     pub jobs_behind_reads: usize,
+    pub measurements_of_memory: usize,
 }
 
 impl Drive {
@@ -173,7 +174,9 @@ impl Process {
 #[async_trait]
 impl Disk for Process {
     fn memory(&self) -> Memory {
-        self.world.machines[self.id].drive.lock().memory.unwrap_or(Memory::AMPLE)
+        let mut drive = self.world.machines[self.id].drive.lock();
+        drive.measurements_of_memory += 1;
+        drive.memory.unwrap_or(Memory::AMPLE)
     }
 
     async fn space(&self, _: &Path) -> Space {

@@ -176,3 +176,16 @@ fn a_replica_that_moves_away_and_back_does_not_share_its_predecessors_folder() {
         assert_ne!(folder_of(&world.serving(home, ONLY).unwrap()), folder_of(&predecessor));
     });
 }
+
+#[test]
+fn replicas_that_are_opened_together_share_their_measurements_of_memory() {
+    simulate(0, 1, schema(256), async |world| {
+        world.import(None).await;
+        world.kill(A);
+        world.machines[A].drive.lock().measurements_of_memory = 0;
+        world.heal().await;
+        // Each measurement looks at every replica.
+        let measurements = world.machines[A].drive.lock().measurements_of_memory;
+        assert!(measurements < 32, "memory was measured {measurements} times");
+    });
+}

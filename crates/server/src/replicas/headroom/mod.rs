@@ -18,9 +18,10 @@
 
 mod promise;
 
+use std::ops::{Add, Sub};
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -69,6 +70,38 @@ pub(super) struct Claim {
     memory: u64,
     is_opening: bool,
     margin: Margin,
+    all: Arc<Mutex<Claimed>>,
+}
+
+/// The sums of all claims, of which a server may have thousands.
+#[derive(Clone, Copy, Default)]
+struct Claimed {
+    disk: u64,
+    memory: u64,
+    /// The disk of the replicas that the server cannot do without.
+    vital_disk: u64,
+    /// The memory of the replicas that are being opened.
+    opening_memory: u64,
+}
+
+impl Claim {
+    /// Adds some of this claim to the sums, or takes it off them.
+    fn count(&self, Need { disk, memory }: Need, change: fn(u64, u64) -> u64) {
+        let all = &mut *self.all.lock();
+        (all.disk, all.memory) = (change(all.disk, disk), change(all.memory, memory));
+        if self.margin == Margin::Narrow {
+            all.vital_disk = change(all.vital_disk, disk);
+        }
+        if self.is_opening {
+            all.opening_memory = change(all.opening_memory, memory);
+        }
+    }
+}
+
+impl Drop for Claim {
+    fn drop(&mut self) {
+        self.count(Need { disk: self.disk.load(Relaxed), memory: self.memory }, u64::sub);
+    }
 }
 
 /// What a server knows of its free disk and memory. They are measured twice a second, and estimated
@@ -78,7 +111,7 @@ pub(crate) struct Headroom(Mutex<Estimate>);
 struct Estimate {
     disk: Gauge,
     memory: Gauge,
-    claims: Vec<Weak<Claim>>,
+    claims: Arc<Mutex<Claimed>>,
     ledger: Ledger,
     /// When a replica that was being moved here last did not fit.
     misfit: Option<Instant>,
@@ -161,7 +194,7 @@ impl Headroom {
 
     /// Promises room to a replica, if it fits beside those that were promised room before.
     pub(super) fn claim(&self, need: Need, margin: Margin) -> Result<Arc<Claim>, String> {
-        let mut estimate = self.0.lock();
+        let estimate = self.0.lock();
         let (claimed, promised) = (estimate.claimed(), estimate.ledger.promised());
         estimate.disk.admit(DISK, need.disk + claimed.disk + promised.disk, margin)?;
         estimate.memory.admit(MEMORY, need.memory + claimed.memory + promised.memory, margin)?;
@@ -188,30 +221,23 @@ impl Headroom {
         let mut estimate = self.0.lock();
         estimate.disk.admit(DISK, bytes, margin)?;
         estimate.disk.free -= bytes;
-        claim.disk.store(claim.disk.load(Relaxed).saturating_sub(bytes), Relaxed);
+        let disk = bytes.min(claim.disk.load(Relaxed));
+        claim.disk.fetch_sub(disk, Relaxed);
+        claim.count(Need { disk, memory: 0 }, u64::sub);
         Ok(())
     }
 }
 
 impl Estimate {
-    fn claimed(&self) -> Need {
-        let claims = || self.claims.iter().filter_map(Weak::upgrade);
-        let disk = claims().map(|claim| claim.disk.load(Relaxed)).sum();
-        Need { disk, memory: claims().map(|claim| claim.memory).sum() }
+    fn claimed(&self) -> Claimed {
+        *self.claims.lock()
     }
 
-    /// The disk that is promised to replicas which the server cannot do without.
-    fn vital_disk(&self) -> u64 {
-        let claims = self.claims.iter().filter_map(Weak::upgrade);
-        claims.filter(|it| it.margin == Margin::Narrow).map(|it| it.disk.load(Relaxed)).sum()
-    }
-
-    fn add_claim(&mut self, need: Need, is_opening: bool, margin: Margin) -> Arc<Claim> {
-        let claim =
-            Arc::new(Claim { disk: need.disk.into(), memory: need.memory, is_opening, margin });
-        self.claims.retain(|claim| claim.strong_count() > 0);
-        self.claims.push(Arc::downgrade(&claim));
-        claim
+    fn add_claim(&self, need: Need, is_opening: bool, margin: Margin) -> Arc<Claim> {
+        let (Need { disk, memory }, all) = (need, self.claims.clone());
+        let claim = Claim { disk: disk.into(), memory, is_opening, margin, all };
+        claim.count(need, u64::add);
+        Arc::new(claim)
     }
 }
 

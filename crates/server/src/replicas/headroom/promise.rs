@@ -253,18 +253,16 @@ impl Estimate {
         if bytes == 0 {
             return Ok(());
         }
-        let free = self.disk.free.saturating_sub(self.ledger.stored.disk + self.vital_disk());
+        let free =
+            self.disk.free.saturating_sub(self.ledger.stored.disk + self.claimed().vital_disk);
         Gauge { free, ..self.disk }.check(DISK, bytes, self.disk.reserve)
     }
 
     fn check_memory(&self, bytes: u64, purpose: Purpose) -> Result<Account, Shortage> {
         let (Self { memory, ledger, .. }, unmeasured) = (self, self.ledger.unmeasured());
-        let opening = || {
-            let claims = self.claims.iter().filter_map(|claim| claim.upgrade());
-            claims.filter(|claim| claim.is_opening).map(|claim| claim.memory).sum::<u64>()
-        };
+        let opening = self.claimed().opening_memory;
         let (kept, taken) = match purpose {
-            Purpose::Request => (memory.reserve / 2, ledger.stored.memory + opening()),
+            Purpose::Request => (memory.reserve / 2, ledger.stored.memory + opening),
             Purpose::Stored => (memory.reserve, ledger.stored.memory),
             Purpose::Committed => (memory.reserve / 2, 0),
         };
@@ -295,6 +293,7 @@ impl Gauge {
 #[cfg(test)]
 mod tests {
     use super::*;
+    use crate::replicas::headroom::Margin;
 
     const MIB: u64 = 1 << 20;
 
@@ -329,6 +328,20 @@ mod tests {
         assert_eq!(ask(&headroom, 200, Purpose::Stored).err(), Some(Shortage::Busy));
         assert_eq!(ask(&headroom, 200, Purpose::Request).err(), Some(Shortage::Busy));
         assert!(ask(&headroom, 300, Purpose::Committed).is_ok());
+    }
+
+    #[test]
+    fn stored_parts_leave_the_disk_that_a_repair_has_yet_to_fill() {
+        let headroom = Arc::<Headroom>::default();
+        headroom.measure_disk(Gauge::new(1000 * MIB, 0, 500 * MIB, 100 * MIB));
+        let disk = |mib| Need { disk: mib * MIB, memory: 0 };
+        let refuses = |mib| headroom.0.lock().check_disk(mib * MIB).is_err();
+        let repair = headroom.claim(disk(300), Margin::Narrow).unwrap();
+        assert!(refuses(101) && !refuses(100));
+        headroom.receive(&repair, 200 * MIB, Margin::Narrow).unwrap();
+        assert!(refuses(101) && !refuses(100));
+        drop(repair);
+        assert!(refuses(201) && !refuses(200));
     }
 
     #[test]
