@@ -9,11 +9,12 @@ memory, where rows leave only a tenth free. And a thread kept the buffers of its
 
 **Fix.** A call reads 256 KiB of rows at a time, as it reaches them, and its reservation includes that and the buffer of its direct reads. Those buffers are pooled, so there are no more than were used at once. Calls keep their
 sixteenth of the memory, which needs no promise, so that reads go on when memory is full. Whatever does not fit there gets a promise from [the budget](budget.md), which evicts rows for it. A thread keeps at most 2 MiB between samples.
+The shares follow the limit if it changes while the server runs.
 In the script the server now goes from 241 to 270 MiB.
 
 **Test.** python/tests/regressions/test_readers.py::test_a_crowd_that_reads_rows_from_disk_stays_within_the_limit, in which the server reached 660 MiB under a limit of 400. Also `what_does_not_fit_in_the_share_of_calls_is_promised_by_the_budget` in `reads/admission.rs`.
 
 **Cost.** A call for many rows reserves about 1.2 MiB and not 0.25, so a small server runs fewer at once: 20 with 400 MiB, and 800 with 16 GiB. A large sample's room grows twofold at each try and not eightfold, so that it fits on a
-nearly full server, and more tries are thrown away. The sixteenth is still computed from the limit at the server's start.
+nearly full server, and more tries are thrown away.
 
 **Review.** Not yet reviewed.

@@ -87,7 +87,9 @@ while True:
 
 @pytest.mark.filterwarnings("ignore::shoal.LagWarning")
 def test_a_crowd_that_reads_rows_from_disk_stays_within_the_limit(servers):
-    cluster = limited(servers(1), 400)
+    # The limit comes only once the server runs, as when a container is resized.
+    cluster = servers(1).up()
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (400 * MIB, 400 * MIB))
     ids, step = generate(cluster, 400_000, 256), threading.Barrier(128)
 
     def trainer():

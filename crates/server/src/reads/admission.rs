@@ -13,10 +13,10 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use shoal_graph::Rows;
+use shoal_graph::{Memory, Rows};
 use shoal_protocol::edge_data;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
 use shoal_protocol::reads::{Read, Refusal, Work};
@@ -39,6 +39,8 @@ const SMALL_DRAW_EDGES: usize = 1 << 17;
 
 /// The budgets are computed from at least this much memory, so that a tiny server can still answer.
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
+/// How often the server's limit of memory is read again.
+const LIMIT_CHECK_EVERY: Duration = Duration::from_millis(500);
 /// All calls together may hold the server's memory divided by this, but no more than `MAX_CALLS_BYTES`.
 const CALLS_SHARE: u64 = 16;
 const MAX_CALLS_BYTES: u64 = 1 << 30;
@@ -91,14 +93,32 @@ impl Reservation<'_> {
 /// Bytes that are handed out in order of asking.
 struct Quota {
     free_kibibytes: Semaphore,
-    bytes: usize,
+    kibibytes: AtomicUsize,
     waiting: Gauge,
 }
 
 impl Quota {
     fn new(bytes: u64) -> Self {
-        let bytes = bytes as usize;
-        Self { free_kibibytes: Semaphore::new(bytes >> 10), bytes, waiting: Gauge::default() }
+        let kibibytes = (bytes >> 10) as usize;
+        let free_kibibytes = Semaphore::new(kibibytes);
+        Self { free_kibibytes, kibibytes: kibibytes.into(), waiting: Gauge::default() }
+    }
+
+    fn bytes(&self) -> usize {
+        self.kibibytes.load(Relaxed) << 10
+    }
+
+    /// Changes the size. To shrink, it waits in line for the difference, and never gives that back.
+    async fn resize(&self, bytes: u64) {
+        let new = (bytes >> 10) as usize;
+        let old = self.kibibytes.swap(new, Relaxed);
+        if new >= old {
+            return self.free_kibibytes.add_permits(new - old);
+        }
+        let _waiting = self.waiting.enter();
+        if let Ok(difference) = self.free_kibibytes.acquire_many((old - new) as u32).await {
+            difference.forget();
+        }
     }
 
     async fn reserve(&self, bytes: usize, until: Instant) -> Result<Reservation<'_>, Refusal> {
@@ -125,16 +145,36 @@ impl Quota {
 impl Admission {
     /// For a server that has this much memory in all.
     pub fn new(budget: Arc<Budget>, memory_bytes: u64) -> Self {
-        let memory_bytes = memory_bytes.max(MIN_MEMORY_BYTES);
+        let [calls, large_draws, heads] = quota_bytes(memory_bytes).map(Quota::new);
         Self {
             budget,
-            calls: Quota::new((memory_bytes / CALLS_SHARE).min(MAX_CALLS_BYTES)),
-            large_draws: Quota::new((memory_bytes / LARGE_SHARE).min(MAX_LARGE_BYTES)),
-            heads: Quota::new((memory_bytes / HEADS_SHARE).min(MAX_CALLS_BYTES)),
+            calls,
+            large_draws,
+            heads,
             connections: Gauge::default(),
             max_connections: (memory_bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS),
             crowded: Notify::new(),
         }
+    }
+
+    /// Keeps the quotas in step with the server's limit of memory, which may change. It never returns.
+    pub async fn follow_limit(&self) {
+        loop {
+            tokio::time::sleep(LIMIT_CHECK_EVERY).await;
+            // If the kernel could not be asked, a limit may have been missed.
+            if let Memory { total_bytes, available_bytes: Some(_) } = Memory::now() {
+                self.resize(total_bytes).await;
+            }
+        }
+    }
+
+    async fn resize(&self, memory_bytes: u64) {
+        let [calls, large_draws, heads] = quota_bytes(memory_bytes);
+        tokio::join!(
+            self.calls.resize(calls),
+            self.large_draws.resize(large_draws),
+            self.heads.resize(heads)
+        );
     }
 
     /// Waits for room for a request's head, both as it is sent and as it is decoded.
@@ -149,7 +189,7 @@ impl Admission {
         until: Instant,
     ) -> Result<Reservation<'_>, Refusal> {
         // The calls' own share serves for this while half of it stays free.
-        let is_spare = self.calls.free_bytes() >= bytes + self.calls.bytes / 2;
+        let is_spare = self.calls.free_bytes() >= bytes + self.calls.bytes() / 2;
         if let Some(reservation) = is_spare.then(|| self.calls.try_reserve(bytes)).flatten() {
             return Ok(reservation);
         }
@@ -174,11 +214,12 @@ impl Admission {
 
     /// Waits for a call's turn. One that needs more than the calls' whole share runs alone.
     pub async fn call(&self, bytes: usize, until: Instant) -> Result<Reservation<'_>, Refusal> {
-        if bytes > self.large_draws.bytes {
+        if bytes > self.large_draws.bytes() {
             return Err(Refusal::NoRoom);
         }
-        let turn = self.calls.reserve(bytes.min(self.calls.bytes), until).await?;
-        match bytes.saturating_sub(self.calls.bytes) {
+        let shared = bytes.min(self.calls.bytes());
+        let turn = self.calls.reserve(shared, until).await?;
+        match bytes - shared {
             0 => Ok(turn),
             excess => self.with_promise(turn, excess, until).await,
         }
@@ -193,7 +234,7 @@ impl Admission {
         until: Instant,
     ) -> Result<(usize, Reservation<'_>), Refusal> {
         let limit = MAX_BATCH_EDGES * weight;
-        let most = limit.min(self.large_draws.bytes / DRAWN_EDGE_BYTES);
+        let most = limit.min(self.large_draws.bytes() / DRAWN_EDGE_BYTES);
         if edges >= most {
             return Err(if edges >= limit { Refusal::TooLarge } else { Refusal::NoRoom });
         }
@@ -225,6 +266,16 @@ impl Admission {
         u64::from(self.connections.count())
             >= (max_descriptors() / 16 * 7).min(self.max_connections)
     }
+}
+
+/// The sizes of the quotas for calls, for large samples and for heads, in a server with this much memory.
+fn quota_bytes(memory_bytes: u64) -> [u64; 3] {
+    let shares = [
+        (CALLS_SHARE, MAX_CALLS_BYTES),
+        (LARGE_SHARE, MAX_LARGE_BYTES),
+        (HEADS_SHARE, MAX_CALLS_BYTES),
+    ];
+    shares.map(|(share, most)| (memory_bytes.max(MIN_MEMORY_BYTES) / share).min(most))
 }
 
 /// The memory that a call needs. One that only asks what the server holds never has to wait.
@@ -378,6 +429,20 @@ mod tests {
         assert_eq!(promised(admission.call(60 << 20, in_an_hour()).await), Some(35));
         assert_eq!(promised(admission.large_reply(10 << 20, in_an_hour()).await), None);
         assert_eq!(promised(admission.large_reply(60 << 20, in_an_hour()).await), Some(60));
+    }
+
+    #[tokio::test]
+    async fn the_quotas_follow_a_limit_that_changes() {
+        let admission = Admission::new(Arc::default(), 100 * MEMORY);
+        let early = admission.call(100 << 20, in_an_hour()).await;
+        let mut shrinking = Box::pin(admission.resize(MEMORY));
+        assert!((&mut shrinking).now_or_never().is_none());
+        drop(early);
+        shrinking.await;
+        let _first = admission.call(20 << 20, in_an_hour()).await;
+        assert_eq!(admission.call(20 << 20, Instant::now()).await.err(), Some(Refusal::Overloaded));
+        admission.resize(2 * MEMORY).await;
+        assert!(admission.call(20 << 20, Instant::now()).await.is_ok());
     }
 
     #[test]

@@ -81,6 +81,8 @@ impl Reads {
         let reads = Self { shared, pool: Pool::start(timers.handle().clone())?, strangers };
         timers.spawn(local_socket::serve(reads.clone(), local_socket::open(&reads.shared)));
         timers.spawn(local_socket::sweep(reads.shared.clone()));
+        let shared = reads.shared.clone();
+        timers.spawn(async move { shared.admission.follow_limit().await });
         let keep_time = || timers.block_on(std::future::pending::<()>());
         std::thread::Builder::new().name("shoal-timers".into()).spawn(keep_time)?;
         Ok(reads)
