@@ -16,8 +16,8 @@ history stay the same.
 `put_back` in python/tests/test_history.py imitated a disk image by this very way of copying, which is now noticed. It now leaves the present mark in
 place, so that its tests still meet a rollback that no server can see. Their assertions are unchanged.
 
-**Cost.** One more entry in `catalog/`, which older releases ignore. Still unnoticed when copied in place: a backup made by an older release, one
-without empty folders, and one of a running server that has not restarted since.
+**Cost.** One more entry in `catalog/`, which older releases ignore. Still unnoticed when copied in place: a backup made by an older release, and one
+without empty folders. A backup of a running server has [its own file](bug-live_backup_copied_in_place_keeps_the_history.md).
 
 **Review.** An independent review killed all servers again and again during their starts, tore their last writes, and moved servers between the two
 releases. None of it was taken for a copy. It checked `put_back`: an image would bring back a mark that fits, so leaving the present one imitates it

@@ -1,6 +1,6 @@
 # A backup of running servers that is copied back in place keeps the history
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** The folders of three idle, running servers were copied. After one write the servers were stopped, and the copies were put back with `cp -a`. The next write
 got the same epoch of the same history, with another row. A saved `history.mark` was refused with `OtherHistory`, so only those who compare or save the name are misled.
@@ -9,11 +9,13 @@ docs/restoring.md calls a backup sound only if the cluster was stopped, but noth
 **Cause.** The subfolder by which a server [recognizes a copy](bug-backup_copied_in_place_keeps_the_history.md) is replaced only at a start. With no start since the backup, the
 backup's subfolder is the one that is still there, and `cp` leaves it as it is.
 
-**Fix.** None has been attempted. Replacing the subfolder while the server runs would narrow the gap.
+**Fix.** The subfolder is also replaced before the next write to the catalog's log once anything has listed it, which its time of access shows, and otherwise once a minute (replication/src/copies.rs).
+Replacing it before every write would need no time of access. But a subfolder that vanishes hundreds of times a second would make backups fail, or leave it out, and such a backup goes unnoticed.
 
-**Test.** `python/tests/known_bugs/2-wrong-answers/live_backup_copied_in_place_keeps_the_history.py`, which is expected to fail.
-With the argument `control` the servers restart once after the backup, and the history changes.
+**Test.** `crates/replication/tests/files.rs::so_has_one_whose_backup_was_taken_while_it_was_in_use`, and
+`python/tests/regressions/test_names_and_histories.py::test_a_backup_of_running_servers_that_is_copied_back_begins_a_new_history`. Without the fix the id and the history stay the same.
 
-**Cost.** None.
+**Cost.** One `stat` for each write to the log, and two syncs of the folder once a minute. A backup that leaves no time of access (`noatime`, or a copy from a file system's snapshot) is still unnoticed if
+the servers stop within a minute of it.
 
-**Review.** An independent review reproduced it on real servers. That review has not been checked by another.
+**Review.** Not yet reviewed.

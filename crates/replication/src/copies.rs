@@ -2,21 +2,29 @@
 //!
 //! A copy of a folder has another *birthmark*: its inode number and time of creation. But a backup can
 //! also be copied back *into* the folder, which then keeps its own. So the folder holds a *mark*: an
-//! empty subfolder that is named after its own birthmark, and is replaced at every start. The mark in a
-//! backup is therefore long gone when the backup is put back. Any tool that copies it must create it
-//! anew, with a birthmark that no longer fits its name. A file would not do, since `cp` writes into one
-//! that exists.
+//! empty subfolder that is named after its own birthmark, and is replaced from time to time. The mark in
+//! a backup is therefore gone when the backup is put back. Any tool that copies it must create it anew,
+//! with a birthmark that no longer fits its name. A file would not do, since `cp` writes into one that
+//! exists.
 //!
 //! The name also counts how often that has happened, so that the finding outlives the next start.
+//!
+//! The mark is replaced at every start. A backup may also be taken of a running server, so the mark is
+//! replaced before the next write once its time of access shows that something has listed it. Not every
+//! backup leaves that trace, so it is also replaced at a certain age. Replacing it before every write
+//! would slow the commits, and would make backups fail on a subfolder that has vanished.
 //!
 //! An image of the whole device keeps every birthmark, and so goes unnoticed.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
+use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
 use crate::durable::sync_parent;
+
+/// The age at which a mark is replaced even though nothing seems to have copied it.
+const MARK_LIFE: Duration = Duration::from_secs(60);
 
 struct Mark {
     path: PathBuf,
@@ -25,17 +33,75 @@ struct Mark {
     is_copied: bool,
 }
 
-/// A number that stays the same for this folder, until it is copied or a copy is put into it.
-pub fn disk_id(folder: &Path) -> io::Result<u64> {
-    let marks = marks(folder)?;
-    let counted = marks.iter().map(|mark| mark.copies).max().unwrap_or(0);
-    let copies = counted.wrapping_add(marks.iter().any(|mark| mark.is_copied).into());
-    match renew(folder, marks, copies) {
-        // A server must be able to start on a full disk. The old marks then give the same count again.
-        Err(error) if is_full(&error) => tracing::warn!(%error, "cannot renew the folder's mark"),
-        renewed => renewed?,
+/// Keeps a folder's mark apart from those in its backups.
+#[derive(Debug)]
+pub struct Marker {
+    folder: PathBuf,
+    copies: u64,
+    /// The marks that are to be replaced next. There is just one, unless the disk was full at the start.
+    present: Vec<PathBuf>,
+    /// When the mark was made. It is `None` until this process has made one.
+    made: Option<Instant>,
+}
+
+impl Marker {
+    /// Looks for the mark of a backup in the folder, and replaces all marks with a new one.
+    pub fn open(folder: &Path) -> io::Result<Self> {
+        let marks = marks(folder)?;
+        let counted = marks.iter().map(|mark| mark.copies).max().unwrap_or(0);
+        let copies = counted.wrapping_add(marks.iter().any(|mark| mark.is_copied).into());
+        let present = marks.into_iter().map(|mark| mark.path).collect();
+        let mut marker = Self { folder: folder.to_owned(), copies, present, made: None };
+        match marker.renew() {
+            // A server must be able to start on a full disk. The old marks then give the same count again.
+            Err(error) if is_full(&error) => {
+                tracing::warn!(%error, "cannot renew the folder's mark")
+            }
+            renewed => renewed?,
+        }
+        Ok(marker)
     }
-    Ok(birthmark(folder)?.wrapping_add(copies))
+
+    /// A number that stays the same for this folder, until it is copied or a copy is put into it.
+    pub fn disk_id(&self) -> io::Result<u64> {
+        Ok(birthmark(&self.folder)?.wrapping_add(self.copies))
+    }
+
+    /// Replaces the mark if a backup may hold it. To be called before the folder's contents change.
+    pub fn before_write(&mut self) {
+        let is_unread = |mark| fs::metadata(mark).is_ok_and(|it| it.atime() == 0);
+        let is_young = self.made.is_some_and(|made| made.elapsed() < MARK_LIFE);
+        // The write itself must go on, for instance on a disk that has no room for another subfolder. The
+        // next one tries again.
+        if !(is_young && self.present.iter().all(is_unread))
+            && let Err(error) = self.renew()
+        {
+            tracing::debug!(%error, "cannot renew the folder's mark");
+        }
+    }
+
+    /// Makes a new mark, and then removes the old ones.
+    fn renew(&mut self) -> io::Result<()> {
+        self.made = None;
+        let draft = self.folder.join("mark.draft");
+        fs::create_dir_all(&draft)?;
+        // With Linux's default option `relatime`, only so old a time of access is sure to be updated.
+        fs::File::open(&draft)?.set_times(fs::FileTimes::new().set_accessed(UNIX_EPOCH))?;
+        let new = self.folder.join(format!("mark-{}-{:016x}", self.copies, birthmark(&draft)?));
+        fs::rename(draft, &new)?;
+        self.present.retain(|old| *old != new);
+        self.present.push(new.clone());
+        sync_parent(&new)?;
+        for old in self.present.iter().filter(|old| **old != new) {
+            match fs::remove_dir_all(old) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+                removed => removed?,
+            }
+        }
+        sync_parent(&new)?;
+        (self.present, self.made) = (vec![new], Some(Instant::now()));
+        Ok(())
+    }
 }
 
 fn is_full(error: &io::Error) -> bool {
@@ -64,17 +130,4 @@ fn marks(folder: &Path) -> io::Result<Vec<Mark>> {
 fn parse_name(path: &Path) -> Option<(u64, u64)> {
     let (copies, birthmark) = path.file_name()?.to_str()?.strip_prefix("mark-")?.split_once('-')?;
     Some((copies.parse().ok()?, u64::from_str_radix(birthmark, 16).ok()?))
-}
-
-/// Makes a new mark, and then removes the `old` ones.
-fn renew(folder: &Path, old: Vec<Mark>, copies: u64) -> io::Result<()> {
-    let draft = folder.join("mark.draft");
-    fs::create_dir_all(&draft)?;
-    let new = folder.join(format!("mark-{copies}-{:016x}", birthmark(&draft)?));
-    fs::rename(draft, &new)?;
-    sync_parent(&new)?;
-    old.iter()
-        .filter(|mark| mark.path != new)
-        .try_for_each(|mark| fs::remove_dir_all(&mark.path))?;
-    sync_parent(&new)
 }

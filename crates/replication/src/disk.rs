@@ -6,11 +6,13 @@
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
+use parking_lot::Mutex;
 
-use crate::copies;
+use crate::copies::Marker;
 use crate::durable::{is_folder, replace_file, sync_parent};
 
 /// Durable storage for one member. After an error or a power loss, an `append` may have left any
@@ -47,6 +49,7 @@ pub trait Disk: Send + Sync + 'static {
 pub struct Folder {
     path: PathBuf,
     disk_id: u64,
+    marker: Arc<Mutex<Marker>>,
 }
 
 impl Folder {
@@ -57,8 +60,9 @@ impl Folder {
             fs::create_dir_all(&path).map_err(|error| at(&path, error))?;
         }
         sync_parent(&path).map_err(|error| at(&path, error))?;
-        let disk_id = copies::disk_id(&path).map_err(|error| at(&path, error))?;
-        Ok(Self { path, disk_id })
+        let marker = Marker::open(&path).map_err(|error| at(&path, error))?;
+        let disk_id = marker.disk_id().map_err(|error| at(&path, error))?;
+        Ok(Self { path, disk_id, marker: Arc::new(Mutex::new(marker)) })
     }
 
     fn on_file<T: Send + 'static>(
@@ -88,8 +92,10 @@ impl Disk for Folder {
     }
 
     fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {
+        let marker = self.marker.clone();
         self.on_file(name, move |path| {
             let mut file = OpenOptions::new().append(true).open(path)?;
+            marker.lock().before_write();
             file.write_all(&bytes)?;
             file.sync_data()
         })

@@ -235,6 +235,25 @@ fn so_has_a_folder_into_which_a_backup_was_copied() {
 }
 
 #[tokio::test]
+async fn so_has_one_whose_backup_was_taken_while_it_was_in_use() {
+    let copy = |from: &TempDir, to: &TempDir| {
+        let mut cp = std::process::Command::new("cp");
+        assert!(cp.arg("-aT").args([from.path(), to.path()]).status().unwrap().success());
+    };
+    for is_put_back in [false, true] {
+        let (folder, backup) = (TempDir::new().unwrap(), TempDir::new().unwrap());
+        let disk = Folder::open(folder.path()).unwrap();
+        disk.replace("log", "kept".into()).await.unwrap();
+        copy(&folder, &backup);
+        disk.append("log", "lost".into()).await.unwrap();
+        if is_put_back {
+            copy(&backup, &folder);
+        }
+        assert_eq!(Folder::open(folder.path()).unwrap().disk_id() != disk.disk_id(), is_put_back);
+    }
+}
+
+#[tokio::test]
 async fn hostile_requests_and_oversized_commands_change_nothing() {
     use rand::{Rng, SeedableRng};
 
