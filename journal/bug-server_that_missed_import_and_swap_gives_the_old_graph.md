@@ -1,6 +1,6 @@
 # A server that missed both an import and a swap gives new clients the old graph
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** One of three servers was cut off from the others. A second graph was imported and swapped in, and then the other two were paused. A new client got the old graph.
 It could not read while it reached only one replica. Once the cluster was healthy again it read the old graph's rows, with a lag of 0.1 s and no error.
@@ -8,11 +8,14 @@ It could not read while it reached only one replica. Once the cluster was health
 **Cause.** A client takes the word of a single server that knows of only one graph, so that [one live server is enough to connect](bug-connect_after_swap_gets_the_old_graph.md).
 It then stays with that graph, and never has the name confirmed.
 
-**Fix.** None has been attempted. Such a client could have the name confirmed once the catalog's majority answers, and fail if it was misled.
+**Fix.** Such a client knows that its graph is only a guess (`Proof::Guess`). It asks again, and accepts only a confirmed answer or that of half of the members, before it sends a gRPC call,
+hands over a read's result or `UnknownNode`, connects to the string ids or is pickled (`Cluster::confirm_name`). One confirmation is enough. If the name is another graph's, every call raises `OtherHistory`.
+The client cannot move to the new graph, since its caller may already have used its `dim`.
 
-**Test.** `python/tests/known_bugs/2-wrong-answers/server_that_missed_import_and_swap_gives_the_old_graph.py`, which is expected to fail.
-With the argument `control` the server misses only the swap, and the client is refused.
+**Test.** `python/tests/regressions/test_names_and_histories.py::test_a_client_that_only_guessed_its_graph_has_the_name_confirmed`. Without the fix the client reads and writes the old graph.
+The script could not accept the fix, since it allowed an error only from `connect`. Its read now raises `OtherHistory`. The test plays the same steps, with more kinds of call, and also without the swap.
 
-**Cost.** None.
+**Cost.** Availability, with five servers or more: a client that connects while it can reach fewer than half of the catalog's members cannot read until it has reached half, even from a partition that has its
+majority. Nothing that it can learn tells that from this bug. Clients that were connected before, and their pickles, go on reading. A client that guessed rightly also gets `OtherHistory` if a swap comes before its first confirmation.
 
-**Review.** An independent review reproduced it on real servers. That review has not been checked by another.
+**Review.** Not yet reviewed.

@@ -272,6 +272,8 @@ class Graph(Reader):
         self._client.unpin(_checks.text("name", name), _checks.seconds("timeout", timeout))
 
     def __reduce__(self) -> tuple[Any, ...]:
+        # The copy finds the graph by its history, and so would not check the name itself.
+        self._client.confirm_name()
         return Graph, (self._settings | {"mark": self._client.mark()}, self._client.seen())
 
     def __repr__(self) -> str:

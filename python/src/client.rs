@@ -122,6 +122,10 @@ impl Client {
         self.0.mark().to_string()
     }
 
+    fn confirm_name(&self, py: Python) -> PyResult<()> {
+        call(py, None, |call| self.0.confirm_name(call))
+    }
+
     fn check_history(&self, history: &str) -> PyResult<()> {
         self.0.check_history(parse(history)?).map_err(call::exception)
     }
@@ -133,6 +137,10 @@ impl Client {
 
     fn seen(&self) -> u64 {
         self.0.seen().0
+    }
+
+    fn advance_to(&self, epoch: u64) {
+        self.0.advance_to(Epoch(epoch));
     }
 
     /// Commits a write. Besides the acknowledgement, it returns whether some time in the write was more

@@ -46,6 +46,12 @@ impl State {
         self.layout.lineage.mark(self.newest())
     }
 
+    /// Whether this state has the epoch of a mark, with the same content and in the same history.
+    pub fn holds(&self, mark: Mark) -> bool {
+        let (lineage, newest) = (&self.layout.lineage, self.newest());
+        mark.epoch <= newest && !lineage.contradicts(mark) && !lineage.has_passed_by(mark, newest)
+    }
+
     /// Whether this state has reached `revision`, and that entry was made by another leader than the
     /// one whose random tag is `leader`. If so, whoever gave the two numbers follows a different
     /// history.

@@ -89,6 +89,13 @@ impl Client {
         self.cluster.seen.mark()
     }
 
+    /// Fails unless this is known to be the graph of the name that was asked for. A client that could
+    /// reach only a few servers as it connected does not know that at first. Reads and writes make sure
+    /// by themselves, so this is needed only before the [mark](Self::mark) is given to another client.
+    pub fn confirm_name(&self, call: &Call) -> Result<(), Error> {
+        self.cluster.confirm_name(self.deadline(call))
+    }
+
     /// The servers in the roster, when this client last heard.
     pub fn servers(&self) -> Vec<ServerId> {
         self.cluster.map.load().servers.keys().copied().collect()

@@ -1,6 +1,7 @@
 //! What the clones of a client share: the *map* of which servers hold each partition, and each
 //! process's connections, memory and knowledge of the servers.
 
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::Duration;
 
@@ -16,7 +17,7 @@ use crate::buffer::Pool;
 use crate::caching::Caching;
 use crate::channels::Channels;
 use crate::history::Seen;
-use crate::net::{self, Connections};
+use crate::net::{self, Connections, Found, Proof};
 use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
 use crate::write_router::WriteRouter;
@@ -29,6 +30,8 @@ pub struct Cluster {
     pub map: ArcSwap<ClusterMap>,
     pub seen: Seen,
     pub process: PerProcess<Process>,
+    /// Whether it is still only a [guess](Proof::Guess) that the graph has the name in the options.
+    is_guess: AtomicBool,
 }
 
 /// The part of a client that cannot be carried across a `fork`.
@@ -50,10 +53,17 @@ impl Cluster {
         let dialer = Dialer::new(options.token.as_deref(), options.tls_ca.as_deref())?;
         let per_process = PerProcess::<Process>::default();
         let process = per_process.get();
-        let (schema, map) =
-            net::discover(addresses, &options, &process.connections, &dialer, deadline)?;
+        let Found { schema, map, proof } = net::discover(
+            addresses,
+            &options,
+            &process.connections,
+            &dialer,
+            Proof::Guess,
+            deadline,
+        )?;
         let (seen, map) = (Seen::new(&map, &options)?, ArcSwap::from_pointee(map));
-        let cluster = Self { options, schema, dialer, map, seen, process: per_process };
+        let is_guess = AtomicBool::new(proof == Proof::Guess);
+        let cluster = Self { options, schema, dialer, map, seen, process: per_process, is_guess };
 
         let (map, deadline) = (cluster.map.load_full(), deadline.within(deadline.left() / 2));
         let work = Work::Locate { or_newer: true };
@@ -61,6 +71,39 @@ impl Cluster {
         let answered = |report: &Report| cluster.locate(&process, report);
         net::warm_up(&process.connections, (&map, &cluster.dialer), &request, deadline, answered)?;
         Ok(cluster)
+    }
+
+    /// Fails unless the graph is known to have had its name at some moment since the client began to
+    /// connect. That is nearly always known from the start.
+    pub fn confirm_name(&self, deadline: Deadline) -> Result<(), Error> {
+        if !self.is_guess.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let (name, process) = (&self.options.graph, self.process.get());
+        let addresses = Vec::from_iter(self.map.load().servers.values().cloned()).join(",");
+        let (options, connections) = (&self.options, &process.connections);
+        match net::discover(
+            &addresses,
+            options,
+            connections,
+            &self.dialer,
+            Proof::Certain,
+            deadline,
+        ) {
+            Ok(found) if found.schema.graph == self.schema.graph => {
+                self.is_guess.store(false, Ordering::Relaxed);
+                Ok(())
+            }
+            Ok(_) => Err(Error::OtherHistory(format!(
+                "{name:?} is now the name of another graph, which the few servers that answered as this \
+                 client connected did not know: connect again"
+            ))),
+            Err(error @ Error::Unavailable { .. }) => Err(Error::unavailable(format!(
+                "the catalog has had no majority within reach since this client connected, so it is not \
+                 sure which graph is {name:?}: {error}"
+            ))),
+            Err(error) => Err(error),
+        }
     }
 
     /// The fields that every read call has. The caller adds the pieces.

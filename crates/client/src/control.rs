@@ -126,8 +126,9 @@ impl Cluster {
         request: Q,
         send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
     ) -> Result<(ServerId, Response<R>), Failed> {
-        let (process, map, allowed) = (self.process.get(), self.map.load_full(), deadline.left());
         let not_sent = |error| Failed { error, in_doubt: false };
+        self.confirm_name(deadline).map_err(not_sent)?;
+        let (process, map, allowed) = (self.process.get(), self.map.load_full(), deadline.left());
         let runtime = process.channels.runtime().map_err(not_sent)?;
         let ping = async |server: ServerId| match process
             .channels

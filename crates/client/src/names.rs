@@ -46,6 +46,9 @@ impl Client {
         let table = self.schema().names.ok_or_else(|| {
             Error::InvalidArgument("this graph was imported with integer ids: give integers".into())
         })?;
+        let deadline = self.deadline(call);
+        self.cluster.confirm_name(deadline)?;
+        let call = &Call { timeout: Some(deadline.left()), ..*call };
         let addresses = Vec::from_iter(self.cluster.map.load().servers.values().cloned());
         let Options { timeout, token, tls_ca, same_host, .. } = self.options().clone();
         let (companion_of, cache_bytes) = (Some(self.history()), Some(0));

@@ -10,8 +10,8 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::Receipt;
-use shoal_protocol::history::HistoryId;
+use shoal_catalog::{Receipt, State};
+use shoal_protocol::history::{HistoryId, Mark};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::{WriteReply, WriteRequest};
 use shoal_protocol::reads::{Refusal, Reply, UnconfirmedMap};
@@ -35,6 +35,11 @@ use crate::replicas::{Budget, Disk, Peers, Ports, Replicas, Threads};
 const RETRY: Duration = Duration::from_secs(1);
 /// How long a client that connects by a graph's name waits for the catalog to confirm the name.
 const CONFIRMATION: Duration = Duration::from_millis(300);
+
+/// How long a read waits for the mirror to reach what its client has seen, before the leader is asked.
+const MIRROR_DELAY: Duration = Duration::from_millis(100);
+/// A server that has not heard from the catalog's majority for this long is taken to be cut off from it.
+const CUT_OFF_AFTER: Duration = Duration::from_secs(1);
 
 /// What a server runs for one graph.
 pub(crate) struct Hosted {
@@ -207,9 +212,9 @@ impl Graphs {
         Some(found.2.map())
     }
 
-    /// Whether the mirror is shown, within a moment, to have every swap and drop so far.
-    async fn confirm_names(&self) -> bool {
-        let (proposer, deadline) = (self.proposer.clone(), Instant::now() + CONFIRMATION);
+    /// Whether the mirror is shown, by the deadline, to have everything that has been decided so far.
+    async fn confirm_mirror(&self, deadline: Instant) -> bool {
+        let proposer = self.proposer.clone();
         let confirming = self.runtime.spawn(async move { proposer.newest_names(deadline).await });
         matches!(confirming.await, Ok(Ok(_)))
     }
@@ -226,7 +231,8 @@ impl reads::Graphs for Graphs {
         if let Some(map) = of_history() {
             return Reply::Map((*map).clone());
         }
-        let (is_confirmed, root) = (self.confirm_names().await, self.mirror.state());
+        let is_confirmed = self.confirm_mirror(Instant::now() + CONFIRMATION).await;
+        let root = self.mirror.state();
         let named = || Some(self.mirror.graph(*root.layout.names.get(name)?)?.map());
         let map = (*of_history().or_else(named).unwrap_or_else(|| self.mirror.map())).clone();
         if is_confirmed {
@@ -239,6 +245,32 @@ impl reads::Graphs for Graphs {
         let members = root.layout.roster().filter(|(_, it)| seated.contains(&it.address));
         let members = members.map(|(id, _)| id).collect();
         Reply::Unconfirmed(UnconfirmedMap { map, server, revision, members, is_only_graph })
+    }
+
+    async fn check_seen(
+        &self,
+        graph: GraphId,
+        seen: Mark,
+        until: std::time::Instant,
+    ) -> Result<(), Refusal> {
+        let mirror = self.mirror.graph(graph).ok_or(Refusal::OtherGraph)?;
+        let has_reached = |state: &State| seen.epoch <= state.newest();
+        let state = mirror.state();
+        if !has_reached(&state) {
+            // Either this server lags, or the disks went back to images. Only the catalog's majority can
+            // say which. Reads go on without it, since the epochs that both histories hold are the same.
+            if mirror.confirmed(state.newest()).is_none_or(|at| at.elapsed() > CUT_OFF_AFTER) {
+                return Ok(());
+            }
+            let soon = (Instant::now() + MIRROR_DELAY).min(until.into());
+            if timeout_at(soon, mirror.wait_for(has_reached)).await.is_err()
+                && !self.confirm_mirror(until.into()).await
+            {
+                return Err(Refusal::Behind);
+            }
+        }
+        let state = mirror.state();
+        if state.holds(seen) { Ok(()) } else { Err(Refusal::OtherGraph) }
     }
 
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {

@@ -31,6 +31,15 @@ impl shoal_server::reads::Graphs for OneGraph {
         Reply::Map((*self.0.map()).clone())
     }
 
+    async fn check_seen(
+        &self,
+        _: GraphId,
+        _: shoal_protocol::history::Mark,
+        _: Instant,
+    ) -> Result<(), Refusal> {
+        Ok(())
+    }
+
     fn holdings(&self, _: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {
         Ok(self.0.clone())
     }

@@ -5,6 +5,7 @@
 //! a swap. A server therefore has the catalog's majority confirm the graphs' names before it answers. If
 //! it cannot, it says so, and the client asks the rest of the roster too. [`Hearsay`] decides when
 //! unconfirmed answers will do, so that clients can still connect while the catalog has no majority.
+//! A client that has only a [guess](Proof::Guess) asks again before it writes, or hands over what it read.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -30,6 +31,23 @@ const SECOND_OPINION: Duration = Duration::from_secs(1);
 const SILENT: &str = "did not answer";
 const UNCONFIRMED: &str = "cannot reach the catalog's majority, so it may have missed a swap";
 
+/// How sure it is that a graph has the name that was asked for.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Proof {
+    /// The few servers that answered know of no second graph. But they may all have missed both its
+    /// import and a swap.
+    Guess,
+    /// No swap that had returned before the question can have been missed.
+    Certain,
+}
+
+/// The graph that a cluster has under a name.
+pub struct Found {
+    pub schema: Schema,
+    pub map: ClusterMap,
+    pub proof: Proof,
+}
+
 /// The answers of servers that could not have the graph's name confirmed.
 #[derive(Default)]
 struct Hearsay {
@@ -47,19 +65,22 @@ impl Hearsay {
         }
     }
 
-    /// The newest answer, if it can be relied on. A majority of the catalog's members has heard of every
-    /// swap that returned, so any half of them includes one that has. The other servers may all have
-    /// missed it. Fewer will do only if they know of no second graph, and the rest have had `patience` to
-    /// answer.
-    fn verdict(&self, patience: Duration) -> Option<&ClusterMap> {
+    /// The newest answer, and how far it can be relied on. A majority of the catalog's members has heard
+    /// of every swap that returned, so any half of them includes one that has. The other servers may all
+    /// have missed it. Fewer make a guess if they know of no second graph, and the rest have had
+    /// `patience` to answer.
+    fn verdict(&self, patience: Duration) -> Option<(&ClusterMap, Proof)> {
         let UnconfirmedMap { map, members, is_only_graph, .. } = self.newest.as_ref()?;
         let heard = members.iter().filter(|member| self.servers.contains(member)).count();
-        let is_half = heard > 0 && 2 * heard >= members.len();
-        (is_half || (*is_only_graph && self.since?.elapsed() >= patience)).then_some(map)
+        if heard > 0 && 2 * heard >= members.len() {
+            return Some((map, Proof::Certain));
+        }
+        (*is_only_graph && self.since?.elapsed() >= patience).then_some((map, Proof::Guess))
     }
 }
 
-/// Asks one address after another, without waiting long for any, until one has a graph.
+/// Asks one address after another, without waiting long for any, until one has a graph with at
+/// least the `needed` proof.
 ///
 /// Another cluster may have taken over one of the addresses. So a map that lists only a minority of the
 /// given addresses is used only if no server offers one that lists more.
@@ -68,8 +89,9 @@ pub fn discover(
     options: &Options,
     connections: &Connections,
     dialer: &Dialer,
+    needed: Proof,
     mut deadline: Deadline,
-) -> Result<(Schema, ClusterMap), Error> {
+) -> Result<Found, Error> {
     check_graph_name(&options.graph)?;
     let (graph, history, no_graph) = match options.companion_of {
         Some(owner) => {
@@ -115,11 +137,12 @@ pub fn discover(
     let is_ours = |map: &ClusterMap| known(map) == 0 || 2 * known(map) > given.len();
     while !deadline.passed() {
         deadline.check_interrupted()?;
-        if let Some(map) = hearsay.verdict(second_opinion)
+        if let Some((map, proof)) = hearsay.verdict(second_opinion)
+            && proof >= needed
             && let Ok(schema) = judge(map)
             && is_ours(map)
         {
-            return Ok((schema, map.clone()));
+            return Ok(Found { schema, map: map.clone(), proof });
         }
         if let Some(at) = attempts.next_in_turn(addresses.len(), Instant::now()) {
             match connections.dial(&addresses[at], dialer) {
@@ -153,7 +176,9 @@ pub fn discover(
                     problem.unwrap_or_else(|| UNCONFIRMED.to_owned())
                 }
                 Ok(Some(Reply::Map(map))) => match judge(&map) {
-                    Ok(schema) if is_ours(&map) => return Ok((schema, map)),
+                    Ok(schema) if is_ours(&map) => {
+                        return Ok(Found { schema, map, proof: Proof::Certain });
+                    }
                     Ok(schema) => {
                         if doubtful.as_ref().is_none_or(|best| best.0 < known(&map)) {
                             doubtful = Some((known(&map), schema, map));
@@ -172,12 +197,13 @@ pub fn discover(
         }
     }
     if let Some((_, schema, map)) = doubtful {
-        return Ok((schema, map));
+        return Ok(Found { schema, map, proof: Proof::Certain });
     }
-    if let Some(map) = hearsay.verdict(Duration::ZERO)
+    if let Some((map, proof)) = hearsay.verdict(Duration::ZERO)
+        && proof >= needed
         && let Ok(schema) = judge(map)
     {
-        return Ok((schema, map.clone()));
+        return Ok(Found { schema, map: map.clone(), proof });
     }
     if problems.iter().all(|problem| *problem == no_graph) {
         return Err(Error::unavailable(format!("the cluster {no_graph}")));

@@ -5,7 +5,7 @@ mod link;
 mod pool;
 mod warm_up;
 
-pub use self::discover::discover;
+pub use self::discover::{Found, Proof, discover};
 pub use self::link::{Link, Straggler, wait};
 pub use self::pool::{Connections, Lease};
 pub use self::warm_up::warm_up;

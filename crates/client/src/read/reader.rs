@@ -169,6 +169,12 @@ impl<'a> Reader<'a> {
         if is_worth_keeping && idle.len() < MAX_IDLE_WORKSPACES {
             idle.push(scratch);
         }
+        drop(idle);
+        // The name is confirmed last, so that a read which fails anyway says which partitions are down.
+        // The other errors, such as an unknown node, are statements about the graph just as a result is.
+        if !matches!(result, Err(Error::Unavailable { .. } | Error::Interrupted)) {
+            self.cluster.confirm_name(self.deadline)?;
+        }
         result
     }
 }

@@ -14,7 +14,7 @@ use shoal_types::{NodeId, Schema};
 use super::admission::{self, Transfer};
 use super::holdings::Holdings;
 use super::link::Share;
-use super::piece::{FLUSH_IN_PLACE_BYTES, Piece};
+use super::piece::{EPOCH_WAIT, FLUSH_IN_PLACE_BYTES, Piece};
 use super::shared::{Buffers, Shared};
 use super::stream::Stream;
 use crate::monitoring::METERS;
@@ -84,6 +84,8 @@ impl<'a> Call<'a> {
         let array =
             self.stream.take_file().map(|file| shared.destinations.get(file)).transpose()?;
 
+        let until = self.began + read.patience.min(EPOCH_WAIT);
+        let seen = shared.graphs.check_seen(read.graph, read.claim.seen, until).await;
         let map = newest_map();
         if let Some(map) = &map
             && (map.version > read.map_version || map.lineage.last() != read.claim.last)
@@ -93,14 +95,17 @@ impl<'a> Call<'a> {
         let graph = holdings.clone().and_then(|holdings| {
             let map = map.as_ref().ok_or(Refusal::NotServing)?;
             let schema = map.schema.ok_or(Refusal::NotServing)?;
-            let is_foreign = map.lineage.contradicts(read.claim.seen);
+            let is_foreign =
+                map.lineage.contradicts(read.claim.seen) || seen == Err(Refusal::OtherGraph);
             if is_foreign { Err(Refusal::OtherGraph) } else { Ok((holdings, schema)) }
         });
         let mut rest = &body[..body_bytes.min(body.len())];
         for &(partition, count) in &read.pieces {
-            let refusal = match (&admitted, &graph) {
-                (Err(refusal), _) | (_, Err(refusal)) => Some(refusal.clone()),
-                (_, Ok((holdings, schema))) => {
+            let refusal = match (&admitted, &graph, &seen) {
+                (Err(refusal), ..) | (_, Err(refusal), _) | (.., Err(refusal)) => {
+                    Some(refusal.clone())
+                }
+                (_, Ok((holdings, schema)), _) => {
                     let Buffers { nodes, places, seeds, times, out, .. } = &mut buffers;
                     nodes.clear();
                     let place = (partition, schema.partitions);

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use shoal_graph::View;
-use shoal_protocol::history::HistoryId;
+use shoal_protocol::history::{HistoryId, Mark};
 use shoal_protocol::reads::{Refusal, Reply};
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, GraphId, PartitionId};
@@ -27,6 +27,9 @@ pub trait Graphs: Send + Sync + 'static {
     /// one of this name. It has no schema if there is no such graph. The reply is [`Reply::Map`], or
     /// [`Reply::Unconfirmed`] if the name may be another graph's by now.
     async fn find_map(&self, name: &str, history: Option<HistoryId>) -> Reply;
+    /// Refuses a reader that has `seen` an epoch which the graph has lost, or may have lost. It waits no
+    /// later than `until` to find out.
+    async fn check_seen(&self, graph: GraphId, seen: Mark, until: Instant) -> Result<(), Refusal>;
     /// What the server holds of a graph, or why it cannot answer for it.
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal>;
 }

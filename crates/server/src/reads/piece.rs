@@ -22,7 +22,7 @@ use super::holdings::{At, Holdings};
 
 /// A call waits this long for a replica to reach its epoch. After that it says that the replica is
 /// behind, and the client tries another.
-const EPOCH_WAIT: Duration = Duration::from_millis(250);
+pub const EPOCH_WAIT: Duration = Duration::from_millis(250);
 /// A stretch has as many whole chunks as fit in this many nodes.
 const STRETCH_NODES: usize = 4096;
 /// Once a stretch has lasted this long, it ends rather than wait for the client.

@@ -234,13 +234,7 @@ impl Server {
                 |id| id.parse().ok().map(GraphId),
             )?;
             let state = self.mirror.graph(id)?.state();
-            let agrees = |mark: Mark| {
-                let (lineage, newest) = (&state.layout.lineage, state.newest());
-                mark.epoch <= newest
-                    && !lineage.contradicts(mark)
-                    && !lineage.has_passed_by(mark, newest)
-            };
-            mark.is_none_or(agrees).then_some(id)
+            mark.is_none_or(|mark| state.holds(mark)).then_some(id)
         };
         let root = if id.is_none() {
             // The name may have been given to another graph while this server was paused or cut off.

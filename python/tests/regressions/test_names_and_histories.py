@@ -1,0 +1,101 @@
+"""No client is given a graph that has lost its name, or an epoch of a history that has ended."""
+
+import pickle
+import shutil
+
+import pytest
+
+import shoal
+from cluster import PATIENCE, eventually, run
+from hazards import Links
+from servers import command
+from test_content import put_back_image, write
+from test_outcomes import cut_off, freeze, leader_and_others
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("is_swapped", [True, False])
+def test_a_client_that_only_guessed_its_graph_has_the_name_confirmed(servers, is_swapped):
+    cluster = servers(3)
+    links = Links(cluster)
+    leader, (away, other) = leader_and_others(cluster.up().load(100, 500))
+    near = ",".join(cluster.addresses[it] for it in (leader, other))
+    old = cluster.connect()
+    cut_off(links, cluster, away)
+    eventually(lambda: "silent: true" in cluster.log(leader) + cluster.log(other))
+    shoal.import_graph(near, edges={"src": [1], "dst": [7]}, name="next")
+    if is_swapped:
+        assert command("swap", "--cluster", near, "default", "next").returncode == 0
+
+    freeze(cluster, leader, other)
+    graph = shoal.connect(cluster.address, timeout=PATIENCE)
+    with pytest.raises(shoal.Unavailable, match="which graph"):
+        graph.write(src=[1], dst=[2], timeout=1)
+    cluster.resume(leader, other)
+    links.heal()
+    eventually(cluster.is_healthy)
+
+    calls = [
+        lambda: graph.features([7]),
+        lambda: graph.sample([7], [2]),
+        lambda: graph.snapshot(1),
+        lambda: list(shoal.Loader(graph, [2], [7])),
+        lambda: graph.num_edges,
+        lambda: graph.write(src=[1], dst=[2]),
+        lambda: pickle.loads(pickle.dumps(graph)).features([7]),
+    ]
+    if is_swapped:
+        for call in [*calls, lambda: graph.features([5000])]:
+            with pytest.raises(shoal.OtherHistory):
+                call()
+    else:
+        for call in calls:
+            call()
+    assert old.num_edges == (500 if is_swapped else 501)
+
+
+@pytest.mark.parametrize("restarts", [0, 2])
+def test_a_client_that_saw_an_epoch_which_images_took_back_is_refused(servers, restarts):
+    cluster = servers(3).up().load(100, 300)
+    graph = cluster.connect()
+    write(graph, 1)
+    kept = graph.snapshot()
+    cluster.kill(*cluster.all)
+    for server in cluster.all:
+        shutil.copytree(cluster.data(server), cluster.folder / f"image-{server}")
+    for _ in range(restarts + 1):  # The lost history then has more leaders than the new one.
+        cluster.up()
+        for _ in range(3):
+            write(graph, 2)
+        kept.features([7])
+        cluster.kill(*cluster.all)
+    for server in cluster.all:
+        put_back_image(cluster.folder / f"image-{server}", cluster.data(server))
+    new = cluster.up().connect()
+    assert new.history == graph.history, "the servers noticed, so this was no image"
+
+    for writes in (0, 1, 10):  # The new epochs are at first short of the lost ones.
+        for _ in range(writes):
+            write(new, 3)
+        for reader in (kept, graph):
+            with pytest.raises(shoal.OtherHistory):
+                reader.features([7])
+
+
+def test_a_backup_of_running_servers_that_is_copied_back_begins_a_new_history(servers):
+    cluster = servers(3).up().load(100, 300)
+    backups = [cluster.folder / f"backup-{server}" for server in cluster.all]
+    for server, backup in enumerate(backups):
+        # A pause keeps files from vanishing while they are copied.
+        freeze(cluster, server)
+        run("cp", "-aT", cluster.data(server), backup)
+        cluster.resume(server)
+    lost = write(cluster.connect(), 1)
+    # Every server goes on from its backup. Its first write may have begun before the pause.
+    for log in [cluster.data(server) / "catalog/log" for server in cluster.all] * 2:
+        size = log.stat().st_size
+        eventually(lambda log=log, size=size: log.stat().st_size != size)
+    cluster.kill(*cluster.all)
+    for server, backup in enumerate(backups):
+        run("cp", "-aT", backup, cluster.data(server))
+    assert write(cluster.up().connect(), 2).history != lost.history
