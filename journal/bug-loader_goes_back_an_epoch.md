@@ -17,5 +17,5 @@ fetches every batch twice, and gains nothing from fetching ahead. So does the lo
 second connection avoids both. `stats["refetches"]` counts them.
 
 **Review.** An independent review ran two loaders of different depths and types of rows on one client, between its own writes, reads and snapshots, while another
-client wrote and a server was killed and restarted. No epoch went back, against new servers or old ones. PyG's loaders with workers still have this bug:
+client wrote and a server was killed and restarted. No epoch went back, against new servers or old ones. PyG's loaders with workers had this bug too:
 see [their own file](bug-pyg_workers_miss_the_trainers_write.md).

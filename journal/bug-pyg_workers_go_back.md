@@ -19,4 +19,4 @@ back to old epochs, and fixed both. Two loaders with one sampler and one random 
 (`test_pygs_loaders_that_share_a_sampler_and_a_seed_do_not_go_back`). A persistent worker that got no batch in one loop stayed a loop behind for good
 (`test_a_worker_that_had_no_batch_in_one_loop_does_not_go_back_in_the_next`). From reading, such a worker can still be out of order once, if it is the first to begin the next loop.
 Also from reading, workers no longer looked twice for a seed that another client had just created. They do again, which has no test.
-[The trainer's own writes](bug-pyg_workers_miss_the_trainers_write.md) are still open.
+[The trainer's own writes](bug-pyg_workers_miss_the_trainers_write.md) have a fix of their own, which also catches that case.

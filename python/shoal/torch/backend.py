@@ -7,6 +7,9 @@ PyG samples first and asks for the rows afterwards, perhaps in another process, 
 that it passes from the one call to the other is the tensor of node ids. So that tensor carries the
 sample's epoch, as an attribute, and the feature store reads at it. Pickling a tensor for another
 process drops its attributes, which is why the sampler's output puts them back on arrival.
+
+Worker processes are other clients than the trainer's. `_workers` keeps their batches in order, and
+`_hand_over` keeps them from being older than what the trainer has seen.
 """
 
 import math
@@ -17,7 +20,6 @@ import torch
 import torch_geometric.data as pyg
 from numpy.typing import ArrayLike
 from torch_geometric.sampler import (
-    BaseSampler,
     EdgeSamplerInput,
     NegativeSampling,
     NodeSamplerInput,
@@ -27,6 +29,7 @@ from torch_geometric.sampler import (
 from .. import _checks
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
+from ._hand_over import LiveSampler, reading
 from ._tensors import rows_tensor
 from ._workers import Choices
 
@@ -111,7 +114,7 @@ class GraphStore(pyg.GraphStore):  # type: ignore[misc]
         raise InvalidArgument("an edge cannot be removed: import the graph again without it")
 
 
-class NeighborSampler(BaseSampler):  # type: ignore[misc]
+class NeighborSampler(LiveSampler):
     """Samples on the servers.
 
     Its random seeds come from PyTorch's generator, so `torch.manual_seed` fixes them.
@@ -171,8 +174,10 @@ class NeighborSampler(BaseSampler):  # type: ignore[misc]
 
     def _reader(self, seeds: torch.Tensor) -> Graph | Snapshot:
         """What the next batch is read from. Workers must keep the live graph's epochs in order."""
-        if isinstance(self.graph, Snapshot) or torch.utils.data.get_worker_info() is None:
+        if isinstance(self.graph, Snapshot):
             return self.graph
+        if torch.utils.data.get_worker_info() is None:
+            return self.graph if reading.floor is None else self.graph.snapshot(reading.floor)
         # Unlike taking a snapshot, this waits for seeds that another client has only just created.
         self.graph.owner(seeds)
         return self.graph.snapshot(self._choices.agree(self.graph._client.seen()))
@@ -180,6 +185,7 @@ class NeighborSampler(BaseSampler):  # type: ignore[misc]
     def _sample(self, seeds: torch.Tensor, metadata: tuple[Any, ...]) -> SamplerOutput:
         seed = int(torch.randint(2**63 - 1, ()))
         batch = self._reader(seeds).sample(seeds, self.num_neighbors, seed, features=False)
+        reading.epoch = batch.epoch
         row, col = torch.from_numpy(batch.edge_index)
         output = _Output(
             node=torch.from_numpy(batch.n_id),

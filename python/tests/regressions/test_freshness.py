@@ -15,7 +15,7 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
-from torch_geometric.loader import NodeLoader
+from torch_geometric.loader import LinkLoader, NodeLoader
 
 import shoal
 from cluster import eventually, run
@@ -156,6 +156,54 @@ def test_pygs_workers_hand_over_their_epochs_in_order(servers, persistent):
 def pygs_loader(graph, node_sampler, **options):
     stores = FeatureStore(graph), GraphStore(graph)
     return NodeLoader(stores, node_sampler, torch.arange(8), num_workers=2, **options)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {},
+        {"links": True},
+        {"filter_per_worker": False, "persistent_workers": True},
+        {"in_order": False},
+        {"multiprocessing_context": "spawn"},
+    ],
+    ids=str,
+)
+def test_pygs_workers_hand_over_nothing_older_than_the_trainer_has_seen(servers, options):
+    cluster, options = servers(1).up().load(), {"num_workers": 2, **options}
+    graph, writer = cluster.connect(), cluster.connect()
+    stores, sampler = (FeatureStore(graph), GraphStore(graph)), NeighborSampler(graph, [2])
+    if options.pop("links", False):
+        loader = LinkLoader(stores, sampler, (None, torch.full((2, 12), 7)), **options)
+    else:
+        loader = NodeLoader(stores, sampler, torch.full((12,), 7), **options)
+    for _ in range(2 if loader.persistent_workers else 1):
+        value, seen, positions = graph.features([7]).x[0, 0], 0, []
+        for data in loader:
+            assert (data.x[0, 0], data.epoch >= seen) == (value, True)
+            assert graph._client.seen() >= data.epoch
+            positions += data.input_id.tolist()
+            seen = data.epoch
+            if len(positions) % 5 == 1:
+                value = len(positions)
+                seen = graph.write(ids=[7], x=np.full((1, 4), value, np.float32)).epoch
+            writer.write(src=[1], dst=[2])
+        assert sorted(positions) == list(range(12))
+    if loader.persistent_workers:
+        end_workers(loader)
+
+
+def test_pygs_workers_find_a_node_that_the_trainer_has_created_since(servers):
+    graph = servers(1).up().load().connect()
+    stores, sampler = (FeatureStore(graph), GraphStore(graph)), NeighborSampler(graph, [2])
+    batches = iter(NodeLoader(stores, sampler, torch.tensor([7, 5000, 5001]), num_workers=2))
+    next(batches)
+    time.sleep(0.5)
+    graph.write(ids=[5000], x=np.ones((1, 4), np.float32))
+    assert next(batches).n_id.tolist() == [5000]
+    with pytest.raises(shoal.UnknownNode):
+        next(batches)
+    assert list(batches) == []
 
 
 def test_pygs_loaders_that_share_a_sampler_and_a_seed_do_not_go_back(servers):
