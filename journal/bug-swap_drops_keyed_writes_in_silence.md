@@ -12,4 +12,4 @@
 
 **Cost.** Format version 10: new entries, and a section at the end of the catalog's snapshot. Before `shoal upgrade` nothing is checked, and the import says so. Whoever sends the missed writes again by hand needs `--force`.
 
-**Review.** An independent review tried renewals from Python, with string ids, by links, by URL and by ingest. Four were not guarded: an export at a URL, an export from before a restore that used its epochs again, an export that was ingested into an empty graph of other origin, and an `--empty` graph before its ingest, which counted as a whole copy. All are now (python/tests/regressions/test_renewals.py). Still unguarded are data frames without `bookmarks=` and an export by 3343da7, since neither says where it is from.
+**Review.** An independent review tried renewals from Python, with string ids, by links, by URL and by ingest. Four were not guarded: an export at a URL, an export from before a restore that used its epochs again, an export that was ingested into an empty graph of other origin, and an `--empty` graph before its ingest, which counted as a whole copy. All are now (python/tests/regressions/test_renewals.py). Data frames without `bookmarks=` and an export by 3343da7 do not say where they are from, and have [a fix of their own](bug-swap_of_an_unrelated_import_drops_writes.md).

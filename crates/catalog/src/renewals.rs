@@ -7,6 +7,11 @@
 //! So the catalog keeps the last epoch in which each graph took a plain write, and the epoch from which
 //! each copy was made. A swap is refused if the first is later than the second. Writers stay with their
 //! graph after a swap, so the same is checked again when either graph is dropped or they are swapped back.
+//!
+//! An import cannot always say what it has copied, since it may be given an export as data frames. So a
+//! new graph is *presumed* to be a copy of each other graph's latest export. The presumption ends if the
+//! import does name its origin. It also ends when the new graph takes a plain write, which shows that the
+//! operator sends such writes to both graphs, as is done to replace a graph with other data.
 
 use std::collections::BTreeMap;
 
@@ -22,17 +27,56 @@ pub(crate) struct Renewals {
     /// writes, or the operator has chosen to do without them. Once the two have been swapped, each counts
     /// as a copy of the other.
     copied: BTreeMap<(GraphId, GraphId), Epoch>,
+    /// A snapshot has these last, so that one without them can still be read.
+    #[serde(skip)]
+    pub presumptions: Presumptions,
+}
+
+/// What the catalog presumes of the graphs whose origin it has not been told.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub(crate) struct Presumptions {
+    /// The epoch of each graph's latest export.
+    exported: BTreeMap<GraphId, Epoch>,
+    /// As [`Renewals::copied`].
+    copied: BTreeMap<(GraphId, GraphId), Epoch>,
+}
+
+impl Presumptions {
+    pub fn note_export(&mut self, graph: GraphId, epoch: Epoch) {
+        self.exported.insert(graph, epoch);
+    }
+
+    /// Notes that the import of `copy` has begun.
+    pub fn note_import(&mut self, copy: GraphId) {
+        self.copied
+            .extend(self.exported.iter().map(|(&original, &epoch)| ((original, copy), epoch)));
+    }
+
+    /// Notes that `copy` has been loaded with an export of this epoch, which may be of `original`.
+    pub fn note_copy(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {
+        self.copied.insert((original, copy), epoch);
+    }
+
+    /// Presumes nothing more of where a graph came from.
+    pub fn end(&mut self, graph: GraphId) {
+        self.copied.retain(|&(_, copy), _| copy != graph);
+    }
 }
 
 impl Renewals {
     /// Begins to keep track of graphs that are at these epochs, any of which may hold a plain write.
     pub fn after(newest: impl Iterator<Item = (GraphId, Epoch)>) -> Self {
-        Self { last_plain: newest.collect(), copied: BTreeMap::new() }
+        Self {
+            last_plain: newest.collect(),
+            copied: BTreeMap::new(),
+            presumptions: Presumptions::default(),
+        }
     }
 
     pub fn note_plain_write(&mut self, graph: GraphId, epoch: Epoch) {
         let last = self.last_plain.entry(graph).or_default();
         *last = epoch.max(*last);
+        self.presumptions.end(graph);
     }
 
     /// Notes that `copy` has been loaded with an export of this epoch of `original`.
@@ -47,15 +91,21 @@ impl Renewals {
         (one, one_at): (GraphId, Epoch),
         (other, other_at): (GraphId, Epoch),
     ) {
-        if self.copied.contains_key(&(one, other)) || self.copied.contains_key(&(other, one)) {
+        if self.copied(one, other).or(self.copied(other, one)).is_some() {
             self.copied.extend([((one, other), one_at), ((other, one), other_at)]);
         }
     }
 
     /// If `original` has plain writes that its `copy` lacks, the epoch after which they were committed.
     pub fn missing(&self, original: GraphId, copy: GraphId) -> Option<Epoch> {
-        let copied = *self.copied.get(&(original, copy))?;
+        let copied = self.copied(original, copy)?;
         (*self.last_plain.get(&original)? > copied).then_some(copied)
+    }
+
+    /// The epoch up to which `copy` is known or presumed to be a copy of `original`.
+    fn copied(&self, original: GraphId, copy: GraphId) -> Option<Epoch> {
+        let pair = (original, copy);
+        self.copied.get(&pair).or(self.presumptions.copied.get(&pair)).copied()
     }
 
     /// Whether one graph is a copy of the other, and they have been swapped.
@@ -63,9 +113,13 @@ impl Renewals {
         self.copied.contains_key(&(one, other)) && self.copied.contains_key(&(other, one))
     }
 
-    /// Forgets a graph that has been dropped.
-    pub fn forget(&mut self, graph: GraphId) {
-        self.last_plain.remove(&graph);
-        self.copied.retain(|&(original, copy), _| original != graph && copy != graph);
+    /// Forgets the graphs that have been dropped, or whose imports were given up.
+    pub fn retain(&mut self, exists: impl Fn(&GraphId) -> bool) {
+        for by_graph in [&mut self.last_plain, &mut self.presumptions.exported] {
+            by_graph.retain(|graph, _| exists(graph));
+        }
+        for by_pair in [&mut self.copied, &mut self.presumptions.copied] {
+            by_pair.retain(|(original, copy), _| exists(original) && exists(copy));
+        }
     }
 }

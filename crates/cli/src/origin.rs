@@ -23,7 +23,8 @@ pub fn record(origin: Origin, cluster: &str, name: &str, patience: Duration) -> 
             return Ok(Some(format!("after `shoal upgrade` to format version {GUARDED_SWAPS}")));
         }
         // After a restore, the exported epochs may have been used again for other writes.
-        let goes_on = status.graphs.iter().any(|it| it.history.as_ref() == Some(&origin.history));
+        let goes_on =
+            origin.history.is_none() || status.graphs.iter().any(|it| it.history == origin.history);
         match admin.note_copy(name, origin.graph, if goes_on { origin.epoch } else { Epoch(0) }) {
             Err(Error::Unauthorized(_)) => Ok(Some("with the admin token".to_owned())),
             Err(Error::ChangeInDoubt(cause)) => Err(Error::unavailable(cause)),

@@ -132,10 +132,19 @@ impl Admin {
         Ok(Conditions { histories, force })
     }
 
-    /// Says that the graph `name` was imported from an export of this epoch of `original`.
-    pub fn note_copy(&self, name: &str, original: GraphId, epoch: Epoch) -> Result<(), Error> {
-        let request =
-            NoteCopyRequest { name: name.to_owned(), original: original.0, epoch: epoch.0 };
+    /// Says that the graph `name` was imported from an export of this epoch of `original`, if the
+    /// export names one.
+    pub fn note_copy(
+        &self,
+        name: &str,
+        original: Option<GraphId>,
+        epoch: Epoch,
+    ) -> Result<(), Error> {
+        let request = NoteCopyRequest {
+            name: name.to_owned(),
+            original: original.map(|id| id.0),
+            epoch: epoch.0,
+        };
         let ask = async |mut server: AdminClient<Channel>| {
             server.note_copy(timed(request.clone())).await.map(drop)
         };

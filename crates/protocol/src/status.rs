@@ -208,6 +208,9 @@ pub enum ReplicaState {
     Down,
 }
 
+/// How the name of an export's pin begins, in every release. The catalog knows an export by it.
+pub const EXPORT_PIN_PREFIX: &str = "export to ";
+
 /// The name of the pin that a replica makes if a bug keeps it from going past `epoch`.
 pub fn halt_pin(epoch: Epoch) -> String {
     format!("a replica halted after epoch {epoch}")

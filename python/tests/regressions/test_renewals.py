@@ -1,5 +1,6 @@
 """A swap is guarded however the copy was made, and whichever servers missed it."""
 
+import json
 import shutil
 
 import numpy as np
@@ -27,7 +28,7 @@ def is_swap_refused(cluster):
 
 
 @pytest.mark.parametrize("has_strings", [False, True])
-@pytest.mark.parametrize("way", ["paths", "urls", "links", "frames"])
+@pytest.mark.parametrize("way", ["paths", "urls", "links", "frames", "bare frames"])
 def test_a_renewal_from_python_is_guarded(servers, tmp_path, way, has_strings):
     cluster, out = servers(1).up(), tmp_path / "renewal"
     one, two = ["a", "b"] if has_strings else [1, 2]
@@ -45,8 +46,39 @@ def test_a_renewal_from_python_is_guarded(servers, tmp_path, way, has_strings):
         tables = [tmp_path / name for name in "ab"]
     elif way == "frames":
         tables, options = map(pq.read_table, tables), {"bookmarks": out / "export.json"}
+    elif way == "bare frames":
+        tables = map(pq.read_table, tables)
     shoal.import_graph(cluster.address, *tables, name="next", **options)
     assert is_swap_refused(cluster)
+
+
+@pytest.mark.parametrize("is_missed", [False, True])
+def test_a_renewal_from_the_export_of_an_earlier_release_is_guarded(servers, tmp_path, is_missed):
+    cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
+    old = cluster.connect()
+    old.write(src=[1], dst=[2])
+    tables = export(cluster, out)
+    about = json.loads((out / "export.json").read_text())
+    del about["graph"], about["history"]
+    (out / "export.json").write_text(json.dumps(about))
+    if is_missed:
+        old.write(src=[1], dst=[3])
+    # The catalog knows only of the latest export, and of none from before an upgrade.
+    export(cluster, tmp_path / "backup")
+    cluster.must("import", *tables, "--graph", "next")
+    assert is_swap_refused(cluster) == is_missed
+
+
+def test_other_data_replaces_an_exported_graph_once_it_gets_the_writes_too(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500)
+    export(cluster, tmp_path / "backup")
+    cluster.load(100, 500, 8, "--graph", "next")
+    cluster.connect().write(src=[1], dst=[2])
+    assert is_swap_refused(cluster)
+    cluster.connect(graph="next").write(src=[1], dst=[2])
+    cluster.connect().write(src=[1], dst=[3])
+    assert not is_swap_refused(cluster)
+    cluster.must("drop", "next")
 
 
 def test_an_empty_graph_counts_as_a_copy_only_once_the_export_is_ingested(servers, tmp_path):

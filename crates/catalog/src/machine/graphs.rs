@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
+use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_protocol::version::{GUARDED_NAMES, GUARDED_SWAPS};
 use shoal_types::names::NameTable;
 use shoal_types::{Epoch, GraphId, Schema};
@@ -84,6 +85,14 @@ pub enum Order {
         /// The epoch that was exported.
         epoch: Epoch,
     },
+    /// As [`Order::NoteCopy`], for an export that does not name its graph, as that of an earlier release
+    /// does not. From format version 10.
+    NoteUnnamedCopy {
+        /// The name of the imported graph.
+        name: String,
+        /// The epoch that was exported.
+        epoch: Epoch,
+    },
 }
 
 /// When a swap or a drop is to be refused.
@@ -147,7 +156,8 @@ impl Catalogs {
         if let Some(renewals) = &self.renewals {
             let of_keys = self.graphs.values().map(|it| (&it.withdrawals, &it.keys.prolonged));
             let of_keys = Vec::from_iter(of_keys);
-            rest = postcard::to_extend(&(renewals, of_keys), rest).expect("these are plain data");
+            let last = (renewals, of_keys, &renewals.presumptions);
+            rest = postcard::to_extend(&last, rest).expect("these are plain data");
         }
         [rest.into()].into_iter().chain(keys).collect()
     }
@@ -161,7 +171,11 @@ impl Catalogs {
                 postcard::take_from_bytes::<Vec<Option<Arbiter>>>(arbiters).ok()?;
             all.graphs.values_mut().zip(arbiters).for_each(|(graph, it)| graph.arbiter = it);
             if !rest.is_empty() {
-                let (renewals, of_keys): (_, Vec<_>) = postcard::from_bytes(rest).ok()?;
+                let ((mut renewals, of_keys), rest) =
+                    postcard::take_from_bytes::<(Renewals, Vec<_>)>(rest).ok()?;
+                if !rest.is_empty() {
+                    renewals.presumptions = postcard::from_bytes(rest).ok()?;
+                }
                 all.renewals = Some(renewals);
                 all.graphs
                     .values_mut()
@@ -223,9 +237,14 @@ impl Catalogs {
             let (places, commands) = by_graph.remove(id).unwrap_or_default();
             let entry = Entry { elapsed, retention, leader, commands };
             let answers = graph.apply(&entry);
-            let plain = entry.commands.iter().zip(&answers).filter_map(epoch_of_plain_write).max();
-            if let (Some(renewals), Some(epoch)) = (&mut self.renewals, plain) {
-                renewals.note_plain_write(*id, epoch);
+            if let Some(renewals) = &mut self.renewals {
+                let answered = || entry.commands.iter().zip(&answers);
+                if let Some(epoch) = answered().filter_map(epoch_of_plain_write).max() {
+                    renewals.note_plain_write(*id, epoch);
+                }
+                if let Some(epoch) = answered().filter_map(epoch_of_export).min() {
+                    renewals.presumptions.note_export(*id, epoch);
+                }
             }
             places.into_iter().zip(answers).for_each(|(at, answer)| verdicts[at] = answer);
         }
@@ -260,6 +279,7 @@ impl Catalogs {
             Order::NoteCopy { name, original, epoch } => {
                 return self.note_copy(name, *original, *epoch);
             }
+            Order::NoteUnnamedCopy { name, epoch } => return self.note_unnamed_copy(name, *epoch),
             Order::Command(..) => unreachable!("commands change no names"),
         };
         if let Some(verdict) = self.root.decided.get(nonce) {
@@ -273,8 +293,13 @@ impl Catalogs {
             Order::DropIf { name, conditions, .. } => self.drop_graph(&name, &conditions),
             Order::Swap { names, .. } => self.swap(&names, &Conditions::default()),
             Order::SwapIf { names, conditions, .. } => self.swap(&names, &conditions),
-            Order::Command(..) | Order::NoteCopy { .. } => unreachable!("it has no nonce"),
+            Order::Command(..) | Order::NoteCopy { .. } | Order::NoteUnnamedCopy { .. } => {
+                unreachable!("it has no nonce")
+            }
         };
+        if let Some(renewals) = &mut self.renewals {
+            renewals.retain(|id| self.graphs.contains_key(id));
+        }
         self.root.decided.note(nonce, verdict)
     }
 
@@ -296,6 +321,7 @@ impl Catalogs {
             self.graphs.insert(id, graph);
             if known != Some(id) {
                 self.root.edit().names.insert(name, id);
+                self.renewals.iter_mut().for_each(|it| it.presumptions.note_import(id));
             }
         }
         verdict
@@ -330,11 +356,21 @@ impl Catalogs {
 
     fn note_copy(&mut self, name: &str, original: GraphId, epoch: Epoch) -> Verdict {
         let copy = self.id_of(name)?;
-        if let Some(renewals) = &mut self.renewals
-            && original != copy
-            && self.graphs.contains_key(&original)
-        {
-            renewals.note_copy(original, copy, epoch);
+        if let Some(renewals) = self.renewals.as_mut().filter(|_| original != copy) {
+            renewals.presumptions.end(copy);
+            if self.graphs.contains_key(&original) {
+                renewals.note_copy(original, copy, epoch);
+            }
+        }
+        Ok(Outcome::Done)
+    }
+
+    fn note_unnamed_copy(&mut self, name: &str, epoch: Epoch) -> Verdict {
+        let copy = self.id_of(name)?;
+        if let Some(renewals) = &mut self.renewals {
+            for &original in self.graphs.keys().filter(|&&id| id != copy) {
+                renewals.presumptions.note_copy(original, copy, epoch);
+            }
         }
         Ok(Outcome::Done)
     }
@@ -359,7 +395,7 @@ impl Catalogs {
             None => Ok(()),
             Some(epoch) => invalid(format!(
                 "nothing was changed, since writes would be lost: {original:?} took writes without a \
-                 bookmark after epoch {epoch}, and {copy:?} has a copy of it only up to that epoch. \
+                 bookmark after epoch {epoch}, and nothing shows that {copy:?} has them. \
                  Stop those writers. Then renew the graph again, or send the writes to {copy:?} too and \
                  add --force"
             )),
@@ -385,7 +421,6 @@ impl Catalogs {
         let names = &mut self.root.edit().names;
         for id in [name, &companion(name)].into_iter().filter_map(|name| names.remove(name)) {
             self.graphs.remove(&id);
-            self.renewals.iter_mut().for_each(|renewals| renewals.forget(id));
         }
         Ok(Outcome::Done)
     }
@@ -431,6 +466,12 @@ fn epoch_of_plain_write((command, verdict): (&Command, &Verdict)) -> Option<Epoc
         return None;
     };
     (commit.bookmark.is_none() && commit.partitions.iter().next().is_some()).then_some(ack.epoch)
+}
+
+/// The epoch that a command pins for an export.
+fn epoch_of_export((command, verdict): (&Command, &Verdict)) -> Option<Epoch> {
+    let (Command::Pin { name, epoch, .. }, Ok(_)) = (command, verdict) else { return None };
+    name.starts_with(EXPORT_PIN_PREFIX).then_some(*epoch)
 }
 
 fn name_table(graph: &Catalog) -> Option<NameTable> {

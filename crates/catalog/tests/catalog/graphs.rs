@@ -183,6 +183,22 @@ fn a_write_that_a_copy_lacks_stops_a_swap_in_either_direction_and_after_a_snapsh
 }
 
 #[test]
+fn a_graph_of_unknown_origin_is_presumed_to_be_a_copy_of_the_latest_export() {
+    let mut cluster = Cluster::holding(&["a"]);
+    let export = Command::Pin { name: "export to /renewal".into(), epoch: Epoch::IMPORT, nonce: 9 };
+    cluster.command(1, export).unwrap();
+    cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
+    let (name, schema) = ("b".into(), Box::new(schema(2, 3)));
+    cluster.send(Order::BeginImport { name, schema, fingerprint: 1 }).unwrap();
+    cluster.command(2, Rig::imported(3, 3).import(2, &[0, 1, 2])).unwrap();
+    cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
+
+    cluster.send(swap_if(100, Conditions::default())).unwrap();
+    cluster.write(1).unwrap();
+    assert!(cluster.send(Order::Drop { name: "b".into(), nonce: 101 }).is_err());
+}
+
+#[test]
 fn a_snapshot_carries_the_withdrawn_calls() {
     let mut cluster = Cluster::holding(&["a", "b"]);
     let key = Rig::imported(3, 3).stored(&[0], &[0, 1]).key;

@@ -16,7 +16,7 @@ use shoal_client::{
     At, Call, Client, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
 };
 use shoal_import::source::DESCRIPTION;
-use shoal_protocol::status::halt_pin;
+use shoal_protocol::status::{EXPORT_PIN_PREFIX, halt_pin};
 use shoal_protocol::{Dialer, version};
 
 use self::collisions::Collisions;
@@ -174,7 +174,7 @@ impl Pin {
     fn take(snapshot: &Snapshot, out: &Path) -> Self {
         let path = out.to_string_lossy();
         let tail = path.char_indices().map(|(at, _)| &path[at..]).find(|tail| tail.len() <= 200);
-        let name = format!("export to {}", tail.unwrap_or_default());
+        let name = format!("{EXPORT_PIN_PREFIX}{}", tail.unwrap_or_default());
         let client = snapshot.client().clone();
         let pin = || snapshot.pin(&name, &briefly());
         let (is_new, pinned) = match client.snapshot(At::Pin(&name), &briefly()) {

@@ -80,7 +80,10 @@ impl Admin for Server {
             let problem = format!("this needs format version {GUARDED_SWAPS}: run `shoal upgrade`");
             return Err(Error::InvalidArgument(problem).into());
         }
-        let order = Order::NoteCopy { name, original: GraphId(original), epoch: Epoch(epoch) };
+        let order = match (original.map(GraphId), Epoch(epoch)) {
+            (Some(original), epoch) => Order::NoteCopy { name, original, epoch },
+            (None, epoch) => Order::NoteUnnamedCopy { name, epoch },
+        };
         self.proposer.order(order, deadline).await.map_err(Error::from)?;
         Ok(Response::new(NoteCopyReply {}))
     }

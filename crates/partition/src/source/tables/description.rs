@@ -72,32 +72,32 @@ impl Description {
 
 /// The graph and the epoch that were exported.
 pub struct Origin {
-    /// The graph's id, which it keeps whatever its name.
-    pub graph: GraphId,
+    /// The graph's id, which it keeps whatever its name. The export of an earlier release has neither
+    /// this nor the history.
+    pub graph: Option<GraphId>,
     /// The graph's history at the time, as the status shows it.
-    pub history: String,
+    pub history: Option<String>,
     /// The export has the writes up to this epoch of that history.
     pub epoch: Epoch,
 }
 
 impl Origin {
-    /// Reads the description at `place`. It is `None` if there is none, or if it does not name its graph,
-    /// as that of an earlier release does not.
+    /// Reads the description at `place`. It is `None` if there is none, or if the file is another program's.
     pub fn read(place: &str) -> Result<Option<Self>> {
         #[derive(Deserialize)]
         struct Named {
-            graph: String,
-            history: String,
+            graph: Option<String>,
+            history: Option<String>,
             epoch: Epoch,
+            #[serde(rename = "dtype")]
+            _dtype: Value,
         }
         let text = files::read_if_there(place)?;
         let named = text.and_then(|text| serde_json::from_slice::<Named>(&text).ok());
-        Ok(named.and_then(|it| {
-            Some(Self {
-                graph: GraphId(it.graph.parse().ok()?),
-                history: it.history,
-                epoch: it.epoch,
-            })
+        Ok(named.map(|it| Self {
+            graph: it.graph.and_then(|id| id.parse().ok()).map(GraphId),
+            history: it.history,
+            epoch: it.epoch,
         }))
     }
 

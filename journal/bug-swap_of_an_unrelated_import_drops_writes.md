@@ -1,0 +1,19 @@
+# A swap lost writes when the import did not say what it had copied
+
+**Status:** fixed
+
+**How it showed.** A graph was exported and then written. The export was imported as data frames, or had been made by 3343da7. `shoal swap` and `shoal drop` exited 0, and the write was gone.
+
+**Cause.** The [guard of a renewal](bug-swap_drops_keyed_writes_in_silence.md) relied on `export.json` to name the graph and the epoch.
+
+**Fix.** The catalog knows an export by the name of its pin, and presumes each new graph to be a copy of every other graph's latest export (crates/catalog/src/renewals.rs). An `export.json` that names
+only its epoch is presumed to be of any other graph. The presumption ends if the import names its origin, or if the new graph takes a write without a bookmark. That keeps the documented way of replacing a graph
+with other data, in which writes go to both. Two graphs of which neither was exported are swapped as before, since nothing suggests that one stands for the other.
+
+**Test.** `python/tests/regressions/test_renewals.py`: `test_a_renewal_from_python_is_guarded` with bare frames, `test_a_renewal_from_the_export_of_an_earlier_release_is_guarded` and
+`test_other_data_replaces_an_exported_graph_once_it_gets_the_writes_too`. Without the fix the swap succeeds. `crates/catalog/tests/catalog/graphs.rs::a_graph_of_unknown_origin_is_presumed_to_be_a_copy_of_the_latest_export` covers snapshots.
+
+**Cost.** Format version 10: one more kind of entry, and one more section at the end of the catalog's snapshot. A graph that was exported as a backup and written since needs `--force` to be swapped
+with an unrelated one that has taken no write. Bare data frames are checked only against the latest export, and not at all if it was made before `shoal upgrade`.
+
+**Review.** Not yet reviewed.
