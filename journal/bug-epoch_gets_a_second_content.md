@@ -1,5 +1,5 @@
 # A saved epoch got a second content after all disks went back to images
-**Status:** fixed for a result's `history` and for a saved `history.mark`; [open](bug-history_saved_as_text_gets_a_second_content.md) for the bare name of a history
+**Status:** fixed for a result's `history` and for a saved `history.mark`; [shown impossible](bug-history_saved_as_text_gets_a_second_content.md) for the bare name of a history
 
 **How it showed.** All disks were put back from images, and other writes followed. `snapshot(epoch, history=batch.history)` then gave another row than the batch had.
 
@@ -18,4 +18,4 @@ A mark from more than 1,024 leaders ago is checked by its name alone.
 
 **Review.** An independent review found that the original script no longer imitates an image, since servers now notice its copy. The repository's test does. It made `pickle` keep the
 mark, and put the mark into a loader's `state_dict()`: a loader that resumed after the images went back used to wait for the lost epoch, and fail. The test now covers both. Loading a state
-costs two more reads. The review did not accept that the bare name is impossible to protect, and [keeps that open](bug-history_saved_as_text_gets_a_second_content.md).
+costs two more reads. The review did not accept that the bare name is impossible to protect, which now has [a file of its own](bug-history_saved_as_text_gets_a_second_content.md).

@@ -12,7 +12,7 @@ It then stays with that graph, and never has the name confirmed.
 hands over a read's result or `UnknownNode`, connects to the string ids or is pickled (`Cluster::confirm_name`). One confirmation is enough. If the name is another graph's, every call raises `OtherHistory`.
 The client cannot move to the new graph, since its caller may already have used its `dim`.
 
-**Test.** `python/tests/regressions/test_names_and_histories.py::test_a_client_that_only_guessed_its_graph_has_the_name_confirmed`. Without the fix the client reads and writes the old graph.
+**Test.** `python/tests/regressions/test_names_and_histories.py::test_a_client_that_only_guessed_its_graph_has_the_name_confirmed`. Without the fix the client sends its write to the old graph.
 The script could not accept the fix, since it allowed an error only from `connect`. Its read now raises `OtherHistory`. The test plays the same steps, with more kinds of call, and also without the swap.
 
 **Cost.** Availability, with five servers or more: a client that connects while it can reach fewer than half of the catalog's members cannot read until it has reached half, even from a partition that has its
