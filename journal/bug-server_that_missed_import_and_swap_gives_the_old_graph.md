@@ -10,7 +10,8 @@ It then stays with that graph, and never has the name confirmed.
 
 **Fix.** Such a client knows that its graph is only a guess (`Proof::Guess`). It asks again, and accepts only a confirmed answer or that of half of the members, before it sends a gRPC call,
 hands over a read's result or `UnknownNode`, connects to the string ids or is pickled (`Cluster::confirm_name`). One confirmation is enough. If the name is another graph's, every call raises `OtherHistory`.
-The client cannot move to the new graph, since its caller may already have used its `dim`.
+The client cannot move to the new graph, since its caller may already have used its `dim`. Only `shoal export` goes on without a confirmation, and warns, since it must be able to
+rescue a graph whose catalog is lost for good.
 
 **Test.** `python/tests/regressions/test_names_and_histories.py::test_a_client_that_only_guessed_its_graph_has_the_name_confirmed`. Without the fix the client sends its write to the old graph.
 The script could not accept the fix, since it allowed an error only from `connect`. Its read now raises `OtherHistory`. The test plays the same steps, with more kinds of call, and also without the swap.

@@ -96,6 +96,12 @@ impl Client {
         self.cluster.confirm_name(self.deadline(call))
     }
 
+    /// Goes on with the graph that was found, although its name [could not be confirmed](Self::confirm_name).
+    /// It is for rescuing a graph whose catalog is lost for good.
+    pub fn accept_unconfirmed_name(&self) {
+        self.cluster.settle_name();
+    }
+
     /// The servers in the roster, when this client last heard.
     pub fn servers(&self) -> Vec<ServerId> {
         self.cluster.map.load().servers.keys().copied().collect()

@@ -91,7 +91,7 @@ impl Cluster {
             deadline,
         ) {
             Ok(found) if found.schema.graph == self.schema.graph => {
-                self.is_guess.store(false, Ordering::Relaxed);
+                self.settle_name();
                 Ok(())
             }
             Ok(_) => Err(Error::OtherHistory(format!(
@@ -104,6 +104,11 @@ impl Cluster {
             ))),
             Err(error) => Err(error),
         }
+    }
+
+    /// Asks no more which graph has the name.
+    pub fn settle_name(&self) {
+        self.is_guess.store(false, Ordering::Relaxed);
     }
 
     /// The fields that every read call has. The caller adds the pieces.

@@ -79,6 +79,12 @@ pub fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let client = Client::connect(&args.cluster.addresses, options)?;
+    // An export matters most when the catalog is lost, so it goes on with whatever graph is left.
+    if let Err(error) = client.confirm_name(&briefly()) {
+        anyhow::ensure!(matches!(error, Error::Unavailable { .. }), error);
+        eprintln!("warning: if the graph was swapped lately, this may export the old one: {error}");
+        client.accept_unconfirmed_name();
+    }
     let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
 
     let pin = Pin::take(&snapshot, &out.path);
