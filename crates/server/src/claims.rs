@@ -83,7 +83,7 @@ impl Server {
             return self.peers.note_claimant(from);
         }
         if charter.succeeds(own) {
-            return self.peers.leave_for(charter);
+            return self.peers.hear_of_restore(from, charter);
         }
         let layout = self.mirror.state().layout.clone();
         // A server that has run in this cluster, and now claims it for another, has the wrong folder.

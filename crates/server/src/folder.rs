@@ -256,13 +256,13 @@ impl DataFolder {
 }
 
 /// Durably replaces a file with a line of JSON and a line with its checksum.
-fn write_sealed(path: &Path, json: serde_json::Value) -> io::Result<()> {
+pub(crate) fn write_sealed(path: &Path, json: serde_json::Value) -> io::Result<()> {
     let json = json.to_string();
     replace_file(path, format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).as_bytes())
 }
 
 /// Reads what [`write_sealed`] wrote. It is `None` if the file is missing or damaged.
-fn read_sealed<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
+pub(crate) fn read_sealed<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     match fs::read(path) {
         Ok(contents) => Ok(unseal(&contents).and_then(|json| serde_json::from_str(json).ok())),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),

@@ -10,7 +10,7 @@ use shoal_replication::Folder;
 use tokio::task::JoinSet;
 
 use crate::catalog::steward::Steward;
-use crate::catalog::{Feeder, Member, Mirror, Peers, Proposer};
+use crate::catalog::{Feeder, Hold, Member, Mirror, Peers, Proposer};
 use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
 use crate::server::Server;
 use crate::serving::{Context, Serving};
@@ -45,7 +45,6 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     // Do this before listening, so that a folder of another cluster is refused with nothing
     // changed.
     joining::greet(&peers, &folder, &address, &config.cluster).await?;
-    let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
 
     let catalog = folder.catalog();
     let disk = tokio::select! {
@@ -56,17 +55,17 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         // The member reads the files itself, and waits if it cannot.
         tracing::warn!(%error, "cannot search the catalog's files for flipped bits");
     }
+    let hold = Hold::with_seal(once_disk_works(&catalog, || async { folder.seal() }).await?);
     let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
     let mut tasks = JoinSet::new();
-    let (server, feeder) =
-        Server::start(&config, address, folder, disk, peers, &founders, &mut tasks);
+    let (server, feeder) = Server::start(&config, address, folder, disk, peers, hold, &mut tasks);
     let feeding = tokio::spawn(feeder.run());
     let stop_feeding = feeding.abort_handle();
     tasks.spawn(listener::serve(listening, server.clone(), keys.clone()));
     tracing::info!(listen = config.listen, address = server.address, "listening");
 
     let life = async {
-        let me = server.join(&founders, &config.cluster).await?;
+        let me = server.join(&server.founders, &config.cluster).await?;
         let (data, mirror, proposer) =
             (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
         let context = Context { me, data: data.clone(), mirror, proposer, keys };
@@ -125,9 +124,10 @@ impl Server {
         folder: DataFolder,
         disk: Folder,
         peers: Peers,
-        founders: &[String],
+        hold: Hold,
         tasks: &mut JoinSet<()>,
     ) -> (Arc<Self>, Feeder) {
+        let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
         let seats: Vec<String> = founders.iter().take(SEATS).cloned().collect();
         // A cluster is founded once. Its identity or its roster shows that this has happened, whatever
         // has become of the catalog's files since.
@@ -136,7 +136,7 @@ impl Server {
         let first_members = if is_founded { Vec::new() } else { seats.clone() };
         let mut group = shoal_replication::Config::new(&address, first_members);
         group.snapshot_delay = restore::REACH.min(config.retention);
-        let (member, working) = Member::start(group, disk, config.retention, &peers);
+        let (member, working) = Member::start(group, disk, config.retention, &peers, hold);
         tasks.spawn(working);
 
         let mirror = Mirror::new(seats);
@@ -148,12 +148,11 @@ impl Server {
             own,
             contacts: contacts.clone(),
         };
-        let (founders, replace_after) = (founders.to_vec(), config.replace_after);
         let steward = Steward {
             member: member.clone(),
             peers: peers.clone(),
             founders: founders.clone(),
-            replace_after,
+            replace_after: config.replace_after,
         };
         tasks.spawn(steward.run());
 

@@ -14,7 +14,7 @@ import pytest
 import shoal
 from cluster import BIN, PATIENCE, eventually
 from hazards import IoErrors
-from restores import restore, write_nodes, written_nodes
+from restores import holders, restore, write_nodes, written_nodes
 
 FIRST = 5000
 # Longer than a restore's hold on a server lasts, and than the election that follows.
@@ -54,12 +54,12 @@ def is_paused(cluster, server):
     return "(stopped)" in Path(f"/proc/{cluster.processes[server].pid}/status").read_text()
 
 
-def pause_restore_at(cluster, errors, call, pattern):
+def pause_restore_at(cluster, errors, call, pattern, among=None):
     """Begins a restore. Returns its command, and the first server to be paused at such a call."""
     for server in cluster.all:
         errors.pause_at(server, call, pattern)
     command = begin_restore(cluster)
-    (paused,) = eventually(lambda: [it for it in cluster.all if is_paused(cluster, it)])
+    (paused,) = eventually(lambda: [it for it in among or cluster.all if is_paused(cluster, it)])
     errors.clear()
     return command, paused
 
@@ -128,6 +128,87 @@ def test_a_server_that_died_as_it_made_a_restore_follows_the_next_one(servers):
     later = write_nodes(cluster.connect(), [2 * FIRST])
     cluster.start(chosen)
     assert_all_are_there(cluster, epochs | later)
+
+
+def restore_in_doubt(cluster, errors, reached=None):
+    """Kills the chosen server just after it has made a restore, and returns its number."""
+    command, chosen = pause_restore_at(cluster, errors, "sync", "*/data-?", reached)
+    cluster.kill(chosen)
+    assert command.wait(2 * PATIENCE) != 0
+    return chosen
+
+
+def test_a_restart_does_not_end_the_wait_for_a_restore_in_doubt(servers):
+    cluster = servers(5)
+    errors = IoErrors(cluster)
+    graph = cluster.up().load().connect()
+    epochs, hasty = write_nodes(graph, [FIRST]), cluster.connect(timeout=LAPSE)
+    chosen = restore_in_doubt(cluster, errors)
+    others = set(cluster.all) - {chosen}
+    cluster.kill(*others)
+    cluster.start(*others)
+    with pytest.raises(shoal.Error):
+        write_nodes(hasty, [FIRST - 2])
+    cluster.start(chosen)
+    await_history(cluster, graph.history, is_new=True)
+    assert_all_are_there(cluster, epochs)
+
+
+@pytest.mark.parametrize(
+    ("count", "is_reported", "all_restart"),
+    [(3, False, False), (3, False, True), (5, False, False), (3, True, False)],
+)
+def test_a_restore_is_given_up_if_those_it_did_not_reach_have_taken_writes(
+    servers, count, is_reported, all_restart
+):
+    cluster = servers(count)
+    errors = IoErrors(cluster)
+    # One partition, on a majority of whose servers the writes can go on.
+    history = cluster.up().load(100, 100, 4, "--partitions", 1).connect().history
+    epochs = write_nodes(cluster.connect(), [FIRST])
+    (held,) = holders(cluster)
+    unreached = sorted(cluster.all, key=lambda it: it not in held)[: count // 2 + 1]
+    cluster.pause(*unreached)
+    reached = sorted(set(cluster.all) - set(unreached))
+    if is_reported:
+        restore(cluster, *unreached)
+        cluster.kill(chosen := reached[0])
+    else:
+        chosen = restore_in_doubt(cluster, errors, reached)
+    cluster.resume(*unreached)
+    epochs |= write_nodes(cluster.connect(), range(FIRST + 1, FIRST + 10))
+    if all_restart:
+        cluster.kill(*unreached)
+    cluster.start(chosen, *(unreached if all_restart else []))
+    await_history(cluster, history, is_new=False)
+    assert_all_are_there(cluster, epochs)
+
+
+def test_two_histories_that_have_both_taken_writes_are_both_kept(servers):
+    cluster = servers(5).up()
+    for name in "default", "second":
+        cluster.load(100, 100, 4, "--partitions", 1, "--graph", name)
+    restored = sorted(holders(cluster)[0] - holders(cluster, "second")[0])
+    old = sorted(set(cluster.all) - set(restored))
+
+    def connect(side, name):
+        return shoal.connect(cluster.addresses[side[0]], graph=name, timeout=PATIENCE)
+
+    cluster.pause(*old)
+    restore(cluster, *old)
+    write_nodes(connect(restored, "default"), [FIRST])
+    cluster.pause(*restored)
+    cluster.resume(*old)
+    write_nodes(connect(old, "second"), [FIRST])
+    cluster.resume(*restored)
+    eventually(lambda: all("does not follow the restore" in cluster.log(it) for it in old))
+    assert connect(restored, "default").features([FIRST]).x.all()
+    assert connect(old, "second").features([FIRST]).x.all()
+
+    # The operator chooses the old history.
+    cluster.kill(*restored)
+    cluster.wipe(*restored)
+    assert written_nodes(cluster.up(*restored), FIRST, "second") == {FIRST}
 
 
 def test_two_restores_at_once(servers):

@@ -3,7 +3,8 @@
 //! While the restore only looks, the hold is a *lease*. That ends by itself unless it is renewed, in case
 //! the server that runs the restore has died. Just before the restore is made, the hold is *sealed*, and
 //! then no time ends it. The server that makes the restore may be away for long and come back with it
-//! made, and whatever the old group had acknowledged meanwhile would be lost.
+//! made, and whatever the old group had acknowledged meanwhile would be lost. For the same reason
+//! the server keeps a seal in its folder, and starts with it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -33,6 +34,11 @@ impl Holders {
 impl Hold {
     /// How long a lease lasts.
     pub const LEASE: Duration = Duration::from_secs(5);
+
+    /// A hold with the seal that the server's previous process left, if any.
+    pub fn with_seal(seal: Option<(u64, String)>) -> Self {
+        Self(Arc::new(Mutex::new(Holders { lease: None, seal })))
+    }
 
     /// Begins a lease. It fails if another restore has one. A seal is no obstacle, so that the cluster
     /// can be restored without a server that was lost as it made a restore.
@@ -70,10 +76,14 @@ impl Hold {
         self.0.lock().seal.clone()
     }
 
+    /// Ends a restore's lease, but not its seal.
+    pub fn end_lease(&self, restore: u64) {
+        self.0.lock().lease.take_if(|(holder, _)| *holder == restore);
+    }
+
     pub fn release(&self, restore: u64) {
-        let mut holders = self.0.lock();
-        holders.lease.take_if(|(holder, _)| *holder == restore);
-        holders.seal.take_if(|(holder, _)| *holder == restore);
+        self.end_lease(restore);
+        self.0.lock().seal.take_if(|(holder, _)| *holder == restore);
     }
 
     /// Fails while the member is held.

@@ -55,10 +55,11 @@ impl Member {
         disk: Folder,
         retention: Duration,
         peers: &Peers,
+        hold: Hold,
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let recent = Recent::default();
         let (machine, state) = Machine::new(recent.clone());
-        let (round, diverged, hold) = Default::default();
+        let (round, diverged) = Default::default();
         let fence = Fence { peers: peers.apart(), state, round, diverged, hold };
         let group = Group::start(config, disk, fence.clone(), machine);
         let (committer, committing) = Committer::new(group.clone(), retention);

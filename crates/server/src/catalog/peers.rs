@@ -40,9 +40,11 @@ pub(crate) struct Peers {
     /// The format version that the cluster is known to use, or zero.
     version_in_use: Arc<AtomicU8>,
     charter: Arc<OnceLock<ClusterIdentity>>,
-    /// A restore may give the cluster a new identity. This is set to it when a server that has the new
-    /// one answers this server's greeting.
+    /// The cluster that this server must leave its own for.
     successor: watch::Sender<Option<ClusterIdentity>>,
+    /// A restore gives the cluster a new identity. This is set when a server that has the new one
+    /// answers a greeting or claims this server, to the address of that server and its identity.
+    news: watch::Sender<Option<(String, ClusterIdentity)>>,
     /// Servers of this cluster that have claimed this one. With an empty folder, it may know no others.
     claimants: Arc<Mutex<BTreeSet<String>>>,
     channels: Arc<Mutex<HashMap<String, Channel>>>,
@@ -59,13 +61,15 @@ pub(crate) struct Unanswered {
     /// Whether the call was refused because the two servers differ in their cluster or their format
     /// versions.
     is_refusal: bool,
+    /// Whether the request could not be decoded, as by a release that lacks it.
+    pub is_not_understood: bool,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer, own: &str, name: String) -> Self {
-        let (version_in_use, charter, successor, claimants, channels) = Default::default();
+        let (version_in_use, charter, successor, news, claimants, channels) = Default::default();
         let own = own.into();
-        Self { dialer, own, name, version_in_use, charter, successor, claimants, channels }
+        Self { dialer, own, name, version_in_use, charter, successor, news, claimants, channels }
     }
 
     /// A copy that uses separate connections to the same peers.
@@ -128,9 +132,24 @@ impl Peers {
         if let (Some(theirs), Some(own)) = (&greeting.charter, self.charter())
             && theirs.succeeds(own)
         {
-            self.leave_for(theirs.clone());
+            self.hear_of_restore(address.to_owned(), theirs.clone());
         }
         Some(greeting)
+    }
+
+    /// Notes that the server at `address` is in a cluster that was restored from this one.
+    pub fn hear_of_restore(&self, address: String, restored: ClusterIdentity) {
+        self.news.send_replace(Some((address, restored)));
+    }
+
+    /// Waits for what [`Peers::hear_of_restore`] notes, and takes it.
+    pub async fn news_of_a_restore(&self) -> (String, ClusterIdentity) {
+        loop {
+            drop(self.news.subscribe().wait_for(Option::is_some).await);
+            if let Some(news) = self.news.send_replace(None) {
+                return news;
+            }
+        }
     }
 
     /// Has this server leave its cluster for another: see [`Peers::successor`].
@@ -154,6 +173,16 @@ impl Peers {
         request: &Request,
     ) -> Result<T, Unanswered> {
         self.ask_within(Bytes::new(), address, request).await
+    }
+
+    /// As [`Peers::ask`], but the other server may be of another cluster, or of another history.
+    pub async fn ask_anyone<T: DeserializeOwned>(
+        &self,
+        address: &str,
+        request: &Request,
+    ) -> Result<T, Unanswered> {
+        let envelope = Envelope { cluster: None, ..self.seal(wire::encode(request)) };
+        self.call(address, envelope, true).await
     }
 
     /// As [`Peers::ask`], but the other server refuses if it follows another history than `past`, which
@@ -185,6 +214,7 @@ impl Peers {
                 cause: status.message().to_owned(),
                 maybe_sent,
                 is_refusal: status.code() == tonic::Code::FailedPrecondition,
+                is_not_understood: status.code() == tonic::Code::DataLoss,
             }
         })
     }

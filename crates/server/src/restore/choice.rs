@@ -19,6 +19,7 @@ use shoal_protocol::proto::RestoredGraph;
 use shoal_replication::{LogIndex, SavedLog};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
+use super::terms::Epochs;
 use crate::catalog::wire;
 use crate::replicas::{Inventory, PartName, last_shared_epoch};
 
@@ -121,6 +122,9 @@ pub(super) struct Choice {
     pub graphs: Vec<GraphOutcome>,
     /// The graphs that some server has replicas of, and that the log does not know.
     pub unknown_graphs: BTreeSet<GraphId>,
+    /// The epochs at the end of the old log, and those from which the graphs go on.
+    pub weighed: Epochs,
+    pub kept: Epochs,
 }
 
 impl Choice {
@@ -151,7 +155,8 @@ impl Choice {
         graphs.sort_by_key(|graph| graph.name != "default");
         let held = found.stocks.iter().filter(|it| !it.checkpoints.is_empty()).map(|it| it.graph);
         let unknown_graphs = held.filter(|id| !states.graphs.contains_key(id)).collect();
-        Ok(Self { log, entries: sequel.entries, graphs, unknown_graphs })
+        let (weighed, kept) = (Epochs::of(&logged), Epochs::of(&states));
+        Ok(Self { log, entries: sequel.entries, graphs, unknown_graphs, weighed, kept })
     }
 }
 

@@ -19,6 +19,7 @@ use super::change::remove;
 use super::choice::{Choice, Findings, GraphOutcome, Replay, Stock};
 use super::conduct::READING;
 use super::survey::PAGE_PARTS;
+use super::terms::Terms;
 use super::{INTERRUPTED, Step};
 use crate::catalog::Hold;
 use crate::folder::{ClusterIdentity, Former, Pending};
@@ -85,7 +86,7 @@ impl Server {
         let found = Findings { answering, stocks, is_running };
         let choose = move || Choice::make(log, &found, cluster);
         let choice = spawn_blocking(choose).await.map_err(|panic| panic.to_string())??;
-        let Choice { log, entries, graphs, unknown_graphs } = choice;
+        let Choice { log, entries, graphs, unknown_graphs, weighed, kept } = choice;
         let Some(restore) = brief.restore else {
             return Ok(Decision { graphs, unknown_graphs, made: Made::No });
         };
@@ -97,6 +98,9 @@ impl Server {
         }
         let next = self.folder.next_catalog();
         let disk = remove(&next).and_then(|()| Folder::open(&next)).map_err(cannot_write)?;
+        let terms =
+            Terms { restore: cluster, log_end: log.end(), weighed, kept, is_reported: false };
+        terms.save(&next).map_err(cannot_write)?;
         log.refound(disk, &self.address, entries).await.map_err(cannot_write)?;
         let seals = brief.servers.iter().map(async |(address, _)| {
             let seal = Step::Seal(restore, self.address.clone());

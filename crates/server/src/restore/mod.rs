@@ -6,7 +6,8 @@
 //! makes itself the only member of a new Raft group, under a new cluster identity, so that no server of
 //! the old history can talk to it (`decide`). The others are told of the new identity, or learn of it
 //! when they *greet* a peer, which means asking it which cluster it belongs to. They give up their own
-//! copies of the catalog, and join. The leader then adds members again.
+//! copies of the catalog, and join. The leader then adds members again. But servers that the restore did
+//! not reach may have gone on taking writes, and then they do not follow it (`succession`).
 //!
 //! A server changes history by noting in its folder what has to be done, and then starting again as a
 //! new process. Nothing of the old history stays in memory, and a crash on the way does no harm. The new
@@ -17,7 +18,9 @@ mod change;
 mod choice;
 mod conduct;
 mod decide;
+mod succession;
 mod survey;
+mod terms;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -26,11 +29,13 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use shoal_catalog::ClusterId;
 use shoal_types::GraphId;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::change::complete;
 use self::decide::Brief;
+use self::terms::Epochs;
 use crate::StartError;
 use crate::catalog::wire::{self, Request};
 use crate::folder::{ClusterIdentity, Former, Pending, once_disk_works};
@@ -46,6 +51,7 @@ const FAREWELL: Duration = Duration::from_millis(200);
 
 /// How often a server whose hold is sealed asks whether the restore has failed.
 const SEAL_POLL: Duration = Duration::from_secs(1);
+const ANOTHER_CATALOG: &str = "its cluster goes on from another catalog";
 const INTERRUPTED: &str = "the restore was interrupted; try again";
 
 /// What one server asks of another during a restore. A restore is named by a random number, which
@@ -74,6 +80,11 @@ pub(crate) enum Step {
     IsUnmade,
     /// Says that the restore is made, and gives the cluster's new identity. The answer is `()`.
     Follow(u64, ClusterIdentity),
+    /// The answer is a [`Stance`](succession::Stance).
+    Stance,
+    /// Says that this cluster has rejected the restore, whose graphs went on from these epochs. The
+    /// answer is `()`.
+    GiveUp(ClusterId, Epochs, ClusterIdentity),
 }
 
 impl Server {
@@ -88,9 +99,9 @@ impl Server {
         match step {
             Step::Hold(restore) => done_if(hold.take(restore), "another restore is under way"),
             Step::Renew(restore) => done_if(hold.renew(restore), INTERRUPTED),
-            Step::Seal(restore, maker) => done_if(hold.seal(restore, maker), INTERRUPTED),
+            Step::Seal(restore, maker) => wire::encode(&self.seal(restore, maker)),
             Step::Release(restore) => {
-                hold.release(restore);
+                self.release(restore);
                 wire::encode(&done)
             }
             Step::Account => wire::encode(&self.account().await),
@@ -102,10 +113,33 @@ impl Server {
                     Some(own) if charter.succeeds(own) => self.peers.leave_for(charter),
                     Some(_) => {}
                     // A server with an empty folder has no history to leave.
-                    None => hold.release(restore),
+                    None => self.release(restore),
                 }
                 wire::encode(&done)
             }
+            Step::Stance => wire::encode(&self.stance().map_err(|error| error.to_string())),
+            Step::GiveUp(restore, kept, old) => {
+                let given_up = self.give_up(restore, kept, old).await;
+                wire::encode(&given_up.map_err(|error| error.to_string()))
+            }
+        }
+    }
+
+    /// Seals this server's hold, so that no restart ends it either.
+    fn seal(&self, restore: u64, maker: String) -> Result<(), String> {
+        if !self.member.hold().seal(restore, maker.clone()) {
+            return Err(INTERRUPTED.to_owned());
+        }
+        let saved = self.folder.save_seal(Some((restore, maker)));
+        saved.map_err(|error| format!("it cannot write to its folder: {error}"))
+    }
+
+    fn release(&self, restore: u64) {
+        let hold = self.member.hold();
+        hold.release(restore);
+        // A seal that is left in the folder is found to be void after the next start.
+        if hold.sealed_by().is_none() {
+            self.folder.save_seal(None).ok();
         }
     }
 
@@ -134,7 +168,7 @@ impl Server {
             // A restore that goes well is over before its seal is seen twice.
             if let Some((restore, maker)) = seal.as_ref().filter(|_| seal == last) {
                 match self.ask_step(maker, Step::IsUnmade, SEAL_POLL).await {
-                    Ok(Ok(true)) => self.member.hold().release(*restore),
+                    Ok(Ok(true)) => self.release(*restore),
                     _ => tracing::warn!(
                         "waiting to learn whether {maker} has made a restore: start that server, or \
                          if it is lost, run `shoal restore` again"
@@ -151,11 +185,16 @@ impl Server {
         let (charter, reason) = tokio::select! {
             biased;
             () = self.restoring.notified() => {
-                timeout(FOLLOWING, self.peers.successor()).await.ok();
+                let is_told = timeout(FOLLOWING, self.peers.successor()).await.is_ok();
                 sleep(FAREWELL).await;
+                // Without this note the restore counts as in doubt, which is the safe side.
+                if is_told {
+                    self.folder.note_reported().ok();
+                }
                 return StartError::Restart("a new history begins from its copy of the catalog");
             }
-            charter = self.peers.successor() => (Some(charter), "its cluster goes on from another catalog"),
+            charter = self.peers.successor() => (Some(charter), ANOTHER_CATALOG),
+            charter = self.accepted_restore() => (Some(charter), ANOTHER_CATALOG),
             () = self.member.divergence() => {
                 (self.peers.charter().cloned(), "the other members have lost entries that it holds")
             }

@@ -1,0 +1,287 @@
+//! Decides whether a server follows a restore that it learns of from a greeting.
+//!
+//! A restore goes ahead without the servers that do not answer. If those are a majority of the members,
+//! they can go on acknowledging writes, and following the restore would lose them. So the server first
+//! asks all the others where they stand, and *rejects* the restore in two cases:
+//!
+//! - The restore ended in doubt, and some log that it has not sealed goes further than the one it chose.
+//! - The old catalog works, and has writes that the restore did not weigh.
+//!
+//! Otherwise all that is lost is what `shoal restore` has reported: the later epochs of a catalog that
+//! had stopped. A rejection is durable, and the other servers adopt it.
+//!
+//! A rejected restore that has taken no write is *given up*: its servers set their files aside and
+//! return to the old cluster. If it has taken writes, neither side can do without its own. Both keep
+//! what they hold and say so in their logs, and the operator chooses.
+
+use std::io;
+use std::time::Duration;
+
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use shoal_catalog::ClusterId;
+use tokio::task::spawn_blocking;
+use tokio::time::{sleep, timeout};
+
+use super::Step;
+use super::choice::Replay;
+use super::conduct::READING;
+use super::terms::{Epochs, Rejection, Terms};
+use crate::catalog::wire::Request;
+use crate::folder::ClusterIdentity;
+use crate::server::Server;
+
+/// How long another server has to answer.
+const PATIENCE: Duration = Duration::from_secs(1);
+/// The pause before a restore that was not followed is looked at again. It grows with the cluster, since
+/// every server asks every other.
+const PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
+
+/// Where one server stands. It tells this to servers of any history.
+#[derive(Default, Serialize, Deserialize)]
+pub(super) struct Stance {
+    cluster: Option<ClusterId>,
+    terms: Vec<Terms>,
+    rejection: Option<Rejection>,
+    /// The end of its log, unless its hold is sealed. A leader that is held still adds entries to its
+    /// own log, which can never be committed.
+    log_end: Option<(u64, u64)>,
+    /// The epochs of its catalog, if that has a majority.
+    working: Option<Epochs>,
+    /// Whether its catalog has one member and several servers. It then takes no writes.
+    is_alone: bool,
+}
+
+/// The stances of the servers that answer, on a restore of the cluster `old`.
+struct Poll {
+    old: ClusterId,
+    restore: ClusterId,
+    stances: Vec<(String, Stance)>,
+}
+
+#[derive(Debug, PartialEq)]
+enum Ruling {
+    Follow,
+    Reject,
+    /// The old catalog works, and no server that answers can say what the restore has weighed.
+    Wait,
+}
+
+impl Poll {
+    fn within(&self, cluster: ClusterId) -> impl Iterator<Item = &(String, Stance)> {
+        self.stances.iter().filter(move |(_, stance)| stance.cluster == Some(cluster))
+    }
+
+    fn terms(&self) -> Option<&Terms> {
+        let all = self.stances.iter().flat_map(|(_, stance)| &stance.terms);
+        all.filter(|it| it.restore == self.restore).max_by_key(|it| it.is_reported)
+    }
+
+    fn rejections(&self) -> impl Iterator<Item = Rejection> {
+        let all = self.stances.iter().filter_map(|(_, stance)| stance.rejection);
+        all.filter(|it| it.restore == self.restore)
+    }
+
+    fn ruling(&self) -> Ruling {
+        let old = || self.within(self.old).map(|(_, stance)| stance);
+        let mut working = old().filter(|it| !it.is_alone).filter_map(|it| it.working.as_ref());
+        let goes_further = |terms: &Terms| old().any(|it| it.log_end > Some(terms.log_end));
+        match self.terms() {
+            _ if self.rejections().next().is_some() => Ruling::Reject,
+            Some(terms) if !terms.is_reported && goes_further(terms) => Ruling::Reject,
+            Some(terms) if working.any(|it| it.exceed(&terms.weighed)) => Ruling::Reject,
+            None if working.next().is_some() => Ruling::Wait,
+            _ => Ruling::Follow,
+        }
+    }
+
+    /// The epochs from which the restored graphs went on, if they are known to have taken no write.
+    fn unused_since(&self) -> Option<&Epochs> {
+        let kept = &self.terms()?.kept;
+        let restored = self.within(self.restore).filter_map(|(_, it)| it.working.as_ref());
+        let are_used = Vec::from_iter(restored.map(|epochs| epochs.exceed(kept)));
+        let is_known = !are_used.is_empty() || self.rejections().any(|it| it.is_given_up);
+        (is_known && !are_used.contains(&true)).then_some(kept)
+    }
+}
+
+impl Server {
+    pub(super) fn stance(&self) -> io::Result<Stance> {
+        let is_sealed = self.member.hold().sealed_by().is_some();
+        let members = self.mirror.seats().borrow().members.len();
+        Ok(Stance {
+            cluster: self.peers.charter().map(|charter| charter.cluster),
+            terms: self.folder.terms()?,
+            rejection: self.folder.rejection()?,
+            log_end: self.log_end().filter(|_| !is_sealed),
+            working: self.proposer.has_majority().then(|| self.mirrored_epochs()),
+            is_alone: members == 1 && self.mirror.map().servers.len() > 1,
+        })
+    }
+
+    fn mirrored_epochs(&self) -> Epochs {
+        let graphs = self.mirror.graphs().into_iter();
+        Epochs(graphs.map(|(_, id, graph)| (id, graph.state().newest())).collect())
+    }
+
+    /// Weighs each restore that this server hears of, and returns the first that it is to follow.
+    pub(super) async fn accepted_restore(&self) -> ClusterIdentity {
+        loop {
+            let (source, restored) = self.peers.news_of_a_restore().await;
+            match self.weigh(source, restored.cluster).await {
+                Ok(true) => return restored,
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(%error, "cannot decide yet whether to follow a restore")
+                }
+            }
+            self.member.hold().end_lease(restored.cluster.0);
+            sleep(PAUSE_PER_SERVER * self.everyone().len() as u32).await;
+        }
+    }
+
+    /// Whether to follow the restore that the server at `source` is in.
+    async fn weigh(&self, source: String, restore: ClusterId) -> io::Result<bool> {
+        let Some(own) = self.peers.charter() else { return Ok(false) };
+        let hold = self.member.hold();
+        let has_rejected = self.folder.rejection()?.is_some_and(|it| it.restore == restore);
+        // Members that come back together must not set the old catalog going while they ask.
+        if !has_rejected && !self.proposer.has_majority() {
+            hold.take(restore.0);
+        }
+        let mut poll = Poll { old: own.cluster, restore, stances: self.stances(&source).await };
+        // The source may be the only server that knows the terms.
+        if poll.stances.iter().all(|(address, _)| *address != source) {
+            return Ok(false);
+        }
+        if poll.ruling() == Ruling::Follow && !has_rejected {
+            // What this server says of itself holds only once its log has been read and cannot grow.
+            hold.take(restore.0);
+            self.own_log().await.map_err(io::Error::other)?;
+        }
+        poll.stances.push((self.address.clone(), self.stance()?));
+        match poll.ruling() {
+            Ruling::Follow => {
+                poll.terms().map_or(Ok(()), |terms| terms.save(self.folder.path()))?;
+                return Ok(true);
+            }
+            Ruling::Wait => return Ok(false),
+            Ruling::Reject if has_rejected => {}
+            Ruling::Reject => self.folder.reject(Rejection { restore, is_given_up: false })?,
+        }
+        self.release(restore.0);
+        self.object(own, &poll).await;
+        Ok(false)
+    }
+
+    async fn stances(&self, source: &str) -> Vec<(String, Stance)> {
+        let mut others = self.everyone();
+        others.insert(source.to_owned());
+        others.remove(&self.address);
+        let ask = async |address: String| {
+            let request = Request::Restore(Step::Stance);
+            let answer = self.peers.ask_anyone::<Result<Stance, String>>(&address, &request);
+            match timeout(PATIENCE, answer).await.ok()? {
+                Ok(stance) => Some((address, stance.ok()?)),
+                Err(error) => error.is_not_understood.then(|| (address, Stance::default())),
+            }
+        };
+        join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect()
+    }
+
+    /// Has the servers of a rejected restore give it up, or tells the operator that they cannot.
+    async fn object(&self, own: &ClusterIdentity, poll: &Poll) {
+        let restored = Vec::from_iter(poll.within(poll.restore).map(|(address, _)| &**address));
+        let Some(kept) = poll.unused_since() else {
+            if !restored.is_empty() {
+                tracing::error!(
+                    "this server does not follow the restore on {}, which lacks writes of its own \
+                     history; if this message lasts, both histories have taken writes: keep the \
+                     folders of both, and see \"Servers that a restore did not reach\" in \
+                     docs/restoring.md",
+                    restored.join(", ")
+                );
+            }
+            return;
+        };
+        let request = Request::Restore(Step::GiveUp(poll.restore, kept.clone(), own.clone()));
+        let tell = |address| self.peers.ask_anyone::<Result<(), String>>(address, &request);
+        timeout(READING, join_all(restored.into_iter().map(tell))).await.ok();
+    }
+
+    /// Returns to the cluster `old`, if this server is in the history that `restore` began and that has
+    /// not gone beyond the epochs `kept`.
+    pub(super) async fn give_up(
+        &self,
+        restore: ClusterId,
+        kept: Epochs,
+        old: ClusterIdentity,
+    ) -> io::Result<()> {
+        let is_meant = |own: &ClusterIdentity| own.cluster == restore && own.succeeds(&old);
+        let hold = self.member.hold();
+        if !self.peers.charter().is_some_and(is_meant) || !hold.take(restore.0) {
+            return Ok(());
+        }
+        let log = self.own_log().await.map_err(io::Error::other)?;
+        let replay = move || log.map(|mut log| Replay::of(&mut log)).transpose();
+        let replay = spawn_blocking(replay).await?.map_err(io::Error::other)?;
+        let epochs = replay.map_or_else(|| self.mirrored_epochs(), |it| Epochs::of(&it.states()));
+        if epochs.exceed(&kept) || !hold.renew(restore.0) {
+            hold.end_lease(restore.0);
+            return Ok(());
+        }
+        self.folder.reject(Rejection { restore, is_given_up: true })?;
+        tracing::warn!(
+            "the restore is given up, since servers that it did not reach have gone on in the old \
+             history; if the cluster still needs a restore, run `shoal restore` again"
+        );
+        self.peers.leave_for(old);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use shoal_types::{Epoch, GraphId};
+
+    use super::*;
+
+    const OLD: ClusterId = ClusterId(1);
+    const RESTORE: ClusterId = ClusterId(2);
+
+    fn at(epoch: u64) -> Epochs {
+        Epochs([(GraphId(7), Epoch(epoch))].into())
+    }
+
+    /// The server that restored a log which ended at entry 50 and epoch 10.
+    fn maker(is_reported: bool, working: Option<Epochs>) -> Stance {
+        let (log_end, weighed, kept) = ((1, 50), at(10), at(10));
+        let terms = vec![Terms { restore: RESTORE, log_end, weighed, kept, is_reported }];
+        Stance { cluster: Some(RESTORE), terms, working, ..Stance::default() }
+    }
+
+    fn unreached(entries: u64, working: Option<Epochs>) -> Stance {
+        Stance { cluster: Some(OLD), log_end: Some((1, entries)), working, ..Stance::default() }
+    }
+
+    fn poll<const N: usize>(stances: [Stance; N]) -> Poll {
+        Poll { old: OLD, restore: RESTORE, stances: stances.map(|it| (String::new(), it)).into() }
+    }
+
+    #[test]
+    fn a_longer_log_is_given_up_only_for_a_reported_restore_and_by_a_catalog_that_has_stopped() {
+        let ruling = |is_reported, old| poll([maker(is_reported, None), old]).ruling();
+        assert_eq!(ruling(false, unreached(50, None)), Ruling::Follow);
+        assert_eq!(ruling(false, unreached(51, None)), Ruling::Reject);
+        assert_eq!(ruling(true, unreached(60, None)), Ruling::Follow);
+        assert_eq!(ruling(true, unreached(60, Some(at(10)))), Ruling::Follow);
+        assert_eq!(ruling(true, unreached(60, Some(at(11)))), Ruling::Reject);
+        assert_eq!(poll([unreached(60, Some(at(10)))]).ruling(), Ruling::Wait);
+    }
+
+    #[test]
+    fn a_restore_is_given_up_only_if_it_is_known_to_have_taken_no_write() {
+        let is_unused = |working| poll([maker(false, working)]).unused_since().is_some();
+        assert_eq!([Some(at(10)), Some(at(11)), None].map(is_unused), [true, false, false]);
+    }
+}

@@ -1,0 +1,101 @@
+//! What a data folder remembers of restores: their terms, a seal, and a restore that was turned down.
+//!
+//! Each is a small file of its own, which earlier releases ignore. Those in `catalog/` belong to one Raft
+//! group, and go with it when the server changes history.
+
+use std::collections::BTreeMap;
+use std::path::Path;
+use std::{fs, io};
+
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+use shoal_catalog::{ClusterId, States};
+use shoal_types::{Epoch, GraphId};
+
+use crate::folder::{DataFolder, read_sealed, write_sealed};
+
+const TERMS: &str = "restore";
+const SEAL: &str = "seal";
+const REJECTION: &str = "rejected";
+
+/// The newest epoch of each graph.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Epochs(pub(super) BTreeMap<GraphId, Epoch>);
+
+impl Epochs {
+    pub(super) fn of(states: &States) -> Self {
+        Self(states.graphs.iter().map(|(&id, state)| (id, state.newest())).collect())
+    }
+
+    /// Whether there is a write or an import here that the other lacks.
+    pub(super) fn exceed(&self, other: &Self) -> bool {
+        self.0.iter().any(|(id, &epoch)| epoch > other.0.get(id).copied().unwrap_or(Epoch(0)))
+    }
+}
+
+/// What a restore took into account, and what it kept.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Terms {
+    /// The identity that it gave the cluster.
+    pub restore: ClusterId,
+    /// The term and index at which the chosen log ended.
+    pub log_end: (u64, u64),
+    /// The epochs at the end of that log.
+    pub weighed: Epochs,
+    /// The epochs from which the graphs go on.
+    pub kept: Epochs,
+    /// Whether `shoal restore` got as far as to report it. Otherwise it ended in doubt.
+    pub is_reported: bool,
+}
+
+impl Terms {
+    /// Saves them in the folder of a new Raft group, or in a data folder.
+    pub(super) fn save(&self, dir: &Path) -> io::Result<()> {
+        write_sealed(&dir.join(TERMS), json!(self))
+    }
+}
+
+/// A restore that this server will never follow.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(super) struct Rejection {
+    pub restore: ClusterId,
+    /// Whether the server had followed or made it, and then found that it had taken no write.
+    pub is_given_up: bool,
+}
+
+impl DataFolder {
+    /// The terms of the latest restores that this server has made or followed.
+    pub(super) fn terms(&self) -> io::Result<Vec<Terms>> {
+        let read = |dir: &Path| read_sealed(&dir.join(TERMS)).transpose();
+        [self.path(), &self.catalog()].into_iter().filter_map(read).collect()
+    }
+
+    /// Notes that the restore which this server has just made has been reported to the operator.
+    pub(super) fn note_reported(&self) -> io::Result<()> {
+        let next = self.next_catalog();
+        let terms = read_sealed::<Terms>(&next.join(TERMS))?;
+        terms.map_or(Ok(()), |terms| Terms { is_reported: true, ..terms }.save(&next))
+    }
+
+    pub(super) fn rejection(&self) -> io::Result<Option<Rejection>> {
+        read_sealed(&self.path().join(REJECTION))
+    }
+
+    pub(super) fn reject(&self, rejection: Rejection) -> io::Result<()> {
+        write_sealed(&self.path().join(REJECTION), json!(rejection))
+    }
+
+    /// The restore that has sealed this server's hold, and the address of the server that makes it.
+    pub fn seal(&self) -> io::Result<Option<(u64, String)>> {
+        read_sealed(&self.catalog().join(SEAL))
+    }
+
+    pub(super) fn save_seal(&self, seal: Option<(u64, String)>) -> io::Result<()> {
+        let path = self.catalog().join(SEAL);
+        match seal {
+            Some(seal) => write_sealed(&path, json!(seal)),
+            None if fs::exists(&path)? => fs::remove_file(path),
+            None => Ok(()),
+        }
+    }
+}
