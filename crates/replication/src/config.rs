@@ -11,6 +11,8 @@ pub struct Config {
     /// The addresses of the group's first members (its *founders*), which must be the same set on each
     /// of them. A server that is not among them waits until it is added.
     pub founders: Vec<String>,
+    /// Other servers that may be members. They are asked if this member's files are too damaged to say.
+    pub peers: Vec<String>,
     /// A snapshot is taken, and most of the log before it dropped, after this many entries.
     pub snapshot_every_entries: u64,
     /// A snapshot replaces the log only this long after it was taken. So the commands of at least that
@@ -26,6 +28,7 @@ impl Config {
         Self {
             address: address.into(),
             founders,
+            peers: Vec::new(),
             snapshot_every_entries: 4096,
             snapshot_delay: Duration::ZERO,
             seed: rand::random(),

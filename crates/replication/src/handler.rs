@@ -14,7 +14,7 @@ use crate::network::Peers;
 use crate::token::Token;
 use crate::types::{Snapshot, Types};
 use crate::wire::{Admission, Call, Envelope, Reply, Request, Response, SnapshotPiece};
-use crate::{founding, handover, lifecycle};
+use crate::{founding, handover, lifecycle, salvage};
 
 const MAX_SNAPSHOT_BYTES: usize = 16 << 30;
 
@@ -32,6 +32,7 @@ pub async fn answer(member: &Arc<Member>, request: Request) -> Result<Response, 
         }
         Request::Admit(admission) => join(member, admission).await,
         Request::Raft { envelope, call } => serve(member, envelope, call).await,
+        Request::Lend { file, offset } => salvage::lend(member, file, offset).await,
     }
 }
 

@@ -14,6 +14,7 @@
 //! | `rejoin`, [`quorum`], [`token`] | make a starting member ask the others what it may have forgotten |
 //! | `seats`, `handover` | add and remove members, and pass on the lead before a planned stop |
 //! | `rival` | repeats an election at once if its winner is deposed in vain |
+//! | `salvage` | completes a member's damaged files from those of the others |
 //! | `restore` | goes on after a majority of the disks has been lost |
 //! | `network`, `handler`, `wire` | send Raft's messages, answer them, and encode them |
 //! | `member`, `report` | the state that those modules share, and the status that the user sees |
@@ -44,6 +45,7 @@ mod rejoin;
 mod report;
 mod restore;
 mod rival;
+mod salvage;
 mod seats;
 mod status;
 mod store;

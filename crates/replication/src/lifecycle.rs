@@ -20,7 +20,7 @@ use crate::timing::{
 };
 use crate::types::{MemberId, Metrics};
 use crate::wire::{Admission, Response};
-use crate::{Waiting, founding, rejoin, rival, seats};
+use crate::{Waiting, founding, rejoin, rival, salvage, seats};
 
 /// Runs until `stop` completes.
 pub async fn run(
@@ -74,7 +74,11 @@ async fn live(member: &Arc<Member>, mut admissions: mpsc::Receiver<AdmissionRequ
 
 async fn take_part(member: &Arc<Member>) -> std::convert::Infallible {
     if member.store.contents().charter().is_none() {
-        founding::found(member).await;
+        tokio::select! {
+            biased;
+            () = founding::found(member) => {}
+            () = salvage::salvage(member) => {}
+        }
     }
     loop {
         if member.memory.lock().required_log.is_none() {

@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::MAX_MESSAGE_BYTES;
+use crate::store::File;
 use crate::token::Token;
 use crate::types::{
     Charter, GroupId, LogId, MemberId, SnapshotMeta, StoredMembership, Types, Vote,
@@ -30,6 +31,8 @@ pub enum Request {
     Admit(Admission),
     /// Raft's own traffic.
     Raft { envelope: Envelope, call: Call },
+    /// Asks for a piece of a file as it is on the disk. Earlier releases decline.
+    Lend { file: File, offset: usize },
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -85,6 +88,8 @@ pub enum Response {
     Raft { token: Token, reply: Reply },
     /// The request was refused, for this reason.
     Declined(String),
+    /// A piece of a file, and the checksum of the whole file.
+    Piece { bytes: Bytes, checksum: u64 },
 }
 
 /// A member's vote, log and membership, as it tells them to a starting member.

@@ -136,6 +136,7 @@ impl Server {
         let first_members = if is_founded { Vec::new() } else { seats.clone() };
         let mut group = shoal_replication::Config::new(&address, first_members);
         group.snapshot_delay = restore::REACH.min(config.retention);
+        group.peers = [&seats[..], &roster].concat();
         let (member, working) = Member::start(group, disk, config.retention, &peers, hold);
         tasks.spawn(working);
 

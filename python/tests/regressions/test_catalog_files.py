@@ -1,5 +1,6 @@
 """Damaged or outdated files of the catalog lose no write in silence, and are never overwritten."""
 
+import itertools
 import shutil
 from uuid import uuid4
 
@@ -9,6 +10,7 @@ import pytest
 import shoal
 from cluster import eventually, run
 from hazards import flip_bit
+from restores import restore
 
 NODES = range(5000, 5020)
 
@@ -60,10 +62,40 @@ def test_a_ruined_last_write_of_the_only_log_begins_a_new_history(servers):
     assert cluster.up().connect().write(ids=[1], x=row(2)).history != ack.history
 
 
+@pytest.mark.parametrize("ruined", [[-5, -10, -15], [0, -10, None], [-10, -10, None]])
+def test_ruined_logs_are_completed_from_each_other(servers, ruined):
+    cluster, ack, logs = stopped_after_writes(servers, 3)
+    for log, which in zip(logs, ruined, strict=True):
+        if which is not None:
+            ruin_a_frame(log, which)
+    graph = cluster.up().connect(history=ack.history)
+    assert graph.features(NODES).x.all()
+    assert graph.write(ids=[1], x=row(2)).epoch == ack.epoch + 1
+
+
+def test_a_restore_uses_logs_whose_first_frames_were_ruined(servers):
+    """That frame says which member the disk is, so these two count as copies."""
+    cluster = servers(3).up().load()
+    cluster.kill(*cluster.all)
+    # A start writes the whole log anew.
+    cluster.up().kill(2)
+    graph = cluster.connect()
+    for node in NODES:
+        graph.write(ids=[node], x=row(1))
+    cluster.kill(0, 1)
+    for server in 0, 1:
+        ruin_a_frame(cluster.data(server) / "catalog/log", 1)
+    cluster.start(*cluster.all)
+    eventually(lambda: all("are completed" in cluster.log(it) for it in (0, 1)))
+    restore(cluster)
+    assert cluster.connect().features(NODES).x.all()
+
+
 def test_ruined_logs_stay_as_they_are(servers):
     cluster, _, logs = stopped_after_writes(servers, 3)
-    for which, log in enumerate(logs):
-        ruin_a_frame(log, -5 - which)
+    # Some writes are then sound in no log.
+    for log, which in itertools.product(logs, range(-15, -4)):
+        ruin_a_frame(log, which)
     before = [log.read_bytes() for log in logs]
     cluster.start(*cluster.all)
     eventually(lambda: all("waiting" in cluster.log(it).split("as lost")[-1] for it in cluster.all))

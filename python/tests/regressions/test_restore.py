@@ -128,8 +128,8 @@ def test_a_log_that_is_damaged_is_named(servers):
     cluster = servers(3).up().load()
     cluster.kill(*cluster.all)
     cluster.wipe(2)
-    with (cluster.data(1) / "catalog" / "log").open("r+b") as log:
-        log.write(bytes(64))
+    log = cluster.data(1) / "catalog" / "log"
+    log.write_bytes(bytes(log.stat().st_size))
     cluster.start(*cluster.all)
     assert f"may have had more: {cluster.addresses[1]}" in await_plan(cluster)
 

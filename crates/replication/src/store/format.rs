@@ -8,7 +8,8 @@
 //!   was never acknowledged, so it is ignored, unless the file `end` shows that it once was whole.
 //! - Any other bad last frame was damaged after it was written, and may have been acknowledged. The
 //!   frames before it are used, but the disk counts as an old copy.
-//! - A bad frame with a good one after it makes the whole disk count as lost.
+//! - A bad frame with a good one after it makes the whole disk count as lost, until other members have
+//!   supplied what is missing (see `remains`).
 
 use std::io;
 
@@ -154,6 +155,34 @@ fn payloads(file: &[u8]) -> Result<(Vec<&[u8]>, &[u8]), Unreadable> {
         return Err(Unreadable::Damaged("a frame that fails its checksum"));
     }
     Ok((payloads, rest))
+}
+
+/// The records in the sound frames of a log, in runs that end wherever the log is damaged. The last run is
+/// empty if the log ends in damage.
+pub fn sound_runs(log: &[u8]) -> Vec<Vec<Record>> {
+    let (mut runs, mut run, mut rest) = (Vec::new(), Vec::new(), log);
+    loop {
+        while let Some((payload, after)) = split_frame(rest) {
+            match postcard::from_bytes::<Vec<Record>>(payload) {
+                Ok(records) if payload != FORMAT => run.extend(records),
+                _ => runs.push(std::mem::take(&mut run)),
+            }
+            rest = after;
+        }
+        runs.push(std::mem::take(&mut run));
+        match (1..rest.len()).find(|&at| split_frame(&rest[at..]).is_some()) {
+            Some(at) => rest = &rest[at..],
+            None if is_torn(rest, log.len() - rest.len()) => return runs,
+            None => break,
+        }
+    }
+    runs.push(Vec::new());
+    runs
+}
+
+/// What the file `snapshot` holds, if it is sound and there is a snapshot.
+pub fn head(snapshot: &[u8]) -> Option<Head> {
+    postcard::from_bytes(payloads(snapshot).ok()?.0[0]).ok()?
 }
 
 /// Reads both files. Either may be missing.

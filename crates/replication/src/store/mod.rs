@@ -14,6 +14,7 @@ mod damage;
 mod end;
 pub mod format;
 mod log;
+mod remains;
 mod shared;
 mod snapshot;
 #[cfg(test)]
@@ -23,4 +24,5 @@ mod writer;
 pub use self::applier::{Applier, Machine};
 pub use self::contents::{Identity, Record, SavedSnapshot};
 pub use self::damage::mend;
+pub use self::remains::{File, Remains, Source};
 pub use self::shared::Store;

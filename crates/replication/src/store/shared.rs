@@ -3,15 +3,18 @@
 use std::io;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::contents::{Contents, Record, SavedSnapshot};
 use super::format::{self, LOG, Parsed, SNAPSHOT, Unreadable};
+use super::remains::{File, Remains, Source};
 use super::snapshot::SnapshotFiles;
 use super::{damage, end};
 use crate::Disk;
+use crate::types::LogId;
 
 /// A disk this far behind is treated as failed. Only a leader can get there, since it does not
 /// wait for its own disk.
@@ -50,6 +53,12 @@ pub(super) enum Due {
     Log,
     #[default]
     BothFiles,
+}
+
+impl Source for Store {
+    async fn read(&self, file: File) -> io::Result<Bytes> {
+        Ok(self.0.disk.read(&file.name()).await?.unwrap_or_default())
+    }
 }
 
 impl Store {
@@ -112,6 +121,17 @@ impl Store {
             snapshot.state.extend(parts);
         }
         Ok(Ok(parsed))
+    }
+
+    /// What is sound in the files, and the last entry that the log is known to have held.
+    pub async fn remains(&self) -> io::Result<(Remains, Option<LogId>)> {
+        Ok((Remains::read(self).await?, end::read(&*self.0.disk).await?))
+    }
+
+    /// Takes these contents in place of the damaged files, which the next write replaces.
+    pub fn replace_damaged(&self, contents: Contents) {
+        let mut state = self.0.state.lock();
+        (state.contents, state.damaged, state.due) = (contents, false, Due::BothFiles);
     }
 
     pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {

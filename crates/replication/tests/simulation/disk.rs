@@ -101,6 +101,13 @@ impl Platter {
         file.synced = file.synced.min(file.visible.len());
     }
 
+    /// Changes the byte that lies this many percent into a file.
+    pub fn ruin(&mut self, name: &str, percent: usize) {
+        let bytes = &mut self.files.get_mut(name).unwrap().visible;
+        let at = bytes.len() * percent / 100;
+        bytes[at] ^= 0xff;
+    }
+
     /// Puts back the files of an earlier copy, as an image of the whole device would.
     pub fn roll_back(&mut self, copy: &Platter) {
         self.files = copy.files.clone();

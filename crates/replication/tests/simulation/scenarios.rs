@@ -261,6 +261,24 @@ fn files_that_rot_under_running_members_are_written_again() {
 }
 
 #[test]
+fn members_complete_their_damaged_logs_and_snapshots_from_each_other() {
+    for seed in 0..10 {
+        let mut world = World::new(seed, 3, 3);
+        world.snapshot_padding_bytes = 3 << 20;
+        world.start_all();
+        world.expect_health();
+        world.run(6000);
+        world.servers().for_each(|server| world.lose_power(server));
+        for (disk, percent) in world.disks.iter().zip([45, 65, 85]) {
+            disk.platter().ruin("log", percent);
+        }
+        world.disks[seed as usize % 3].platter().ruin("snapshot", 50);
+        world.start_all();
+        world.expect_health();
+    }
+}
+
+#[test]
 fn a_member_behind_the_start_of_the_log_gets_a_snapshot_in_pieces() {
     let mut world = World::new(9, 3, 3);
     world.snapshot_padding_bytes = 4 << 20;
