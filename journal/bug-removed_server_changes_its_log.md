@@ -1,16 +1,17 @@
 # The refused start of a removed server changes its folder
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** The audit started a server again that had been removed. The start was refused, but `catalog/log` had gained a record. [faults.md](../docs/faults.md#mistakes-that-are-refused) says
 that such a start changes nothing. No data is harmed. 3343da7 does the same.
 
 **Cause.** A server opens its catalog member before it joins, and learns only from joining that it was removed.
 
-**Fix.** None was tried.
+**Fix.** Before it opens its catalog, a server asks the first server of its cluster that answers its greeting whether it has been removed. That server says yes only on a majority's word.
+If no server has started, the member must run, since the group may need it, and the refusal comes later as before.
 
-**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/removed_server_changes_its_log.py`, which is expected to fail.
+**Test.** python/tests/regressions/test_founding.py::test_the_refused_start_of_a_removed_server_changes_nothing. Without the fix the folder changes.
 
-**Cost.** None.
+**Cost.** One more call at each start. Earlier releases do not understand it, which counts as a no.
 
 **Review.** Not yet reviewed.

@@ -43,6 +43,8 @@ pub enum StartError {
     Exposed(String),
     #[error("the catalog refused this server: {0}")]
     Refused(#[from] Refusal),
+    #[error("this server was removed; run `shoal server add {0}` to let it in again")]
+    Removed(String),
     #[error("another process has started as the server at {0}; run only one for each address")]
     Superseded(String),
     /// Not a failure: the caller should replace the process with a new run of the same command.

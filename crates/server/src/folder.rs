@@ -233,6 +233,13 @@ impl DataFolder {
         fs::read_dir(&self.path).is_ok_and(|mut all| all.all(|entry| entry.is_ok_and(is_other)))
     }
 
+    /// Whether this server is known to have given up its place in `cluster`.
+    pub fn has_left(&self, cluster: ClusterId) -> bool {
+        let kept_in = format!("lost-{cluster}-");
+        let mut entries = fs::read_dir(&self.path).into_iter().flatten().flatten();
+        entries.any(|entry| entry.file_name().to_string_lossy().starts_with(&kept_in))
+    }
+
     pub fn remember_roster(&self, addresses: &[String]) -> io::Result<()> {
         self.write(ROSTER, json!({ "addresses": addresses }))
     }

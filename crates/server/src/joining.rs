@@ -10,21 +10,24 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::repair::SEATS;
-use shoal_catalog::{Command, Outcome, Receipt, Refusal, Standing};
+use shoal_catalog::{ClusterId, Command, Layout, Outcome, Receipt, Refusal, Standing};
 use shoal_protocol::version::Versions;
 use shoal_replication::{Role, Waiting};
 use tokio::task::spawn_blocking;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::StartError;
-use crate::catalog::wire::Greeting;
+use crate::catalog::wire::{Greeting, Request};
 use crate::catalog::{Peers, ProposeError};
 use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
 use crate::server::Server;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
+/// How long another server has to answer a question that follows a greeting.
+const QUESTION: Duration = Duration::from_secs(1);
 /// A server that waits to start greets all the others again, but more seldom in a larger cluster, so
 /// that the greetings do not keep the catalog's members from their work.
 const GREETING_PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
@@ -32,7 +35,8 @@ const GREETING_PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
 /// Asks the servers on the `list` and on the folder's saved roster which cluster they belong to. If the
 /// data folder belongs to no cluster yet, it adopts that of a server which has started.
 ///
-/// If some server has started in the folder's cluster, all is well. Servers of another cluster prove
+/// If some server has started in the folder's cluster, all is well, unless it knows that this one has
+/// been removed. Servers of another cluster prove
 /// little, since they may have been founded by mistake or at addresses that this cluster has given up.
 /// So the server refuses to start only if [`is_wrong_folder`]. Otherwise it goes on, and waits for its
 /// own cluster.
@@ -50,7 +54,10 @@ pub(crate) async fn greet(
     while let Some((greeting, peer)) = greetings.next().await {
         let Some(Greeting { charter: Some(other), started: true }) = greeting else { continue };
         if peers.adopt(other.clone()).is_related_to(&other) {
-            return Ok(());
+            return match says_yes(peers.ask(&peer, &Request::IsRemoved(own.to_owned()))).await {
+                true => Err(StartError::Removed(own.to_owned())),
+                false => Ok(()),
+            };
         }
         // The founders of a cluster that was founded by mistake leave it one by one (see `claims`).
         if folder.has_never_left(other.cluster) {
@@ -70,12 +77,42 @@ pub(crate) async fn greet(
         );
         return Ok(());
     }
+    let own_servers = if roster.is_empty() { &charter.founders } else { &roster };
+    if is_abandoned(peers, charter.cluster, own_servers, &strangers).await {
+        tracing::warn!(
+            "the other servers have given up cluster {}, which was founded by mistake, so this one \
+             follows them to cluster {}",
+            charter.cluster,
+            other.cluster
+        );
+        peers.leave_for(other.clone());
+        return Ok(());
+    }
     Err(StartError::FolderOfAnotherCluster {
         path: folder.path().to_owned(),
         own: charter.cluster,
         peer: peer.clone(),
         other: other.cluster,
     })
+}
+
+async fn says_yes<E>(answer: impl Future<Output = Result<bool, E>>) -> bool {
+    matches!(timeout(QUESTION, answer).await, Ok(Ok(true)))
+}
+
+/// Whether so many of a cluster's `servers` have left it for an unrelated one that the rest are no
+/// majority of its members. Each left only while the cluster had no graph (see `claims`), so it has none.
+async fn is_abandoned(
+    peers: &Peers,
+    cluster: ClusterId,
+    servers: &[String],
+    strangers: &BTreeMap<String, ClusterIdentity>,
+) -> bool {
+    let request = Request::HasLeft(cluster);
+    let elsewhere = servers.iter().filter(|&it| strangers.contains_key(it));
+    let answers = join_all(elsewhere.map(|it| says_yes(peers.ask_anyone(it, &request)))).await;
+    let staying = servers.len() - answers.into_iter().filter(|&has_left| has_left).count();
+    2 * staying <= servers.len().min(SEATS)
 }
 
 /// Whether the `strangers`, which have started in another cluster, show that the server at `own` is
@@ -117,6 +154,17 @@ impl Server {
                 }
             }
         }
+    }
+
+    /// Whether a majority of the catalog confirms that the server at `address` has been removed.
+    pub(crate) async fn is_removed(&self, address: &str) -> bool {
+        let has_removed = |layout: &Layout| {
+            let server = layout.server_at(address);
+            server.is_some_and(|id| layout.servers[&id].standing == Standing::Removed)
+        };
+        let confirmed = self.proposer.newest_state(Instant::now() + QUESTION);
+        has_removed(&self.mirror.state().layout)
+            && confirmed.await.is_ok_and(|state| has_removed(&state.layout))
     }
 
     /// Why this server's member of the catalog takes no part, unless it is simply not needed.
@@ -211,9 +259,7 @@ impl Server {
 
     /// Returns when this process is no longer a server of the cluster.
     pub(crate) async fn dismissal(&self, me: Receipt) -> Result<(), StartError> {
-        let removed = |layout: &shoal_catalog::Layout| {
-            layout.servers[&me.server].standing == Standing::Removed
-        };
+        let removed = |layout: &Layout| layout.servers[&me.server].standing == Standing::Removed;
         let state = self
             .mirror
             .wait_for(|state| removed(&state.layout) || !state.layout.is_current(me))

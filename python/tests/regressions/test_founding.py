@@ -11,6 +11,7 @@ import pytest
 import shoal
 from cluster import eventually
 from hazards import IoErrors, flip_bit
+from restores import contents, restore
 from servers import command
 
 NODE = 5000
@@ -110,6 +111,35 @@ def test_founders_that_all_lost_their_disks_wait_for_a_restore(servers):
 
     plan = command("restore", "--cluster", cluster.founders)
     assert any(survivor in plan.stdout for survivor in cluster.addresses[3:]), plan
+
+
+def test_a_founder_that_was_down_follows_the_others_out_of_their_empty_cluster(servers):
+    cluster = grown(servers, 3, 5)
+    cluster.kill(*cluster.all)
+    cluster.wipe(0, 1, 2)
+    cluster.up(0, 1, 2)
+    cluster.kill(2)
+    cluster.start(3, 4)
+    eventually(lambda: all("waits for a leader to seat" in cluster.log(it) for it in (0, 1)))
+    restore(cluster, 2)
+    eventually(lambda: count_up(cluster) == 4)
+    cluster.up(2)
+    assert any(cluster.data(2).glob("lost-*"))
+
+
+def test_the_refused_start_of_a_removed_server_changes_nothing(servers):
+    cluster = servers(4).up().load()
+    cluster.must("server", "remove", 3)
+    eventually(lambda: not cluster.is_running(3))
+    before = contents(cluster.data(3)), set(cluster.data(3).rglob("*"))
+    cluster.start(3)
+    eventually(lambda: not cluster.is_running(3))
+    assert "shoal server add" in cluster.log(3)
+    assert (contents(cluster.data(3)), set(cluster.data(3).rglob("*"))) == before
+
+    cluster.must("server", "add", cluster.addresses[3])
+    cluster.start(3)
+    eventually(lambda: count_up(cluster) == 4)
 
 
 def test_a_founder_that_is_claimed_before_the_others_stays_in_its_old_cluster(servers):

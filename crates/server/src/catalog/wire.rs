@@ -5,7 +5,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
-use shoal_catalog::{Order, Updates};
+use shoal_catalog::{ClusterId, Order, Updates};
 use shoal_types::{Epoch, GraphId};
 
 use super::moment::Moment;
@@ -47,6 +47,12 @@ pub(crate) enum Request {
     Fingerprints((u64, u64)),
     /// Any server takes this step of a restore, and answers as the step says.
     Restore(crate::restore::Step),
+    /// Any server answers with a `bool`: whether a majority confirms that the server at this address has
+    /// been removed.
+    IsRemoved(String),
+    /// Any server, also one of another cluster, answers with a `bool`: whether it has set aside its
+    /// files of this cluster.
+    HasLeft(ClusterId),
 }
 
 /// Sends an order with the number of its [rows](Order::rows) after it. That needs no format version: a

@@ -55,6 +55,8 @@ impl Catalog for Server {
             }
             Request::Fingerprints(at) => wire::encode(&self.member.fingerprints(at).await),
             Request::Restore(step) => self.take_step(step).await,
+            Request::IsRemoved(address) => wire::encode(&self.is_removed(&address).await),
+            Request::HasLeft(cluster) => wire::encode(&self.folder.has_left(cluster)),
             Request::LogEnd => wire::encode(&self.log_end()),
             Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
             Request::ReportWithMemory(epoch) => {
