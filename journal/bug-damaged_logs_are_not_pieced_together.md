@@ -1,6 +1,6 @@
 # Damage in every member's log stops the cluster, although each entry is intact elsewhere
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** Two bits were flipped in one frame of each of three stopped members' logs, each in another place. The cluster waited, and `shoal restore` said that no server
 had a copy of the catalog. The damaged files are kept and no wrong answer is given, but only a backup or an export brings the graphs back.
@@ -8,11 +8,15 @@ had a copy of the catalog. The damaged files are kept and no wrong answer is giv
 **Cause.** Only [one flipped bit in a frame](bug-flipped_bits_erase_the_catalog.md) is put right. A member with worse damage takes its whole log for lost, and a restore does not read
 such a log.
 
-**Fix.** None has been attempted. It needs a repair that reads the sound frames of several damaged logs, and shows that no committed entry is missing from them.
+**Fix.** A member with damaged files reads the other members' files as they are, and takes every entry and snapshot that passes its checksum (`replication/src/salvage.rs`, `store/remains.rs`). It rebuilds its own log by
+walking back from its last entry, and takes a step only where some log shows that the two entries follow each other, or one leader made both. So an entry that Raft took back never fills a gap. It then rejoins as the member that it
+was, in the same history. If its id or the end of its log had to be guessed, it counts as an old copy, and if most members do, `shoal restore` goes on from the completed logs.
 
-**Test.** `python/tests/known_bugs/1-lost-data/damaged_logs_are_not_pieced_together.py`, which is expected to fail.
-With the argument `control` one bit flips in each log, and every write is there.
+**Test.** python/tests/regressions/test_catalog_files.py: `test_ruined_logs_are_completed_from_each_other` and `test_a_restore_uses_logs_whose_first_frames_were_ruined`.
+crates/replication/tests/simulation/scenarios.rs::members_complete_their_damaged_logs_and_snapshots_from_each_other. Without the fix the cluster never becomes healthy.
 
-**Cost.** None.
+Two tests used damage that is now mended. `test_ruined_logs_stay_as_they_are` now ruins the same writes in every log, and `test_a_log_that_is_damaged_is_named` zeroes the whole log. They assert what they did.
 
-**Review.** An independent review reproduced it on real servers. That review has not been checked by another.
+**Cost.** A new request between members, which earlier releases decline. A damaged member holds the others' logs and snapshots in memory while it works. If the first frame of every log is ruined, the group's id is lost, and nothing is rebuilt.
+
+**Review.** Not yet reviewed.

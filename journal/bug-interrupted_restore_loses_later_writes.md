@@ -10,6 +10,6 @@
 
 **Test.** python/tests/regressions/test_restore_interrupted.py. Without the fix, three of its cases failed, and acknowledged writes were missing.
 
-**Cost.** If the chosen server dies in the moment between the seals and telling the others, the cluster takes no writes until it returns or the operator restores again. A seal is only in memory, so a restart ends it.
+**Cost.** If the chosen server dies in the moment between the seals and telling the others, the cluster takes no writes until it returns or the operator restores again. The seal has since been [put on disk](bug-restore_in_doubt_loses_later_writes.md).
 
 **Review.** Not yet reviewed.

@@ -1,6 +1,6 @@
 # Writes that are acknowledged while a restore is in doubt can be lost
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** The chosen server was killed just after it had made a restore, and the command said that the outcome was not known and that no writer should go on.
 The other four of five servers were restarted, and acknowledged 20 writes. When the chosen server returned they followed it into a new history, without any of those writes.
@@ -9,12 +9,18 @@ The same happened on three servers with no restart, when two were paused during 
 **Cause.** A seal is only in memory, and a restore goes ahead without the servers that do not answer. A majority without seals goes on in the old history, and
 later follows the restore although its own log has grown since.
 
-**Fix.** The [seal](bug-interrupted_restore_loses_later_writes.md) covers servers that answered and keep running. No fix has been attempted for the rest. A seal on disk would
-cover restarts. Servers that were never reached would have to refuse a restore that lacks their later writes.
+**Fix.** A seal is saved in `catalog/seal` before it is confirmed, and a server starts with it. The chosen server saves the restore's terms: where its log ended, the epochs that it saw, and
+whether the command reported it. A server that hears of a restore from a greeting asks all the others where they stand (`restore/succession.rs`). It rejects the restore, durably, if that ended
+in doubt and an unsealed log is longer, or if the old catalog works and has writes that the restore did not see. A rejected restore that has taken no write is given up, and its servers return to
+the old cluster with their files set aside. If both sides have taken writes, both are kept, and [the operator chooses](../docs/restoring.md#servers-that-a-restore-did-not-reach).
 
-**Test.** `python/tests/known_bugs/1-lost-data/restore_in_doubt_loses_later_writes.py`, which is expected to fail.
-With the argument `unreached` it plays the second case. With `control` nobody restarts, and the writes are refused.
+One case still follows. If the restore was reported and the old catalog has no majority when it hears of it, its later writes are set aside under `lost-*`. Without a shared clock they cannot be told from
+writes before the restore, and the command has named those servers and said from which epoch to send writes again.
 
-**Cost.** None.
+**Test.** python/tests/regressions/test_restore_interrupted.py: `test_a_restart_does_not_end_the_wait_for_a_restore_in_doubt`, `test_a_restore_is_given_up_if_those_it_did_not_reach_have_taken_writes` and
+`test_two_histories_that_have_both_taken_writes_are_both_kept`. Without the fix the first has its write acknowledged, and in the others the old majority follows the restore.
 
-**Review.** An independent review reproduced it on real servers. That review has not been checked by another.
+**Cost.** A restart no longer ends the wait for a restore in doubt. A server that cannot write its seal makes the restore fail. Following a restore late takes up to a second longer. Even a reported restore can be given
+up, and two histories that have both taken writes stay apart until the operator chooses. There are three new small files and two new requests, which earlier releases ignore, and so follow as before.
+
+**Review.** Not yet reviewed.

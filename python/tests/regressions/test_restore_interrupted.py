@@ -15,6 +15,7 @@ import shoal
 from cluster import BIN, PATIENCE, eventually
 from hazards import IoErrors
 from restores import holders, restore, write_nodes, written_nodes
+from servers import command as run_command
 
 FIRST = 5000
 # Longer than a restore's hold on a server lasts, and than the election that follows.
@@ -138,6 +139,11 @@ def restore_in_doubt(cluster, errors, reached=None):
     return chosen
 
 
+def restore_alone(cluster, server):
+    done = run_command("restore", "--yes", "--cluster", cluster.addresses[server])
+    assert done.returncode == 0, done
+
+
 def test_a_restart_does_not_end_the_wait_for_a_restore_in_doubt(servers):
     cluster = servers(5)
     errors = IoErrors(cluster)
@@ -171,8 +177,9 @@ def test_a_restore_is_given_up_if_those_it_did_not_reach_have_taken_writes(
     cluster.pause(*unreached)
     reached = sorted(set(cluster.all) - set(unreached))
     if is_reported:
-        restore(cluster, *unreached)
-        cluster.kill(chosen := reached[0])
+        (chosen,) = reached
+        restore_alone(cluster, chosen)
+        cluster.kill(chosen)
     else:
         chosen = restore_in_doubt(cluster, errors, reached)
     cluster.resume(*unreached)
@@ -185,30 +192,30 @@ def test_a_restore_is_given_up_if_those_it_did_not_reach_have_taken_writes(
 
 
 def test_two_histories_that_have_both_taken_writes_are_both_kept(servers):
-    cluster = servers(5).up()
-    for name in "default", "second":
-        cluster.load(100, 100, 4, "--partitions", 1, "--graph", name)
-    restored = sorted(holders(cluster)[0] - holders(cluster, "second")[0])
-    old = sorted(set(cluster.all) - set(restored))
+    cluster = servers(4, founders=3).up(0, 1, 2).load(100, 100, 4, "--partitions", 1)
+    own = cluster.addresses[0]
 
-    def connect(side, name):
-        return shoal.connect(cluster.addresses[side[0]], graph=name, timeout=PATIENCE)
+    def connect(server):
+        return shoal.connect(cluster.addresses[server], timeout=PATIENCE)
 
-    cluster.pause(*old)
-    restore(cluster, *old)
-    write_nodes(connect(restored, "default"), [FIRST])
-    cluster.pause(*restored)
-    cluster.resume(*old)
-    write_nodes(connect(old, "second"), [FIRST])
-    cluster.resume(*restored)
-    eventually(lambda: all("does not follow the restore" in cluster.log(it) for it in old))
-    assert connect(restored, "default").features([FIRST]).x.all()
-    assert connect(old, "second").features([FIRST]).x.all()
+    # Server 0 is restored without the others, and gets a new server in place of one of them.
+    cluster.pause(1, 2)
+    restore_alone(cluster, 0)
+    cluster.start(3, cluster=own)
+    eventually(lambda: run_command("server", "replace", 1, "--cluster", own).returncode == 0)
+    write_nodes(connect(0), [FIRST])
+    cluster.pause(0, 3)
+    cluster.resume(1, 2)
+    write_nodes(connect(1), [FIRST + 1])
+    cluster.resume(0, 3)
+    eventually(lambda: all("does not follow the restore" in cluster.log(it) for it in (1, 2)))
+    assert connect(0).features([FIRST]).x.all()
+    assert connect(1).features([FIRST + 1]).x.all()
 
     # The operator chooses the old history.
-    cluster.kill(*restored)
-    cluster.wipe(*restored)
-    assert written_nodes(cluster.up(*restored), FIRST, "second") == {FIRST}
+    cluster.kill(0, 3)
+    cluster.wipe(0)
+    assert written_nodes(cluster.up(0), FIRST) == {FIRST + 1}
 
 
 def test_two_restores_at_once(servers):
