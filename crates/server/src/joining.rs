@@ -27,7 +27,7 @@ use crate::server::Server;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
 /// How long another server has to answer a question that follows a greeting.
-const QUESTION: Duration = Duration::from_secs(1);
+const QUESTION: Duration = Duration::from_secs(3);
 /// A server that waits to start greets all the others again, but more seldom in a larger cluster, so
 /// that the greetings do not keep the catalog's members from their work.
 const GREETING_PAUSE_PER_SERVER: Duration = Duration::from_millis(200);

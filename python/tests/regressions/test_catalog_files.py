@@ -1,7 +1,7 @@
 """Damaged or outdated files of the catalog lose no write in silence, and are never overwritten."""
 
-import itertools
 import shutil
+import time
 from uuid import uuid4
 
 import numpy as np
@@ -19,10 +19,11 @@ def row(value):
     return np.full((1, 4), value, "f4")
 
 
-def stopped_after_writes(servers, count):
+def stopped_after_writes(servers, count, idle_seconds=0):
     cluster = servers(count).up().load()
     graph = cluster.connect()
     acks = [graph.write(ids=[node], x=row(1)) for node in NODES]
+    time.sleep(idle_seconds)
     cluster.kill(*cluster.all)
     return cluster, acks[-1], [cluster.data(it) / "catalog/log" for it in cluster.all]
 
@@ -64,7 +65,8 @@ def test_a_ruined_last_write_of_the_only_log_begins_a_new_history(servers):
 
 @pytest.mark.parametrize("ruined", [[-5, -10, -15], [0, -10, None], [-10, -10, None]])
 def test_ruined_logs_are_completed_from_each_other(servers, ruined):
-    cluster, ack, logs = stopped_after_writes(servers, 3)
+    # The slowest member is given time to get every entry.
+    cluster, ack, logs = stopped_after_writes(servers, 3, idle_seconds=2)
     for log, which in zip(logs, ruined, strict=True):
         if which is not None:
             ruin_a_frame(log, which)
@@ -94,8 +96,9 @@ def test_a_restore_uses_logs_whose_first_frames_were_ruined(servers):
 def test_ruined_logs_stay_as_they_are(servers):
     cluster, _, logs = stopped_after_writes(servers, 3)
     # Some writes are then sound in no log.
-    for log, which in itertools.product(logs, range(-15, -4)):
-        ruin_a_frame(log, which)
+    for log in logs:
+        for which in range(3, len(list(frames(log))) - 2):
+            ruin_a_frame(log, which)
     before = [log.read_bytes() for log in logs]
     cluster.start(*cluster.all)
     eventually(lambda: all("waiting" in cluster.log(it).split("as lost")[-1] for it in cluster.all))
