@@ -117,7 +117,7 @@ def test_checkpoints_that_could_not_be_read_are_not_replaced_by_an_older_one(ser
     for disk in map(cluster.data, cluster.all):
         run("fallocate", "--length", shutil.disk_usage(disk).free - (70 << 20), disk / "other")
     eventually(lambda: not any(any(cluster.data(it).glob("graphs/*/parts/*")) for it in [0, 1]))
-    restart_with(cluster, errors, [(server, "open", "*/neighbors.*") for server in [0, 1]])
+    restart_with(cluster, errors, [(server, "open", "*[/.]neighbors.*") for server in [0, 1]])
     assert values(cluster, ack) == {8}
 
 
@@ -155,6 +155,22 @@ def test_replicas_whose_manifests_are_all_damaged_are_built_again(servers):
     for manifest in cluster.folder.glob("data-*/graphs/*/replicas/*/[0-9]*/manifest"):
         flip_bit(manifest)
     assert values(cluster.up(), ack) == {7}
+
+
+def test_written_files_that_are_damaged_on_every_server_are_mended_from_their_parity(servers):
+    cluster = servers(3, "--retention", "1s")
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+    ack = write_rows(cluster, 5)
+    cluster.connect().write(src=[1], dst=[2])
+    eventually(lambda: not any(cluster.folder.glob("data-*/graphs/*/parts/*")))
+    cluster.kill(*cluster.all)
+    for server in cluster.all:
+        for path in files(cluster, server, "log"):
+            flip_bit(path)
+        for path in files(cluster, server, "versions"):
+            with path.open("r+b") as file:
+                file.write(bytes(4096))
+    assert values(cluster.up(), ack) == {5}
 
 
 @pytest.mark.isolated

@@ -14,6 +14,7 @@ use std::path::{Path, PathBuf};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
+use super::parity::{self, ParityWriter};
 use crate::mix;
 use crate::{Damage, Epoch, PartitionId, Schema, StoreError};
 
@@ -239,15 +240,13 @@ impl Folder {
         Salt(xxh3_64_with_seed(name.as_bytes(), self.identity) as u32)
     }
 
-    /// Removes the files that are named like a replica's and are not `needed`.
+    /// Removes the files that are named like a replica's and are not `needed`, with their parity.
     pub fn sweep(&self, needed: impl Fn(&str, FileSetName) -> bool) -> Result<(), StoreError> {
         for file in fs::read_dir(&self.dir).map_err(StoreError::at(&self.dir))? {
             let file = file.map_err(StoreError::at(&self.dir))?;
-            if file
-                .file_name()
-                .to_str()
-                .is_some_and(|name| parse(name).is_some_and(|(_, set)| !needed(name, set)))
-            {
+            let name = file.file_name();
+            let name = name.to_str().map(|name| name.strip_prefix(parity::PREFIX).unwrap_or(name));
+            if name.is_some_and(|name| parse(name).is_some_and(|(_, set)| !needed(name, set))) {
                 fs::remove_file(file.path()).map_err(StoreError::at(&file.path()))?;
             }
         }
@@ -262,7 +261,7 @@ pub(crate) struct FileSet {
     pub epoch: Epoch,
     /// A number that tells apart two sets of the same epoch, such as a failed attempt and the next.
     pub serial: u64,
-    /// Whether each file is fsynced as it is finished.
+    /// Whether each file is fsynced as it is finished, and gets its [parity].
     pub durable: bool,
 }
 
@@ -276,6 +275,7 @@ impl FileSet {
         FileWriter {
             salt: self.folder.salt(&name),
             path: self.folder.dir.join(&name),
+            parity: self.durable.then(|| ParityWriter::new(&self.folder.dir, &name)),
             entry: FileEntry { name, bytes: 0, checksum: 0 },
             file: None,
             buffer: Vec::new(),
@@ -293,6 +293,7 @@ pub(crate) struct FileWriter {
     file: Option<File>,
     buffer: Vec<u8>,
     hasher: Box<Xxh3Default>,
+    parity: Option<ParityWriter>,
     durable: bool,
 }
 
@@ -317,7 +318,11 @@ impl FileWriter {
             if self.durable {
                 file.sync_all().map_err(StoreError::at(&self.path))?;
             }
-            files.push(FileEntry { checksum: self.hasher.digest(), ..self.entry });
+            let entry = FileEntry { checksum: self.hasher.digest(), ..self.entry };
+            if let Some(parity) = self.parity {
+                parity.finish(&entry);
+            }
+            files.push(entry);
         }
         Ok(())
     }
@@ -330,6 +335,9 @@ impl FileWriter {
         };
         file.write_all(&self.buffer)?;
         self.hasher.update(&self.buffer);
+        if let Some(parity) = &mut self.parity {
+            parity.add(&self.buffer);
+        }
         self.entry.bytes += self.buffer.len() as u64;
         self.buffer.clear();
         if self.durable && self.entry.bytes.is_multiple_of(FLUSH_BYTES) {

@@ -76,15 +76,19 @@ impl Manifest {
         })
     }
 
-    /// Verifies and fsyncs the files in `dir`, then makes it a replica, atomically. Making the name of
-    /// `dir` itself durable is left to the caller.
+    /// Verifies and fsyncs the files in `dir` and writes any parity that they lack, then makes it a replica,
+    /// atomically. Making the name of `dir` itself durable is left to the caller.
     pub fn install(&self, dir: &Path) -> Result<(), StoreError> {
+        // The draft comes first, so that parity cannot take the last room on the disk from it.
+        self.draft(dir)?;
         for entry in &self.files {
-            entry.verify(dir)?;
+            match entry.has_parity(dir) {
+                true => entry.verify(dir)?,
+                false => entry.verify_and_write_parity(dir, &mut |_| true)?,
+            }
             let file = entry.open(dir)?;
             file.sync_all().map_err(StoreError::at(&dir.join(&entry.name)))?;
         }
-        self.draft(dir)?;
         Self::commit(dir)
     }
 

@@ -7,6 +7,7 @@ pub(crate) mod layout;
 pub(crate) mod loaded;
 pub(crate) mod log;
 pub(crate) mod manifest;
+mod parity;
 
 pub use folder::FileEntry;
 pub use manifest::Manifest;

@@ -128,6 +128,7 @@ impl Checkpoint {
         std::fs::create_dir(dir)?;
         for file in &self.manifest.files {
             std::fs::hard_link(self.path(file), dir.join(&file.name))?;
+            file.link_parity(&self.dir, dir);
         }
         self.manifest.draft(dir).and_then(|()| Manifest::commit(dir)).map_err(std::io::Error::other)
     }

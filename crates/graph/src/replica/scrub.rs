@@ -4,12 +4,13 @@
 //! writes it to a file checks it too. Otherwise the file would get a good checksum for bad contents.
 
 use std::ops::Range;
+use std::path::Path;
 
 use super::{Checkpoint, Replica};
 use crate::lists::Lists;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
-use crate::{Damage, Epoch, Manifest, StoreError};
+use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
 impl Checkpoint {
     /// Reads a replica's files from the disk, to find damage. `pace` is told each amount read, and may
@@ -21,25 +22,44 @@ impl Checkpoint {
         current: &dyn Fn() -> Option<Self>,
         pace: &mut dyn FnMut(u64),
     ) -> Result<(), StoreError> {
-        let Some((dir, files)) = current().map(|it| (it.dir, it.manifest.files.clone())) else {
-            return Ok(());
-        };
-        let verify = |file| {
-            let is_in_use = || current().is_some_and(|it| it.manifest.files.contains(file));
-            let goes_on = &mut |bytes| {
-                pace(bytes);
-                is_in_use()
-            };
-            file.verify_on_disk(&dir, goes_on)
-                .or_else(|error| if is_in_use() { Err(error) } else { Ok(()) })
-        };
-        match Manifest::read(&dir).and_then(|_| files.iter().try_for_each(verify)) {
+        let Some(dir) = current().map(|it| it.dir) else { return Ok(()) };
+        let verified = Manifest::read(&dir)
+            .and_then(|_| Self::for_each_file(current, pace, FileEntry::verify_on_disk));
+        match verified {
             Err(StoreError::Absent(_)) => Err(Damage::new(&dir, "its manifest is missing"))?,
             Err(StoreError::Io { path, source }) if source.raw_os_error() == Some(libc::EIO) => {
                 Err(Damage::new(&path, source))?
             }
             verified => verified,
         }
+    }
+
+    /// Writes the parity of each file whose parity is damaged or missing, as it is in a folder of an
+    /// earlier release. The arguments are those of [`Checkpoint::scrub`].
+    pub fn renew_parity(
+        current: &dyn Fn() -> Option<Self>,
+        pace: &mut dyn FnMut(u64),
+    ) -> Result<(), StoreError> {
+        Self::for_each_file(current, pace, FileEntry::renew_parity)
+    }
+
+    /// Runs `job` on each file, and tells it whether to go on. A file that has been replaced cannot fail.
+    fn for_each_file(
+        current: &dyn Fn() -> Option<Self>,
+        pace: &mut dyn FnMut(u64),
+        job: impl Fn(&FileEntry, &Path, &mut dyn FnMut(u64) -> bool) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let Some((dir, files)) = current().map(|it| (it.dir, it.manifest.files.clone())) else {
+            return Ok(());
+        };
+        files.iter().try_for_each(|file| {
+            let is_in_use = || current().is_some_and(|it| it.manifest.files.contains(file));
+            let goes_on = &mut |bytes| {
+                pace(bytes);
+                is_in_use()
+            };
+            job(file, &dir, goes_on).or_else(|error| if is_in_use() { Err(error) } else { Ok(()) })
+        })
     }
 }
 
@@ -102,7 +122,7 @@ impl Replica {
     }
 }
 
-pub(super) fn changed_in_memory(dir: &std::path::Path) -> Damage {
+pub(super) fn changed_in_memory(dir: &Path) -> Damage {
     Damage::new(dir, "a neighbor list has changed in this machine's memory")
 }
 

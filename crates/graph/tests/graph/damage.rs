@@ -34,11 +34,13 @@ pub fn with_every_file() -> Pair {
     pair
 }
 
+/// All but the parity files, which no read uses.
 fn files(dir: &Path) -> Vec<PathBuf> {
-    fs::read_dir(dir).unwrap().map(|file| file.unwrap().path()).collect()
+    let all = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
+    all.filter(|path| !path.to_string_lossy().contains("/parity.")).collect()
 }
 
-fn flip(path: &Path, bit: u64) {
+pub fn flip(path: &Path, bit: u64) {
     let (file, mut byte) = (File::options().read(true).write(true).open(path).unwrap(), [0]);
     file.read_exact_at(&mut byte, bit / 8).unwrap();
     file.write_all_at(&[byte[0] ^ 1 << (bit % 8)], bit / 8).unwrap();

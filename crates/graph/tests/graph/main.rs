@@ -9,6 +9,7 @@ mod flips;
 mod hostile;
 mod limits;
 mod model;
+mod parity;
 mod random_histories;
 mod reclaiming;
 mod row_memory;

@@ -7,10 +7,11 @@
 //! against the manifest, so it does not matter who sent it, or whether that peer is behind or damaged.
 //!
 //! The server first tries to *mend* its own checkpoint, which fetches only the files that are damaged or
-//! cannot be read. If no peer has those, it copies a peer's checkpoint, but only one that holds every
-//! write that its own held. Failing that, it goes back to an [earlier](super::earlier) checkpoint of its
-//! own, if it still has the parts of all the writes since. Its own folders are deleted last, once the new
-//! replica is open. Until then it keeps trying every way, and lends its sound files to the peers.
+//! cannot be read, or rebuilds them from their parity. If that fails, it copies a peer's checkpoint, but
+//! only one that holds every write that its own held. Failing that, it goes back to an
+//! [earlier](super::earlier) checkpoint of its own, if it still has the parts of all the writes since. Its
+//! own folders are deleted last, once the new replica is open. Until then it keeps trying every way, and
+//! lends its sound files to the peers.
 //! Only a disk that is too [cramped](super::cramped) for both gives the old folders up earlier.
 
 use std::cmp::Reverse;
@@ -32,7 +33,7 @@ use super::headroom::{Claim, MEMORY, Margin, Need};
 use super::memory::WARM_UP;
 use super::offers::Wanted;
 use super::slot::Slot;
-use super::staging::Staging;
+use super::staging::{Staging, distinct};
 use super::tenancy::{Tenancy, Turn};
 use super::transfer::{Source, Transfer};
 use super::{Replicas, folder};
@@ -103,6 +104,8 @@ struct Staged {
     staging: Arc<Staging>,
     /// The files that must be fetched, each with how much of it is here.
     lacking: Vec<(FileEntry, u64)>,
+    /// Those of them that have parity in one of this server's folders, each with such a folder.
+    mendable: Vec<(FileEntry, PathBuf)>,
 }
 
 impl Staged {
@@ -114,10 +117,10 @@ impl Staged {
         self.lacking.iter().map(|(file, held)| file.bytes - held).sum()
     }
 
-    /// A lacking file that none of these peers has.
-    fn unoffered(&self, sources: &[Source]) -> Option<&FileEntry> {
-        let mut files = self.lacking.iter().map(|(file, _)| file);
-        files.find(|file| !sources.iter().any(|source| source.has(file)))
+    /// The lacking files that none of these peers has.
+    fn unoffered(&self, sources: &[Source]) -> impl Iterator<Item = &FileEntry> {
+        let files = self.lacking.iter().map(|(file, _)| file);
+        files.filter(|file| !sources.iter().any(|source| source.has(file)))
     }
 }
 
@@ -250,7 +253,7 @@ impl Copier<'_> {
             return self.install(staged.staging).await;
         }
         let are_enough =
-            |sources: &[Source]| self.failed.is_empty() && staged.unoffered(sources).is_none();
+            |sources: &[Source]| self.failed.is_empty() && staged.unoffered(sources).count() == 0;
         let sources = self.replicas.offers(self.slot, are_enough).await;
         if let Some(shortage) = self.lack_of_disk(&staged) {
             for (file, _) in &staged.lacking {
@@ -314,11 +317,11 @@ impl Copier<'_> {
 
     fn transfer<'a>(
         &'a self,
-        Staged { staging, .. }: &'a Staged,
+        Staged { staging, mendable, .. }: &'a Staged,
         sources: &'a [Source],
         donors: &'a [PathBuf],
     ) -> Transfer<'a> {
-        Transfer { replicas: self.replicas, slot: self.slot, staging, sources, donors }
+        Transfer { replicas: self.replicas, slot: self.slot, staging, sources, donors, mendable }
     }
 
     async fn stage(
@@ -330,7 +333,12 @@ impl Copier<'_> {
         let (bytes, donors) = (manifest.bytes(), donors.to_vec());
         let job = move || {
             let staging = Arc::new(Staging::begin(dir, manifest, &donors)?);
-            io::Result::Ok(Staged { lacking: staging.lacking()?, staging })
+            let (lacking, mut mendable) = (staging.lacking()?, Vec::new());
+            for (file, _) in &lacking {
+                let own = distinct(donors.iter().filter(|dir| file.has_parity(dir)), file);
+                mendable.extend(own.map(|dir| (file.clone(), dir.clone())));
+            }
+            io::Result::Ok(Staged { staging, lacking, mendable })
         };
         let job = self.turn.admit(job).await;
         self.replicas.ports.disk.behind_reads(bytes, job).await.map_err(|error| error.to_string())
@@ -343,7 +351,8 @@ impl Copier<'_> {
         sources: &[Source],
         donors: &[PathBuf],
     ) -> Result<(), String> {
-        if let Some(file) = staged.unoffered(sources) {
+        let has_parity = |file| staged.mendable.iter().any(|(mendable, _)| mendable == file);
+        if let Some(file) = staged.unoffered(sources).find(|&file| !has_parity(file)) {
             return Err(format!("{} is damaged or cannot be read, and no peer has it", file.name));
         }
         let (replicas, slot, bytes) = (self.replicas, self.slot, staged.lacking_bytes());

@@ -6,9 +6,10 @@
 //! A file here may be a hard link to the only copy of a replica's file. So none is ever truncated or
 //! overwritten: bytes are only appended, and a wrong file is unlinked.
 
+use std::collections::HashSet;
 use std::fs::{self, File};
 use std::io;
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use shoal_graph::{FileEntry, Manifest, StoreError};
@@ -21,6 +22,16 @@ pub(super) const PIECE_BYTES: u64 = 2 << 20;
 
 /// The file that holds the expected manifest, until all the other files match it.
 const EXPECTED: &str = ".expected";
+
+/// Leaves out each folder whose copy of `file` is only a link to that of an earlier one. Blocks.
+pub(super) fn distinct<'a>(
+    folders: impl IntoIterator<Item = &'a PathBuf>,
+    file: &FileEntry,
+) -> impl Iterator<Item = &'a PathBuf> {
+    let mut seen = HashSet::new();
+    let inode = |dir: &Path| fs::metadata(dir.join(&file.name)).ok().map(|it| (it.dev(), it.ino()));
+    folders.into_iter().filter(move |dir| inode(dir).is_none_or(|inode| seen.insert(inode)))
+}
 
 /// A folder that is being filled. All its methods that touch the disk block.
 pub(super) struct Staging {
@@ -37,8 +48,8 @@ impl Staging {
         let earlier = Self::resume(dir.clone())?.map_or(Vec::new(), |it| it.manifest.files);
         for entry in fs::read_dir(&dir)? {
             let entry = entry?;
-            let same =
-                |file: &FileEntry| *entry.file_name() == *file.name && earlier.contains(file);
+            let name = entry.file_name();
+            let same = |file: &FileEntry| file.goes_by(&name) && earlier.contains(file);
             if !manifest.files.iter().any(same) {
                 fs::remove_file(entry.path())?;
             }
@@ -47,10 +58,11 @@ impl Staging {
         let this = Self { dir, manifest };
         for (file, _) in this.lacking()? {
             let is_intact = |donor: &&PathBuf| file.verify_on_disk(donor, &mut |_| true).is_ok();
-            if let Some(donor) = donors.iter().find(is_intact) {
+            if let Some(donor) = distinct(donors, &file).find(is_intact) {
                 this.discard(&file)?;
                 // If the link fails, the file is lacking like any other, until the next attempt.
                 let _ = fs::hard_link(donor.join(&file.name), this.dir.join(&file.name));
+                file.link_parity(donor, &this.dir);
             }
         }
         Ok(this)

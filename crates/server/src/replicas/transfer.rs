@@ -8,7 +8,8 @@
 //!
 //! Any peer's copy of a file may be damaged, so each file is checked as soon as it is complete. If it is
 //! wrong, it is fetched from each peer alone. If all three replicas have it damaged, each bit is taken
-//! from the two that agree, which gives the right file unless two are damaged in the same place.
+//! from the two that agree, which gives the right file unless two are damaged in the same place. The
+//! last resort, which needs no peer, is to mend this server's own copy with the parity that lies beside it.
 
 use std::fs::File;
 use std::io;
@@ -76,6 +77,8 @@ pub(super) struct Transfer<'a> {
     pub sources: &'a [Source],
     /// This server's own folders of the partition.
     pub donors: &'a [PathBuf],
+    /// The lacking files that have parity, each with a folder that has it.
+    pub mendable: &'a [(FileEntry, PathBuf)],
 }
 
 /// Where the pieces of a file come from.
@@ -84,6 +87,8 @@ pub(super) enum Plan<'a> {
     Turns(Vec<&'a Source>),
     /// From a vote among two peers and the damaged file at this path.
     Vote([&'a Source; 2], PathBuf),
+    /// From the damaged file in this folder, and its parity.
+    Parity(PathBuf),
 }
 
 impl Transfer<'_> {
@@ -109,6 +114,8 @@ impl Transfer<'_> {
         if let (Some(&pair), Some(donor)) = (holders.first_chunk(), self.donors.first()) {
             plans.push(Plan::Vote(pair, donor.join(&file.name)));
         }
+        let own = self.mendable.iter().filter(|(mendable, _)| mendable == file);
+        plans.extend(own.map(|(_, dir)| Plan::Parity(dir.clone())));
         plans
     }
 
@@ -116,7 +123,7 @@ impl Transfer<'_> {
     async fn follow(&self, plan: &Plan<'_>, file: &FileEntry, claim: &Claim) -> Result<(), String> {
         loop {
             let held = self.with_staged(file, Staging::held).await?;
-            let (sender, pieces) = mpsc::channel(self.sources.len());
+            let (sender, pieces) = mpsc::channel(self.sources.len().max(1));
             futures::try_join!(
                 self.fetch(plan, file, held, sender),
                 self.write(file, held, pieces, claim)
@@ -126,7 +133,7 @@ impl Transfer<'_> {
             }
             // If the file was begun by another plan, that one may be to blame. So begin it again.
             if held == 0 {
-                return Err(format!("the peers' copies of {} are damaged", file.name));
+                return Err(format!("every copy of {} is damaged", file.name));
             }
         }
     }
@@ -155,6 +162,7 @@ impl Transfer<'_> {
                     self.piece(sources[turn % sources.len()], file, offset).await
                 }
                 Plan::Vote(peers, own) => self.vote(*peers, own.clone(), file, offset).await,
+                Plan::Parity(dir) => self.mend(dir.clone(), file.clone(), offset).await,
             }
         };
         let at_once = if let Plan::Turns(sources) = plan { sources.len() } else { 1 };
@@ -190,6 +198,20 @@ impl Transfer<'_> {
         let voted = self.replicas.ports.disk.behind_reads(PIECE_BYTES, job).await;
         voted
             .map_err(|error| format!("no peer sent a sound {}, nor is it here: {error}", file.name))
+    }
+
+    /// The piece as this server's own copy has it, once that is mended with its parity.
+    async fn mend(&self, dir: PathBuf, file: FileEntry, offset: u64) -> Result<Bytes, String> {
+        let job = move || {
+            let (mut piece, end) = (Vec::new(), file.bytes.min(offset + PIECE_BYTES));
+            while offset + (piece.len() as u64) < end {
+                let span = file.mended_span(&dir, offset + piece.len() as u64);
+                piece.extend(span.map_err(|error| format!("cannot mend {}: {error}", file.name))?);
+            }
+            piece.truncate((end - offset) as usize);
+            Ok(piece.into())
+        };
+        self.replicas.ports.disk.behind_reads(PIECE_BYTES, job).await
     }
 
     async fn piece(&self, source: &Source, file: &FileEntry, offset: u64) -> Result<Bytes, String> {

@@ -157,7 +157,11 @@ impl Replicas {
                 let Some(replica) = slot.replica().map(|it| Arc::downgrade(&it)) else { continue };
                 let scrubbed = replica.clone();
                 let current = move || Some(scrubbed.upgrade()?.checkpoint());
-                let job = move |pace: &mut dyn FnMut(u64)| Checkpoint::scrub(&current, pace);
+                let has_room = !self.headroom.is_disk_short();
+                let job = move |pace: &mut dyn FnMut(u64)| {
+                    Checkpoint::scrub(&current, pace)?;
+                    if has_room { Checkpoint::renew_parity(&current, pace) } else { Ok(()) }
+                };
                 match self.ports.disk.paced(Some(SCRUB_BYTES_PER_S), job).await {
                     Ok(()) => {}
                     Err(StoreError::Damaged(damage)) => {

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use shoal_types::PartitionId;
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::calls::Call;
 use crate::disk::files_under;
@@ -36,6 +37,11 @@ fn scenario(servers: usize, script: impl AsyncFn(&Arc<World>)) {
 
 fn is_of_kind(path: &Path, kind: &str) -> bool {
     path.file_name().is_some_and(|name| name.to_string_lossy().split('.').next() == Some(kind))
+}
+
+/// Whether it is a file of this kind, or the parity of one.
+fn holds_kind(path: &Path, kind: &str) -> bool {
+    path.file_name().is_some_and(|name| name.to_string_lossy().split('.').any(|it| it == kind))
 }
 
 fn is_part_file(path: &Path) -> bool {
@@ -74,10 +80,14 @@ impl World {
         files
     }
 
-    /// Flips a bit at an offset in a server's one file of this kind.
+    /// Flips a bit at an offset in a server's one file of this kind. The file loses its parity, so that
+    /// only another copy of its contents can mend it.
     pub fn flip(&self, id: usize, kind: &str, offset: usize) {
         let [path] = &self.files(id, kind)[..] else { panic!("{id} must have one file of {kind}") };
         self.flip_in(id, path, offset);
+        let parity = format!("parity.{}", path.file_name().unwrap().display());
+        let all = files_under(&self.machines[id].drive.lock().data());
+        all.iter().filter(|it| it.ends_with(&parity)).try_for_each(fs::remove_file).unwrap();
     }
 
     fn flip_in(&self, id: usize, path: &Path, offset: usize) {
@@ -150,7 +160,7 @@ fn the_only_checkpoint_of_a_write_is_not_replaced_by_an_older_one() {
         scenario(3, async |world| {
             world.write_scarce_copies().await;
             for id in [A, B] {
-                world.fail(id, move |call, path| call == Call::Open && is_of_kind(path, kind));
+                world.fail(id, move |call, path| call == Call::Open && holds_kind(path, kind));
             }
             world.restart_all();
             sleep(100 * SECOND).await;
@@ -283,6 +293,86 @@ fn replicas_whose_latest_files_are_all_damaged_go_back_and_apply_the_writes_agai
     }
 }
 
+/// Has each server save files that no other has, and waits until the parts of their writes are gone.
+pub async fn save_scarce_files(world: &Arc<World>) {
+    save_different_epochs(world).await;
+    world.heal().await;
+    world.settle().await;
+    world.ids().for_each(|id| world.cut_power(id));
+}
+
+impl World {
+    /// Damages the oldest file of a kind, and all links to it, but not its parity.
+    pub fn harm(&self, id: usize, kind: &str, harm: fn(&mut Vec<u8>)) {
+        let path = self.files(id, kind).remove(0);
+        let mut bytes = fs::read(&path).unwrap();
+        harm(&mut bytes);
+        fs::write(path, bytes).unwrap();
+        self.machines[id].drive.lock().has_flipped_bits = true;
+    }
+}
+
+#[test]
+fn damaged_files_that_no_peer_has_are_mended_from_their_parity() {
+    let harms: [fn(&mut Vec<u8>); 3] = [|it| it[9] ^= 4, |it| it.fill(0), Vec::clear];
+    for kinds in [["log", "log", "versions"], ["versions"; 3]] {
+        for servers in [1, 3] {
+            scenario(servers, async |world| {
+                save_scarce_files(world).await;
+                world.ids().for_each(|id| world.harm(id, kinds[id], harms[id]));
+                world.restart_all();
+                world.mended().await;
+            });
+        }
+    }
+}
+
+#[test]
+fn two_damaged_copies_of_an_imported_file_are_mended_after_the_third_is_lost() {
+    scenario(3, async |world| {
+        save_scarce_files(world).await;
+        world.harm(A, "rows", |it| it[0] ^= 1);
+        world.harm(B, "rows", |it| it[40] ^= 1);
+        world.wipe(C);
+        world.restart_all();
+        world.mended().await;
+    });
+}
+
+#[test]
+fn files_of_an_earlier_release_get_their_parity_from_the_scrub() {
+    scenario(1, async |world| {
+        save_scarce_files(world).await;
+        let all = files_under(&world.machines[A].drive.lock().data());
+        all.iter().filter(|it| is_of_kind(it, "parity")).try_for_each(fs::remove_file).unwrap();
+        world.start(A);
+        sleep(40 * SECOND).await;
+        world.harm(A, "versions", |it| it[0] ^= 1);
+        world.mended().await;
+    });
+}
+
+#[test]
+fn a_file_that_its_parity_mends_wrongly_is_not_used() {
+    scenario(1, async |world| {
+        save_scarce_files(world).await;
+        let log = world.files(A, "log").remove(0);
+        let parity =
+            |it: &Path| it.with_file_name(format!("parity.{}", it.file_name().unwrap().display()));
+        let sound = fs::read(parity(&log)).unwrap();
+        world.harm(A, "log", |it| it[9] ^= 4);
+        // This parity is of the damaged file, so every block seems to be sound.
+        let bytes = fs::read(&log).unwrap();
+        let checksum = (xxh3_64(&bytes) as u32).to_le_bytes();
+        fs::write(parity(&log), [&checksum[..], &bytes].concat()).unwrap();
+        world.start(A);
+        sleep(60 * SECOND).await;
+        assert!(world.serving(A, ONLY).is_none());
+        world.kill(A);
+        fs::write(parity(&world.files(A, "log")[0]), sound).unwrap();
+    });
+}
+
 #[test]
 fn a_replica_whose_manifest_is_damaged_still_lends_the_only_sound_copy_of_a_file() {
     scenario(3, async |world| {
@@ -301,7 +391,7 @@ fn a_replica_does_not_go_back_if_it_lacks_a_write_since() {
         save_different_epochs(world).await;
         let parts = world.machines[A].drive.lock().part_files().remove(0);
         world.flip_in(A, &parts, fs::metadata(&parts).unwrap().len() as usize - 1);
-        world.fail(A, |call, path| call == Call::Open && is_of_kind(path, "log"));
+        world.fail(A, |call, path| call == Call::Open && holds_kind(path, "log"));
         world.restart_all();
         sleep(100 * SECOND).await;
         world.stop_failing();

@@ -155,6 +155,15 @@ fn any_call_may_fail_while_a_replica_goes_back_to_an_earlier_checkpoint() {
     });
 }
 
+#[test]
+fn any_call_may_fail_while_a_file_is_mended_from_its_parity() {
+    sweep(&[Victims::TheOnlyServer], async |world| {
+        world.cut_power(A);
+        world.harm(A, "log", |it| it[0] ^= 1);
+        world.start(A);
+    });
+}
+
 /// Some dangers need several calls to fail, of which there are too many combinations to try in turn.
 #[test]
 fn calls_may_fail_at_random_among_writes_starts_and_repairs() {
