@@ -6,6 +6,9 @@
 //! `earlier/`. It stays until a later one is a minute old. The catalog is told only of the oldest that
 //! is kept, and so the log of epochs and the stored parts that follow it stay as well.
 //!
+//! A part therefore stays until a checkpoint that holds it has been kept for a minute. So that this is not
+//! much later than a minute after the write, one is kept every [`CHECKPOINT_AGE`] while writes arrive.
+//!
 //! A [repair](super::copy) goes back to such a checkpoint too, if the replica's own cannot be mended.
 //!
 //! If the retention time is shorter than a minute, that is used instead. A server that has
@@ -26,6 +29,7 @@ use tokio::time::sleep;
 
 use super::Replicas;
 use super::folder::{self, Home};
+use super::upkeep::CHECKPOINT_AGE;
 use crate::restore::REACH;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -149,13 +153,16 @@ impl Earlier {
         needless
     }
 
-    /// Whether a replica's checkpoint should be kept. One is added only once the last has settled, so
-    /// there are never more than two.
+    /// Whether a replica's checkpoint should be kept. One is added once the last has settled, or lacks a
+    /// write that should have been saved by now. So there are about seven at most.
     fn wants(&self, state: &State, manifest: &Manifest) -> bool {
         self.of(manifest.partition).last().is_none_or(|last| {
-            last.is_settled(state)
-                && last.epoch <= manifest.epoch
+            let mut overdue = state.log.after(last.epoch).take_while(|record| {
+                record.epoch <= manifest.epoch && state.now.since(record.at) >= CHECKPOINT_AGE
+            });
+            last.epoch <= manifest.epoch
                 && last.manifest.as_deref() != Some(manifest)
+                && (last.is_settled(state) || overdue.any(|it| it.changes(manifest.partition)))
         })
     }
 

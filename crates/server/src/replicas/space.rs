@@ -22,7 +22,7 @@ const LEAST_RESERVE: u64 = 64 << 20;
 const TICK: Duration = Duration::from_millis(500);
 /// Parts that are no longer needed are deleted this often while there is room, and at every tick
 /// otherwise.
-const SWEEP_EVERY: Duration = Duration::from_secs(10);
+const SWEEP_EVERY: Duration = Duration::from_secs(3);
 const READ_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 fn reserve(space: Space, replica_bytes: u64) -> u64 {

@@ -21,7 +21,10 @@ const TICK: Duration = Duration::from_millis(500);
 const BUSY_TICK: Duration = Duration::from_millis(100);
 /// A write is saved in a checkpoint about this long after its commit, which bounds what a restart must
 /// replay. If the retention time is shorter, that is used instead.
-const CHECKPOINT_AGE: Duration = Duration::from_secs(60);
+///
+/// Stored parts must be gone within 90 s. They wait for this, then for the minute that an
+/// [earlier](super::earlier) checkpoint is kept, for the rest of their file, and for the next sweep.
+pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
 const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
 const SCRUB_BYTES_PER_S: u64 = 8 << 20;

@@ -30,6 +30,8 @@ pub struct Consensus {
     decided: Notify,
     /// While this is set there is no majority.
     pub is_away: Mutex<bool>,
+    /// A script may set this in place of [`RETENTION`].
+    pub retention: Mutex<Option<Duration>>,
     /// The commands that this picks stay on their way.
     holds: Mutex<Option<Pick>>,
     /// Every commit's verdict, in order.
@@ -80,8 +82,8 @@ impl World {
             let holds = consensus.holds.lock().unwrap_or(|_| false);
             let (commands, answers): (Vec<_>, Vec<_>) =
                 consensus.queue.lock().extract_if(.., |(command, _)| !holds(command)).unzip();
-            let entry =
-                Entry { elapsed: previous.elapsed(), retention: RETENTION, leader: 0, commands };
+            let retention = consensus.retention.lock().unwrap_or(RETENTION);
+            let entry = Entry { elapsed: previous.elapsed(), retention, leader: 0, commands };
             let verdicts = consensus.catalog.lock().apply(&entry);
             for ((command, verdict), answer) in entry.commands.iter().zip(verdicts).zip(answers) {
                 self.witness(command, &verdict);

@@ -27,5 +27,6 @@ mod repairs;
 mod room;
 mod seeds;
 mod sharing;
+mod space;
 mod sweep;
 mod world;
