@@ -4,6 +4,7 @@
 here is coarser, but has real processes.
 """
 
+import json
 import mmap
 import os
 import shutil
@@ -209,8 +210,38 @@ def checkpoint(cluster, value, servers):
     return ack
 
 
-@pytest.mark.parametrize("lasts", [False, True], ids=["once", "until a restart"])
-def test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed(servers, lasts):
+def test_a_partition_that_cannot_be_listed_costs_its_server_no_other(servers):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 4)
+    ack = write_rows(cluster, 7)
+    cluster.kill(0)
+    errors.fail(0, "list", "*/replicas/*-0")
+    cluster.start(0)
+
+    def states():
+        status = json.loads(cluster.command("status", "--json").stdout or "{}")
+        return [it["replicas"][0]["state"] == "serving" for it in status.get("partitions", [])]
+
+    eventually(lambda: states() == [False, True, True, True])
+    errors.clear()
+    eventually(cluster.is_healthy)
+    assert values(cluster, ack) == {7}
+    assert not any(cluster.data(0).glob("graphs/*/until-*"))
+
+
+@pytest.mark.parametrize(
+    ("call", "pattern", "lasts"),
+    [
+        ("open", "*/replicas/*/[0-9]*/manifest", False),
+        ("open", "*/replicas/*/[0-9]*/manifest", True),
+        ("list", "*/replicas/*-[0-9]", True),
+    ],
+    ids=["once", "until a restart", "unlisted until a restart"],
+)
+def test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed(
+    servers, call, pattern, lasts
+):
     cluster = servers(5, "--retention", "1s")
     errors, others = IoErrors(cluster), range(4)
     cluster.up().load().kill(*cluster.all)
@@ -229,7 +260,7 @@ def test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed(ser
 
     record = next(cluster.data(4).glob("graphs/*/lineage"))
     lost_lineage = record.read_bytes()
-    errors.fail(4, "open", "*/replicas/*/[0-9]*/manifest", once=not lasts)
+    errors.fail(4, call, pattern, once=not lasts)
     if lasts:
         # No copy of a peer's replica can be put in place before the restart either.
         errors.fail(4, "rename", "*/replicas/*/[1-9][0-9][0-9][0-9]*")

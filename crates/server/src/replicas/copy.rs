@@ -144,6 +144,7 @@ impl Copier<'_> {
         let (home, ports) = (self.slot.home.clone(), &self.replicas.ports);
         let history = ports.state().layout.lineage.history();
         let job = move || {
+            home.pass_on_limit()?;
             let (lost, kept): (Vec<_>, _) =
                 home.generations()?.into_iter().partition(Generation::is_past_limit);
             lost.iter().try_for_each(|lost| lost.set_aside(history)).map(|()| kept)

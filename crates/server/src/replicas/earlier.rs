@@ -109,7 +109,7 @@ impl Earlier {
             let (home, dir) = (home(kept.partition), this.dir.join(kept.name()));
             if kept.epoch > shared {
                 this.delete(&kept)?;
-            } else if fs::exists(home.path())? && home.generations()?.is_empty() {
+            } else if home.generations().is_ok_and(|it| it.is_empty()) && fs::exists(home.path())? {
                 tracing::warn!(partition = %kept.partition, epoch = %kept.epoch, "going back to an earlier checkpoint");
                 // Copies have numbers of more than 32 bits, and the upload has zero.
                 let generation = home.generation(rand::random_range(1..1 << 32));

@@ -9,6 +9,7 @@
 //!                          copy/      a copy of a peer's checkpoint under way
 //!                          mend/      a repair of this server's own checkpoint under way
 //!                          back/      a repair of one of its earlier checkpoints under way
+//! until-GRAPH-PARTITION               a limit E for all the generations, which could not be listed
 //! ```
 //!
 //! A replica is never repaired in place. Its successor is built beside it and renamed to a number that
@@ -20,8 +21,8 @@ use std::fs::{self};
 use std::io;
 use std::path::{Path, PathBuf};
 
-use shoal_replication::durable::sync_parent;
-use shoal_types::{GraphId, PartitionId};
+use shoal_replication::durable::{replace_file, sync_parent};
+use shoal_types::{Epoch, GraphId, PartitionId};
 
 use super::generation::Generation;
 
@@ -91,6 +92,40 @@ impl Home {
         }
         found.sort_by_key(|generation| Reverse((generation.epoch, generation.number)));
         Ok(found)
+    }
+
+    /// The [limit](Generation::limit) that the generations are still to be given, if there is one. A
+    /// damaged one reads as the lowest.
+    pub fn limit(&self) -> io::Result<Option<Epoch>> {
+        let bytes = match fs::read(self.limit_file()) {
+            Err(error) if is_absence(&error) => return Ok(None),
+            bytes => bytes?,
+        };
+        Ok(Some(match bytes.as_chunks() {
+            ([limit, copy], []) if limit == copy => Epoch(u64::from_le_bytes(*limit)),
+            _ => Epoch::IMPORT,
+        }))
+    }
+
+    /// Notes a limit for generations that cannot be listed now, unless they have a lower one.
+    pub fn limit_to(&self, limit: Epoch) -> io::Result<()> {
+        let limit = self.limit()?.map_or(limit, |earlier| earlier.min(limit));
+        replace_file(&self.limit_file(), &limit.0.to_le_bytes().repeat(2))
+    }
+
+    /// Gives the generations the limit that was noted for them. This must succeed before any of them is
+    /// opened, and before another is made.
+    pub fn pass_on_limit(&self) -> io::Result<()> {
+        let Some(limit) = self.limit()? else { return Ok(()) };
+        self.generations()?.iter().try_for_each(|generation| generation.limit_to(limit))?;
+        fs::remove_file(self.limit_file())?;
+        // If a crash could bring the file back, it would condemn the generations that are made later.
+        sync_parent(&self.limit_file()).inspect_err(|_| drop(self.limit_to(limit)))
+    }
+
+    fn limit_file(&self) -> PathBuf {
+        let name = self.0.file_name().unwrap_or_default().display();
+        self.0.parent().unwrap_or(&self.0).with_file_name(format!("until-{name}"))
     }
 
     /// Deletes everything but `kept`, once its name is durable. What a failure leaves is deleted the next

@@ -34,8 +34,10 @@ impl Inventory {
         let earlier = earlier::list(data)?.into_iter();
         let mut checkpoints = Vec::from_iter(earlier.map(|it| (it.partition, it.epoch)));
         for home in Home::all(&root)? {
+            let limit = home.limit()?;
             for generation in home.generations()?.into_iter().filter(|it| !it.is_past_limit()) {
                 match generation.checkpoint {
+                    Ok(_) if limit.is_some_and(|limit| generation.epoch > limit) => {}
                     Ok(found) => checkpoints.push((found.manifest().partition, generation.epoch)),
                     Err(StoreError::Absent(_) | StoreError::Damaged(_)) => {}
                     Err(error) => return Err(io::Error::other(error)),

@@ -9,7 +9,8 @@
 //!
 //! A replica whose manifest cannot be read may be of either history. The record is about to be
 //! replaced, so the name of its folder is given the last epoch that the two histories share, and it is
-//! judged by that once it can be read.
+//! judged by that once it can be read. If a partition's folder cannot even be listed, that epoch is noted
+//! in a file, and the server goes on with its other partitions.
 //!
 //! Without the record, no replica could be trusted after a restore. So it is kept in two files.
 
@@ -47,14 +48,18 @@ impl LineageFile {
         loop {
             let state = ports.state();
             let (root, shared) = (root.to_owned(), last_shared_epoch(before.as_ref(), &state));
-            let suspects = ports.disk.run(move || suspects(&root, shared)).await?;
-            if suspects.is_empty() || ports.catalog.is_agreed(&state).await {
+            let (suspects, unlisted) = ports.disk.run(move || suspects(&root, shared)).await?;
+            if (suspects.is_empty() && unlisted.is_empty()) || ports.catalog.is_agreed(&state).await {
                 let (now, history) = (&state.layout.lineage, state.layout.lineage.history());
                 let judge = move |suspect: &Generation| match suspect.checkpoint {
                     Ok(_) => suspect.set_aside(history),
                     Err(_) => suspect.limit_to(shared),
                 };
-                ports.disk.run(move || suspects.iter().try_for_each(judge)).await?;
+                let job = move || {
+                    suspects.iter().try_for_each(judge)?;
+                    unlisted.iter().try_for_each(|home| home.limit_to(shared))
+                };
+                ports.disk.run(job).await?;
                 let recorded = before.as_ref().filter(|before| is_in_both && *before == now);
                 let this = Self { path, recorded: Mutex::new(recorded.map(Lineage::last)), shared };
                 if before.as_ref() == Some(now) {
@@ -100,19 +105,23 @@ pub(crate) fn last_shared_epoch(before: Option<&Lineage>, state: &State) -> Epoc
     Epoch(shared)
 }
 
-/// Finds the replicas under `root` that hold an epoch after `shared`, or that may do so.
-fn suspects(root: &Path, shared: Epoch) -> io::Result<Vec<Generation>> {
+/// Finds the replicas under `root` that hold an epoch after `shared`, or that may do so, and the
+/// partitions' folders that cannot be listed.
+fn suspects(root: &Path, shared: Epoch) -> io::Result<(Vec<Generation>, Vec<Home>)> {
     let is_suspect = |generation: &Generation| match generation.checkpoint {
         Ok(_) => generation.epoch > shared,
         // A folder of another release is never opened, and must stay as that release left it.
         Err(StoreError::Incompatible { .. }) => false,
         Err(_) => true,
     };
-    let mut suspects = Vec::new();
+    let (mut suspects, mut unlisted) = (Vec::new(), Vec::new());
     for home in Home::all(root)? {
-        suspects.extend(home.generations()?.into_iter().filter(is_suspect));
+        match home.generations() {
+            Ok(generations) => suspects.extend(generations.into_iter().filter(is_suspect)),
+            Err(_) => unlisted.push(home),
+        }
     }
-    Ok(suspects)
+    Ok((suspects, unlisted))
 }
 
 fn spare_of(path: &Path) -> PathBuf {
