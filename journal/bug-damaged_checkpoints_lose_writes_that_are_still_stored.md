@@ -10,7 +10,7 @@ manifest also lent nothing, even if it had the only sound copy of a file of the 
 
 **Fix.** If a server can neither mend nor copy, it mends an earlier checkpoint and follows the log from there. It first reads every part up to the epoch that it
 gives up, and stays as it is if one is missing. The earlier checkpoints also supply sound files, and the manifest to lend by. Older damage is
-[still open](bug-three_damaged_checkpoints_that_differ.md).
+[mended from parity](bug-three_damaged_checkpoints_that_differ.md).
 
 **Test.** In `crates/server/tests/simulation/repairs.rs`, `replicas_whose_latest_files_are_all_damaged_go_back_and_apply_the_writes_again` and
 `a_replica_whose_manifest_is_damaged_still_lends_the_only_sound_copy_of_a_file`. Without the fix no replica opens. `a_replica_does_not_go_back_if_it_lacks_a_write_since`

@@ -18,4 +18,4 @@ damaged file that no other has.
 
 **Review.** An independent review broke it with three damaged manifests, and with replicas that had saved different epochs. Damage to [manifests and recent
 files](bug-damaged_checkpoints_lose_writes_that_are_still_stored.md) is now mended. Damage to [older files that no peer
-shares](bug-three_damaged_checkpoints_that_differ.md) is open.
+shares](bug-three_damaged_checkpoints_that_differ.md) is mended from parity.

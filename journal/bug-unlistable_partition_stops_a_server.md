@@ -1,18 +1,18 @@
-# One partition's folder that cannot be listed keeps its whole server from starting
+# One partition's folder that could not be listed kept its whole server from starting
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** Every listing of one of a server's four partition folders failed with EIO. After 40 s the server served none of the four. Its log said to free some space or replace
-the disk, and `shoal status` said that it waited for the catalog. The other two servers hold every partition, so this costs a replica of each and no data.
+the disk, and `shoal status` said that it waited for the catalog.
 
-**Cause.** The check of the lineage lists every partition's folder before the server starts, and fails as a whole if one listing does (`suspects` in `replicas/lineage.rs`).
+**Cause.** The check of the lineage lists every partition's folder before the server starts, and failed as a whole if one listing did (`suspects` in `replicas/lineage.rs`).
 
-**Fix.** The [folders one level down](bug-unlistable_folder_stops_a_server.md) were dealt with. No fix has been attempted for this level. The check would have to remember which partition
-it could not look at, so that a replica of a lost history is not opened later.
+**Fix.** The server notes in a file `until-GRAPH-PARTITION` up to which epoch that folder can be of the present history, and goes on. Once the folder can be listed, the
+[folders in it](bug-unlistable_folder_stops_a_server.md) get that limit before any is opened. Until then that one replica is down, and `shoal status` says why. Its files are kept.
 
-**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/unlistable_partition_stops_a_server.py`, which is expected to fail.
-With the argument `control` the fault is one level down, and the server serves its sound partitions.
+**Test.** In `python/tests/regressions/test_storage.py`, `test_a_partition_that_cannot_be_listed_costs_its_server_no_other`, in which no partition is served without the fix, and
+`test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed`, which has a new case for the note.
 
-**Cost.** None.
+**Cost.** One more kind of file, which exists only while a folder cannot be listed. The last release ignores it.
 
-**Review.** An independent review reproduced it on real servers. That review has not been checked by another.
+**Review.** Not yet reviewed.
