@@ -9,9 +9,10 @@ the disk, and `shoal status` said that it waited for the catalog.
 
 **Fix.** The server notes in a file `until-GRAPH-PARTITION` up to which epoch that folder can be of the present history, and goes on. Once the folder can be listed, the
 [folders in it](bug-unlistable_folder_stops_a_server.md) get that limit before any is opened. Until then that one replica is down, and `shoal status` says why. Its files are kept.
+A server that must first go over to a restored history still waits for the folder, because it keeps a link to every file of the old history.
 
 **Test.** In `python/tests/regressions/test_storage.py`, `test_a_partition_that_cannot_be_listed_costs_its_server_no_other`, in which no partition is served without the fix, and
-`test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed`, which has a new case for the note.
+`test_a_replica_of_a_lost_history_is_not_served_after_it_could_not_be_listed`, which guards the note.
 
 **Cost.** One more kind of file, which exists only while a folder cannot be listed. The last release ignores it.
 

@@ -230,20 +230,9 @@ def test_a_partition_that_cannot_be_listed_costs_its_server_no_other(servers):
     assert not any(cluster.data(0).glob("graphs/*/until-*"))
 
 
-@pytest.mark.parametrize(
-    ("call", "pattern", "lasts"),
-    [
-        ("open", "*/replicas/*/[0-9]*/manifest", False),
-        ("open", "*/replicas/*/[0-9]*/manifest", True),
-        ("list", "*/replicas/*-[0-9]", True),
-    ],
-    ids=["once", "until a restart", "unlisted until a restart"],
-)
-def test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed(
-    servers, call, pattern, lasts
-):
-    cluster = servers(5, "--retention", "1s")
-    errors, others = IoErrors(cluster), range(4)
+def lose_history(cluster):
+    """Restores four servers while the fifth, which has saved a lost write, is down."""
+    others = range(4)
     cluster.up().load().kill(*cluster.all)
     for server in others:
         shutil.copytree(cluster.data(server), cluster.folder / f"backup-{server}")
@@ -257,10 +246,40 @@ def test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed(
     ack = write_rows(cluster, 222)
     while ack.epoch <= lost.epoch + 1:
         ack = cluster.connect().write(src=[1], dst=[2])
+    return ack
 
+
+def test_a_replica_of_a_lost_history_is_not_served_after_it_could_not_be_listed(servers):
+    cluster = servers(5, "--retention", "1s")
+    errors = IoErrors(cluster)
+    ack = lose_history(cluster)
     record = next(cluster.data(4).glob("graphs/*/lineage"))
     lost_lineage = record.read_bytes()
-    errors.fail(4, call, pattern, once=not lasts)
+    # The server joins the new history, and is stopped before it has looked at its replicas.
+    errors.fail(4, "open", "*/data-4/graphs/*/lineage*")
+    cluster.start(4)
+    eventually(lambda: errors.failed(4))
+    cluster.kill(4)
+    errors.clear()
+
+    errors.fail(4, "list", str(next(cluster.data(4).glob("graphs/*/replicas/*"))))
+    cluster.start(4)
+    eventually(lambda: record.read_bytes() != lost_lineage)
+    cluster.kill(4)
+    errors.clear()
+    cluster.start(4)
+    eventually(cluster.is_healthy)
+    assert all(values(cluster, ack) == {222} for _ in range(60))
+
+
+@pytest.mark.parametrize("lasts", [False, True], ids=["once", "until a restart"])
+def test_a_replica_of_a_lost_history_is_not_served_after_its_manifest_failed(servers, lasts):
+    cluster = servers(5, "--retention", "1s")
+    errors = IoErrors(cluster)
+    ack = lose_history(cluster)
+    record = next(cluster.data(4).glob("graphs/*/lineage"))
+    lost_lineage = record.read_bytes()
+    errors.fail(4, "open", "*/replicas/*/[0-9]*/manifest", once=not lasts)
     if lasts:
         # No copy of a peer's replica can be put in place before the restart either.
         errors.fail(4, "rename", "*/replicas/*/[1-9][0-9][0-9][0-9]*")
