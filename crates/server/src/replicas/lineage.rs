@@ -49,7 +49,8 @@ impl LineageFile {
             let state = ports.state();
             let (root, shared) = (root.to_owned(), last_shared_epoch(before.as_ref(), &state));
             let (suspects, unlisted) = ports.disk.run(move || suspects(&root, shared)).await?;
-            if (suspects.is_empty() && unlisted.is_empty()) || ports.catalog.is_agreed(&state).await {
+            let is_clear = suspects.is_empty() && unlisted.is_empty();
+            if is_clear || ports.catalog.is_agreed(&state).await {
                 let (now, history) = (&state.layout.lineage, state.layout.lineage.history());
                 let judge = move |suspect: &Generation| match suspect.checkpoint {
                     Ok(_) => suspect.set_aside(history),
