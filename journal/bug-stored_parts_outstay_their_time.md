@@ -12,7 +12,7 @@ That adds up to 85 s. The page promises a minute and a half again.
 
 **Test.** `crates/server/tests/simulation/space.rs::parts_are_gone_within_90_seconds_and_a_restore_can_still_go_back_a_minute`, with steady and sparse writes. Without the fix a file of parts passes 90 s.
 
-**Cost.** Under light writes there are five times as many checkpoints. Heavy writes caused them that often already. A replica keeps about seven earlier checkpoints instead of two, as hard links, but the oldest is younger than before.
+**Cost.** Under light writes there are five times as many checkpoints. Heavy writes caused them that often already. A replica keeps six to twelve earlier checkpoints instead of two, as hard links, but the oldest is younger than before.
 While a server is down, each graph has up to 120 files of parts open instead of 40. The margin is a few seconds, so a disk that takes longer than that for one checkpoint of each replica is late by as much.
 
 **Review.** Not yet reviewed.

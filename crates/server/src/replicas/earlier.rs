@@ -154,7 +154,7 @@ impl Earlier {
     }
 
     /// Whether a replica's checkpoint should be kept. One is added once the last has settled, or lacks a
-    /// write that should have been saved by now. So there are about seven at most.
+    /// write that should have been saved by now. So at most two are added in each [`CHECKPOINT_AGE`].
     fn wants(&self, state: &State, manifest: &Manifest) -> bool {
         self.of(manifest.partition).last().is_none_or(|last| {
             let mut overdue = state.log.after(last.epoch).take_while(|record| {

@@ -42,7 +42,8 @@ fn parts_are_gone_within_90_seconds_and_a_restore_can_still_go_back_a_minute() {
                     }
                     let earlier = earlier_epochs(world, id);
                     let oldest = *earlier.iter().min().unwrap();
-                    assert!(earlier.len() <= 8, "{earlier:?}");
+                    // At most two are kept in 12 s, besides one that has settled and one that is about to go.
+                    assert!(earlier.len() <= 14, "{earlier:?}");
                     assert!(world.state().log.base() <= oldest, "{earlier:?}");
                     // The next write may have come just after the last look at the newest epoch.
                     assert!(oldest <= reach.next(), "{earlier:?} do not reach {reach}");
