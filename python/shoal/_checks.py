@@ -12,6 +12,10 @@ import sys
 from typing import Any
 
 import numpy as np
+
+# NumPy would import these on first use. A child that was forked just then would wait for ever.
+import numpy.ma
+import numpy.random
 from numpy.typing import NDArray
 
 from .errors import InvalidArgument

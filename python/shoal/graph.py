@@ -125,7 +125,7 @@ class Graph(Reader):
     @property
     def pins(self) -> dict[str, int]:
         """The epoch of each pin, by its name. It asks the cluster."""
-        return dict(sorted(self._client.describe(None)["pins"].items()))
+        return self._client.pins()
 
     def write(
         self,

@@ -6,6 +6,7 @@ use std::time::{Duration, Instant};
 
 use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::import_exception;
+use pyo3::panic::PanicException;
 use pyo3::prelude::*;
 use shoal_client::{Call, Error};
 
@@ -27,6 +28,21 @@ const LAG_WARNING: Duration = Duration::from_secs(5);
 thread_local! {
     /// The lag of the latest answer that the call on this thread has got about the live graph.
     static LAG: Cell<Duration> = const { Cell::new(Duration::ZERO) };
+}
+
+/// Sets up now what a first call or a first error would. PyO3 lets go of the GIL while it sets up a global,
+/// and if another thread forked just then, the child would wait for ever for that to finish.
+pub fn prepare_for_forks(py: Python) {
+    shoal_client::prepare_for_forks();
+    py.get_type::<EpochExpired>();
+    py.get_type::<InvalidArgument>();
+    py.get_type::<TimeExpired>();
+    py.get_type::<OtherHistory>();
+    py.get_type::<Unauthorized>();
+    py.get_type::<Unavailable>();
+    py.get_type::<UnknownNode>();
+    py.get_type::<WriteInDoubt>();
+    py.get_type::<PanicException>();
 }
 
 pub fn note_lag(lag: Duration) {

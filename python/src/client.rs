@@ -1,5 +1,6 @@
 //! The client and its snapshots. `shoal/_native.pyi` has the signatures as Python sees them.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::str::FromStr;
 use std::time::Instant;
@@ -10,6 +11,7 @@ use shoal_client::{At, Bookmark, Call, Epoch, Error, Options, PartitionId, Write
 use shoal_types::Repeats;
 
 use crate::call::{self, call, duration};
+use crate::fields::from_dictionary;
 use crate::names::Names;
 use crate::results::{self, Buffer};
 use crate::sampling::Sampling;
@@ -22,31 +24,31 @@ const JITTER: std::time::Duration = std::time::Duration::from_secs(60);
 /// behind the clock.
 type AckFields = (u64, u64, Option<i64>, u64);
 
-#[derive(FromPyObject)]
-#[pyo3(from_item_all)]
-struct Settings {
-    addresses: String,
-    graph: String,
-    timeout: Option<f64>,
-    cache_bytes: Option<usize>,
-    history: Option<String>,
-    mark: Option<String>,
-    max_lag: Option<f64>,
-    token: Option<String>,
-    tls_ca: Option<PathBuf>,
-    same_host: bool,
-    share_cache: bool,
+from_dictionary! {
+    struct Settings {
+        addresses: String,
+        graph: String,
+        timeout: Option<f64>,
+        cache_bytes: Option<usize>,
+        history: Option<String>,
+        mark: Option<String>,
+        max_lag: Option<f64>,
+        token: Option<String>,
+        tls_ca: Option<PathBuf>,
+        same_host: bool,
+        share_cache: bool,
+    }
 }
 
-/// The arguments of a write that are not columns of its edges or rows.
-#[derive(FromPyObject)]
-#[pyo3(from_item_all)]
-struct WriteOptions {
-    key: Option<String>,
-    create_missing: bool,
-    /// The bookmark's name, what it must hold, and what it is to hold.
-    bookmark: Option<(String, Vec<u8>, Vec<u8>)>,
-    edges_before: Option<Vec<u32>>,
+from_dictionary! {
+    /// The arguments of a write that are not columns of its edges or rows.
+    struct WriteOptions {
+        key: Option<String>,
+        create_missing: bool,
+        /// The bookmark's name, what it must hold, and what it is to hold.
+        bookmark: Option<(String, Vec<u8>, Vec<u8>)>,
+        edges_before: Option<Vec<u32>>,
+    }
 }
 
 fn parse<T: FromStr<Err = shoal_client::Error>>(text: &str) -> PyResult<T> {
@@ -233,8 +235,11 @@ impl Client {
         fields.set_item("epoch", reply.epoch)?;
         fields.set_item("nodes", reply.nodes)?;
         fields.set_item("edges", reply.edges)?;
-        fields.set_item("pins", reply.pins)?;
         Ok(fields)
+    }
+
+    fn pins(&self, py: Python) -> PyResult<BTreeMap<String, u64>> {
+        call(py, None, |call| self.0.pins(call))
     }
 
     fn unpin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {

@@ -7,6 +7,7 @@
 mod balance;
 mod call;
 mod client;
+mod fields;
 mod loader;
 mod names;
 mod results;
@@ -48,6 +49,7 @@ mod native {
 
     #[pymodule_init]
     fn init(module: &Bound<PyModule>) -> PyResult<()> {
+        crate::call::prepare_for_forks(module.py());
         module.add("__version__", env!("CARGO_PKG_VERSION"))
     }
 }

@@ -4,18 +4,19 @@ use pyo3::prelude::*;
 use shoal_client::{Recipe, TimeRules};
 
 use crate::call::duration;
+use crate::fields::from_dictionary;
 
-/// What the batches of one call or one loader have in common, from a dictionary.
-#[derive(FromPyObject)]
-#[pyo3(from_item_all)]
-pub struct Sampling {
-    fanouts: Vec<i32>,
-    features: bool,
-    disjoint: bool,
-    time_window: Option<i64>,
-    last: bool,
-    just_before: bool,
-    pub timeout: Option<f64>,
+from_dictionary! {
+    /// What the batches of one call or one loader have in common, from a dictionary.
+    pub struct Sampling {
+        fanouts: Vec<i32>,
+        features: bool,
+        disjoint: bool,
+        time_window: Option<i64>,
+        last: bool,
+        just_before: bool,
+        pub timeout: Option<f64>,
+    }
 }
 
 impl Sampling {

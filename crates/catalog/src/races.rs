@@ -29,10 +29,12 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use shoal_protocol::limits::LONGEST_WRITE;
+use shoal_protocol::version::SLOW_WRITES;
 use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, Settlement, is_alive};
 
 use crate::births::{MEMORY, MOST_IDS};
-use crate::{Digest, Time, WriteId};
+use crate::{Digest, State, Time, WriteId};
 
 /// A node that may or may not exist when a write is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -262,8 +264,9 @@ impl Arbiter {
     }
 
     /// Forgets old commits and claims, and the attempts that can no longer commit. Those are the ones
-    /// that began before the catalog time `fence`.
-    pub fn expire(&mut self, now: Time, fence: Time) {
+    /// that began before the state's `fence`.
+    pub fn expire(&mut self, &State { now, fence, ref layout, .. }: &State) {
+        let memory = if layout.uses(SLOW_WRITES) { LONGEST_WRITE + MEMORY } else { MEMORY };
         while self.pieces.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
             self.pieces = self.pieces.without_min().1;
         }
@@ -271,7 +274,7 @@ impl Arbiter {
             self.refused.remove_min();
         }
         while let Some(oldest) = self.recent.front()
-            && (now.since(oldest.at) > MEMORY || self.recent_nodes > MOST_IDS)
+            && (now.since(oldest.at) > memory || self.recent_nodes > MOST_IDS)
         {
             self.recent_nodes -= oldest.nodes.len();
             self.forgotten = oldest.epoch;
@@ -279,7 +282,7 @@ impl Arbiter {
         }
         let mut claimed: usize = self.claims.iter().map(|claim| claim.homes.len()).sum();
         while let Some(oldest) = self.claims.front()
-            && (now.since(oldest.at) > MEMORY || claimed > MOST_IDS)
+            && (now.since(oldest.at) > memory || claimed > MOST_IDS)
         {
             claimed -= oldest.homes.len();
             self.claims.pop_front();

@@ -6,6 +6,7 @@
 //! [`Error::ChangeInDoubt`].
 
 use std::cell::Cell;
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use shoal_protocol::hedging::Hedged;
@@ -19,7 +20,7 @@ use shoal_protocol::proto::{
     StatusRequest, SwapRequest, UpgradeRequest,
 };
 pub use shoal_protocol::status::*;
-use shoal_protocol::{Channel, Dialer, Error, ServerId};
+use shoal_protocol::{Channel, Dialer, Error, ServerId, majority};
 use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Request, Response, Status};
@@ -252,7 +253,7 @@ impl Admin {
             // Each server is asked once, and once more if one hangs up, as it does when it restarts.
             let mut second_turn = Some(ask_each());
             let (mut deadline, mut answer, mut refusal) = (Instant::now() + TIMEOUT, None, None);
-            let mut cause = "all are silent".to_owned();
+            let (mut cause, mut denials) = ("all are silent".to_owned(), BTreeSet::new());
             while let Ok(Some((at, reply))) = timeout_at(deadline, calls.next()).await {
                 calls.failed();
                 let address = &self.servers[at].0;
@@ -266,6 +267,14 @@ impl Admin {
                         Some(error @ (Error::Unavailable { .. } | Error::ChangeInDoubt(_))),
                         _,
                     )) => refusal = Some(error),
+                    // One server's list of tokens may be out of date.
+                    Err((Some(error @ Error::Unauthorized(_)), _)) => {
+                        denials.insert(at);
+                        if denials.len() >= majority(self.servers.len()) {
+                            return Err(certain(error));
+                        }
+                        refusal.get_or_insert(error);
+                    }
                     Err((Some(error), _)) => return Err(certain(error)),
                     Err((None, status)) => {
                         cause = format!("{address}: {}", status.message());

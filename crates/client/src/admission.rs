@@ -110,7 +110,7 @@ impl Admission {
             let needed = Duration::from_secs_f32(state.mean_s + DEVIATIONS * state.deviation_s);
             // The estimate is capped. Otherwise, after slow batches during a fault, even a batch that
             // has nearly all of its timeout left would be refused.
-            let late = deadline.left() <= needed.min(deadline.usual / 2);
+            let late = deadline.left() <= needed.min(deadline.timeout / 2);
             let full = state.in_flight >= self.max_in_flight;
             if counted && late && state.in_flight > 0 {
                 return Err(Error::unavailable(format!(
@@ -181,11 +181,19 @@ mod tests {
 
     #[test]
     fn a_batch_that_would_be_late_is_refused_unless_it_is_alone() -> Result<(), Error> {
-        let (admission, short) = (knowing(100.0, 8), within(Duration::from_secs(60)));
+        let (admission, seconds) = (knowing(100.0, 8), Duration::from_secs);
+        let short = within(seconds(600)).within(seconds(60));
         let _alone = admission.admit(SHAPE, &short)?;
         assert!(matches!(admission.admit(SHAPE, &short), Err(Error::Unavailable { .. })));
-        admission.admit(SHAPE, &within(Duration::from_secs(200)))?;
+        admission.admit(SHAPE, &within(seconds(600)).within(seconds(200)))?;
         admission.admit(SHAPE + 1, &short).map(drop)
+    }
+
+    #[test]
+    fn a_batch_that_has_its_whole_timeout_left_is_not_refused() -> Result<(), Error> {
+        let (admission, short) = (knowing(100.0, 8), within(Duration::from_secs(60)));
+        let _other = admission.admit(SHAPE, &short)?;
+        admission.admit(SHAPE, &short).map(drop)
     }
 
     #[test]

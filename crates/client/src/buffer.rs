@@ -69,8 +69,8 @@ struct Mapped {
 pub(crate) enum Writers {
     Client,
     /// Servers on this host may write to it too, if the array is large enough and the system
-    /// allows.
-    Servers,
+    /// allows. A new array is prepared for them until this time at the latest.
+    Servers(Instant),
 }
 
 impl Mapped {
@@ -155,14 +155,15 @@ impl Pool {
         let memory = if bytes < MAPPED_BYTES {
             Memory::Heap(vec![0; bytes.div_ceil(size_of::<u64>())])
         } else {
-            let array = self.array(bytes, writers == Writers::Servers).map_err(no_memory)?;
+            let array = self.array(bytes, writers).map_err(no_memory)?;
             let mapped = Mapped { array, stragglers: Vec::new() };
             Memory::Mapped(mapped, Arc::downgrade(self), Pid::current())
         };
         Ok(Buffer { memory, len, element: PhantomData })
     }
 
-    fn array(self: &Arc<Self>, bytes: usize, shared: bool) -> std::io::Result<Array> {
+    fn array(self: &Arc<Self>, bytes: usize, writers: Writers) -> std::io::Result<Array> {
+        let shared = writers != Writers::Client;
         let mut idle = lock(&self.idle);
         let used = idle.take(bytes, shared).map(|mapped| mapped.array);
         // A spare is made only once an array has been reused, so a program that reads only once does
@@ -172,10 +173,12 @@ impl Pool {
         if lacks_spare {
             self.make_spare(bytes);
         }
-        match used.and_then(Array::reopen) {
-            Some(array) => Ok(array),
-            None if shared => Array::shared(roomy(bytes)).or_else(|_| self.array(bytes, false)),
-            None => Array::private(roomy(bytes)),
+        match (used.and_then(Array::reopen), writers) {
+            (Some(array), _) => Ok(array),
+            (None, Writers::Servers(until)) => Array::shared(roomy(bytes))
+                .map(|array| array.on_huge_pages(|| Instant::now() < until))
+                .or_else(|_| self.array(bytes, Writers::Client)),
+            (None, Writers::Client) => Array::private(roomy(bytes)),
         }
     }
 
@@ -186,6 +189,7 @@ impl Pool {
         let pool = Arc::clone(self);
         let make = move || {
             if let Ok(array) = Array::shared(roomy(bytes)) {
+                let array = array.on_huge_pages(|| true);
                 pool.give_back(Mapped { array, stragglers: Vec::new() });
             }
             pool.is_making_spare.store(false, Relaxed);
@@ -288,7 +292,8 @@ mod tests {
     fn a_pool_in_steady_use_keeps_exactly_one_spare() {
         let pool = Arc::<Pool>::default();
         for round in 0..10 {
-            let _in_use = pool.take::<u8>(HUGE_PAGE_BYTES, Writers::Servers).unwrap();
+            let _in_use =
+                pool.take::<u8>(HUGE_PAGE_BYTES, Writers::Servers(Instant::now())).unwrap();
             while pool.is_making_spare.load(Relaxed) {
                 std::thread::yield_now();
             }

@@ -1,6 +1,7 @@
 //! One process's gRPC connections, and the thread that they run on. Both are made when first needed.
 
 use std::sync::{Mutex, OnceLock};
+use std::time::Instant;
 
 use foldhash::HashMap;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
@@ -12,7 +13,8 @@ use crate::process::lock;
 
 #[derive(Default)]
 pub struct Channels {
-    channels: Mutex<HashMap<String, Channel>>,
+    /// The connection to each address, and when it was made.
+    channels: Mutex<HashMap<String, (Channel, Instant)>>,
     runtime: OnceLock<Runtime>,
     starting: Mutex<()>,
 }
@@ -48,9 +50,15 @@ impl Channels {
     pub fn channel(&self, dialer: &Dialer, address: &str) -> Result<Channel, Error> {
         let mut channels = lock(&self.channels);
         if !channels.contains_key(address) {
-            channels.insert(address.to_owned(), dialer.channel(address)?);
+            channels.insert(address.to_owned(), (dialer.channel(address)?, Instant::now()));
         }
-        Ok(channels[address].clone())
+        Ok(channels[address].0.clone())
+    }
+
+    /// Has later calls to an address use a new connection, unless its present one was made after `then`.
+    /// Calls that are under way keep theirs.
+    pub fn renew(&self, address: &str, then: Instant) {
+        lock(&self.channels).retain(|to, (_, made)| to != address || *made > then);
     }
 
     /// A client of the service for writes and pins, on the connection to an address.

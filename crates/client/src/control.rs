@@ -161,7 +161,12 @@ impl Cluster {
                 let next = attempts.next(now, |silent| {
                     silent.iter().copied().for_each(strike);
                     let is_wanted = silent.len() < MAX_COPIES && progress.wants_copy(now);
-                    is_wanted.then(|| route.next(silent, now))?
+                    let next = is_wanted.then(|| route.next(silent, now))??;
+                    // The silence may mean that a firewall has forgotten this process's connections.
+                    if !silent.is_empty() {
+                        process.channels.renew(&map.servers[&next], deadline.began);
+                    }
+                    Some(next)
                 });
                 if let Some(server) = next {
                     if kind.is_change() && attempts.sent() > 1 {
@@ -196,7 +201,11 @@ impl Cluster {
                     strike(server);
                 }
                 attempts.failed(server, Instant::now());
+                let denials = progress.denials();
                 progress.failed(server, &map.servers[&server], &status, Instant::now());
+                if progress.denials() > denials {
+                    attempts.hurry(Instant::now());
+                }
             }
             Err(progress.conclude(attempts.sent(), deadline.timeout))
         })

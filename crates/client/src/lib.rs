@@ -60,6 +60,7 @@ pub use freshness::Lag;
 pub use loader::{Loader, Recipe};
 pub use names::Names;
 pub use options::{Call, Options};
+pub use process::prepare_for_forks;
 pub use scan::{EdgePage, NodePage};
 pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};

@@ -80,8 +80,6 @@ pub struct Call<'a> {
 #[derive(Clone, Copy)]
 pub(crate) struct Deadline<'a> {
     pub timeout: Duration,
-    /// The client's default timeout, even if this call has one of its own.
-    pub usual: Duration,
     /// When the call was made.
     pub began: Instant,
     /// A little before the timeout is up, so that the error reaches the caller within it.
@@ -99,7 +97,7 @@ impl<'a> Deadline<'a> {
         let timeout = call.timeout.unwrap_or(options.timeout).min(Self::LONGEST);
         let began = Instant::now();
         let at = began + timeout - (timeout / 20).min(Self::MARGIN);
-        Self { timeout, usual: options.timeout, began, at, interrupted: call.interrupted }
+        Self { timeout, began, at, interrupted: call.interrupted }
     }
 
     pub fn left(&self) -> Duration {

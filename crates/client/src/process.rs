@@ -7,6 +7,14 @@ use std::sync::{Arc, Mutex, MutexGuard, PoisonError};
 
 use arc_swap::ArcSwap;
 
+/// Sets up now the globals that a first call would set up. Otherwise, if another thread forked just
+/// then, the child would wait for ever for that to finish.
+pub fn prepare_for_forks() {
+    shoal_memory::handle_forks();
+    shoal_protocol::version::Versions::own();
+    foldhash::fast::RandomState::default();
+}
+
 /// A process's id.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Pid(u32);

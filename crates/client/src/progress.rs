@@ -81,6 +81,9 @@ pub struct Progress {
     /// The addresses at which another graph or history answered. A single one proves nothing, since
     /// another cluster may have taken over that address.
     foreign: BTreeSet<String>,
+    /// The servers that have refused the client's token. A single one's list of tokens may be out of
+    /// date, so such a refusal counts only once a majority agrees.
+    deniers: BTreeSet<ServerId>,
     /// Whether a copy that has failed may have had its effect all the same.
     in_doubt: bool,
 }
@@ -98,8 +101,14 @@ impl Progress {
             refused_at,
             transport,
             foreign,
+            deniers: BTreeSet::new(),
             in_doubt,
         }
+    }
+
+    /// How many servers have refused the client's token.
+    pub fn denials(&self) -> usize {
+        self.deniers.len()
     }
 
     /// Whether another copy could still succeed. One that could not would only add doubt.
@@ -149,6 +158,13 @@ impl Progress {
                 self.refusal.get_or_insert(error);
             }
             Some(_) if self.refused_at.is_some() => {}
+            Some(Error::Unauthorized(why)) => {
+                self.deniers.insert(server);
+                self.transport = Some(format!("{address}: {why}"));
+                if self.deniers.len() >= majority(self.servers) {
+                    (self.refusal, self.refused_at) = (Some(Error::Unauthorized(why)), Some(now));
+                }
+            }
             Some(Error::Unavailable { partitions, .. })
                 if partitions.is_empty() && self.refusal.is_some() => {}
             Some(error @ Error::Unavailable { .. }) => self.refusal = Some(error),

@@ -1,5 +1,7 @@
 //! Snapshots and pins, which read the graph at a fixed epoch.
 
+use std::collections::BTreeMap;
+
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, proto};
@@ -67,8 +69,22 @@ impl Client {
     /// The graph's size and its pins. It covers every write that was acknowledged before this call,
     /// and so needs the catalog.
     pub fn describe(&self, call: &Call) -> Result<proto::DescribeReply, Error> {
+        self.ask_to_describe(proto::DescribeRequest { skip_counts: false }, call)
+    }
+
+    /// The epoch of each pin, by its name. It needs only the catalog.
+    pub fn pins(&self, call: &Call) -> Result<BTreeMap<String, u64>, Error> {
+        let reply = self.ask_to_describe(proto::DescribeRequest { skip_counts: true }, call)?;
+        Ok(reply.pins.into_iter().collect())
+    }
+
+    fn ask_to_describe(
+        &self,
+        request: proto::DescribeRequest,
+        call: &Call,
+    ) -> Result<proto::DescribeReply, Error> {
         let send = async |mut graph: GraphClient<Channel>, request| graph.describe(request).await;
-        let reply = self.cluster.ask(self.deadline(call), proto::DescribeRequest {}, send)?;
+        let reply = self.cluster.ask(self.deadline(call), request, send)?;
         self.advance_to(Epoch(reply.epoch));
         Ok(reply)
     }

@@ -81,7 +81,10 @@ impl Source {
         let ask_in_turn = |_: Reader, wanted| {
             let (mut partition, mut patience) = (fastrand::u32(..partitions), CLOCK_PATIENCE);
             loop {
-                let reader = client.reader_until(deadline.within(patience));
+                // No turn is left so short that it could not find out what is wrong.
+                let is_last = deadline.left() < 2 * patience;
+                let turn = if is_last { deadline } else { deadline.within(patience) };
+                let reader = client.reader_until(turn);
                 match reader.clock(PartitionId(partition), wanted) {
                     Err(Error::Unavailable { .. }) if !deadline.left().is_zero() => {
                         partition = (partition + 1) % partitions;

@@ -71,8 +71,14 @@ impl Array {
         unsafe { mapping.replace(file.as_fd(), libc::MAP_SHARED)? };
         let array = Self::over(mapping, Some(file));
         watch_for_forks(&array.0)?;
-        array.0.mapping.collapse();
         Ok(array)
+    }
+
+    /// Moves a shared array to huge pages, as far as it gets while `has_time`.
+    #[must_use]
+    pub fn on_huge_pages(self, has_time: impl Fn() -> bool) -> Self {
+        self.0.mapping.collapse(has_time);
+        self
     }
 
     fn over(mapping: Mapping, file: Option<OwnedFd>) -> Self {
@@ -187,12 +193,17 @@ thread_local! {
     static FORKING: RefCell<Option<MutexGuard<'static, Watched>>> = const { RefCell::new(None) };
 }
 
-fn watch_for_forks(array: &Arc<Inner>) -> io::Result<()> {
+/// Installs the handlers that keep shared arrays private across a fork, unless that has been done.
+pub fn handle_forks() {
     static HANDLERS: Once = Once::new();
     // SAFETY: the handlers are plain functions that live as long as the process.
     HANDLERS.call_once(|| unsafe {
         libc::pthread_atfork(Some(before_fork), Some(after_fork), Some(after_fork_in_child));
     });
+}
+
+fn watch_for_forks(array: &Arc<Inner>) -> io::Result<()> {
+    handle_forks();
     let mut watched = lock(&WATCHED);
     watched.retain(|array| array.strong_count() > 0);
     if watched.len() >= MAX_SHARED {

@@ -22,7 +22,7 @@ mod segment;
 mod subset;
 
 pub use ahead::{fetch_ahead, fetched_ahead};
-pub use array::{Array, Destination, Region};
+pub use array::{Array, Destination, Region, handle_forks};
 pub use copy::prefetch;
 pub use limits::{Memory, memory_bytes};
 pub use mapping::HUGE_PAGE_BYTES;

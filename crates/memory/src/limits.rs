@@ -2,7 +2,8 @@
 
 use std::fs::read_to_string;
 use std::path::{Path, PathBuf};
-use std::sync::LazyLock;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
 
 /// The memory available to this process at one moment.
 #[derive(Clone, Copy, Debug)]
@@ -68,8 +69,12 @@ fn total_bytes(limits: &[Limit]) -> u64 {
 
 /// See [`Memory::total_bytes`].
 pub fn memory_bytes() -> u64 {
-    static BYTES: LazyLock<u64> = LazyLock::new(|| total_bytes(&group_limits()));
-    *BYTES
+    // There is no lock, since a forked child would find it held for ever.
+    static BYTES: AtomicU64 = AtomicU64::new(0);
+    if BYTES.load(Relaxed) == 0 {
+        BYTES.store(total_bytes(&group_limits()), Relaxed);
+    }
+    BYTES.load(Relaxed)
 }
 
 fn physical() -> u64 {

@@ -9,6 +9,9 @@ pub const HUGE_PAGE_BYTES: usize = 2 << 20;
 /// The advice that moves a range to huge pages at once. Linux has it from 6.1 on, but not every libc
 /// names it.
 const MADV_COLLAPSE: libc::c_int = 25;
+/// Memory is moved to huge pages in pieces of this size. They are large, since each call waits for every
+/// core and for other processes' calls.
+const COLLAPSED_BYTES: usize = 16 * HUGE_PAGE_BYTES;
 const READ_WRITE: libc::c_int = libc::PROT_READ | libc::PROT_WRITE;
 
 /// Always readable and writable, and unmapped on drop.
@@ -65,17 +68,19 @@ impl Mapping {
 
     /// Asks the kernel to move shared memory to huge pages, which it does not get by default. Every
     /// process that maps it benefits. If the kernel declines, the memory still works but is slower.
-    pub fn collapse(&self) {
-        // SAFETY: the pages are within the mapping, and neither call changes their contents.
-        unsafe {
-            // Each huge page's range must have at least one small page in memory before it can be
-            // collapsed.
-            for at in (0..self.len).step_by(HUGE_PAGE_BYTES) {
-                libc::madvise(self.start.add(at).cast(), 1, libc::MADV_POPULATE_READ);
+    /// That takes about half a second for each gigabyte, so it goes on only while `has_time`.
+    pub fn collapse(&self, has_time: impl Fn() -> bool) {
+        for first in (0..self.len).step_by(COLLAPSED_BYTES).take_while(|_| has_time()) {
+            let bytes = COLLAPSED_BYTES.min(self.len - first);
+            // SAFETY: the pages are within the mapping, and neither call changes their contents.
+            unsafe {
+                // Each huge page's range must have at least one small page in memory before it can be
+                // collapsed.
+                for at in (first..first + bytes).step_by(HUGE_PAGE_BYTES) {
+                    libc::madvise(self.start.add(at).cast(), 1, libc::MADV_POPULATE_READ);
+                }
+                libc::madvise(self.start.add(first).cast(), bytes, MADV_COLLAPSE);
             }
-            // Use one call for the whole range, since each call waits for every core and for other
-            // processes' calls.
-            libc::madvise(self.start.cast(), self.len, MADV_COLLAPSE);
         }
     }
 

@@ -69,7 +69,7 @@ impl Segment {
 
     /// Commits all of the memory, on huge pages if the system will. It takes a while.
     pub fn use_huge_pages(&self) {
-        self.mapping.collapse();
+        self.mapping.collapse(|| true);
     }
 
     fn name(&self) -> &AtomicU64 {

@@ -1,5 +1,7 @@
 //! The most that one request may carry or ask for. Clients and servers both enforce these.
 
+use std::time::Duration;
+
 use crate::Error;
 
 /// Seeds in a batch, or ids in one call for rows or for the partitions that own them.
@@ -14,6 +16,8 @@ pub const MAX_BATCH_EDGES: usize = 1 << 25;
 pub const MAX_BATCH_ROW_BYTES: usize = 8 << 30;
 /// Bytes of ids, rows, times and edge data in one write.
 pub const MAX_WRITE_BYTES: usize = 64 << 20;
+/// How long a server works on one write. It is well within the time that the catalog allows for a commit.
+pub const LONGEST_WRITE: Duration = Duration::from_secs(30);
 /// Bytes in a write's key or a pin's name.
 pub const MAX_NAME_BYTES: usize = 256;
 /// Bytes in any gRPC message: the largest write, with room for what surrounds it.

@@ -63,6 +63,8 @@ pub const WITHDRAWALS: u8 = 10;
 /// From this version on, the catalog keeps the key of a committed write for as long as servers turn its
 /// repeats away.
 pub const PROLONGED_KEYS: u8 = 10;
+/// From this version on, the catalog remembers which nodes were created for as long as a write may take.
+pub const SLOW_WRITES: u8 = 10;
 
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.

@@ -89,9 +89,11 @@ impl Read {
             epoch,
             min_epoch: epoch,
             limits,
+            began: now,
             evidence: Evidence::new(partitions),
             random: fastrand::Rng::with_seed(seed),
             waited: Duration::ZERO,
+            denials: Vec::new(),
         };
         Self {
             phase: Phase::Starting,

@@ -1,10 +1,14 @@
 """A call ends by its deadline, however many requests it makes."""
 
+import sys
 import time
+from pathlib import Path
 
+import numpy as np
 import pytest
 
 import shoal
+from cluster import run
 from shoal._names import Names
 
 TIMEOUT = 4
@@ -38,3 +42,79 @@ def test_looking_up_string_ids_counts_against_the_deadline(servers, monkeypatch,
         call(graph)
     # A deadline for each request would make it 7.5 seconds.
     assert time.monotonic() - began < 1.5 * TIMEOUT
+
+
+def test_preparing_shared_memory_does_not_outlast_the_deadline(servers):
+    graph = servers(1).up().load(2000, 5000, 2048).connect(cache_bytes=0)
+    graph.features([1])
+
+    def shared_bytes():
+        files = [it for it in Path("/proc/self/fd").iterdir() if "shoal-batch" in str(it.resolve())]
+        return {it.stat().st_ino: it.stat().st_blocks * 512 for it in files}
+
+    # Committing memory takes most of a second for these 4 GB. Its amount is a steadier measure.
+    before = shared_bytes()
+    with pytest.raises(shoal.Unavailable):
+        graph.features(np.arange(500_000) % 2000, timeout=0.2)
+    assert sum(size for file, size in shared_bytes().items() if file not in before) < 3e9
+
+
+FORKS = """
+import os, signal, sys, threading, time
+import numpy as np
+import shoal
+
+def trainer(call, same_host):
+    graph, children = shoal.connect(sys.argv[1], timeout=20, same_host=same_host), []
+
+    def attempt():
+        try:
+            call(graph)
+        except shoal.UnknownNode:
+            pass
+
+    threading.Thread(target=attempt).start()
+    for _ in range(6):
+        children.append(os.fork())
+        if children[-1] == 0:
+            signal.alarm(30)
+            attempt()
+            os._exit(0)
+        time.sleep(0)
+    os._exit(any(os.waitpid(child, 0)[1] for child in children))
+
+for call, same_host in 40 * [
+    (lambda graph: graph.features(np.arange(1000)), True),
+    (lambda graph: graph.sample([1], [1]), False),
+    (lambda graph: graph.features([5000]), False),
+    (lambda graph: graph.write(src=[1], dst=[2]), False),
+]:
+    if os.fork() == 0:
+        trainer(call, same_host)
+    assert os.wait()[1] == 0, "a child's call did not end"
+"""
+
+
+def test_a_child_that_is_forked_during_a_first_call_can_make_calls(servers):
+    run(sys.executable, "-c", FORKS, servers(1).up().load(1000, 5000, 128).address)
+
+
+IMPORTS = """
+import sys
+import shoal
+
+before = set(sys.modules)
+graph = shoal.connect(sys.argv[1])
+graph.write(src=["a"], dst=["c"], time=[6], create_missing=True)
+graph.snapshot().sample(["a"], [1], input_time=6)
+graph.names(graph.ids_of(["a"]))
+list(shoal.Loader(graph, [1], shuffle=True))
+assert not set(sys.modules) - before, set(sys.modules) - before
+"""
+
+
+def test_no_call_imports_a_module_whose_lock_a_forked_child_would_wait_for(servers):
+    address = servers(1).up().address
+    nodes, edges = {"id": ["a", "b"], "t": [0, 0], "x": [1.0, 2.0]}, {"src": ["a"], "dst": ["b"]}
+    shoal.import_graph(address, nodes, edges | {"t": [5]}, time="t")
+    run(sys.executable, "-c", IMPORTS, address)

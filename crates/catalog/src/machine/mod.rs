@@ -77,7 +77,7 @@ impl Catalog {
         self.state.fence = self.state.now.before(COMMIT_WINDOW);
         self.ages.advance(&mut self.state, entry.retention);
         self.register.expire(self.state.now, self.state.fence);
-        self.arbiter.iter_mut().for_each(|it| it.expire(self.state.now, self.state.fence));
+        self.arbiter.iter_mut().for_each(|it| it.expire(&self.state));
         self.keys.expire(self.state.now);
 
         let mut verdicts: Vec<Verdict> =

@@ -61,9 +61,21 @@ fn writes_that_create_one_id_share_the_node_if_they_chose_the_same_partition() {
     assert_eq!(handles(&mut rig, &elsewhere), Err(Refusal::NodesChanged));
     assert_eq!(rig.state().nodes, 25);
 
-    rig.wait(20);
+    rig.wait(50);
     let too_old = creating(&mut rig, &[(7, 0)], Epoch::IMPORT);
     assert_eq!(handles(&mut rig, &too_old), Err(Refusal::NodesChanged));
+}
+
+#[test]
+fn a_write_that_takes_as_long_as_it_may_commits_while_others_create_nodes() {
+    let mut rig = import(Rig::founded(3), 10, false);
+    let [slow, unrelated, stray] =
+        [(1, 0), (2, 0), (1, 1)].map(|home| creating(&mut rig, &[home], Epoch::IMPORT));
+    claim(&mut rig, &slow, &[(1, 0)]);
+    assert_eq!(handles(&mut rig, &unrelated), Ok(vec![20]));
+    rig.wait(shoal_protocol::limits::LONGEST_WRITE.as_secs());
+    assert_eq!(handles(&mut rig, &stray), Err(Refusal::NodesChanged));
+    assert_eq!(handles(&mut rig, &slow), Ok(vec![22]));
 }
 
 #[test]
@@ -87,7 +99,7 @@ fn a_late_copy_of_a_refused_commit_is_refused_after_the_claim_has_lapsed() {
         [0, 1, 1].map(|home| creating(&mut rig, &[(1, home)], Epoch::IMPORT));
     claim(&mut rig, &abandoned, &[(1, 0)]);
     assert_eq!(handles(&mut rig, &stray), Err(Refusal::NodesChanged));
-    rig.wait(20);
+    rig.wait(50);
     assert_eq!(handles(&mut rig, &stray), Err(Refusal::NodesChanged));
     assert_eq!(handles(&mut rig, &again), Ok(vec![21]));
 }
@@ -196,12 +208,12 @@ fn hundreds_of_claims_each_hold_until_they_lapse_or_their_write_commits() {
     let mut writes = Vec::new();
     for id in 0..200 {
         if id == 20 {
-            rig.wait(6);
+            rig.wait(24);
         }
         writes.push(Command::Commit(rig.stored(&[0], &[0, 1, 2])));
         assert_eq!(claim(&mut rig, &writes[id as usize], &[(id, 1)]), []);
     }
-    rig.wait(6);
+    rig.wait(24);
     writes.iter().skip(21).step_by(2).for_each(|write| drop(rig.must(write.clone())));
 
     let elsewhere = Vec::from_iter((0..200).map(|id| (id, 0)));

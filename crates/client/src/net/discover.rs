@@ -15,7 +15,7 @@ use shoal_protocol::frames::Malformed;
 use shoal_protocol::hedging::Attempts;
 use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, check_graph_name};
 use shoal_protocol::reads::{Reply, Request, UnconfirmedMap};
-use shoal_protocol::{ClusterMap, Dialer, Error, ServerId};
+use shoal_protocol::{ClusterMap, Dialer, Error, ServerId, majority};
 use shoal_types::Schema;
 
 use super::link::{self, Link};
@@ -121,6 +121,7 @@ pub fn discover(
     let second_opinion = SECOND_OPINION.min(deadline.left() / 2);
     let mut doubtful: Option<(usize, Schema, ClusterMap)> = None;
     let mut hearsay = Hearsay::default();
+    let mut denials = BTreeSet::new();
     // The graph's schema if a map can be used, and otherwise why it cannot.
     let judge = |map: &ClusterMap| match map.schema {
         Some(_) if options.mark.is_some_and(|mark| map.lineage.is_short_of(mark)) => {
@@ -189,7 +190,14 @@ pub fn discover(
                     Err(problem) => problem,
                 },
                 Ok(Some(Reply::Rejected(why))) => return Err(Error::unavailable(why)),
-                Ok(Some(Reply::Unauthorized(why))) => return Err(Error::Unauthorized(why)),
+                // One server's list of tokens may be out of date.
+                Ok(Some(Reply::Unauthorized(why))) => {
+                    denials.insert(*at);
+                    if denials.len() >= majority(addresses.len()) {
+                        return Err(Error::Unauthorized(why));
+                    }
+                    why
+                }
                 Ok(Some(_)) => Malformed("not a map").to_string(),
                 Err(error) => error.to_string(),
             };

@@ -10,7 +10,7 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::{Condvar, Mutex, PoisonError};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use rustix::io::Errno;
@@ -49,7 +49,8 @@ struct State {
 
 #[derive(Default)]
 struct Server {
-    idle: Vec<Link>,
+    /// Each with the time at which it was last used.
+    idle: Vec<(Link, Instant)>,
     leased: usize,
     /// The Unix socket that the server last named, and the server's process if it opened.
     local_socket: Option<(LocalSocket, Option<i32>)>,
@@ -91,7 +92,7 @@ impl Connections {
             return None;
         }
         entry.leased += 1;
-        let link = entry.idle.pop();
+        let link = entry.idle.pop().map(|(link, _)| link);
         let reused = link.is_some();
         state.idle -= usize::from(reused);
         Some(Lease { connections: self, server, link, reused, keep: false })
@@ -158,7 +159,7 @@ impl Connections {
                 entry.local_socket = Some((local_socket, process));
                 if let Some(link) = link {
                     *idle = *idle + 1 - entry.idle.len();
-                    entry.idle = vec![link];
+                    entry.idle = vec![(link, Instant::now())];
                 }
                 opens
             }
@@ -178,6 +179,15 @@ impl Connections {
         }
         let address = map.servers.get(&server);
         self.dial(address.ok_or_else(|| io::Error::other("it has left the cluster"))?, dialer)
+    }
+
+    /// Closes the connections over the network that have been idle since `then`, or longer.
+    pub fn close_idle_since(&self, then: Instant) {
+        let mut state = lock(&self.state);
+        for entry in state.servers.values_mut() {
+            entry.idle.retain(|(link, used)| link.is_local() || *used > then);
+        }
+        state.idle = state.servers.values().map(|entry| entry.idle.len()).sum();
     }
 
     /// Closes an idle connection of the server that has the most, and says whether there was one.
@@ -234,7 +244,7 @@ impl Drop for Lease<'_> {
                 && (link.is_local() || !is_local)
         };
         if let Some(link) = self.link.take_if(wanted) {
-            entry.idle.push(link);
+            entry.idle.push((link, Instant::now()));
             state.idle += 1;
         }
         state.leases_ended += 1;

@@ -130,7 +130,8 @@ impl Filling<'_, '_> {
         let mut remote = session.remote_partitions();
         remote.retain(|partition| features && !pieces.nodes[partition.index()].is_empty());
         let any_local = features && pieces.count(&remote) < nodes.len();
-        let writers = if any_local { Writers::Servers } else { Writers::Client };
+        let writers =
+            if any_local { Writers::Servers(session.halftime()) } else { Writers::Client };
         let mut ids = session.process.buffers.take(nodes.len(), Writers::Client)?;
         let mut rows = session.process.buffers.take(nodes.len() * row_bytes, writers)?;
 

@@ -38,6 +38,11 @@ const LEASE_TICK: Duration = Duration::from_millis(1);
 /// If a round has waited this long for a free connection, it opens an extra one.
 const INSIST_AFTER: Duration = Duration::from_millis(250);
 
+/// A firewall may forget an idle connection, and drop its packets from then on. So if nothing at all
+/// comes on a connection that had been idle, the call is given up and the server is dialed anew. That
+/// happens after the read's time divided by the first of these, or after the second if that is sooner.
+const REDIAL_AFTER: (u32, Duration) = (3, Duration::from_secs(1));
+
 pub struct Session<'a> {
     pub cluster: &'a Cluster,
     pub process: &'a Process,
@@ -55,6 +60,8 @@ pub struct Session<'a> {
     taken_bytes: usize,
     read: Read,
     deadline: Deadline<'a>,
+    /// The time that the read had when it began.
+    allowed: Duration,
     map: Arc<ClusterMap>,
     last_interruption_check: Instant,
     /// How long this machine had been suspended in all when the read began.
@@ -68,6 +75,9 @@ struct Call<'a> {
     received_bytes: usize,
     /// How many of those have come since its last whole chunk.
     pending_bytes: usize,
+    sent: Instant,
+    /// How long the round has waited for servers since then.
+    waited: Duration,
 }
 
 impl<'a> Session<'a> {
@@ -93,6 +103,7 @@ impl<'a> Session<'a> {
             taken_bytes: 0,
             read,
             deadline,
+            allowed: deadline.left(),
             map: cluster.map.load_full(),
             last_interruption_check: now,
             suspended: shoal_protocol::suspension::total(),
@@ -116,6 +127,11 @@ impl<'a> Session<'a> {
     /// The cache for rows of this read's type.
     pub fn caching(&self) -> &'a Caching {
         &self.process.caching[self.schema.dtype as usize]
+    }
+
+    /// When half of the time that the read has left will have passed.
+    pub fn halftime(&self) -> Instant {
+        self.deadline.at - self.deadline.left() / 2
     }
 
     pub fn lag(&self) -> Lag {
@@ -194,8 +210,15 @@ impl<'a> Session<'a> {
                 Action::Send { server, asks, is_hedge } => {
                     let lease = leases.pop_front().filter(|lease| lease.server == server);
                     let lease = lease.expect("calls are sent in the order of their leases");
-                    let mut call =
-                        Call { lease, work: task.work, received_bytes: 0, pending_bytes: 0 };
+                    let (sent, waited) = (Instant::now(), Duration::ZERO);
+                    let mut call = Call {
+                        lease,
+                        work: task.work,
+                        received_bytes: 0,
+                        pending_bytes: 0,
+                        sent,
+                        waited,
+                    };
                     self.stats.hedges += u64::from(is_hedge);
                     starved = Duration::ZERO;
                     match self.send(&mut call, task, &asks) {
@@ -219,6 +242,7 @@ impl<'a> Session<'a> {
                         }
                     }
                     self.check_size(task, calls.iter().map(|call| call.pending_bytes).sum());
+                    self.give_up_forgotten(&mut calls, waited);
                     self.check_interrupted();
                 }
                 Action::Finish(outcome) => return outcome,
@@ -326,8 +350,8 @@ impl<'a> Session<'a> {
                     }
                     Reply::Rejected(why) => return Err(io::Error::other(why)),
                     Reply::Unauthorized(why) => {
-                        self.read.round().fail(Error::Unauthorized(why));
-                        return Ok(None);
+                        self.read.round().denied(server, &why, &self.map);
+                        return Err(io::Error::other(why));
                     }
                     Reply::Done(report) if report.server != server => {
                         return Err(io::Error::other("another server has that address"));
@@ -352,6 +376,21 @@ impl<'a> Session<'a> {
         let (server, blame) = (call.lease.server, (!was_stale).then(|| error.to_string()));
         self.schedule(|read, cx| read.round().failed(server, blame.as_deref(), cx));
         self.abandon(&mut call);
+    }
+
+    /// Ends the calls whose connections a firewall may have forgotten, and closes all connections that
+    /// have been idle since before them. The scheduler asks those servers again if it needs them.
+    fn give_up_forgotten(&mut self, calls: &mut Vec<Call>, waited: Duration) {
+        let patience = (self.allowed / REDIAL_AFTER.0).min(REDIAL_AFTER.1);
+        let is_forgotten = |call: &mut Call| {
+            call.waited += waited;
+            let is_remote = call.lease.link.as_ref().is_some_and(|link| !link.is_local());
+            call.lease.reused && is_remote && call.received_bytes == 0 && call.waited > patience
+        };
+        for call in calls.extract_if(.., is_forgotten) {
+            self.process.connections.close_idle_since(call.sent);
+            self.failed(call, &io::ErrorKind::TimedOut.into());
+        }
     }
 
     /// A call is cancelled by closing its connection, unless its request has yet to leave.

@@ -41,6 +41,11 @@ use crate::window::{Rank, WINDOW_BYTES};
 const RETRY_AFTER: (Duration, Duration) = (Duration::from_millis(20), Duration::from_millis(320));
 /// When most calls have ended, one that has done less than this share of its work is late.
 const CRAWLING: f32 = 0.5;
+/// However long calls usually take, a call is late once it has been silent for the time that its read
+/// has, divided by this. That leaves time to ask the other two replicas.
+const HEDGES_IN_TIME: u32 = 4;
+/// A call is not judged by its pace until it has used this share of its time.
+const PACE_SHOWS_AFTER: f32 = 1.0 / 3.0;
 /// If no better replica is left, a call may be silent this many times longer than otherwise before it
 /// is late. That never extends the wait beyond the duration given here.
 const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
@@ -120,12 +125,48 @@ pub struct Terms {
     /// The oldest epoch that the read may fall back to.
     pub min_epoch: Epoch,
     pub limits: Limits,
+    /// When the read began.
+    pub began: Instant,
     pub rank: Rank,
     pub evidence: Evidence,
     pub random: fastrand::Rng,
     /// The read's *idle clock*, which counts only the time that it has spent waiting. Servers are
     /// judged by this, so that they are not blamed for the client's own slowness.
     pub waited: Duration,
+    /// The servers that have refused the client's token.
+    pub denials: Vec<ServerId>,
+}
+
+impl Terms {
+    /// The time that the read had when it began.
+    fn allowed(&self) -> Duration {
+        self.limits.deadline.saturating_duration_since(self.began)
+    }
+
+    /// How long a call may be silent before it is late. If the other replicas of its pieces have just
+    /// been late too, they are probably all overloaded, and asking them the same again would make that
+    /// worse.
+    fn patience(&self, call: &Call, cx: &Context) -> Duration {
+        if !self.limits.hedging {
+            return self.limits.timeout;
+        }
+        let usual = cx.health.hedge_delay();
+        let patience = match is_last_resort(call, cx) {
+            true => (usual * LAST_RESORT.0).min(LAST_RESORT.1).max(usual),
+            false => usual,
+        };
+        patience.min(self.allowed() / HEDGES_IN_TIME)
+    }
+
+    /// Whether a call that goes on at its present pace will take more time than it has. The last step
+    /// of a read has all the time that was left, and an earlier step has half of it.
+    fn is_too_slow(&self, call: &Call, step: &Step, cx: &Context) -> bool {
+        let left = self.limits.deadline.saturating_duration_since(call.sent);
+        let time = if step.confirm { left } else { left / 2 };
+        self.limits.hedging
+            && call.age(self.waited) > time.mul_f32(call.progress().max(PACE_SHOWS_AFTER))
+            && !is_last_resort(call, cx)
+    }
 }
 
 /// Why this round is not asking a replica for a while, and until when.
@@ -251,11 +292,7 @@ impl Round {
         if let Some(action) = self.actions.pop_front() {
             return action;
         }
-        let hedge_delay = match self.terms.limits.hedging {
-            true => cx.health.hedge_delay(),
-            false => self.terms.limits.timeout,
-        };
-        self.review_calls(hedge_delay, cx);
+        self.review_calls(cx);
         // The driver hears of cancellations first, since they free connections and servers.
         if let Some(action) = self.actions.pop_front() {
             return action;
@@ -273,7 +310,7 @@ impl Round {
         self.actions.pop_front().unwrap_or_else(|| {
             let trusted = self.calls.iter().filter(|call| !call.late);
             let until_late = |call: &Call| {
-                patience(call, hedge_delay, cx).saturating_sub(call.silence(self.terms.waited))
+                self.terms.patience(call, cx).saturating_sub(call.silence(self.terms.waited))
             };
             let timer = self.next_plan.min(self.deadline).saturating_duration_since(cx.now);
             let timer = if self.is_yielding { timer.min(YIELDING_TICK) } else { timer };
@@ -298,7 +335,7 @@ impl Round {
         }
         let out_of_time = cx.now >= self.deadline;
         if !self.has_everything(cx.map) {
-            let error = out_of_time.then(|| self.timeout_error(cx.map))?;
+            let error = out_of_time.then(|| self.timeout_error(cx))?;
             return Some(Err(timeout::with_shortage_of_memory(error, cx).into()));
         }
         // A call that has sent all its chunks is about to send its report, and is worth waiting for.
@@ -354,14 +391,17 @@ impl Round {
     }
 
     /// Stops counting on calls that are late, and cancels those that others have overtaken.
-    fn review_calls(&mut self, hedge_delay: Duration, cx: &mut Context) {
+    fn review_calls(&mut self, cx: &mut Context) {
         let idle = self.terms.waited;
         let mostly_done = self.planned.is_empty() && self.calls_finished >= self.calls.len();
         for call in self.calls.iter_mut().filter(|call| !call.late) {
-            let hedge_delay = patience(call, hedge_delay, cx);
+            let hedge_delay = self.terms.patience(call, cx);
             let crawls =
                 || mostly_done && call.age(idle) > 2 * hedge_delay && call.progress() < CRAWLING;
-            if call.silence(idle) >= hedge_delay || crawls() {
+            // Until some call has ended, there is nothing but the deadline to compare this one with.
+            let misses_deadline =
+                || self.calls_finished == 0 && self.terms.is_too_slow(call, &self.step, cx);
+            if call.silence(idle) >= hedge_delay || crawls() || misses_deadline() {
                 call.late = true;
                 let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
                 self.unassigned.extend(asks.map(|ask| ask.partition));
@@ -391,16 +431,12 @@ impl Round {
     }
 }
 
-/// How long a call may be silent before it is late. If the other replicas of its pieces have just been
-/// late too, they are probably all overloaded, and asking them the same again would make that worse.
-fn patience(call: &Call, hedge_delay: Duration, cx: &Context) -> Duration {
+/// Whether all the other replicas of a call's pieces have just been late or have failed.
+fn is_last_resort(call: &Call, cx: &Context) -> bool {
     let has_no_better_replica = |ask: &Ask| {
         let mut others = cx.map.replicas(ask.partition).iter().filter(|&&it| it != call.server);
         others.all(|&it| cx.health.is_struggling(it, cx.now))
     };
     let mut asks = call.asks.iter().filter(|ask| ask.expects_chunks()).peekable();
-    match asks.peek().is_some() && asks.all(has_no_better_replica) {
-        true => (hedge_delay * LAST_RESORT.0).min(LAST_RESORT.1).max(hedge_delay),
-        false => hedge_delay,
-    }
+    asks.peek().is_some() && asks.all(has_no_better_replica)
 }

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Refusal, Report};
-use shoal_protocol::{Error, ServerId, majority};
+use shoal_protocol::{ClusterMap, Error, ServerId, majority};
 use shoal_types::PartitionId;
 
 use super::{Cause, Context, Goal, Round, Stop};
@@ -195,6 +195,21 @@ impl Round {
         }
     }
 
+    /// The server has refused the client's token. One server's list of tokens may be out of date, so
+    /// the read fails only if a majority of some partition's replicas refuse. The caller must then close
+    /// the connection and call [`Round::failed`].
+    pub fn denied(&mut self, server: ServerId, why: &str, map: &ClusterMap) {
+        let denials = &mut self.terms.denials;
+        denials.push(server);
+        let is_barred = |ask: &Ask| {
+            let replicas = map.replicas(ask.partition);
+            replicas.iter().filter(|it| denials.contains(it)).count() >= majority(replicas.len())
+        };
+        if self.calls.iter().any(|call| call.server == server && call.asks.iter().any(is_barred)) {
+            self.fail(Error::Unauthorized(why.to_owned()));
+        }
+    }
+
     /// Falls back to an older epoch, if a replica has stayed behind the chosen one and the others make
     /// no majority without it. That throws away all that the read has fetched, so it is not done while
     /// a majority could still confirm the epoch.
@@ -203,12 +218,17 @@ impl Round {
         let held = held.filter(|held| (self.terms.min_epoch..self.terms.epoch).contains(held));
         let replicas = cx.map.replicas(partition);
         // A call that is late, so that other replicas have been asked too, does not rule its server
-        // out. It does only if the server has long been silent, and the round still needs something
-        // from it.
+        // out, which may only be overloaded. It does if the server has long been silent, the round still
+        // needs something from it, and there is time to fetch everything again.
         let is_lost = |call: &Call| {
             let has_done_its_part =
                 self.is_witness(partition, call.server) && self.left(partition).is_empty();
-            call.late && call.silence(self.terms.waited) >= SETTLE_AFTER && !has_done_its_part
+            let silence = call.silence(self.terms.waited);
+            let fetching_took = (cx.now - self.terms.began).saturating_sub(silence);
+            call.late
+                && silence >= SETTLE_AFTER
+                && !has_done_its_part
+                && self.time_left(cx.now) > 2 * fetching_took
         };
         let may_serve = |&&other: &&ServerId| {
             !self.setbacks.contains_key(&(partition, other))

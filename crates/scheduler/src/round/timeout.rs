@@ -5,17 +5,20 @@ use shoal_protocol::{ClusterMap, Error, ServerId, majority};
 use shoal_types::PartitionId;
 
 use super::{Cause, Context, Goal, Round};
+use crate::call::Call;
 
 /// A message names at most this many partitions.
 const PARTITIONS_NAMED: usize = 16;
 
 impl Round {
-    pub(super) fn timeout_error(&mut self, map: &ClusterMap) -> Error {
+    pub(super) fn timeout_error(&mut self, cx: &Context) -> Error {
+        let map = cx.map;
         let lacking = self.lacking(map);
-        let faults = |at| map.replicas(at).iter().filter(|&&it| self.is_at_fault(at, it)).count();
+        let has_fault = |at| map.replicas(at).iter().any(|&it| self.is_at_fault(at, it));
         let has_no_majority = |at| {
-            let replicas = map.replicas(at).len();
-            replicas - faults(at) < majority(replicas)
+            let replicas = map.replicas(at);
+            let present = replicas.iter().filter(|&&it| !self.is_missing(at, it, cx));
+            present.count() < majority(replicas.len())
         };
         let among = |is: &dyn Fn(PartitionId) -> bool| -> Vec<_> {
             lacking.iter().copied().filter(|&at| is(at)).collect()
@@ -33,12 +36,12 @@ impl Round {
             );
             return Error::Unavailable { partitions, message };
         }
-        let partitions = among(&|at| faults(at) > 0);
+        let partitions = among(&has_fault);
         if !partitions.is_empty() {
             let message = format!(
                 "the read did not end within {timeout:?}, of which it waited {waited:.1?} for servers. \
-                 Partition {} had a replica that was slow or had failed, and no time was left to use \
-                 the others ({}): try again, allow longer, or run `shoal status`",
+                 Partition {} had a replica that was overloaded, slow or had failed, and no time was \
+                 left to use the others ({}): try again, allow longer, or run `shoal status`",
                 names(&partitions),
                 self.describe(partitions[0], map),
             );
@@ -77,6 +80,21 @@ impl Round {
         (has_setback && call.received_bytes == 0)
             || (call.late && 2 * silence > call.age(self.terms.waited))
             || 2 * silence > self.terms.limits.timeout
+    }
+
+    /// Whether a replica is at fault, and not merely overloaded. A silent one may have a long queue of
+    /// calls if it has answered earlier in this read, or if it was asked only late and has not been silent
+    /// before.
+    fn is_missing(&self, partition: PartitionId, server: ServerId, cx: &Context) -> bool {
+        let was_never_heard = |call: &Call| {
+            call.received_bytes == 0
+                && !self.terms.evidence.has_heard(server)
+                && (2 * call.silence(self.terms.waited) > self.terms.allowed()
+                    || cx.health.opinion(server, cx.now).seems_down)
+        };
+        self.is_at_fault(partition, server)
+            && (self.setbacks.contains_key(&(partition, server))
+                || self.call(server).is_some_and(was_never_heard))
     }
 
     /// What has become of each replica of a partition.

@@ -1,11 +1,12 @@
 //! Asks every server for a report, and combines the answers into one status.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use shoal_catalog::{Layout, Placement, Standing, State};
 use shoal_protocol::ServerId;
 use shoal_protocol::status::{
@@ -50,6 +51,33 @@ impl Server {
     /// Surveys the servers and one graph, which `choose` picks from the catalog's list of graphs. If it
     /// picks none, the survey covers the servers alone.
     pub(crate) async fn survey(&self, choose: impl Fn(&Layout) -> Option<GraphId>) -> Survey {
+        self.survey_until(choose, |_| false).await
+    }
+
+    /// The numbers of a graph's nodes and edges, or `None` if some partition has no replica that has
+    /// reached the epoch of `state`. One such replica is enough, so a silent server is not waited for.
+    pub(crate) async fn count(&self, graph: GraphId, state: &State) -> Option<(u64, u64)> {
+        let mut uncounted = BTreeSet::from_iter((0..state.schema()?.partitions).map(PartitionId));
+        let is_last = |(server, report): (ServerId, &Report)| {
+            for replica in report.replicas.iter().filter(|it| it.graph == graph && it.serving) {
+                let is_placed = |it: &Placement| it.replicas.contains(&server);
+                if replica.applied >= state.newest()
+                    && state.placement(replica.partition).is_some_and(is_placed)
+                {
+                    uncounted.remove(&replica.partition);
+                }
+            }
+            uncounted.is_empty()
+        };
+        self.survey_until(|_| Some(graph), is_last).await.counts_as_of(state.newest())
+    }
+
+    /// A survey that waits for no more reports once `is_last` has accepted one.
+    async fn survey_until(
+        &self,
+        choose: impl Fn(&Layout) -> Option<GraphId>,
+        mut is_last: impl FnMut((ServerId, &Report)) -> bool,
+    ) -> Survey {
         let majority = self.proposer.newest_state(Instant::now() + PATIENCE).await.is_ok();
         let chosen = choose(&self.mirror.state().layout);
         let mirror = chosen.and_then(|id| self.mirror.graph(id)).unwrap_or(self.mirror.clone());
@@ -72,7 +100,15 @@ impl Server {
             let report = timeout(PATIENCE, self.ask_for_report(past.clone(), address, wanted));
             async move { Some((id, report.await.ok()??)) }
         });
-        let full_reports = Arc::new(join_all(reports).await.into_iter().flatten().collect());
+        let (mut asked, mut full_reports) = (FuturesUnordered::from_iter(reports), BTreeMap::new());
+        while let Some(answer) = asked.next().await {
+            let Some((id, report)) = answer else { continue };
+            if is_last((id, full_reports.entry(id).or_insert(report))) {
+                break;
+            }
+        }
+        drop(asked);
+        let full_reports = Arc::new(full_reports);
         let (leader, members) = (seats.leader.filter(|_| majority), seats.members);
         let reports = BTreeMap::new();
         let all = Survey {
@@ -261,7 +297,7 @@ impl Survey {
 
     /// The numbers of nodes and edges, or `None` if some partition has no replica that has reached
     /// `epoch`.
-    pub fn counts_as_of(&self, epoch: Epoch) -> Option<(u64, u64)> {
+    fn counts_as_of(&self, epoch: Epoch) -> Option<(u64, u64)> {
         let partitions = self.status().partitions;
         let has_reached = |it: &PartitionStatus| {
             self.foremost(it.id).is_some_and(|report| report.applied >= epoch)

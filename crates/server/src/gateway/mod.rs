@@ -53,6 +53,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_catalog::{Ack, Births, Command, Commit, Outcome, Refusal, State, WriteId};
+use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::version::SETTLED_RACES;
@@ -90,9 +91,6 @@ const ADMISSION: Duration = Duration::from_millis(250);
 /// Writes up to this size are processed on the async runtime's thread. A larger one would hold up that
 /// thread's other tasks.
 const INLINE_BYTES: usize = 256 << 10;
-/// The longest deadline that a write may have. It is well within the time that the catalog allows
-/// for a commit.
-const MAX_PATIENCE: Duration = Duration::from_secs(30);
 const RETRY: Duration = Duration::from_millis(10);
 
 const NEEDS_NAMES: &str = "this graph has string ids, so a new node needs one: create it from Python or with `shoal ingest`";
@@ -139,7 +137,7 @@ impl Gateway {
 
     /// Makes a write durable and part of an epoch, or says by the deadline why not.
     pub async fn write(&self, request: WriteRequest, deadline: Instant) -> Result<Ack, Error> {
-        let deadline = deadline.min(Instant::now() + MAX_PATIENCE);
+        let deadline = deadline.min(Instant::now() + LONGEST_WRITE);
         let bytes = request.checked_size()?;
         let counted = self.weight(bytes);
         let admission = async {

@@ -4,7 +4,8 @@
 //! That is safe, because the commit tells the catalog what was seen and at which epoch, and the catalog
 //! knows what has changed since. If it refuses the write, the gateway looks again, at the newest epoch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
@@ -18,9 +19,9 @@ use super::resolved::Resolved;
 use super::split::Split;
 use super::{Gateway, INLINE_BYTES, store};
 
-/// Looking up a write's [placement hints](Gateway::follow_hints) may take the time until its deadline,
-/// divided by this.
-const HINT_SHARE: u32 = 4;
+/// A node is never moved, so its [hint](Gateway::follow_hints) is given up only if no replica has answered
+/// for it in half of the write's time, and in this long.
+const HINT_PATIENCE: Duration = Duration::from_secs(2);
 
 impl Gateway {
     /// Looks up a write's nodes. With `is_retry`, the answers come from the newest epoch, and not from
@@ -107,7 +108,7 @@ impl Gateway {
             near.entry(ids[place]).or_insert(hint);
         }
         Ok(Resolved {
-            hints: self.follow_hints(schema, &near, deadline).await,
+            hints: self.follow_hints(schema, &near, deadline).await?,
             zero_rows: missing.len(),
             created: created.map(|place| ids[place]).chain(missing).collect(),
             looked,
@@ -118,18 +119,50 @@ impl Gateway {
     }
 
     /// A hint names a node beside which a new node should be stored. This looks up those nodes'
-    /// partitions. It gives up after a short time, since no write may fail because of a hint.
+    /// partitions.
     async fn follow_hints(
         &self,
         schema: &Schema,
         near: &BTreeMap<NodeId, NodeId>,
         deadline: Instant,
-    ) -> BTreeMap<NodeId, PartitionId> {
-        let ids = &Vec::from_iter(near.values().copied());
-        let soon = Instant::now() + deadline.saturating_duration_since(Instant::now()) / HINT_SHARE;
-        let answers = self.directory.locate(schema, ids, Epoch(0), soon).await.unwrap_or_default();
-        let found = near.keys().zip(answers).filter_map(|(&id, answer)| Some((id, answer.ok()?)));
-        found.map(|(id, hint)| (id, schema.owners().of(hint.handle))).collect()
+    ) -> Result<BTreeMap<NodeId, PartitionId>, Error> {
+        let hints = BTreeSet::from_iter(near.values().copied());
+        let mut homes = self.homes_of(schema, &hints, Epoch(0), deadline).await?;
+        // A replica that is behind may not know a node that an acknowledged write has created.
+        if homes.values().any(Option::is_none) {
+            let newest = self.ports().catalog.newest_epoch(deadline).await?;
+            let missing = homes.iter().filter_map(|(&id, home)| home.is_none().then_some(id));
+            homes.extend(self.homes_of(schema, &missing.collect(), newest, deadline).await?);
+        }
+        Ok(near.iter().filter_map(|(&id, hint)| Some((id, (*homes.get(hint)?)?))).collect())
+    }
+
+    /// The partition of each of these nodes, or `None` if it does not exist. A write does not fail
+    /// because no replica can answer for a hint, so such ids are left out.
+    async fn homes_of(
+        &self,
+        schema: &Schema,
+        ids: &BTreeSet<NodeId>,
+        at_least: Epoch,
+        deadline: Instant,
+    ) -> Result<BTreeMap<NodeId, Option<PartitionId>>, Error> {
+        let state = self.ports().state();
+        let is_up =
+            |server| state.layout.servers.get(server).is_some_and(|it| it.silent_since.is_none());
+        let has_server = |at| state.placement(at).is_some_and(|it| it.replicas.iter().any(is_up));
+        let mut ids =
+            Vec::from_iter(ids.iter().copied().filter(|&id| has_server(schema.shard_of(id))));
+        let patience = deadline.saturating_duration_since(Instant::now()) / 2;
+        let give_up = deadline.min(Instant::now() + patience.max(HINT_PATIENCE));
+        let answers = match self.directory.locate(schema, &ids, at_least, give_up).await {
+            Err(Error::Unavailable { partitions, .. }) if give_up < deadline => {
+                ids.retain(|&id| !partitions.contains(&schema.shard_of(id)));
+                self.directory.locate(schema, &ids, at_least, deadline).await?
+            }
+            answers => answers?,
+        };
+        let home = |answer: Answer| Some(schema.owners().of(answer.ok()?.handle));
+        Ok(ids.into_iter().zip(answers.into_iter().map(home)).collect())
     }
 
     /// The error for ids that the newest epoch does not hold.

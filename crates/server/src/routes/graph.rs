@@ -157,8 +157,9 @@ impl Graph for Server {
         // merged, and what has left the window.
         let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
         let (nodes, edges) = match schema.repeats {
+            _ if request.get_ref().skip_counts => (0, 0),
             Repeats::Keep if !has_window => (state.nodes, state.edges),
-            _ => self.survey(|_| Some(graph)).await.counts_as_of(state.newest()).ok_or_else(|| {
+            _ => self.count(graph, &state).await.ok_or_else(|| {
                 Error::unavailable("a partition is down or behind, so the graph cannot be counted: see `shoal status`")
             })?,
         };

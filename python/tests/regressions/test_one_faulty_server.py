@@ -1,0 +1,212 @@
+"""One faulty server fails no call. Without a majority, every call ends in time and says why."""
+
+import itertools
+import os
+import shutil
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+import shoal
+from attacks import Keys
+from cluster import eventually, run
+
+NUMBERS = itertools.count()
+
+
+def pin_and_unpin(graph, _):
+    name = f"pin-{next(NUMBERS)}"
+    graph.snapshot().pin(name)
+    graph.unpin(name)
+
+
+# Every call that asks a server, given a graph and one of its nodes.
+CALLS = {
+    "sample": lambda graph, node: graph.sample([node], [2, 2]),
+    "features": lambda graph, node: graph.features([node]),
+    "degree": lambda graph, node: graph.degree([node]),
+    "owner": lambda graph, node: graph.owner([node]),
+    "community": lambda graph, node: graph.community([node]),
+    "created": lambda graph, node: graph.created([node]),
+    "clock": lambda graph, _: graph.clock,
+    "horizon": lambda graph, _: graph.horizon,
+    "ids": lambda graph, _: list(graph.ids()),
+    "snapshot": lambda graph, node: graph.snapshot().features([node]),
+    "a loader": lambda graph, node: list(shoal.Loader(graph, [2], [node])),
+    "write": lambda graph, node: graph.write(src=[node], dst=[node], time=[5]),
+    "bookmark": lambda graph, _: graph.bookmark("reader"),
+    "num_nodes": lambda graph, _: graph.num_nodes,
+    "num_edges": lambda graph, _: graph.num_edges,
+    "pins": lambda graph, _: graph.pins,
+    "unpin": pin_and_unpin,
+}
+CALLS_OF_STRING_IDS = {
+    "ids_of": lambda graph, _: graph.ids_of(["b"]),
+    "names": lambda graph, node: graph.names(graph.ids_of([node])),
+}
+
+
+def test_no_call_is_left_out():
+    public = {name for name in dir(shoal.Graph) if not name.startswith("_")}
+    assert public <= {*CALLS, *CALLS_OF_STRING_IDS, "history", "local_partitions"}
+
+
+def load(cluster):
+    """Imports a graph with integer ids and one with strings. Both have a window."""
+    for name, ids in {"integers": [1, 2], "strings": ["a", "b"]}.items():
+        nodes = {"id": ids, "t": [0, 0], "x": [1.0, 2.0]}
+        edges = {"src": ids[:1], "dst": ids[1:], "t": [5]}
+        shoal.import_graph(cluster.address, nodes, edges, time="t", window=100, name=name)
+    eventually(cluster.is_healthy)
+
+
+def every_call(cluster, **options):
+    """Each call by its name, bound to a new client of each graph."""
+    integers, strings = (cluster.connect(graph=it, **options) for it in ("integers", "strings"))
+    return [(name, call, integers, 1) for name, call in CALLS.items()] + [
+        (name, call, strings, "a") for name, call in (CALLS | CALLS_OF_STRING_IDS).items()
+    ]
+
+
+def succeed(calls):
+    for name, call, graph, node in calls:
+        print(name, node)
+        call(graph, node)
+
+
+@contextmanager
+def dead(cluster, server):
+    cluster.kill(server)
+    yield
+    cluster.start(server)
+
+
+@contextmanager
+def paused(cluster, server):
+    cluster.pause(server)
+    yield
+    cluster.resume(server)
+
+
+@contextmanager
+def slow(cluster, server):
+    """The server runs for a twentieth of the time."""
+    is_over = threading.Event()
+
+    def stutter():
+        while not is_over.wait(0.01):
+            with paused(cluster, server):
+                time.sleep(0.2)
+
+    with ThreadPoolExecutor() as pool:
+        pool.submit(stutter)
+        try:
+            yield
+        finally:
+            is_over.set()
+
+
+@pytest.mark.parametrize("fault", [dead, paused, slow])
+def test_every_call_succeeds_with_any_one_server(servers, fault):
+    cluster = servers(3).up()
+    load(cluster)
+    for server in cluster.all:
+        calls = every_call(cluster, same_host=server == 0)
+        with fault(cluster, server):
+            succeed(calls)
+            cluster.connect(graph="strings")
+        eventually(cluster.is_healthy)
+
+
+def test_every_call_succeeds_if_one_server_lacks_the_token(servers, tmp_path, monkeypatch):
+    keys = Keys(tmp_path / "keys")
+    monkeypatch.setenv("SHOAL_TLS_CA", str(keys.ca))
+    monkeypatch.setenv("SHOAL_TOKEN", keys.tokens["admin"])
+    cluster = servers(3, *keys.options).up()
+    load(cluster)
+    older = shutil.copytree(keys.options[1], tmp_path / "older")
+    tokens = (older / "tokens").read_text().splitlines(keepends=True)
+    (older / "tokens").write_text("".join(it for it in tokens if not it.startswith("admin")))
+    cluster.kill(0)
+    cluster.options = ("--keys", older)
+    cluster.up(0)
+    with pytest.raises(shoal.Unauthorized):
+        shoal.connect(cluster.addresses[0], graph="integers")
+    for _ in range(5):
+        succeed(every_call(cluster, same_host=False))
+    with pytest.raises(shoal.Unauthorized):
+        cluster.connect(graph="integers", token="a token that no server knows of at all")
+    with pytest.raises(shoal.Unauthorized):
+        CALLS["write"](cluster.connect(graph="integers", token=keys.tokens["read"]), 1)
+
+
+@pytest.mark.isolated
+def test_every_call_succeeds_after_a_firewall_has_forgotten_idle_connections(servers):
+    cluster = servers(3).up()
+    load(cluster)
+    # The timeout ends before the pings of gRPC could find a connection to be dead.
+    calls = every_call(cluster, same_host=False, timeout=5)
+    for _ in range(3):
+        succeed(calls)
+    files = {os.path.realpath(it).rpartition("/")[2] for it in Path("/proc/self/fd").iterdir()}
+    sockets = [line.split() for line in Path("/proc/self/net/tcp").read_text().splitlines()[1:]]
+    ports = ", ".join({str(int(it[1][-4:], 16)) for it in sockets if f"socket:[{it[9]}]" in files})
+    rules = f"tcp sport {{ {ports} }} drop; tcp dport {{ {ports} }} drop;"
+    hook = "type filter hook input priority 0;"
+    run("nft", "-f", "-", input=f"table ip forgotten {{ chain in {{ {hook} {rules} }}; }}\n")
+    succeed(sorted(calls, key=lambda it: it[0] != "write"))
+
+
+@pytest.mark.parametrize("fault", [dead, paused])
+def test_without_a_majority_every_call_ends_in_time_and_blames_the_servers(servers, fault):
+    cluster = servers(3).up()
+    load(cluster)
+    timeout, calls = 3, every_call(cluster, timeout=3)
+
+    def fail(name, call, graph, node):
+        began = time.monotonic()
+        causes = "majority|no server answered|no answer|the catalog"
+        with pytest.raises((shoal.Unavailable, shoal.WriteInDoubt), match=causes):
+            call(graph, node)
+        assert time.monotonic() - began < 1.5 * timeout, name
+
+    with fault(cluster, 1), fault(cluster, 2), ThreadPoolExecutor(len(calls)) as pool:
+        list(pool.map(lambda it: fail(*it), calls))
+
+
+def test_counts_and_pins_do_not_wait_for_a_paused_server(servers):
+    cluster = servers(3).up()
+    load(cluster)
+    graph = cluster.connect(graph="integers")
+    cluster.pause((cluster.status()["catalog"]["leader"] + 1) % 3)
+
+    def seconds(call):
+        began = time.monotonic()
+        call(graph, 1)
+        return time.monotonic() - began
+
+    # A server waits a second for another's report.
+    for name in "num_nodes", "num_edges", "pins":
+        assert min(seconds(CALLS[name]) for _ in range(8)) < 1, name
+
+
+def test_a_hint_is_followed_however_short_the_timeout(servers):
+    cluster = servers(5).up().load(4000, 4000)
+    graph, leader = cluster.connect(), cluster.status()["catalog"]["leader"]
+    placed = []
+    # A look-up that goes to the slow server is hedged after 15 ms.
+    with slow(cluster, (leader + 1) % 5):
+        for hint in range(150):
+            new, row = 10_000 + hint, np.zeros((1, 4), np.float32)
+            try:
+                graph.write(ids=[new], x=row, near=[hint], timeout=0.05 if hint else None)
+                placed.append((new, hint))
+            except (shoal.Unavailable, shoal.WriteInDoubt):
+                pass
+    new, hints = np.array(placed).T
+    assert (graph.owner(new) == graph.owner(hints)).all()
