@@ -65,6 +65,8 @@ pub const WITHDRAWALS: u8 = 10;
 pub const PROLONGED_KEYS: u8 = 10;
 /// From this version on, the catalog remembers which nodes were created for as long as a write may take.
 pub const SLOW_WRITES: u8 = 10;
+/// From this version on, an import replaces the string ids that an unfinished import has left.
+pub const REPLACED_NAMES: u8 = 10;
 
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.

@@ -14,7 +14,7 @@ use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
-use shoal_protocol::version::{GUARDED_NAMES, GUARDED_SWAPS};
+use shoal_protocol::version::{GUARDED_NAMES, GUARDED_SWAPS, REPLACED_NAMES};
 use shoal_types::names::NameTable;
 use shoal_types::{Epoch, GraphId, Schema};
 
@@ -305,6 +305,10 @@ impl Catalogs {
 
     fn begin_import(&mut self, name: String, schema: Schema, fingerprint: u64) -> Verdict {
         check_graph_name(&name).or_else(|error| invalid(error.to_string()))?;
+        if self.is_left_over(&name, fingerprint) {
+            let id = self.root.edit().names.remove(&name);
+            self.graphs.retain(|&other, _| Some(other) != id);
+        }
         let known = self.root.state.layout.names.get(&name).copied();
         if known.is_none() && self.graphs.len() >= MAX_GRAPHS {
             return invalid(format!("the cluster has {MAX_GRAPHS} graphs already; drop one first"));
@@ -325,6 +329,16 @@ impl Catalogs {
             }
         }
         verdict
+    }
+
+    /// Whether `name` is that of a table of other string ids, whose graph's import never finished. The
+    /// table is imported first, and so may be complete although the graph is not.
+    fn is_left_over(&self, name: &str, fingerprint: u64) -> bool {
+        let Some(owner) = name.strip_prefix(COMPANION_PREFIX) else { return false };
+        let table = self.named(name).ok().and_then(|it| it.state.layout.graph.as_ref());
+        self.root.state.layout.uses(REPLACED_NAMES)
+            && table.is_some_and(|table| table.fingerprint != fingerprint)
+            && !self.named(owner).is_ok_and(|graph| graph.require_graph().is_ok())
     }
 
     /// A graph with string ids keeps the strings in a second, hidden graph, which is imported first.

@@ -92,7 +92,13 @@ fn parse(line: &str, schema: &Schema, names: &mut Vec<String>) -> Result<Record>
         (None, _) | (_, None) => None,
     };
     let mut node = |field: &str, value: Value| match value {
-        Value::String(name) if schema.names.is_some() => {
+        Value::String(name) if let Some(table) = schema.names => {
+            let width = table.width as usize;
+            ensure!(
+                name.len() <= width,
+                "the {field} {name:?} is longer than the {width} bytes that this graph was imported with: \
+                 shorten it"
+            );
             names.push(name);
             Ok(names.len() as i64 - 1)
         }

@@ -12,12 +12,13 @@ mod lines;
 mod names;
 mod order;
 mod progress;
+mod saved;
 
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::admin::Admin;
 use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Source, Time, Write};
@@ -28,6 +29,7 @@ use shoal_types::format_time;
 use self::batch::Rules;
 use self::names::Registrar;
 use self::progress::{Backlog, Progress};
+use self::saved::Saved;
 use crate::cluster::{Cluster, GraphName};
 use crate::patience::{is_passing, patiently};
 use crate::{columns, origin, tables};
@@ -112,21 +114,21 @@ pub fn run(args: Args) -> Result<()> {
     let client = patiently(patience, || Client::connect(&cluster.addresses, options.clone()))?;
     let connect_to_names = || patiently(patience, || client.connect_to_names(&Call::default()));
     let names = client.schema().names.map(|_| connect_to_names()).transpose()?;
-    let registrar = names.map(|names| Arc::new(Registrar { names, patience }));
+    let registrar = names.map(|names| Arc::new(Registrar::new(names, patience)));
     let mut ingest =
         Ingest { client, name, patience, registrar: registrar.clone(), is_export: false };
-    let before = ingest.progress()?;
     if count {
-        println!("{}", before.records);
+        println!("{}", ingest.progress()?.records);
         return Ok(());
     }
+    let (before, saved) = ingest.load()?;
     if forget {
         ingest.send(&Write::default(), before, Progress::default())?;
-        return ingest.save_order(&[]);
+        return ingest.discard(&saved, &Saved::default());
     }
     let files = match (nodes.as_deref(), edges.as_deref()) {
         (None, None) => None,
-        (nodes, edges) => Some(ingest.open(nodes, edges, columns, before)?),
+        (nodes, edges) => Some(ingest.open(nodes, edges, columns, before, &saved)?),
     };
 
     let origin = edges.as_deref().map(Origin::beside).transpose()?.flatten();
@@ -154,7 +156,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     });
     let mut backlog = Backlog::new(arrivals, after);
-    let written = ingest.write_all(&mut backlog, before, order, rules);
+    let written = ingest.write_all(&mut backlog, before, saved, order.as_deref(), rules);
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
         reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
@@ -192,18 +194,25 @@ impl Ingest {
         &self,
         backlog: &mut Backlog,
         mut progress: Progress,
-        mut order: Option<Vec<u8>>,
+        mut saved: Saved,
+        order: Option<&[u8]>,
         mut rules: Rules,
     ) -> Result<Progress> {
         let style = ProgressStyle::with_template("{human_pos} records")?;
         let (bar, mut failing_since) = (ProgressBar::no_length().with_style(style), None);
-        let mut late = 0;
+        // `saved` is the order that the progress names, and `stored` is this run's own.
+        let (mut late, mut stored, mut is_overtaken) = (0, None::<Saved>, false);
         loop {
-            backlog
-                .pass_over(progress)
-                .with_context(|| format!("cannot go on with {:?}", self.name))?;
+            match backlog.pass_over(progress) {
+                Err(_) if is_overtaken => bail!(
+                    "another copy of this command has gone on with {:?}, and with other files than this \
+                     one found: run the command again",
+                    self.name
+                ),
+                outcome => outcome.with_context(|| format!("cannot go on with {:?}", self.name))?,
+            }
             bar.set_position(progress.records);
-            let Some((batch, after)) = backlog.next_batch(rules) else {
+            let Some((batch, mut after)) = backlog.next_batch(rules) else {
                 bar.finish_and_clear();
                 if late > 0 {
                     eprintln!(
@@ -213,17 +222,21 @@ impl Ingest {
                 }
                 return Ok(progress);
             };
-            // Save the order of the files only now that the input has been checked against the
-            // bookmark, so that a run with the wrong files cannot overwrite the saved order.
-            if let Some(order) = order.take() {
-                self.save_order(&order)?;
+            if let (Some(order), None) = (order, &stored) {
+                stored = Some(self.store(order, &saved)?);
             }
+            after.last_page = stored.as_ref().map_or(after.last_page, Saved::last_page);
             let error = match self.send(&batch.write(), progress, after) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
                     rules.clock = ack.clock.max(batch.latest());
                     rules.most_records =
                         rules.most_records.saturating_add(rules.most_records.div_ceil(4));
+                    if let Some(new) =
+                        stored.as_ref().filter(|_| after.last_page != progress.last_page)
+                    {
+                        self.discard(&std::mem::replace(&mut saved, new.clone()), new)?;
+                    }
                     (progress, failing_since) = (after, None);
                     continue;
                 }
@@ -232,7 +245,12 @@ impl Ingest {
             let found = self.progress()?;
             let is_refused = matches!(error, Error::InvalidArgument(_) | Error::UnknownNode { .. });
             if found != progress {
-                (progress, failing_since, rules.clock) = (found, None, None);
+                let (found, present) = self.load()?;
+                is_overtaken |= found.last_page != after.last_page;
+                for other in [Some(saved), stored.take()].iter().flatten() {
+                    self.discard(other, &present)?;
+                }
+                (progress, saved, failing_since, rules.clock) = (found, present, None, None);
             } else if is_refused && batch.records() > 1 {
                 // Try again with half as many records. The ingest stops only when a record is refused
                 // on its own, and by then all the records before that one have been written.
@@ -244,6 +262,9 @@ impl Ingest {
                 *failing_since.get_or_insert_with(Instant::now),
                 self.patience,
             ) {
+                if let Some(unused) = stored.filter(|_| is_refused) {
+                    self.discard(&unused, &saved)?;
+                }
                 let error = match &self.registrar {
                     Some(registrar) => registrar.explain(error),
                     None => error.into(),
@@ -305,10 +326,12 @@ impl Ingest {
         edges: Option<&str>,
         columns: Columns,
         written: Progress,
+        saved: &Saved,
     ) -> Result<(Tables, Vec<order::Group>)> {
         let mut source =
             Tables::open_any(nodes, edges, for_graph(columns, &self.client.schema())?)?;
         columns::report_left_out(&source);
+        source.keep_rows_before_an_error();
         if let Some(registrar) = self.registrar.clone() {
             source.look_up_with(Box::new(move |names| {
                 registrar.ids(names).map_err(|error| error.to_string())
@@ -316,41 +339,7 @@ impl Ingest {
         }
         let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
         let is_merged = self.client.schema().timed.is_some();
-        Ok((source, order::arrange(files, &self.saved_order()?, written.records, is_merged)))
-    }
-
-    fn saved_order(&self) -> Result<Vec<u8>> {
-        let mut saved = Vec::new();
-        for page in 0.. {
-            saved.extend(self.bookmark(&order::page_name(&self.name, page))?);
-            if saved.len() != (page + 1) * order::PAGE_BYTES {
-                break;
-            }
-        }
-        Ok(saved)
-    }
-
-    fn save_order(&self, order: &[u8]) -> Result<()> {
-        let mut pages = order.chunks(order::PAGE_BYTES);
-        for page in 0.. {
-            let (name, to) = (order::page_name(&self.name, page), pages.next().unwrap_or_default());
-            let (mut from, began) = (self.bookmark(&name)?, Instant::now());
-            if from.is_empty() && to.is_empty() {
-                break;
-            }
-            while from != to {
-                let bookmark = Bookmark { name: &name, from: &from, to };
-                let sent =
-                    self.client.write_and_move(&Write::default(), &bookmark, &Call::default());
-                let Err(error) = sent else { break };
-                let found = self.bookmark(&name)?;
-                if found == from && !is_passing(&error, began, self.patience) {
-                    return Err(error).context("cannot save the order of the files");
-                }
-                from = found;
-            }
-        }
-        Ok(())
+        Ok((source, order::arrange(files, &saved.tags(), written.records, is_merged)))
     }
 }
 

@@ -1,5 +1,7 @@
 //! Turns an input's string ids into the integer ids that the graph uses internally.
 
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use shoal_client::{Call, Error, Names};
@@ -11,13 +13,25 @@ use crate::patience::patiently;
 /// Giving a string an id does not create a node, so an edge to an unknown string is still refused when
 /// it is written.
 pub struct Registrar {
-    pub names: Names,
-    pub patience: Duration,
+    names: Names,
+    patience: Duration,
+    /// Set once the patience has run out, so that a second attempt does not wait as long again.
+    has_given_up: AtomicBool,
 }
 
 impl Registrar {
+    pub fn new(names: Names, patience: Duration) -> Self {
+        Self { names, patience, has_given_up: AtomicBool::new(false) }
+    }
+
     pub fn ids(&self, names: &[&str]) -> Result<Vec<i64>, Error> {
-        patiently(self.patience, || self.names.register(names, &Call::default()))
+        let patience = if self.has_given_up.load(Relaxed) { Duration::ZERO } else { self.patience };
+        let ids = patiently(patience, || self.names.register(names, &Call::default()));
+        self.has_given_up.store(
+            matches!(ids, Err(Error::Unavailable { .. } | Error::WriteInDoubt { .. })),
+            Relaxed,
+        );
+        ids
     }
 
     /// The same error, with strings in place of the ids that it names.

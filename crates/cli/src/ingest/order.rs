@@ -2,31 +2,54 @@
 //!
 //! Progress is a count of records, so every run must begin with the files that earlier runs read, in
 //! the same order. The names alone cannot give that order, because a new file may sort before an old
-//! one. So each run saves its order in the catalog, split into pages of one bookmark each, and the next
-//! run puts new files last.
+//! one. So each run [saves its order](super::saved) in the catalog, and the next run puts new files last.
 //!
 //! In a graph with times, the rows and edges of the new files that one run finds are merged by time.
 //! Those files form a group, which later runs merge in the same way and add nothing to. Otherwise the
 //! records of a new file would be merged in among the old ones, and change their order.
 //!
 //! A wrong saved order cannot harm the graph: the digest of the records then does not match, and the
-//! ingest stops. That is why a short hash is enough to identify a file, and why the pages need not be
-//! updated atomically.
+//! ingest stops.
 
 use std::collections::HashMap;
 use std::ops::Range;
 
 use shoal_import::source::Tables;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
-
-/// The size of a bookmark, which holds one page of the saved order.
-pub const PAGE_BYTES: usize = 256;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// A hash of a file's table and of its path within that table's folder.
-type Tag = [u8; 4];
+type Tag = u64;
 
 /// Stands between two groups in the saved order. No file has this tag.
-const BETWEEN_GROUPS: Tag = [0; 4];
+const BETWEEN_GROUPS: Tag = 0;
+
+/// A saved order, as the bytes of its tags.
+pub enum Tags {
+    Whole(Vec<u8>),
+    /// Earlier releases saved only the low half of each tag.
+    Short(Vec<u8>),
+}
+
+impl Tags {
+    fn list(&self) -> Vec<Tag> {
+        match self {
+            Self::Whole(bytes) => {
+                bytes.as_chunks().0.iter().map(|&it| Tag::from_le_bytes(it)).collect()
+            }
+            Self::Short(bytes) => {
+                bytes.as_chunks().0.iter().map(|&it| u32::from_le_bytes(it).into()).collect()
+            }
+        }
+    }
+
+    /// The tag under which a file would be in the list.
+    fn of(&self, file: &File) -> Tag {
+        match self {
+            Self::Whole(_) => file.tag,
+            Self::Short(_) => (file.tag as u32).max(1).into(),
+        }
+    }
+}
 
 #[derive(Clone, Copy)]
 pub enum Table {
@@ -78,7 +101,7 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
                 table,
                 chunks: start..start + group.len(),
                 records: group.iter().map(|&(_, rows)| rows).sum(),
-                tag: (hash as u32).max(1).to_le_bytes(),
+                tag: hash.max(1),
             });
             start += group.len();
         }
@@ -89,14 +112,14 @@ pub fn list(source: &Tables, nodes_at: &str, edges_at: &str) -> Vec<File> {
 /// Orders the files for reading. Those that hold the first `written` records come first, in the `saved`
 /// order, and all the others follow as one new group. If `is_merged`, a group that has been partly
 /// written is kept whole, because merging by time makes its first records depend on all of its files.
-pub fn arrange(files: Vec<File>, saved: &[u8], written: u64, is_merged: bool) -> Vec<Group> {
+pub fn arrange(files: Vec<File>, saved: &Tags, written: u64, is_merged: bool) -> Vec<Group> {
     let mut places: HashMap<Tag, Vec<usize>> = HashMap::new();
     for (place, file) in files.iter().enumerate().rev() {
-        places.entry(file.tag).or_default().push(place);
+        places.entry(saved.of(file)).or_default().push(place);
     }
     let mut rest: Vec<_> = files.into_iter().map(Some).collect();
     let (mut groups, mut group, mut records) = (Vec::new(), Group::default(), 0);
-    for tag in saved.as_chunks().0 {
+    for tag in &saved.list() {
         let place = places.get_mut(tag).and_then(Vec::pop);
         // Earlier releases saved no `BETWEEN_GROUPS`. In their orders, a group ends wherever a file of
         // nodes follows a file of edges.
@@ -123,11 +146,7 @@ pub fn arrange(files: Vec<File>, saved: &[u8], written: u64, is_merged: bool) ->
 
 /// The order of the files, as it is saved.
 pub fn encode(groups: &[Group]) -> Vec<u8> {
-    let tags = |group: &Group| Vec::from_iter(group.files().flat_map(|file| file.tag));
-    Vec::from_iter(groups.iter().map(tags)).join(&BETWEEN_GROUPS[..])
-}
-
-/// The name of the bookmark that holds one page of the order of the ingest called `name`.
-pub fn page_name(name: &str, page: usize) -> String {
-    format!("files of ingest {:016x}, page {page}", xxh3_64(name.as_bytes()))
+    let tags =
+        |group: &Group| Vec::from_iter(group.files().flat_map(|file| file.tag.to_le_bytes()));
+    Vec::from_iter(groups.iter().map(tags)).join(&BETWEEN_GROUPS.to_le_bytes()[..])
 }

@@ -17,24 +17,30 @@ const VERSION: u8 = 2;
 pub struct Progress {
     pub records: u64,
     digest: u64,
+    /// The last page of the [saved order](super::saved) of the input's files, or 0.
+    pub last_page: u64,
 }
 
 impl Progress {
     pub fn encode(self) -> Vec<u8> {
-        let fields = [&[VERSION][..], &self.records.to_le_bytes(), &self.digest.to_le_bytes()];
-        if self.records == 0 { Vec::new() } else { fields.concat() }
+        let last_page = (self.last_page != 0).then_some(self.last_page);
+        let fields = [self.records, self.digest].into_iter().chain(last_page);
+        let bytes = [VERSION].into_iter().chain(fields.flat_map(u64::to_le_bytes));
+        if self.records == 0 { Vec::new() } else { bytes.collect() }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let Some((&version, fields)) = bytes.split_first() else { return Some(Self::default()) };
-        let (VERSION, (&[records, digest], [])) = (version, fields.as_chunks()) else {
-            return None;
-        };
-        Some(Self { records: u64::from_le_bytes(records), digest: u64::from_le_bytes(digest) })
+        let (VERSION, (fields, [])) = (version, fields.as_chunks()) else { return None };
+        match Vec::from_iter(fields.iter().copied().map(u64::from_le_bytes))[..] {
+            [records, digest] => Some(Self { records, digest, last_page: 0 }),
+            [records, digest, last_page] => Some(Self { records, digest, last_page }),
+            _ => None,
+        }
     }
 
     fn add(&mut self, record: &Record) {
-        *self = Self { records: self.records + 1, digest: record.chain(self.digest) };
+        (self.records, self.digest) = (self.records + 1, record.chain(self.digest));
     }
 }
 
@@ -54,7 +60,7 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new(arrivals: Receiver<Record>, left_out: u64) -> Self {
-        let passed = Progress { records: left_out, digest: 0 };
+        let passed = Progress { records: left_out, ..Progress::default() };
         Self { arrivals, held: VecDeque::new(), passed, is_checked: left_out == 0, latest: None }
     }
 
@@ -75,7 +81,7 @@ impl Backlog {
             self.latest = self.latest.max(record.time());
         }
         ensure!(
-            !self.is_checked || self.passed == written,
+            !self.is_checked || self.passed.digest == written.digest,
             "its first {count} records differ from those already ingested, so some were changed or removed. \
              Restore them, or give only the records that are new, under a new --name. With the \
              whole input, a new --name would write every edge a second time"

@@ -248,6 +248,13 @@ impl Tables {
         self.naming = Naming::LookedUp(look_up);
     }
 
+    /// Makes a read that fails at some row first hand over all the rows before it. Whatever takes the
+    /// rows must not fail.
+    pub fn keep_rows_before_an_error(&mut self) {
+        self.nodes.keeps_rows_before_an_error = true;
+        self.edges.keeps_rows_before_an_error = true;
+    }
+
     /// Converts a column of the input's ids, which may be strings, to the graph's integer ids.
     fn ids<'a>(
         &self,

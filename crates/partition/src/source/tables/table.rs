@@ -22,6 +22,8 @@ pub(crate) struct Table {
     names: Vec<String>,
     files: Vec<TableFile>,
     chunks: Vec<Chunk>,
+    /// Whether a read that fails at some row must first hand over all the rows before it.
+    pub keeps_rows_before_an_error: bool,
 }
 
 struct TableFile {
@@ -51,7 +53,7 @@ impl Table {
                 first_row = first_row.saturating_add(rows);
             }
         }
-        Ok(Self { names: Vec::new(), files, chunks })
+        Ok(Self { files, chunks, ..Self::default() })
     }
 
     /// Reads one more column from now on. If a file lacks it, the error ends with `remedy`.
@@ -151,14 +153,30 @@ impl Table {
     pub fn read(
         &self,
         chunk: usize,
-        run_rows: usize,
+        mut run_rows: usize,
         mut each: impl FnMut(Place<'_>, Vec<ArrayRef>) -> Result<()>,
     ) -> Result<()> {
         let (chunk, mut rows) = (&self.chunks[chunk], 0);
-        for run in self.runs(chunk, run_rows)? {
-            let (place, columns) = run?;
-            rows += columns[0].len() as u64;
-            each(place, columns)?;
+        let mut read_the_rest = |run_rows| {
+            for run in self.runs(chunk, run_rows)? {
+                let (place, columns) = run?;
+                let done = (chunk.first_row + rows - place.row) as usize;
+                if let Some(left @ 1..) = columns[0].len().checked_sub(done) {
+                    each(
+                        place.after(done),
+                        columns.iter().map(|it| it.slice(done, left)).collect(),
+                    )?;
+                    rows += left as u64;
+                }
+            }
+            Ok(())
+        };
+        // An error spoils its whole run, so shorter and shorter runs close in on the row.
+        while let Err(error) = read_the_rest(run_rows) {
+            if !self.keeps_rows_before_an_error || run_rows == 1 {
+                return Err(error);
+            }
+            run_rows = run_rows.div_ceil(32);
         }
         if rows != chunk.rows {
             let TableFile { file, format } = &self.files[chunk.file];

@@ -1,0 +1,124 @@
+//! Keeps the [order of an ingest's files](super::order) in the catalog.
+//!
+//! The order is split into pages of one bookmark each. A page has a random number, names the page before
+//! it, and never changes. The ingest's progress names the last page. A run that has another order first
+//! stores the pages that differ, and then its first write of records switches to them. So the progress
+//! always names the order in which its records were read, however many copies of the command run.
+//!
+//! A page that the progress has stopped using is never used again, so any run may delete it.
+
+use std::time::Instant;
+
+use anyhow::{Context, Result};
+use shoal_client::{Bookmark, Call, Write};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::Ingest;
+use super::order::Tags;
+use super::progress::Progress;
+use crate::patience::is_passing;
+
+/// The size of a bookmark.
+const BOOKMARK_BYTES: usize = 256;
+/// How much of the order a page holds, after the number of the page before it.
+const PAGE_BYTES: usize = BOOKMARK_BYTES - size_of::<u64>();
+
+/// An order that is in the catalog.
+#[derive(Clone, Default)]
+pub struct Saved {
+    /// Each page's number and its piece of the order.
+    pages: Vec<(u64, Vec<u8>)>,
+    /// Earlier releases saved shorter tags, in pages that were numbered from 0 and named by nothing.
+    old_pages: Vec<Vec<u8>>,
+}
+
+impl Saved {
+    /// The number of the last page, or 0 if there is none.
+    pub fn last_page(&self) -> u64 {
+        self.pages.last().map_or(0, |page| page.0)
+    }
+
+    pub fn tags(&self) -> Tags {
+        match self.old_pages.is_empty() {
+            true => Tags::Whole(self.pages.iter().flat_map(|page| &page.1).copied().collect()),
+            false => Tags::Short(self.old_pages.concat()),
+        }
+    }
+}
+
+impl Ingest {
+    /// The progress, and the order that it names.
+    pub(super) fn load(&self) -> Result<(Progress, Saved)> {
+        loop {
+            let (progress, mut saved) = (self.progress()?, Saved::default());
+            let mut number = progress.last_page;
+            while number != 0 {
+                let page = self.bookmark(&self.page_name(number))?;
+                let Some((before, piece)) = page.split_first_chunk() else { break };
+                saved.pages.push((number, piece.to_vec()));
+                number = u64::from_le_bytes(*before);
+            }
+            saved.pages.reverse();
+            while progress.last_page == 0
+                && saved.old_pages.last().is_none_or(|it| it.len() == BOOKMARK_BYTES)
+            {
+                let page = self.bookmark(&self.old_page_name(saved.old_pages.len()))?;
+                if page.is_empty() {
+                    break;
+                }
+                saved.old_pages.push(page);
+            }
+            // If another run has switched orders meanwhile, it may have deleted some of those pages.
+            if self.progress()?.last_page == progress.last_page {
+                // An order that has lost a page is of no use, and must not be built upon.
+                return Ok((progress, if number == 0 { saved } else { Saved::default() }));
+            }
+        }
+    }
+
+    /// Stores an order without switching to it. It shares the first pages of `present` that it can.
+    pub(super) fn store(&self, order: &[u8], present: &Saved) -> Result<Saved> {
+        let mut pieces = order.chunks(PAGE_BYTES).peekable();
+        let shared = present.pages.iter().take_while(|it| pieces.next_if_eq(&&it.1[..]).is_some());
+        let mut new = Saved { pages: shared.cloned().collect(), ..Saved::default() };
+        for piece in pieces {
+            let number = rand::random::<u64>().max(1);
+            let page = [&new.last_page().to_le_bytes(), piece].concat();
+            self.set(&self.page_name(number), &page)?;
+            new.pages.push((number, piece.to_vec()));
+        }
+        Ok(new)
+    }
+
+    /// Deletes the pages of `other` that the `present` order does not use.
+    pub(super) fn discard(&self, other: &Saved, present: &Saved) -> Result<()> {
+        let shared = other.pages.iter().zip(&present.pages).take_while(|(a, b)| a.0 == b.0).count();
+        let pages = other.pages[shared..].iter().map(|page| self.page_name(page.0));
+        let old_pages = 0..if present.old_pages.is_empty() { other.old_pages.len() } else { 0 };
+        let mut names = pages.chain(old_pages.rev().map(|page| self.old_page_name(page)));
+        names.try_for_each(|name| self.set(&name, &[]))
+    }
+
+    fn set(&self, name: &str, to: &[u8]) -> Result<()> {
+        let (mut from, began) = (self.bookmark(name)?, Instant::now());
+        while from != to {
+            let bookmark = Bookmark { name, from: &from, to };
+            let sent = self.client.write_and_move(&Write::default(), &bookmark, &Call::default());
+            let Err(error) = sent else { break };
+            let found = self.bookmark(name)?;
+            if found == from && !is_passing(&error, began, self.patience) {
+                return Err(error).context("cannot save the order of the files");
+            }
+            from = found;
+        }
+        Ok(())
+    }
+
+    fn page_name(&self, number: u64) -> String {
+        format!("files of ingest {:016x}, part {number:016x}", xxh3_64(self.name.as_bytes()))
+    }
+
+    fn old_page_name(&self, page: usize) -> String {
+        format!("files of ingest {:016x}, page {page}", xxh3_64(self.name.as_bytes()))
+    }
+}

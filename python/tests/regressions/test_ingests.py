@@ -1,0 +1,125 @@
+"""An ingest or an import that has stopped can always go on."""
+
+import json
+import signal
+import subprocess
+from contextlib import contextmanager
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+import shoal
+from cluster import BIN, eventually
+
+
+def write(path, **columns):
+    path.parent.mkdir(exist_ok=True)
+    pq.write_table(pa.table(columns), path)
+
+
+def bookmarks(cluster):
+    """The names of all bookmarks, as an export lists them."""
+    out = cluster.folder / f"export-{len(list(cluster.folder.iterdir()))}"
+    cluster.must("export", "--out", out)
+    return list(json.loads((out / "export.json").read_text())["bookmarks"])
+
+
+def test_a_copy_that_loses_the_race_with_other_files_does_not_jam_the_name(servers, tmp_path):
+    cluster = servers(1).up().load(1000, 1, 1)
+    graph, ends = cluster.connect(), np.arange(2_000_000) % 1000
+    write(tmp_path / "nodes/1.parquet", id=[1000], x=[1.0])
+    write(tmp_path / "edges/1.parquet", src=ends, dst=ends[::-1])
+    ingest = ["ingest", "--name", "daily", "--nodes", tmp_path / "nodes"]
+    ingest += ["--edges", tmp_path / "edges"]
+
+    @contextmanager
+    def paused_after(writes):
+        with subprocess.Popen([BIN / "shoal", *ingest, "--cluster", cluster.address]) as copy:
+            try:
+                for _ in range(writes):
+                    held = graph.bookmark("daily")
+                    while graph.bookmark("daily") == held and copy.poll() is None:
+                        pass
+                copy.send_signal(signal.SIGSTOP)
+                yield copy
+            finally:
+                copy.send_signal(signal.SIGCONT)
+
+    with paused_after(2) as first:
+        write(tmp_path / "nodes/2.parquet", id=[1001], x=[1.0])
+        with paused_after(2):
+            first.send_signal(signal.SIGCONT)
+            first.wait()
+    cluster.must(*ingest)
+    assert (graph.num_nodes, graph.num_edges) == (1002, 1 + len(ends))
+    assert len(bookmarks(cluster)) == 2
+
+
+def test_files_whose_names_have_similar_hashes_are_told_apart(servers, tmp_path):
+    cluster = servers(1).up().load(100, 1, 1)
+    # The hashes of these names have the same low 32 bits.
+    for src, name in enumerate(["part-144694.csv", "part-143167.csv"]):
+        (tmp_path / name).write_text(f"src,dst\n{src},9\n")
+        cluster.must("ingest", "--name", "daily", "--edges", tmp_path)
+    assert cluster.connect().num_edges == 3
+
+
+def test_no_page_of_an_order_is_left_behind(servers, tmp_path):
+    cluster = servers(1).up().load(100, 1, 1)
+    ingest = ["ingest", "--name", "daily", "--edges", tmp_path]
+    for run in range(3):
+        for file in range(20):
+            (tmp_path / f"{file}-{run}.csv").write_text(f"src,dst\n{file},{run}\n")
+        cluster.must(*ingest)
+    (tmp_path / "unknown.csv").write_text("src,dst\n1,1000\n")
+    assert cluster.command(*ingest).returncode == 1
+    assert len(bookmarks(cluster)) == 3
+    cluster.must("ingest", "--name", "daily", "--forget")
+    assert bookmarks(cluster) == []
+
+
+def test_an_order_that_an_earlier_release_saved_is_followed(servers, tmp_path):
+    cluster = servers(1).up().load(100, 1, 1)
+    graph, ingest = cluster.connect(), ["ingest", "--name", "daily", "--edges", tmp_path]
+    for name, value in EARLIER_BOOKMARKS.items():
+        graph.write(src=[1], dst=[1], bookmark=(name, b"", bytes.fromhex(value)))
+    for src, name in enumerate("cba"):
+        (tmp_path / f"{name}.csv").write_text(f"src,dst\n{src},9\n")
+    assert "1 of them new" in cluster.must(*ingest)
+    assert "0 of them new" in cluster.must(*ingest)
+    assert len(bookmarks(cluster)) == 2
+
+
+@pytest.mark.parametrize("bad", ["", "x" * 99], ids=["a null", "too long"])
+def test_every_record_before_a_bad_one_is_written(servers, tmp_path, bad):
+    cluster = servers(1).up()
+    shoal.import_graph(cluster.address, edges={"src": ["a"], "dst": ["b"]})
+    edges = [("a", "b")] * 1500 + [("a", bad or None), ("b", "a")]
+    (tmp_path / "e.csv").write_text("src,dst\n" + "".join(f"{a},{b or ''}\n" for a, b in edges))
+    write(tmp_path / "e.parquet", src=[it[0] for it in edges], dst=[it[1] for it in edges])
+    lines = "".join(json.dumps({"src": src, "dst": dst}) + "\n" for src, dst in edges)
+    for name, source, place in [
+        ("lines", [], "line 1501"),
+        ("csv", ["--edges", tmp_path / "e.csv"], "row 1500"),
+        ("parquet", ["--edges", tmp_path / "e.parquet"], "row 1500"),
+    ]:
+        ingest = cluster.command("ingest", "--name", name, *source, input=lines)
+        assert (ingest.returncode, place in ingest.stderr) == (1, True), ingest.stderr
+        assert cluster.must("ingest", "--name", name, "--count") == "1500\n"
+
+
+def test_an_import_with_other_string_ids_replaces_an_unfinished_one(servers, tmp_path):
+    cluster, path = servers(1).up(), tmp_path / "edges.csv"
+    path.write_text("src,dst\na,b\n")
+    # Of two shares, only the first is ever run.
+    cluster.must("import", "--edges", path, "--partitions", 2, "--share", "1/2")
+    path.write_text("src,dst\nalice,bob\n")
+    cluster.must("import", "--edges", path)
+    eventually(cluster.is_healthy)
+    assert cluster.connect().degree(["bob"]).tolist() == [1]
+
+    path.write_text("src,dst\nc,d\n")
+    assert cluster.command("import", "--edges", path).returncode != 0
+    assert cluster.connect().degree(["bob"]).tolist() == [1]
