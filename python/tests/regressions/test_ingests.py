@@ -13,6 +13,12 @@ import pytest
 import shoal
 from cluster import BIN, eventually
 
+# What a release with format version 9 left, after it had ingested c.csv and then b.csv.
+EARLIER_BOOKMARKS = {
+    "daily": "020200000000000000cb6fb9397973edf4",
+    "files of ingest 0d60bb3266deb7fd, page 0": "cc26e02d00000000e357d595",
+}
+
 
 def write(path, **columns):
     path.parent.mkdir(exist_ok=True)

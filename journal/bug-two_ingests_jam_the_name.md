@@ -1,0 +1,17 @@
+# Two copies of an ingest jammed its name for good
+
+**Status:** fixed
+
+**How it showed.** A second copy found a new file, saved its own order of the files, and lost the race for the records. Every later run was refused.
+
+**Cause.** The order and the progress were saved apart.
+
+**Fix.** The order's pages never change, and the progress names the last of them. A run switches to its order in the same write as its first records. A copy
+that loses says so, and can be run again.
+
+**Test.** `python/tests/regressions/test_ingests.py::test_a_copy_that_loses_the_race_with_other_files_does_not_jam_the_name`, which fails at 3343da7.
+
+**Cost.** The bookmarks have a new form. The old one is read, but an earlier release cannot go on with a name that this one has used for files. A run that is
+killed while it switches can leave a few unused bookmarks.
+
+**Review.** Not yet reviewed.
