@@ -3,6 +3,7 @@
 import json
 import signal
 import subprocess
+import time
 from contextlib import contextmanager
 
 import numpy as np
@@ -34,9 +35,10 @@ def bookmarks(cluster):
 
 def test_a_copy_that_loses_the_race_with_other_files_does_not_jam_the_name(servers, tmp_path):
     cluster = servers(1).up().load(1000, 1, 1)
-    graph, ends = cluster.connect(), np.arange(2_000_000) % 1000
+    graph, ends = cluster.connect(), np.arange(300_000) % 1000
     write(tmp_path / "nodes/1.parquet", id=[1000], x=[1.0])
-    write(tmp_path / "edges/1.parquet", src=ends, dst=ends[::-1])
+    for file in range(6):
+        write(tmp_path / f"edges/{file}.parquet", src=ends, dst=ends[::-1])
     ingest = ["ingest", "--name", "daily", "--nodes", tmp_path / "nodes"]
     ingest += ["--edges", tmp_path / "edges"]
 
@@ -55,11 +57,13 @@ def test_a_copy_that_loses_the_race_with_other_files_does_not_jam_the_name(serve
 
     with paused_after(2) as first:
         write(tmp_path / "nodes/2.parquet", id=[1001], x=[1.0])
-        with paused_after(2):
+        # Each copy has sent one more write by the time that it is paused.
+        time.sleep(1)
+        with paused_after(1):
             first.send_signal(signal.SIGCONT)
             first.wait()
     cluster.must(*ingest)
-    assert (graph.num_nodes, graph.num_edges) == (1002, 1 + len(ends))
+    assert (graph.num_nodes, graph.num_edges) == (1002, 1 + 6 * len(ends))
     assert len(bookmarks(cluster)) == 2
 
 
@@ -118,9 +122,10 @@ def test_every_record_before_a_bad_one_is_written(servers, tmp_path, bad):
 
 def test_an_import_with_other_string_ids_replaces_an_unfinished_one(servers, tmp_path):
     cluster, path = servers(1).up(), tmp_path / "edges.csv"
-    path.write_text("src,dst\na,b\n")
-    # Of two shares, only the first is ever run.
-    cluster.must("import", "--edges", path, "--partitions", 2, "--share", "1/2")
+    # Two shares with the same ids and other edges finish the table of ids, and not the graph.
+    for share, edge in {"1/2": "a,b", "2/2": "a,b\nb,a"}.items():
+        path.write_text(f"src,dst\n{edge}\n")
+        cluster.must("import", "--edges", path, "--partitions", 2, "--share", share)
     path.write_text("src,dst\nalice,bob\n")
     cluster.must("import", "--edges", path)
     eventually(cluster.is_healthy)
