@@ -186,7 +186,7 @@ def test_bfloat16_is_handed_over_as_bits(bfloat16_graph):
 
 def test_importing_shoal_needs_only_numpy():
     script = (
-        "import sys, numpy; had = set(sys.modules); import shoal;"
+        "import sys, numpy.random; had = set(sys.modules); import shoal;"
         "new = {name.split('.')[0] for name in set(sys.modules) - had};"
         "print(*sorted(new - sys.stdlib_module_names - {'numpy'}))"
     )
