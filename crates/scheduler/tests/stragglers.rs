@@ -66,14 +66,18 @@ fn round(
                 calls.retain_mut(|(server, ask, age)| {
                     let (server, mut held) = (*server, EPOCH);
                     *age += 1;
-                    let nodes = match replicas[order.iter().position(|&it| it == server).unwrap()] {
+                    let nodes = match replicas
+                        [order.iter().position(|&it| it == server).expect("it was asked")]
+                    {
                         Silent => return true,
                         Queued(_) if *age == 1 => 0,
                         Queued(ms) if *age < ms => return true,
                         Quick | Queued(_) => NODES,
                         Slow(ms) => usize::from(*age % ms == 0),
                         Behind => {
-                            round.refused(server, PARTITION, Refusal::Behind, cx).unwrap();
+                            round
+                                .refused(server, PARTITION, Refusal::Behind, cx)
+                                .expect("it was asked");
                             (ask.nodes, held) = (0..0, Epoch(8));
                             NODES
                         }
@@ -85,13 +89,13 @@ fn round(
                     };
                     round.heard(server, 8);
                     for _ in ask.nodes.by_ref().take(nodes) {
-                        round.chunk(server, PARTITION, |_| Ok(())).unwrap();
+                        round.chunk(server, PARTITION, |_| Ok(())).expect("it was asked");
                     }
                     let is_done = nodes > 0 && ask.nodes.is_empty();
                     if is_done {
                         let held = vec![(PARTITION, held)];
                         let report = Report { server, held, ..Report::default() };
-                        round.finished(server, &report, cx).unwrap();
+                        round.finished(server, &report, cx).expect("it was asked");
                     }
                     !is_done
                 });
@@ -102,7 +106,7 @@ fn round(
 
 #[test]
 fn a_silent_replica_is_hedged_however_short_the_timeout() {
-    read([Silent, Quick, Quick], 50, 0).unwrap();
+    read([Silent, Quick, Quick], 50, 0).expect("it was asked");
     read([Quick, Silent, Quick], 50, 0).unwrap();
 }
 
