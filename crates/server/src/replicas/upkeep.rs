@@ -118,6 +118,8 @@ impl Replicas {
                         tracing::warn!(partition = %slot.partition, %error, "cannot compact")
                     }
                 }
+                // A repair may be waiting for this replica's memory.
+                drop(replica);
                 sleep(began.elapsed() * RECLAIM_PATIENCE).await;
             }
         }
