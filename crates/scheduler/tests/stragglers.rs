@@ -66,9 +66,8 @@ fn round(
                 calls.retain_mut(|(server, ask, age)| {
                     let (server, mut held) = (*server, EPOCH);
                     *age += 1;
-                    let nodes = match replicas
-                        [order.iter().position(|&it| it == server).expect("it was asked")]
-                    {
+                    let place = order.iter().position(|&it| it == server).expect("it was asked");
+                    let nodes = match replicas[place] {
                         Silent => return true,
                         Queued(_) if *age == 1 => 0,
                         Queued(ms) if *age < ms => return true,
@@ -106,7 +105,7 @@ fn round(
 
 #[test]
 fn a_silent_replica_is_hedged_however_short_the_timeout() {
-    read([Silent, Quick, Quick], 50, 0).expect("it was asked");
+    read([Silent, Quick, Quick], 50, 0).unwrap();
     read([Quick, Silent, Quick], 50, 0).unwrap();
 }
 
