@@ -1,16 +1,20 @@
-# A loader of one rank waits if the other ranks have made no loader at all
+# A loader of one rank waited if the other ranks had made no loader at all
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** The audit made a loader on rank 0 alone, while rank 1, which had never made one, stood in a barrier. The loader warned after 10 s and was still waiting after two minutes.
-[python.md](../docs/python.md#loaders) says that it goes on alone after 2 or 30 seconds. No batch is wrong, and `rank=0, world_size=1` avoids it, as the warning says.
+**How it showed.** The audit made a loader on rank 0 alone, while rank 1, which had never made one, stood in a barrier. The loader was still waiting after two
+minutes, where [python.md](../docs/python.md#loaders) says that it goes on alone.
 
-**Cause.** A rank gives signs of life only once it has made a loader. Until then it looks like a rank that is slow to start.
+**Cause.** A rank gave signs of life only once it had made a loader.
 
-**Fix.** None was tried.
+**Fix.** Importing `shoal.torch` starts a thread that looks once a second for a request in the group's store. A rank that is kept waiting makes that request,
+and the others then give signs of life. This also replaces the special case for loaders with `rank=`. A rank that has not imported `shoal.torch` runs none of
+Shoal's code, and cannot be told from one that is slow to start: going alone would repeat its seeds, so it is waited for.
 
-**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/lone_loader_waits_for_ranks_without_one.py`, which is expected to fail.
+**Test.** `python/tests/regressions/test_shares.py::test_a_loader_of_one_rank_goes_alone_beside_a_rank_without_loaders`. Without the fix rank 0 waits until its
+alarm ends it.
 
-**Cost.** None.
+**Cost.** One sleeping thread in each process that imports `shoal.torch`, and one call to the store each second from each rank that has no loader. Going alone
+takes about six seconds.
 
 **Review.** Not yet reviewed.

@@ -158,11 +158,7 @@ class BaseLoader:
 
     def _publish(self) -> None:
         """Tells the other ranks which inputs this loader has, if there is a process group yet."""
-        if _presence.job()[1] == 1:
-            return
-        if self._is_on_its_own:
-            _presence.give_signs_of_life()
-        if self._is_on_its_own or self._comparison is not None:
+        if _presence.job()[1] == 1 or self._is_on_its_own or self._comparison is not None:
             return
         plan, graph = self._loader.plan, live_graph(self.graph)
         inputs, settings = _describe_inputs(plan, self._may_list_again)

@@ -23,7 +23,6 @@ from typing import Any, NamedTuple
 
 import torch
 import torch.distributed as dist
-from torch.utils.data import get_worker_info
 
 from .._fetching import Fetcher
 
@@ -35,6 +34,8 @@ STILL_SECONDS = 2.0
 # A rank whose status has not changed for this long has ended, or is frozen.
 SILENT_SECONDS = 30.0
 BLOCKED = "waits in a collective for this rank"
+# A rank sets this key when it is kept waiting by ranks that have no status.
+WANTED = "shoal/statuses-are-wanted"
 
 
 def job() -> tuple[int, int]:
@@ -78,13 +79,20 @@ class Presence:
     """This rank's status in one process group, and its view of the others'."""
 
     _current: "Presence | None" = None
+    _making = threading.Lock()
+
+    @classmethod
+    def exists(cls) -> bool:
+        """Whether this rank gives signs of life in the default process group."""
+        return cls._current is not None and cls._current.is_current()
 
     @classmethod
     def current(cls) -> "Presence":
         """The one for the default process group, which must exist."""
-        if cls._current is None or cls._current._group() is not dist.group.WORLD:
-            cls._current = cls()
-        return cls._current
+        with cls._making:
+            if cls._current is None or not cls._current.is_current():
+                cls._current = cls()
+            return cls._current
 
     def __init__(self) -> None:
         self.rank, self.world_size = job()
@@ -139,7 +147,7 @@ class Presence:
         return unfinished
 
     def others(self) -> dict[int, Status]:
-        """The statuses of the other ranks that have made a loader."""
+        """The statuses of the other ranks that give signs of life."""
         found = read({rank: _key(rank) for rank in range(self.world_size) if rank != self.rank})
         statuses, now = {}, time.monotonic()
         for rank, text in found.items():
@@ -157,6 +165,8 @@ class Presence:
             return None
         if other.still_for >= STILL_SECONDS:
             own = self.status()
+            # A rank without a loader may only be slow to start.
+            must_be_sure = must_be_sure or not other.totals
             if other.surely_waits_for(own) if must_be_sure else other.is_ahead_of(own):
                 return BLOCKED
         return "has ended or is frozen" if other.silent_for >= SILENT_SECONDS else None
@@ -210,25 +220,35 @@ class Presence:
         return reasons
 
 
-_is_forked_from_a_rank = False
+class _Listener:
+    """Gives signs of life, once they are wanted, for a rank that has made no loader to compare."""
+
+    def __init__(self) -> None:
+        self._stop = threading.Event()
+        self._thread = threading.Thread(target=self._run, name="shoal-listener", daemon=True)
+        self._thread.start()
+        atexit.register(self._end)
+
+    def _run(self) -> None:
+        while not self._stop.wait(BEAT_SECONDS):
+            with suppress(RuntimeError, ValueError):  # The group or its store has gone.
+                if job()[1] > 1 and not Presence.exists() and store().check([WANTED]):
+                    Presence.current()
+
+    def _end(self) -> None:
+        """See `Presence._end`."""
+        self._stop.set()
+        self._thread.join(WARN_AFTER_SECONDS)
 
 
-def _note_fork() -> None:
-    global _is_forked_from_a_rank
-    _is_forked_from_a_rank = job()[1] > 1
+def _listen() -> None:
+    """A rank's forked child stays silent, since the two share one connection to the store."""
+    if job()[1] == 1:
+        _Listener()
 
 
-os.register_at_fork(after_in_child=_note_fork)
-
-
-def give_signs_of_life() -> None:
-    """Lets the ranks that compare a loader see this one, although it compares none.
-
-    A rank's forked child stays silent, since the two share one connection to the store.
-    """
-    if not _is_forked_from_a_rank and get_worker_info() is None:
-        with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
-            Presence.current()
+_Listener()
+os.register_at_fork(after_in_child=_listen)
 
 
 def _count_collectives() -> dict[str, int]:

@@ -245,6 +245,8 @@ class Comparison:
             if not are_lives_known:
                 self._lives |= {rank: status.life for rank, status in others.items()}
                 presence.publish()  # The others may be waiting to see that this rank is alive.
+                if is_long and len(self._lives) < presence.world_size:
+                    store().set(_presence.WANTED, "")
             name = f"{self._loader}/{topic}"
             keys = {rank: self._key(rank, name) for rank in missing if rank in self._lives}
             told |= {rank: json.loads(text) for rank, text in _presence.read(keys).items()}

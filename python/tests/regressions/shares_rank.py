@@ -257,6 +257,15 @@ def a_loader_of_one_rank_beside_given_ranks():
     return [[data.input_id.tolist() for data in loader_of()] if rank == 0 else []]
 
 
+def a_loader_of_one_rank_and_no_other():
+    return [[data.input_id.tolist() for data in loader_of()] if rank == 0 else []]
+
+
+def a_rank_that_is_slow_to_start():
+    time.sleep(8 * rank)
+    return [train(loader_of())]
+
+
 def random_mishaps():
     """Passes with errors at any step, extra loops, writes, and resumes from any rank's state."""
     passes = []

@@ -115,6 +115,14 @@ def test_a_loader_of_one_rank_goes_alone_beside_loaders_with_given_ranks(server)
     assert_whole(job(server, "a_loader_of_one_rank_beside_given_ranks")[0])
 
 
+def test_a_loader_of_one_rank_goes_alone_beside_a_rank_without_loaders(server):
+    assert_whole(job(server, "a_loader_of_one_rank_and_no_other")[0])
+
+
+def test_a_rank_that_is_slow_to_start_is_waited_for(server):
+    assert_whole([passes[0] for passes in job(server, "a_rank_that_is_slow_to_start")])
+
+
 def test_a_status_is_made_while_loaders_are(tmp_path):
     class Fetcher:
         waiting_since, totals = None, shoal._fetching.Totals()
