@@ -10,12 +10,15 @@
 existing `MoveClock`. That makes a new epoch, so no epoch changes its content and pins keep their edges. Three rules guard against a wrong time. One refusal moves nothing. The clock goes to the
 *earliest* time in the refused writes. And it goes no further at once than `--max-jump`, or two windows without one. The refusal now names `shoal clock --move-to`.
 
+Two kinds of write never show a server their times: one that is too large for a full server to read, and one whose new string ids are refused first. The client then sends the times in the new call `NoteRefusal`.
+
 A writer that only ever repeats one write moves the clock no further than that write's first time. If the window up to there does not fit, nothing may expire, and the graph needs more room.
 
 **Test.** `python/tests/regressions/test_reclaiming.py::test_a_full_window_follows_the_feed_but_no_wild_time`, on a full disk. Without the fix it waited in vain for the clock to move.
-`stalled.rs` has a unit test of the rules. The script fills memory instead, and its writes resumed after 13 s.
+`test_the_clock_follows_writes_whose_times_no_server_has_read` covers the two other kinds, on full memory. `stalled.rs` has a unit test of the rules. The script fills memory instead, and its writes resumed after 13 s.
 
 **Cost.** Behavior: the clock can pass the latest committed time. A writer that skips refused writes and sends them later finds them late. A time that is wrong by less than the limit, and that is
-sent for five seconds with no earlier one beside it, expires what it would have expired by committing. A write that is too large for a full server even to read says nothing of its times, and is not followed. No format changes.
+sent for five seconds with no earlier one beside it, expires what it would have expired by committing. One new RPC, which an earlier release answers with an error that is ignored. It can add 0.1 s to a refusal.
+`shoal ingest` records new strings before it has read their times, so after a gap in a feed of string ids it may still need `shoal clock --move-to`.
 
 **Review.** Not yet reviewed.

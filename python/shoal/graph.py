@@ -13,7 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
 from ._names import Names
-from .errors import Error, InvalidArgument, LateWarning, warn
+from .errors import Error, InvalidArgument, LateWarning, Unavailable, warn
 from .history import mark_in, name_in
 from .reader import Reader, view
 from .results import Ack
@@ -184,15 +184,23 @@ class Graph(Reader):
         create_missing = _checks.flag("create_missing", create_missing)
         deadline = self._names.deadline(timeout)
         given = [src, dst, ids]
-        ids = self._names.ids_to_create("ids", () if ids is None else ids, deadline)
-        read_ends = self._names.ids_to_create if create_missing else self._names.ids
-        src = read_ends("src", () if src is None else src, deadline)
-        dst = read_ends("dst", () if dst is None else dst, deadline)
-        if len(src) != len(dst):
-            raise InvalidArgument(f"src has {len(src)} ids and dst {len(dst)}: they must pair up")
 
         def times(name: str, value: Any, count: int) -> bytes:
             return _times.times(name, value, count, self.time_unit, round_up=True).tobytes()
+
+        try:
+            ids = self._names.ids_to_create("ids", () if ids is None else ids, deadline)
+            read_ends = self._names.ids_to_create if create_missing else self._names.ids
+            src = read_ends("src", () if src is None else src, deadline)
+            dst = read_ends("dst", () if dst is None else dst, deadline)
+        except Unavailable as error:
+            # If new strings find no room, the write is never sent, and no server sees its times.
+            dated = {"time": time, "row_time": row_time}
+            known = [times(name, it, np.size(it)) for name, it in dated.items() if it is not None]
+            self._client.note_refusal(str(error), b"".join(known))
+            raise
+        if len(src) != len(dst):
+            raise InvalidArgument(f"src has {len(src)} ids and dst {len(dst)}: they must pair up")
 
         def hints(name: str, value: Any, count: int) -> bytes:
             if value is None:

@@ -193,6 +193,14 @@ impl Client {
         Ok(((ack.epoch.0, ack.position.0, ack.clock, ack.late), is_very_late))
     }
 
+    /// Gives the times of a write whose new string ids have met this refusal.
+    fn note_refusal(&self, py: Python, refusal: &str, times: &[u8]) -> PyResult<()> {
+        call(py, None, |_| {
+            self.0.note_refusal(refusal, call::ids(times).iter());
+            Ok(())
+        })
+    }
+
     /// What a bookmark holds. Later reads through this client see every write that has moved it.
     fn bookmark(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<Vec<u8>> {
         call(py, timeout, |call| {

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shoal_protocol::limits::{GATEWAY_HEADER, MAX_MESSAGE_BYTES};
+use shoal_protocol::limits::{CLOCK_FOLLOWS, GATEWAY_HEADER, MAX_MESSAGE_BYTES, NEARLY_FULL};
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, ServerId, proto};
 use shoal_types::{Epoch, Position, Time, Timed};
@@ -20,6 +20,8 @@ use crate::{Call, Client, Mark};
 
 /// The longest that a refusal is held back while its call is withdrawn.
 const WITHDRAWAL: Duration = Duration::from_secs(2);
+/// The longest that a refusal is held back while a server is told its times.
+const NOTICE: Duration = Duration::from_millis(100);
 
 thread_local! {
     /// If this thread writes again before this moment, it spends most of its time waiting for
@@ -143,6 +145,25 @@ impl Client {
         self.catch_up(call).map(|()| clock)
     }
 
+    /// Tells a server the `times` of a write that has met this `refusal`, if that was for lack of room and
+    /// no server has seen them. The clock of a graph with a window follows such writes, so that old edges
+    /// still expire. [`Client::write`] calls this itself, and [`Names::register`](crate::Names::register)
+    /// does not.
+    pub fn note_refusal<'a>(&self, refusal: &str, times: impl Iterator<Item = &'a Time> + Clone) {
+        if self.schema().timed.is_some_and(|rules| rules.window.is_some())
+            && refusal.contains(NEARLY_FULL)
+            && !refusal.contains(CLOCK_FOLLOWS)
+            && let Some((&earliest, &latest)) = times.clone().min().zip(times.max())
+        {
+            let request = proto::NoteRefusalRequest { earliest, latest };
+            let deadline = self.deadline(&Call { timeout: Some(NOTICE), ..Call::default() });
+            let note =
+                async |mut graph: GraphClient<Channel>, request| graph.note_refusal(request).await;
+            // If this fails, the next refusal is noted instead.
+            let _ = self.cluster.ask(deadline, request, note);
+        }
+    }
+
     /// The error that names every end of a write's edges that does not exist.
     fn all_unknown(&self, write: &Write, deadline: Deadline) -> Option<Error> {
         let given: HashSet<_> = write.ids.iter().collect();
@@ -228,6 +249,9 @@ impl Client {
                 }
                 _ if error.may_lack_ids() => self.all_unknown(write, deadline).unwrap_or(error),
                 _ => error,
+            })
+            .inspect_err(|error| {
+                self.note_refusal(&error.to_string(), write.time.iter().chain(write.row_time));
             })?;
         let hint =
             reply.metadata().get(GATEWAY_HEADER).and_then(|id| id.to_str().ok()?.parse().ok());

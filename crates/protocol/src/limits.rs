@@ -37,6 +37,10 @@ pub const NEARLY_FULL: &str = "is nearly full";
 /// The words in a refusal for lack of memory. A write waits for disk space, which is soon freed once
 /// replicas have saved their changes. Memory is not freed so soon, so a write does not wait for that.
 pub const MEMORY_FULL: &str = "the memory is nearly full";
+/// The end of a refusal for lack of room, if the gateway has noted the write's times. Otherwise the writer
+/// sends them, so that the clock of a graph with a window can follow.
+pub const CLOCK_FOLLOWS: &str = "Old edges leave the window as the clock follows the refused writes, \
+                                 and `shoal clock --move-to` moves it further";
 /// The words in the refusal of a write that a server would have no room for even if it were idle.
 pub const NEVER_FITS: &str = "is too small for this write";
 

@@ -1,6 +1,7 @@
 """What fills a server empties again, without a restart or an operator."""
 
 import itertools
+import resource
 import shutil
 import time
 from pathlib import Path
@@ -30,24 +31,51 @@ def test_the_memory_of_expired_versions_goes_back_to_the_kernel(servers):
     eventually(lambda: held_mib(cluster) < before + 150)
 
 
+def windowed(cluster, name=np.asarray):
+    """A graph of a million edges at the time 10, with a window of 1000."""
+    count, names = 1_000_000, name(np.arange(1000))
+    src, dst = names[np.random.default_rng(0).integers(1000, size=(2, count))]
+    edges = {"src": src, "dst": dst, "t": np.full(count, 10), "a": np.zeros((count, 8), np.float32)}
+    rules = {"time": "t", "edge_attr": "a", "window": 1000, "scratch": cluster.folder}
+    shoal.import_graph(cluster.up().address, edges=edges, **rules)
+    return cluster.connect()
+
+
+def send(graph, at, ends, timeout):
+    """Writes edges at a time, and returns the refusal or "committed"."""
+    edges = {"src": ends, "dst": ends, "edge_attr": np.zeros((len(ends), 8), np.float32)}
+    try:
+        graph.write(**edges, time=at, create_missing=True, timeout=timeout)
+    except (shoal.Unavailable, shoal.WriteInDoubt) as error:
+        return str(error)
+    return "committed"
+
+
+@pytest.mark.parametrize("write", ["new strings", "too large to read"])
+def test_the_clock_follows_writes_whose_times_no_server_has_read(servers, write):
+    name = (lambda ids: ids.astype(str)) if write == "new strings" else np.asarray
+    cluster = servers(1)
+    graph = windowed(cluster, name)
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (140 * MIB, 140 * MIB))
+    eventually(lambda: "nearly full" in send(graph, 10, name(np.arange(1)), 10))
+
+    def has_moved(at):
+        ends = [f"new-{at}"] if write == "new strings" else np.ones(250_000, np.int64)
+        assert send(graph, at, ends, 10) != "committed"
+        return graph.clock > 10
+
+    feed = itertools.count(20)
+    eventually(lambda: has_moved(next(feed)))
+
+
 @pytest.mark.isolated
 def test_a_full_window_follows_the_feed_but_no_wild_time(servers):
     cluster = servers(1, "--retention", "1s")
     small_disks(cluster, 600)
-    count, rng = 1_000_000, np.random.default_rng(0)
-    src, dst = rng.integers(1000, size=(2, count))
-    edges = {"src": src, "dst": dst, "t": np.full(count, 10), "a": np.zeros((count, 8), np.float32)}
-    rules = {"time": "t", "edge_attr": "a", "window": 1000, "scratch": cluster.folder}
-    shoal.import_graph(cluster.up().address, edges=edges, **rules)
-    graph = cluster.connect()
+    graph = windowed(cluster)
 
     def outcome(at):
-        attr = np.zeros((1, 8), np.float32)
-        try:
-            graph.write(src=[1], dst=[2], time=[at], edge_attr=attr, timeout=2)
-        except (shoal.Unavailable, shoal.WriteInDoubt) as error:
-            return str(error)
-        return "committed"
+        return send(graph, at, [1], timeout=2)
 
     eventually(lambda: outcome(10) == "committed")
     disk = cluster.data(0)
@@ -65,6 +93,6 @@ def test_a_full_window_follows_the_feed_but_no_wild_time(servers):
     feed = itertools.count(1100)
     eventually(lambda: outcome(next(feed)) == "committed" or graph.clock > 10)
     assert 1100 <= graph.clock < next(feed)
-    assert before.degree(np.arange(1000)).sum() > count
+    assert before.degree(np.arange(1000)).sum() > 1_000_000
     graph.unpin("before")
     eventually(lambda: outcome(next(feed)) == "committed")

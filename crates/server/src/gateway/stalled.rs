@@ -2,18 +2,21 @@
 //!
 //! Old edges leave the window only when the clock moves, and ordinarily only a committed write moves it.
 //! So a graph that had filled its servers would stay full for ever. Instead, once a gateway has refused
-//! writes for a while, it moves the clock as an operator would, in an epoch of its own.
+//! writes for a while, it moves the clock as an operator would, in an epoch of its own. A write may
+//! be too large for a full server to read, or find no room for its string ids before it is even sent. Its
+//! writer then gives the times in a call of their own.
 //!
 //! Edges that have left the window never come back, so it is careful in three ways. A write that is
 //! refused once and given up moves nothing. The clock goes only to the *earliest* time in the writes that
 //! were refused, so one with a wrong time does not count beside others, and none of them becomes late.
 //! And it never goes further at once than `--max-jump`, or than two windows if the graph has no such limit.
 
+use std::ops::RangeInclusive;
 use std::time::Duration;
 
 use shoal_catalog::{Ack, Command, Outcome, WriteTimes};
 use shoal_protocol::Error;
-use shoal_protocol::limits::NEARLY_FULL;
+use shoal_protocol::limits::{CLOCK_FOLLOWS, NEARLY_FULL};
 use shoal_types::{Schema, Time};
 use tokio::time::Instant;
 
@@ -25,9 +28,6 @@ const LASTING: Duration = Duration::from_secs(5);
 const FORGOTTEN: Duration = Duration::from_secs(120);
 const MOST_WINDOWS: i64 = 2;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
-
-const REMEDY: &str = "Old edges leave the window as the clock follows the refused writes, and \
-                      `shoal clock --move-to` moves it further";
 
 /// The writes with times that a gateway has refused since it last committed one.
 #[derive(Default)]
@@ -45,15 +45,16 @@ struct Refusals {
 
 impl Stall {
     /// Notes a refusal. If they have lasted, it returns their earliest time and begins anew.
-    fn refuse(&mut self, times: WriteTimes, now: Instant) -> Option<Time> {
+    fn refuse(&mut self, times: RangeInclusive<Time>, now: Instant) -> Option<Time> {
+        let (earliest, latest) = times.into_inner();
         // Such a write would not have moved the clock, and does not hold it back either.
-        if Some(times.latest) <= self.clock {
+        if Some(latest) <= self.clock {
             return None;
         }
         self.refusals.take_if(|it| now - it.last > FORGOTTEN);
-        let new = Refusals { first: now, last: now, earliest: times.earliest };
+        let new = Refusals { first: now, last: now, earliest };
         let refusals = self.refusals.get_or_insert(new);
-        (refusals.last, refusals.earliest) = (now, refusals.earliest.min(times.earliest));
+        (refusals.last, refusals.earliest) = (now, refusals.earliest.min(earliest));
         self.refusals.take_if(|it| now - it.first >= LASTING).map(|it| it.earliest)
     }
 }
@@ -66,19 +67,27 @@ impl Gateway {
         times: Option<WriteTimes>,
         mut outcome: Result<Ack, Error>,
     ) -> Result<Ack, Error> {
-        let Some((rules, times)) = schema.timed.zip(times) else { return outcome };
-        let Some(window) = rules.window else { return outcome };
+        let has_window = schema.timed.is_some_and(|rules| rules.window.is_some());
+        let Some(times) = times.filter(|_| has_window) else { return outcome };
         match &mut outcome {
             Ok(_) => self.stall.lock().refusals = None,
             Err(Error::Unavailable { message, .. }) if message.contains(NEARLY_FULL) => {
-                *message = format!("{message}. {REMEDY}");
-                if let Some(to) = self.stall.lock().refuse(times, Instant::now()) {
-                    self.follow(to, rules.max_jump.unwrap_or(window.saturating_mul(MOST_WINDOWS)));
-                }
+                *message = format!("{message}. {CLOCK_FOLLOWS}");
+                self.note_refusal(times.earliest..=times.latest);
             }
             Err(_) => {}
         }
         outcome
+    }
+
+    /// Notes that a write with these `times` has found no room.
+    pub(crate) fn note_refusal(&self, times: RangeInclusive<Time>) {
+        if let Some(rules) = self.ports().state().schema().and_then(|schema| schema.timed)
+            && let Some(window) = rules.window
+            && let Some(to) = self.stall.lock().refuse(times, Instant::now())
+        {
+            self.follow(to, rules.max_jump.unwrap_or(window.saturating_mul(MOST_WINDOWS)));
+        }
     }
 
     /// Moves the clock in the background, unless that would be a longer jump than `most`.
@@ -115,8 +124,7 @@ mod tests {
     fn the_clock_follows_the_earliest_of_lasting_refusals() {
         let (mut stall, began) = (Stall { clock: Some(10), refusals: None }, Instant::now());
         let mut refuse = |second, earliest, latest| {
-            let times = WriteTimes { earliest, latest, first_row_after_edge: None };
-            stall.refuse(times, began + Duration::from_secs(second))
+            stall.refuse(earliest..=latest, began + Duration::from_secs(second))
         };
         assert_eq!(refuse(0, 900, 900), None);
         assert_eq!(refuse(500, 900, 900), None, "the first was given up long ago");

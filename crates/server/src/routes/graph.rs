@@ -9,9 +9,9 @@ use shoal_protocol::limits::{DEFAULT_GRAPH, GATEWAY_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     DescribeReply, DescribeRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
-    MoveClockRequest, PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply,
-    ResolveRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest, WriteReply,
-    WriteRequest,
+    MoveClockRequest, NoteRefusalReply, NoteRefusalRequest, PinReply, PinRequest,
+    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest,
+    WithdrawReply, WithdrawRequest, WriteReply, WriteRequest,
 };
 use shoal_protocol::version::{LISTED_BOOKMARKS, WITHDRAWALS};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
@@ -58,6 +58,25 @@ impl Graph for Server {
         let command = Command::Withdraw { key: Digest::of(checked(key)?.as_bytes()), call };
         self.proposer.for_graph(graph).propose(command, deadline).await.map_err(Error::from)?;
         Ok(Response::new(WithdrawReply {}))
+    }
+
+    async fn note_refusal(
+        &self,
+        request: Request<NoteRefusalRequest>,
+    ) -> Result<Response<NoteRefusalReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        let NoteRefusalRequest { earliest, latest } = request.into_inner();
+        if earliest > latest || ![earliest, latest].into_iter().all(shoal_types::Timed::is_valid) {
+            let problem = format!("{earliest} to {latest} is not a span of time");
+            return Err(Error::InvalidArgument(problem).into());
+        }
+        self.started()?
+            .graphs
+            .wait_for(graph, deadline)
+            .await?
+            .gateway
+            .note_refusal(earliest..=latest);
+        Ok(Response::new(NoteRefusalReply {}))
     }
 
     async fn read_bookmark(

@@ -47,6 +47,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Graph/Describe", Read, Costly(32)),
     route("/shoal.v1.Graph/Write", Write, Bulk),
     route("/shoal.v1.Graph/Withdraw", Write, Small),
+    route("/shoal.v1.Graph/NoteRefusal", Write, Small),
     route("/shoal.v1.Graph/Pin", Write, Small),
     route("/shoal.v1.Graph/Unpin", Write, Small),
     route("/shoal.v1.Graph/ReadBookmark", Write, Small),
