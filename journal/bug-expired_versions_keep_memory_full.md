@@ -14,6 +14,7 @@ The test found a sibling: in a graph with times that had no clock yet, replaced 
 **Test.** The script had stopped showing the bug. Since [the budget](budget.md), writes are refused for what the arrays *will* take when they double, and that debt ends when the versions expire. So
 one small write fitted again although nothing had been given back. Two stricter tests measure the memory itself. `crates/graph/tests/graph/reclaiming.rs::the_index_gives_back_the_memory_of_expired_versions`
 also reads a pinned epoch while the arrays move. `python/tests/regressions/test_reclaiming.py::test_the_memory_of_expired_versions_goes_back_to_the_kernel` asks the kernel. Without the fix the memory never fell in either.
+The pytest's first form timed out once on an overloaded machine, and seven more runs did not repeat that. Its margin was less than what the rows alone may keep until they are packed, a minute later, so its sizes were changed.
 
 **Cost.** Each step of packing scans one word for each node, and copies the histories that it moves. No format changes.
 

@@ -23,12 +23,13 @@ def held_mib(cluster):
 
 
 def test_the_memory_of_expired_versions_goes_back_to_the_kernel(servers):
-    nodes = 100_000
+    nodes = 30_000
     cluster = servers(1, "--retention", "8s").up().load(nodes, 1000, 1)
     graph, before = cluster.connect(), held_mib(cluster)
-    for _ in range(70):
+    for _ in range(65):
         graph.write(ids=np.arange(nodes), x=np.zeros((nodes, 1), np.float32))
-    eventually(lambda: held_mib(cluster) < before + 150)
+    # The index has grown by 120 MiB. The rows may keep 45 MiB for a minute more, until they are packed.
+    eventually(lambda: held_mib(cluster) < before + 100)
 
 
 def windowed(cluster, name=np.asarray):
