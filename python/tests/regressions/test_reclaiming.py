@@ -28,7 +28,7 @@ def test_the_memory_of_expired_versions_goes_back_to_the_kernel(servers):
     graph, before = cluster.connect(), held_mib(cluster)
     for _ in range(65):
         graph.write(ids=np.arange(nodes), x=np.zeros((nodes, 1), np.float32))
-    # The index has grown by 120 MiB. The rows may keep 45 MiB for a minute more, until they are packed.
+    # The index has grown by 120 MiB. The rows may keep 45 MiB until they are packed.
     eventually(lambda: held_mib(cluster) < before + 100)
 
 
@@ -62,7 +62,9 @@ def test_the_clock_follows_writes_whose_times_no_server_has_read(servers, write)
 
     def has_moved(at):
         ends = [f"new-{at}"] if write == "new strings" else np.ones(250_000, np.int64)
-        assert send(graph, at, ends, 10) != "committed"
+        refusal = send(graph, at, ends, 10)
+        assert refusal != "committed"
+        assert "clock" not in refusal, "the server has read the times"
         return graph.clock > 10
 
     feed = itertools.count(20)
