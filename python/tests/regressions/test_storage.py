@@ -147,6 +147,22 @@ def test_a_replica_that_only_just_fits_in_memory_is_opened_after_a_passing_error
     assert cluster.connect().features([5]).x.shape == (1, 1)
 
 
+def test_more_files_of_rows_than_descriptors_stop_no_checkpoint(servers):
+    cluster = servers(1, "--retention", "1s")
+    cluster.wrappers[0] += ["prlimit", "--nofile=128:128"]
+    cluster.up().load(1000, 1000, 4, "--partitions", 50, "--partitioner", "hash")
+    for value in range(3):
+        # New nodes, so that no file of rows becomes needless.
+        new = NODES + 1000 * (value + 1)
+        ack = write_rows(cluster, value, new)
+        cluster.connect().write(src=[1], dst=[2])
+        eventually(lambda wanted=50 * (value + 1): len(files(cluster, 0, "versions")) >= wanted)
+    cluster.kill(0)
+    assert values(cluster.up(), ack, new) == {2}
+    assert values(cluster, write_rows(cluster, 7)) == {7}
+    assert "Too many open files" not in cluster.log(0)
+
+
 def test_replicas_whose_manifests_are_all_damaged_are_built_again(servers):
     cluster = servers(3)
     cluster.up().load(1000, 5000, 4, "--partitions", 1)

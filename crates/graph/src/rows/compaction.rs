@@ -120,6 +120,7 @@ impl RowStore {
                 pace(buffer.len());
             }
         }
+        sources.iter().try_for_each(|file| file.keep_open())?;
         manifest.files.retain(|entry| !sources.iter().any(|file| file.entry == *entry));
         manifest.rows_kept = kept;
         self.finish(writer, moved, sources, manifest).map(Some)

@@ -9,7 +9,6 @@
 //!
 //! These files are never mapped. Bytes are read into a buffer and checked there, once.
 
-use std::fs::File;
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -17,6 +16,9 @@ use std::path::PathBuf;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
+use super::descriptor::Descriptor;
+#[cfg(target_os = "linux")]
+use super::descriptor::Permit;
 use super::version::{Location, Stamp};
 use crate::disk::folder::{FileEntry, FileWriter, Folder, Salt};
 use crate::machine::HUGE_PAGE_BYTES;
@@ -110,10 +112,10 @@ pub(super) struct RowFile {
     /// The locations of its cells.
     pub locations: Range<Location>,
     shape: Shape,
-    file: File,
+    file: Descriptor,
     /// The same file, opened for direct I/O when rows first do not fit in memory.
     #[cfg(target_os = "linux")]
-    direct: std::sync::OnceLock<Option<direct::DirectFile>>,
+    direct: std::sync::OnceLock<Option<(Permit, direct::DirectFile)>>,
     salt: Salt,
     path: PathBuf,
 }
@@ -129,20 +131,22 @@ impl RowFile {
         if locations.len() as u64 * shape.version_bytes() != entry.bytes {
             return Err(Damage::new(&path, "its length does not fit the width of the rows").into());
         }
-        // Reading ahead would fetch a hundred rows for each one that is wanted.
-        #[cfg(target_os = "linux")]
-        let _ = rustix::fs::fadvise(&file, 0, None, rustix::fs::Advice::Random);
         let (entry, salt) = (entry.clone(), folder.salt(&entry.name));
         Ok(Self {
             entry,
             locations,
             shape,
-            file,
+            file: Descriptor::new(file),
             #[cfg(target_os = "linux")]
             direct: Default::default(),
             salt,
             path,
         })
+    }
+
+    /// Makes sure that readers can go on after the file has been deleted.
+    pub fn keep_open(&self) -> Result<(), StoreError> {
+        self.file.keep_open(&self.path).map_err(StoreError::at(&self.path))
     }
 
     /// The locations in each block.
@@ -186,15 +190,15 @@ impl RowFile {
     /// it, and returns false.
     fn read_or_request(&self, location: Location, cell: &mut [u8]) -> bool {
         #[cfg(target_os = "linux")]
-        {
+        if let Some(file) = self.file.kept() {
             use rustix::io::{ReadWriteFlags, preadv2};
             let (offset, bytes) = (self.offset(location), cell.len());
             let buffers = &mut [std::io::IoSliceMut::new(cell)];
-            if preadv2(&self.file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(bytes) {
+            if preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(bytes) {
                 return true;
             }
             let bytes = std::num::NonZeroU64::new(bytes as u64);
-            let _ = rustix::fs::fadvise(&self.file, offset, bytes, rustix::fs::Advice::WillNeed);
+            let _ = rustix::fs::fadvise(file, offset, bytes, rustix::fs::Advice::WillNeed);
         }
         let _ = (location, cell);
         false
@@ -232,7 +236,8 @@ impl RowFile {
     }
 
     fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Damage> {
-        self.file.read_exact_at(bytes, offset).map_err(|error| self.damage(error))
+        let read = self.file.with(&self.path, |file| file.read_exact_at(bytes, offset));
+        read.map_err(|error| self.damage(error))
     }
 }
 
@@ -258,8 +263,8 @@ fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>) {
     // Each read is for a run of cells, which begins at the index in `firsts`.
     let (mut reads, mut firsts) = (Vec::<(&_, Range<u64>)>::new(), Vec::new());
     for (at, (file, location, cell)) in cells.iter().enumerate() {
-        let direct = file.direct.get_or_init(|| direct::DirectFile::open(&file.path));
-        let Some(direct) = direct else { return };
+        let open = || Some((Permit::new()?, direct::DirectFile::open(&file.path)?));
+        let Some((_, direct)) = file.direct.get_or_init(open) else { return };
         let start = file.offset(*location);
         let end = start + cell.len() as u64;
         match reads.last_mut() {

@@ -17,6 +17,7 @@
 //! | `heap` | the memory of the index, and when to give some of it back |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
+//! | `descriptor` | how many of the files stay open |
 //! | `output` | the files that are being written, and how large they may be |
 //! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
 //! | `garbage` | what waits for readers to finish before it is freed |
@@ -36,6 +37,7 @@
 mod arena;
 mod cold;
 mod compaction;
+mod descriptor;
 mod file;
 mod files;
 mod garbage;
