@@ -278,7 +278,9 @@ def test_a_replica_of_a_lost_history_is_not_served_after_it_could_not_be_listed(
     cluster.kill(4)
     errors.clear()
 
-    errors.fail(4, "list", str(next(cluster.data(4).glob("graphs/*/replicas/*"))))
+    home = next(cluster.data(4).glob("graphs/*/replicas/*"))
+    (lost,) = home.glob("*/manifest")
+    errors.fail(4, "list", str(home))
     cluster.start(4)
     eventually(lambda: record.read_bytes() != lost_lineage)
     cluster.kill(4)
@@ -286,6 +288,7 @@ def test_a_replica_of_a_lost_history_is_not_served_after_it_could_not_be_listed(
     cluster.start(4)
     eventually(cluster.is_healthy)
     assert all(values(cluster, ack) == {222} for _ in range(60))
+    assert not lost.exists()
 
 
 @pytest.mark.parametrize("lasts", [False, True], ids=["once", "until a restart"])
