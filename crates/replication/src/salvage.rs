@@ -34,6 +34,19 @@ pub async fn salvage(member: &Member) {
             break (found, Vec::new(), BTreeSet::from([member.config.address.clone()]));
         }
     };
+    let is_completed = |others: &[Remains]| {
+        let (address, disk_id) = (&member.config.address, member.store.disk_id());
+        let Some(contents) = own.complete(others, address, known_end, disk_id) else {
+            return false;
+        };
+        tracing::warn!("the group's damaged files are completed from what is sound in its members");
+        member.store.replace_damaged(contents);
+        true
+    };
+    // The damage may have spared every entry.
+    if is_completed(&[]) {
+        return;
+    }
     loop {
         let mut addresses = own.addresses();
         addresses.extend(others.iter().flat_map(Remains::addresses));
@@ -43,12 +56,8 @@ pub async fn salvage(member: &Member) {
             let Some(other) = other.ok().filter(|it| !it.is_empty()) else { continue };
             others.push(other);
             heard.insert(address);
-            let (address, disk_id) = (&member.config.address, member.store.disk_id());
-            if let Some(contents) = own.complete(&others, address, known_end, disk_id) {
-                tracing::warn!(
-                    "the group's damaged files are completed from those of other members"
-                );
-                return member.store.replace_damaged(contents);
+            if is_completed(&others) {
+                return;
             }
         }
         sleep(SLOW_RETRY).await;

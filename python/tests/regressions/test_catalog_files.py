@@ -75,6 +75,12 @@ def test_ruined_logs_are_completed_from_each_other(servers, ruined):
     assert graph.write(ids=[1], x=row(2)).epoch == ack.epoch + 1
 
 
+def test_the_only_log_is_used_if_the_damage_has_spared_every_entry(servers):
+    cluster, ack, [log] = stopped_after_writes(servers, 1)
+    ruin_a_frame(log, 0)
+    assert cluster.up().connect(history=ack.history).features(NODES).x.all()
+
+
 def test_a_restore_uses_logs_whose_first_frames_were_ruined(servers):
     """That frame says which member the disk is, so these two count as copies."""
     cluster = servers(3).up().load()

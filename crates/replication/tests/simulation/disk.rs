@@ -108,6 +108,17 @@ impl Platter {
         bytes[at] ^= 0xff;
     }
 
+    /// Changes a few bytes at random places of the log and the snapshot.
+    pub fn ruin_anywhere(&mut self) {
+        for _ in 0..self.chance.random_range(0..3) {
+            let name = if self.chance.random_ratio(1, 5) { "snapshot" } else { "log" };
+            if self.files.get(name).is_some_and(|file| !file.visible.is_empty()) {
+                let percent = self.chance.random_range(0..100);
+                self.ruin(name, percent);
+            }
+        }
+    }
+
     /// Puts back the files of an earlier copy, as an image of the whole device would.
     pub fn roll_back(&mut self, copy: &Platter) {
         self.files = copy.files.clone();

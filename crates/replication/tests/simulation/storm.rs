@@ -56,6 +56,8 @@ struct Storm {
     may_forget: bool,
     /// Whether the leader begins to hand over around every fault.
     hands_over: bool,
+    /// Whether the storm ends with damage to the files of all servers at once.
+    ends_in_ruin: bool,
 }
 
 impl Storm {
@@ -71,6 +73,7 @@ impl Storm {
             forgetful: Some((0, 0)),
             may_forget: founders >= 3,
             hands_over: false,
+            ends_in_ruin: false,
         }
     }
 
@@ -91,8 +94,25 @@ impl Storm {
             let gap_ms = self.world.chance.random_range(0..longest_ms);
             self.run(gap_ms);
         }
+        if self.ends_in_ruin {
+            return self.ruin();
+        }
         self.strike(Fault::MendAll, 0);
         self.world.expect_health();
+        self.world
+    }
+
+    /// The group may then wait for good, or announce a new history. But it must lose nothing in silence.
+    fn ruin(mut self) -> World {
+        for server in self.world.servers() {
+            self.world.lose_power(server);
+            self.world.disks[server].platter().ruin_anywhere();
+        }
+        self.strike(Fault::MendAll, 0);
+        let (until_ms, goal) = (self.world.now_ms + 10_000, self.world.acknowledged() + 20);
+        self.world.expect("the time is up", 20_000, |world| {
+            world.was_put_back() || world.acknowledged() > goal || world.now_ms >= until_ms
+        });
         self.world
     }
 
@@ -229,6 +249,11 @@ fn no_storm_loses_a_command_or_stops_the_group_for_good() {
 #[test]
 fn nor_does_a_storm_in_which_leaders_keep_handing_over() {
     weather(|seed| Storm { hands_over: true, ..Storm::new(seed) });
+}
+
+#[test]
+fn damage_to_the_files_of_all_members_after_a_storm_loses_no_command_in_silence() {
+    weather(|seed| Storm { may_forget: false, ends_in_ruin: true, ..Storm::new(seed) });
 }
 
 fn weather(storm: fn(u64) -> Storm) {

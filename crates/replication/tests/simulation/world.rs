@@ -170,6 +170,11 @@ impl World {
         leaders.max_by_key(|(_, status)| status.term).map(|(server, _)| server)
     }
 
+    /// Whether a member has found that all run on copies, so that a new history begins.
+    pub fn was_put_back(&self) -> bool {
+        self.processes.iter().flatten().any(|process| process.group.was_put_back())
+    }
+
     pub fn acknowledged(&self) -> usize {
         self.judge.lock().acknowledged
     }
