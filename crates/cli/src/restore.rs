@@ -59,7 +59,7 @@ fn describe(plan: &RestorePlan, before_epoch: &str) {
     if !plan.silent.is_empty() {
         println!("These servers do not answer, and may have more: {}.", plan.silent.join(", "));
         println!(
-            "If they are a majority that still takes writes, they will not follow the restore."
+            "If they are a majority that may have later writes, they will not follow the restore."
         );
     }
     if !plan.damaged.is_empty() {

@@ -28,6 +28,6 @@ pub fn total() -> Duration {
 }
 
 /// The time since the machine started, including any that it spent suspended.
-fn since_boot() -> Duration {
+pub fn since_boot() -> Duration {
     Duration::try_from(clock_gettime(ClockId::Boottime)).expect("the machine has started by now")
 }

@@ -264,8 +264,13 @@ impl DataFolder {
 
 /// Durably replaces a file with a line of JSON and a line with its checksum.
 pub(crate) fn write_sealed(path: &Path, json: serde_json::Value) -> io::Result<()> {
+    replace_file(path, with_checksum(json).as_bytes())
+}
+
+/// The contents of a file that [`read_sealed`] can read.
+pub(crate) fn with_checksum(json: serde_json::Value) -> String {
     let json = json.to_string();
-    replace_file(path, format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes())).as_bytes())
+    format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()))
 }
 
 /// Reads what [`write_sealed`] wrote. It is `None` if the file is missing or damaged.

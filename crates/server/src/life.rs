@@ -178,6 +178,7 @@ impl Server {
         tasks.spawn(server.clone().watch_seal());
         tasks.spawn(server.clone().remember_roster());
         tasks.spawn(server.clone().remember_version());
+        tasks.spawn(server.clone().remember_last_write());
         tasks.spawn(server.clone().take_vitals());
         (server, feeder)
     }

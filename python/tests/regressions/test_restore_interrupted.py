@@ -218,6 +218,64 @@ def test_two_histories_that_have_both_taken_writes_are_both_kept(servers):
     assert written_nodes(cluster.up(0), FIRST) == {FIRST + 1}
 
 
+@pytest.mark.parametrize("has_rebooted", [False, True])
+def test_writes_after_a_reported_restore_are_kept_by_servers_without_a_majority(
+    servers, has_rebooted
+):
+    cluster = servers(3).up().load(100, 100, 4, "--partitions", 1)
+    history = cluster.connect().history
+    cluster.pause(1, 2)
+    restore_alone(cluster, 0)
+    cluster.kill(0)
+    cluster.resume(1, 2)
+    epochs = write_nodes(cluster.connect(), range(FIRST, FIRST + 10))
+    cluster.kill(1, 2)
+    if has_rebooted:
+        # A loss of power may take this file, which is never synced.
+        (cluster.data(1) / "last-write").unlink(missing_ok=True)
+    cluster.start(0, 1)
+    eventually(lambda: "is given up" in cluster.log(0) or any(cluster.data(1).glob("lost-*")))
+    cluster.start(2)
+    eventually(cluster.is_healthy)
+    assert cluster.connect().history == history
+    assert_all_are_there(cluster, epochs)
+
+
+def test_a_majority_that_stopped_before_a_reported_restore_follows_it(servers):
+    cluster = servers(3).up().load(100, 100, 4, "--partitions", 1)
+    history = cluster.connect().history
+    cluster.kill(0)
+    write_nodes(cluster.connect(), range(FIRST, FIRST + 10))
+    cluster.kill(1, 2)
+    cluster.start(0)
+    restore(cluster, 1, 2)
+    cluster.start(1, 2)
+    await_history(cluster, history, is_new=True)
+
+
+@pytest.mark.parametrize("old_writes", [1, 5])
+def test_a_second_restore_loses_the_writes_of_neither_history(servers, old_writes):
+    cluster = servers(4, founders=3).up(0, 1, 2).load(100, 100, 4, "--partitions", 1)
+    own = cluster.addresses[0]
+
+    def connect(server):
+        return shoal.connect(cluster.addresses[server], timeout=PATIENCE)
+
+    cluster.pause(1, 2)
+    restore_alone(cluster, 0)
+    cluster.start(3, cluster=own)
+    eventually(lambda: run_command("server", "replace", 1, "--cluster", own).returncode == 0)
+    restored = write_nodes(connect(0), range(FIRST, FIRST + 3))
+    restore_alone(cluster, 0)
+    cluster.pause(0, 3)
+    cluster.resume(1, 2)
+    old = write_nodes(connect(1), range(2 * FIRST, 2 * FIRST + old_writes))
+    cluster.resume(0, 3)
+    eventually(lambda: all("does not follow the restore" in cluster.log(it) for it in (1, 2)))
+    assert connect(0).features(list(restored)).x.all()
+    assert connect(1).features(list(old)).x.all()
+
+
 def test_two_restores_at_once(servers):
     cluster = servers(3).up().load()
     with writing(cluster) as epochs:

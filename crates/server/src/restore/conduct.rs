@@ -117,11 +117,11 @@ impl Attempt<'_> {
         match made {
             Made::No => {}
             Made::InDoubt(why) => return Err(Failure::InDoubt(format!("{chosen}: {why}"))),
-            Made::Yes(charter) => {
+            Made::Yes(charter, terms) => {
                 // This server is told last, since it restarts a moment later.
                 let is_own = |address: &String| *address == self.server.address;
                 let (own, others): (BTreeSet<_>, _) = accounts.keys().cloned().partition(is_own);
-                let follow = || Step::Follow(self.restore.unwrap_or_default(), charter.clone());
+                let follow = || Step::Follow(charter.clone(), terms.clone());
                 self.tell(&others, follow).await;
                 self.tell(&own, follow).await;
             }

@@ -18,6 +18,7 @@ use tokio::task::spawn_blocking;
 use super::change::remove;
 use super::choice::{Choice, Findings, GraphOutcome, Replay, Stock};
 use super::conduct::READING;
+use super::last_write::Uptime;
 use super::survey::PAGE_PARTS;
 use super::terms::Terms;
 use super::{INTERRUPTED, Step};
@@ -53,7 +54,7 @@ pub(super) struct Decision {
 pub(super) enum Made {
     /// It was only a plan.
     No,
-    Yes(ClusterIdentity),
+    Yes(ClusterIdentity, Box<Terms>),
     /// The identity could be neither replaced nor put back, for this reason.
     InDoubt(String),
 }
@@ -68,7 +69,8 @@ impl Server {
             None => self.charter_in(log).await?,
         };
         // A server that comes back with an earlier restore made must follow this one.
-        let mut predecessors = [&old.predecessors[..], &brief.in_doubt, &[old.cluster]].concat();
+        let replaces = [&brief.in_doubt[..], &[old.cluster]].concat();
+        let mut predecessors = [&old.predecessors[..], &replaces].concat();
         predecessors.dedup();
         let cluster = ClusterId(brief.restore.unwrap_or_default());
         let charter = ClusterIdentity { cluster, founders: old.founders.clone(), predecessors };
@@ -98,8 +100,16 @@ impl Server {
         }
         let next = self.folder.next_catalog();
         let disk = remove(&next).and_then(|()| Folder::open(&next)).map_err(cannot_write)?;
-        let terms =
-            Terms { restore: cluster, log_end: log.end(), weighed, kept, is_reported: false };
+        let terms = Terms {
+            restore: cluster,
+            replaces,
+            reached: brief.servers.iter().map(|(address, _)| address.clone()).collect(),
+            made: Uptime::now(),
+            log_end: log.end(),
+            weighed,
+            kept,
+            is_reported: false,
+        };
         terms.save(&next).map_err(cannot_write)?;
         log.refound(disk, &self.address, entries).await.map_err(cannot_write)?;
         let seals = brief.servers.iter().map(async |(address, _)| {
@@ -107,8 +117,8 @@ impl Server {
             self.ask_step::<()>(address, seal, Hold::LEASE).await?
         });
         try_join_all(seals).await?;
-        let made = self.change_identity(&old, charter).map_err(cannot_write)?;
-        if let Made::Yes(_) = made {
+        let made = self.change_identity(&old, charter, terms).map_err(cannot_write)?;
+        if let Made::Yes(..) = made {
             for GraphOutcome { name, epoch, .. } in &graphs {
                 tracing::warn!(graph = name, %epoch, "restored");
             }
@@ -154,11 +164,16 @@ impl Server {
         }
     }
 
-    fn change_identity(&self, old: &ClusterIdentity, new: ClusterIdentity) -> io::Result<Made> {
+    fn change_identity(
+        &self,
+        old: &ClusterIdentity,
+        new: ClusterIdentity,
+        terms: Terms,
+    ) -> io::Result<Made> {
         let change = Some((Pending::Refound, &Former::of(old)));
         let Err(error) = self.folder.claim(&self.address, &new, change) else {
             self.restoring.notify_one();
-            return Ok(Made::Yes(new));
+            return Ok(Made::Yes(new, terms.into()));
         };
         // The new identity may be on the disk all the same. Either of these makes it void.
         let unprepared = remove(&self.folder.next_catalog());

@@ -18,6 +18,7 @@ mod change;
 mod choice;
 mod conduct;
 mod decide;
+mod last_write;
 mod succession;
 mod survey;
 mod terms;
@@ -35,7 +36,8 @@ use tokio::time::{sleep, timeout};
 
 pub(crate) use self::change::complete;
 use self::decide::Brief;
-use self::terms::Epochs;
+use self::last_write::Uptime;
+use self::terms::{Epochs, Terms};
 use crate::StartError;
 use crate::catalog::wire::{self, Request};
 use crate::folder::{ClusterIdentity, Former, Pending, once_disk_works};
@@ -79,7 +81,7 @@ pub(crate) enum Step {
     /// Asks whether the server has left a restore unmade. The answer is a `bool`.
     IsUnmade,
     /// Says that the restore is made, and gives the cluster's new identity. The answer is `()`.
-    Follow(u64, ClusterIdentity),
+    Follow(ClusterIdentity, Box<Terms>),
     /// The answer is a [`Stance`](succession::Stance).
     Stance,
     /// Says that this cluster has rejected the restore, whose graphs went on from these epochs. The
@@ -108,13 +110,17 @@ impl Server {
             Step::Inventory(graph, skip) => wire::encode(&self.inventory(graph, skip).await),
             Step::Decide(brief) => wire::encode(&self.decide(brief).await),
             Step::IsUnmade => wire::encode(&self.is_unmade().await),
-            Step::Follow(restore, charter) => {
+            Step::Follow(charter, terms) => {
+                let restore = charter.cluster.0;
                 match self.peers.charter() {
                     Some(own) if charter.succeeds(own) => self.peers.leave_for(charter),
                     Some(_) => {}
                     // A server with an empty folder has no history to leave.
                     None => self.release(restore),
                 }
+                // Servers that return late must learn the terms even if the chosen server is lost.
+                let terms = Terms { made: Uptime::now(), is_reported: true, ..*terms };
+                self.folder.keep_terms([terms]).ok();
                 wire::encode(&done)
             }
             Step::Stance => wire::encode(&self.stance().map_err(|error| error.to_string())),

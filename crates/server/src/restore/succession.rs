@@ -2,13 +2,16 @@
 //!
 //! A restore goes ahead without the servers that do not answer. If those are a majority of the members,
 //! they can go on acknowledging writes, and following the restore would lose them. So the server first
-//! asks all the others where they stand, and *rejects* the restore in two cases:
+//! asks all the others where they stand, and *rejects* the restore in three cases:
 //!
 //! - The restore ended in doubt, and some log that it has not sealed goes further than the one it chose.
 //! - The old catalog works, and has writes that the restore did not weigh.
+//! - This server has such writes, and they may have been acknowledged after the restore (`last_write`).
+//!
+//! If the cluster has been restored several times meanwhile, what counts is the first of those restores.
 //!
 //! Otherwise all that is lost is what `shoal restore` has reported: the later epochs of a catalog that
-//! had stopped. A rejection is durable, and the other servers adopt it.
+//! had stopped by then. A rejection is durable, and the other servers adopt it.
 //!
 //! A rejected restore that has taken no write is *given up*: its servers set their files aside and
 //! return to the old cluster. If it has taken writes, neither side can do without its own. Both keep
@@ -26,6 +29,7 @@ use tokio::time::{sleep, timeout};
 use super::Step;
 use super::choice::Replay;
 use super::conduct::READING;
+use super::last_write::Uptime;
 use super::terms::{Epochs, Rejection, Terms};
 use crate::catalog::wire::Request;
 use crate::folder::ClusterIdentity;
@@ -42,6 +46,8 @@ const PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
 pub(super) struct Stance {
     cluster: Option<ClusterId>,
     terms: Vec<Terms>,
+    /// Its machine's clock as it answered.
+    now: Uptime,
     rejection: Option<Rejection>,
     /// The end of its log, unless its hold is sealed. A leader that is held still adds entries to its
     /// own log, which can never be committed.
@@ -52,11 +58,25 @@ pub(super) struct Stance {
     is_alone: bool,
 }
 
+/// The writes that the server which asks has seen in its own history.
+#[derive(Default)]
+struct Writes {
+    /// The epochs at the end of its log, and the newest that it has otherwise seen.
+    epochs: Vec<Epochs>,
+    /// The last of them is at least this old.
+    age: Duration,
+    /// The members of its catalog.
+    seats: Vec<String>,
+}
+
 /// The stances of the servers that answer, on a restore of the cluster `old`.
 struct Poll {
     old: ClusterId,
     restore: ClusterId,
+    /// The identities that the restored cluster has had, with `restore` as the last.
+    line: Vec<ClusterId>,
     stances: Vec<(String, Stance)>,
+    own: Writes,
 }
 
 #[derive(Debug, PartialEq)]
@@ -72,14 +92,35 @@ impl Poll {
         self.stances.iter().filter(move |(_, stance)| stance.cluster == Some(cluster))
     }
 
+    fn all_terms(&self) -> impl Iterator<Item = &Terms> {
+        self.stances.iter().flat_map(|(_, stance)| &stance.terms)
+    }
+
+    /// The terms on which the restored cluster has left the old one.
     fn terms(&self) -> Option<&Terms> {
-        let all = self.stances.iter().flat_map(|(_, stance)| &stance.terms);
-        all.filter(|it| it.restore == self.restore).max_by_key(|it| it.is_reported)
+        let place = |terms: &Terms| self.line.iter().position(|&it| it == terms.restore);
+        let fitting = self.all_terms().filter(|it| it.replaces.contains(&self.old));
+        fitting.filter(|it| place(it).is_some()).max_by_key(|it| (place(it), it.is_reported))
+    }
+
+    /// Whether the server that asks has writes that the restore lacks, and that may be later than it.
+    fn has_later_writes(&self, terms: &Terms) -> bool {
+        let Writes { epochs, age, seats } = &self.own;
+        let is_older_than = |stance: &Stance| {
+            let same = stance.terms.iter().filter(|it| it.restore == terms.restore);
+            same.filter_map(|it| stance.now.since(&it.made)).any(|restored| *age > restored)
+        };
+        // While members are added or replaced, half of the seats can be a majority.
+        let unreached = seats.iter().filter(|it| !terms.reached.contains(it)).count();
+        epochs.iter().any(|it| it.exceed(&terms.weighed))
+            && 2 * unreached >= seats.len()
+            && !self.stances.iter().any(|(_, stance)| is_older_than(stance))
     }
 
     fn rejections(&self) -> impl Iterator<Item = Rejection> {
         let all = self.stances.iter().filter_map(|(_, stance)| stance.rejection);
-        all.filter(|it| it.restore == self.restore)
+        let first = self.terms().map(|terms| terms.restore);
+        all.filter(move |it| it.restore == self.restore || Some(it.restore) == first)
     }
 
     fn ruling(&self) -> Ruling {
@@ -90,6 +131,7 @@ impl Poll {
             _ if self.rejections().next().is_some() => Ruling::Reject,
             Some(terms) if !terms.is_reported && goes_further(terms) => Ruling::Reject,
             Some(terms) if working.any(|it| it.exceed(&terms.weighed)) => Ruling::Reject,
+            Some(terms) if self.has_later_writes(terms) => Ruling::Reject,
             None if working.next().is_some() => Ruling::Wait,
             _ => Ruling::Follow,
         }
@@ -100,7 +142,8 @@ impl Poll {
         let kept = &self.terms()?.kept;
         let restored = self.within(self.restore).filter_map(|(_, it)| it.working.as_ref());
         let are_used = Vec::from_iter(restored.map(|epochs| epochs.exceed(kept)));
-        let is_known = !are_used.is_empty() || self.rejections().any(|it| it.is_given_up);
+        let is_given_up = |it: Rejection| it.restore == self.restore && it.is_given_up;
+        let is_known = !are_used.is_empty() || self.rejections().any(is_given_up);
         (is_known && !are_used.contains(&true)).then_some(kept)
     }
 }
@@ -112,6 +155,7 @@ impl Server {
         Ok(Stance {
             cluster: self.peers.charter().map(|charter| charter.cluster),
             terms: self.folder.terms()?,
+            now: Uptime::now(),
             rejection: self.folder.rejection()?,
             log_end: self.log_end().filter(|_| !is_sealed),
             working: self.proposer.has_majority().then(|| self.mirrored_epochs()),
@@ -119,7 +163,7 @@ impl Server {
         })
     }
 
-    fn mirrored_epochs(&self) -> Epochs {
+    pub(super) fn mirrored_epochs(&self) -> Epochs {
         let graphs = self.mirror.graphs().into_iter();
         Epochs(graphs.map(|(_, id, graph)| (id, graph.state().newest())).collect())
     }
@@ -128,7 +172,7 @@ impl Server {
     pub(super) async fn accepted_restore(&self) -> ClusterIdentity {
         loop {
             let (source, restored) = self.peers.news_of_a_restore().await;
-            match self.weigh(source, restored.cluster).await {
+            match self.weigh(source, &restored).await {
                 Ok(true) => return restored,
                 Ok(false) => {}
                 Err(error) => {
@@ -141,7 +185,8 @@ impl Server {
     }
 
     /// Whether to follow the restore that the server at `source` is in.
-    async fn weigh(&self, source: String, restore: ClusterId) -> io::Result<bool> {
+    async fn weigh(&self, source: String, restored: &ClusterIdentity) -> io::Result<bool> {
+        let (restore, began) = (restored.cluster, Uptime::now());
         let Some(own) = self.peers.charter() else { return Ok(false) };
         let hold = self.member.hold();
         let has_rejected = self.folder.rejection()?.is_some_and(|it| it.restore == restore);
@@ -149,7 +194,9 @@ impl Server {
         if !has_rejected && !self.proposer.has_majority() {
             hold.take(restore.0);
         }
-        let mut poll = Poll { old: own.cluster, restore, stances: self.stances(&source).await };
+        let line = [&restored.predecessors[..], &[restore]].concat();
+        let stances = self.stances(&source).await;
+        let mut poll = Poll { old: own.cluster, restore, line, stances, own: Writes::default() };
         // The source may be the only server that knows the terms.
         if poll.stances.iter().all(|(address, _)| *address != source) {
             return Ok(false);
@@ -157,12 +204,12 @@ impl Server {
         if poll.ruling() == Ruling::Follow && !has_rejected {
             // What this server says of itself holds only once its log has been read and cannot grow.
             hold.take(restore.0);
-            self.own_log().await.map_err(io::Error::other)?;
+            poll.own = self.own_writes(own.cluster, &began).await?;
         }
         poll.stances.push((self.address.clone(), self.stance()?));
         match poll.ruling() {
             Ruling::Follow => {
-                poll.terms().map_or(Ok(()), |terms| terms.save(self.folder.path()))?;
+                self.folder.keep_terms(poll.all_terms().cloned())?;
                 return Ok(true);
             }
             Ruling::Wait => return Ok(false),
@@ -172,6 +219,25 @@ impl Server {
         self.release(restore.0);
         self.object(own, &poll).await;
         Ok(false)
+    }
+
+    /// This server's writes, with their age at the moment `asked`.
+    async fn own_writes(&self, cluster: ClusterId, asked: &Uptime) -> io::Result<Writes> {
+        let (logged, seats) = self.logged_epochs().await?;
+        let noted = self.folder.last_write(cluster)?;
+        let age = noted.as_ref().and_then(|it| asked.since(&it.seen)).unwrap_or_default();
+        let epochs = [logged].into_iter().chain(noted.map(|it| it.epochs)).collect();
+        Ok(Writes { epochs, age, seats })
+    }
+
+    /// The epochs and the members at the end of this server's log, or in its mirror if it has no log.
+    async fn logged_epochs(&self) -> io::Result<(Epochs, Vec<String>)> {
+        let Some(mut log) = self.own_log().await.map_err(io::Error::other)? else {
+            return Ok((self.mirrored_epochs(), self.mirror.seats().borrow().members.clone()));
+        };
+        let replay =
+            move || Ok((Epochs::of(&Replay::of(&mut log)?.states()), log.seats().to_vec()));
+        spawn_blocking(replay).await?.map_err(io::Error::other::<String>)
     }
 
     async fn stances(&self, source: &str) -> Vec<(String, Stance)> {
@@ -222,10 +288,7 @@ impl Server {
         if !self.peers.charter().is_some_and(is_meant) || !hold.take(restore.0) {
             return Ok(());
         }
-        let log = self.own_log().await.map_err(io::Error::other)?;
-        let replay = move || log.map(|mut log| Replay::of(&mut log)).transpose();
-        let replay = spawn_blocking(replay).await?.map_err(io::Error::other)?;
-        let epochs = replay.map_or_else(|| self.mirrored_epochs(), |it| Epochs::of(&it.states()));
+        let (epochs, _) = self.logged_epochs().await?;
         if epochs.exceed(&kept) || !hold.renew(restore.0) {
             hold.end_lease(restore.0);
             return Ok(());
@@ -255,9 +318,22 @@ mod tests {
 
     /// The server that restored a log which ended at entry 50 and epoch 10.
     fn maker(is_reported: bool, working: Option<Epochs>) -> Stance {
-        let (log_end, weighed, kept) = ((1, 50), at(10), at(10));
-        let terms = vec![Terms { restore: RESTORE, log_end, weighed, kept, is_reported }];
-        Stance { cluster: Some(RESTORE), terms, working, ..Stance::default() }
+        let terms = vec![Terms {
+            restore: RESTORE,
+            replaces: vec![OLD],
+            reached: vec!["a".into()],
+            made: uptime("first", 100),
+            log_end: (1, 50),
+            weighed: at(10),
+            kept: at(10),
+            is_reported,
+        }];
+        let now = uptime("first", 160);
+        Stance { cluster: Some(RESTORE), terms, now, working, ..Stance::default() }
+    }
+
+    fn uptime(boot: &str, seconds: u64) -> Uptime {
+        Uptime { boot: Some(boot.into()), elapsed: Duration::from_secs(seconds) }
     }
 
     fn unreached(entries: u64, working: Option<Epochs>) -> Stance {
@@ -265,7 +341,22 @@ mod tests {
     }
 
     fn poll<const N: usize>(stances: [Stance; N]) -> Poll {
-        Poll { old: OLD, restore: RESTORE, stances: stances.map(|it| (String::new(), it)).into() }
+        let (line, stances) = (vec![OLD, RESTORE], stances.map(|it| (String::new(), it)).into());
+        Poll { old: OLD, restore: RESTORE, line, stances, own: Writes::default() }
+    }
+
+    #[test]
+    fn writes_are_given_up_only_if_they_cannot_be_later_than_the_restore() {
+        let ruling = |epoch, seconds, boot, seats: &str| {
+            let (age, seats) = (Duration::from_secs(seconds), seats.chars().map(String::from));
+            let own = Writes { epochs: vec![at(epoch)], age, seats: seats.collect() };
+            Poll { own, ..poll([Stance { now: uptime(boot, 160), ..maker(true, None) }]) }.ruling()
+        };
+        assert_eq!(ruling(11, 59, "first", "abc"), Ruling::Reject);
+        assert_eq!(ruling(11, 61, "first", "abc"), Ruling::Follow);
+        assert_eq!(ruling(11, 61, "second", "abc"), Ruling::Reject);
+        assert_eq!(ruling(11, 0, "second", "aab"), Ruling::Follow);
+        assert_eq!(ruling(10, 0, "second", "abc"), Ruling::Follow);
     }
 
     #[test]

@@ -12,14 +12,16 @@ use serde_json::json;
 use shoal_catalog::{ClusterId, States};
 use shoal_types::{Epoch, GraphId};
 
+use super::last_write::Uptime;
 use crate::folder::{DataFolder, read_sealed, write_sealed};
 
 const TERMS: &str = "restore";
+const EARLIER_TERMS: &str = "restores";
 const SEAL: &str = "seal";
 const REJECTION: &str = "rejected";
 
 /// The newest epoch of each graph.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Epochs(pub(super) BTreeMap<GraphId, Epoch>);
 
 impl Epochs {
@@ -38,6 +40,12 @@ impl Epochs {
 pub(crate) struct Terms {
     /// The identity that it gave the cluster.
     pub restore: ClusterId,
+    /// The identities that it ended: the cluster's last, and those of restores that were in doubt.
+    pub replaces: Vec<ClusterId>,
+    /// The servers whose holds it sealed.
+    pub reached: Vec<String>,
+    /// When it was made, on the clock of some machine that took part.
+    pub(super) made: Uptime,
     /// The term and index at which the chosen log ended.
     pub log_end: (u64, u64),
     /// The epochs at the end of that log.
@@ -49,7 +57,7 @@ pub(crate) struct Terms {
 }
 
 impl Terms {
-    /// Saves them in the folder of a new Raft group, or in a data folder.
+    /// Saves them in the folder of the new Raft group.
     pub(super) fn save(&self, dir: &Path) -> io::Result<()> {
         write_sealed(&dir.join(TERMS), json!(self))
     }
@@ -64,10 +72,21 @@ pub(super) struct Rejection {
 }
 
 impl DataFolder {
-    /// The terms of the latest restores that this server has made or followed.
+    /// The terms of the restores that this server has made or followed.
     pub(super) fn terms(&self) -> io::Result<Vec<Terms>> {
-        let read = |dir: &Path| read_sealed(&dir.join(TERMS)).transpose();
-        [self.path(), &self.catalog()].into_iter().filter_map(read).collect()
+        let mut all: Vec<_> = read_sealed(&self.path().join(EARLIER_TERMS))?.unwrap_or_default();
+        all.extend(read_sealed::<Terms>(&self.catalog().join(TERMS))?);
+        Ok(all)
+    }
+
+    /// Keeps these terms, and all that the folder has, through any further change of history. A server
+    /// may return that has missed several restores, and is judged by the first of them.
+    pub(super) fn keep_terms(&self, terms: impl IntoIterator<Item = Terms>) -> io::Result<()> {
+        let mut all = self.terms()?;
+        all.extend(terms);
+        all.sort_by_key(|it| (it.restore.0, !it.is_reported));
+        all.dedup_by_key(|it| it.restore);
+        write_sealed(&self.path().join(EARLIER_TERMS), json!(all))
     }
 
     /// Notes that the restore which this server has just made has been reported to the operator.
