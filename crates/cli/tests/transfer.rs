@@ -149,8 +149,9 @@ fn an_export_rescues_a_graph_whose_catalog_is_lost_for_good() {
     let left = service.placement()[0][..2].to_vec();
     (0..5).filter(|id| !left.contains(id)).for_each(|id| service.cluster.wipe(id).unwrap());
 
-    let output = export(service.cluster.address(), dir.path(), &[]);
+    let output = export(service.cluster.address(), dir.path(), &["--patience", "5s"]);
     assert!(String::from_utf8_lossy(&output.stderr).contains("may lack the last writes"));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("may export the old one"));
     assert!(text(output).contains(&format!("of epoch {epoch}.")));
     assert!(files(dir.path(), false) == expected(&[&service.graph, &written]));
 }

@@ -97,9 +97,9 @@ impl Client {
     }
 
     /// Goes on with the graph that was found, although its name [could not be confirmed](Self::confirm_name).
-    /// It is for rescuing a graph whose catalog is lost for good.
-    pub fn accept_unconfirmed_name(&self) {
-        self.cluster.settle_name();
+    /// It is for rescuing a graph whose catalog is lost for good. Returns whether the name was in doubt.
+    pub fn accept_unconfirmed_name(&self) -> bool {
+        self.cluster.settle_name()
     }
 
     /// The servers in the roster, when this client last heard.

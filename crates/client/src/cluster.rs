@@ -99,16 +99,16 @@ impl Cluster {
                  client connected did not know: connect again"
             ))),
             Err(error @ Error::Unavailable { .. }) => Err(Error::unavailable(format!(
-                "the catalog has had no majority within reach since this client connected, so it is not \
+                "the catalog had no majority within reach as this client connected, and it is still not \
                  sure which graph is {name:?}: {error}"
             ))),
             Err(error) => Err(error),
         }
     }
 
-    /// Asks no more which graph has the name.
-    pub fn settle_name(&self) {
-        self.is_guess.store(false, Ordering::Relaxed);
+    /// Asks no more which graph has the name. Returns whether that was still a guess.
+    pub fn settle_name(&self) -> bool {
+        self.is_guess.swap(false, Ordering::Relaxed)
     }
 
     /// The fields that every read call has. The caller adds the pieces.

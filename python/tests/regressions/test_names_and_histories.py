@@ -1,7 +1,10 @@
 """No client is given a graph that has lost its name, or an epoch of a history that has ended."""
 
+import os
 import pickle
 import shutil
+import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -13,11 +16,8 @@ from test_content import put_back_image, write
 from test_outcomes import cut_off, freeze, leader_and_others
 
 
-@pytest.mark.isolated
-@pytest.mark.parametrize("is_swapped", [True, False])
-def test_a_client_that_only_guessed_its_graph_has_the_name_confirmed(servers, is_swapped):
-    cluster = servers(3)
-    links = Links(cluster)
+def leave_one_that_missed_an_import(cluster, links, is_swapped):
+    """Pauses all servers but that one. Returns them, and a client from before the import."""
     leader, (away, other) = leader_and_others(cluster.up().load(100, 500))
     near = ",".join(cluster.addresses[it] for it in (leader, other))
     old = cluster.connect()
@@ -26,12 +26,20 @@ def test_a_client_that_only_guessed_its_graph_has_the_name_confirmed(servers, is
     shoal.import_graph(near, edges={"src": [1], "dst": [7]}, name="next")
     if is_swapped:
         assert command("swap", "--cluster", near, "default", "next").returncode == 0
-
     freeze(cluster, leader, other)
+    return (leader, other), old
+
+
+@pytest.mark.isolated
+@pytest.mark.parametrize("is_swapped", [True, False])
+def test_a_client_that_only_guessed_its_graph_has_the_name_confirmed(servers, is_swapped):
+    cluster = servers(3)
+    links = Links(cluster)
+    paused, old = leave_one_that_missed_an_import(cluster, links, is_swapped)
     graph = shoal.connect(cluster.address, timeout=PATIENCE)
     with pytest.raises(shoal.Unavailable, match="which graph"):
         graph.write(src=[1], dst=[2], timeout=1)
-    cluster.resume(leader, other)
+    cluster.resume(*paused)
     links.heal()
     eventually(cluster.is_healthy)
 
@@ -52,6 +60,33 @@ def test_a_client_that_only_guessed_its_graph_has_the_name_confirmed(servers, is
         for call in calls:
             call()
     assert old.num_edges == (500 if is_swapped else 501)
+
+
+@pytest.mark.isolated
+def test_an_export_takes_no_guess_if_the_catalog_returns_within_its_patience(servers, tmp_path):
+    cluster = servers(3)
+    links = Links(cluster)
+    paused, _ = leave_one_that_missed_an_import(cluster, links, is_swapped=True)
+    with ThreadPoolExecutor() as pool:
+        exporting = pool.submit(cluster.command, "export", "--out", tmp_path)
+        time.sleep(13)  # One call to the catalog is given 10 s.
+        cluster.resume(*paused)
+        links.heal()
+    # An export that was slow to start may have found the new graph, which has one edge.
+    done = exporting.result()
+    assert "another graph" in done.stderr or " and 1 edges" in done.stdout, done
+
+
+def test_a_client_that_only_guessed_its_graph_is_told_that_it_was_dropped(servers):
+    cluster = servers(3).up().load(100, 500)
+    freeze(cluster, 1, 2)
+    graph = cluster.connect()
+    cluster.resume(1, 2)
+    eventually(cluster.is_healthy)
+    cluster.must("drop", "default")
+    for call in (lambda: graph.features([7]), lambda: graph.write(src=[1], dst=[2])):
+        with pytest.raises(shoal.OtherHistory):
+            call()
 
 
 @pytest.mark.parametrize("restarts", [0, 2])
@@ -82,7 +117,11 @@ def test_a_client_that_saw_an_epoch_which_images_took_back_is_refused(servers, r
                 reader.features([7])
 
 
-def test_a_backup_of_running_servers_that_is_copied_back_begins_a_new_history(servers):
+def test_a_backup_of_running_servers_that_is_copied_back_begins_a_new_history(servers, tmp_path):
+    os.utime(tmp_path, (0, 0))
+    os.listdir(tmp_path)
+    if tmp_path.stat().st_atime == 0:
+        pytest.skip("needs a file system that notes when a folder is listed")
     cluster = servers(3).up().load(100, 300)
     backups = [cluster.folder / f"backup-{server}" for server in cluster.all]
     for server, backup in enumerate(backups):

@@ -41,7 +41,7 @@ enum Bookmarks {
 
 impl Bookmarks {
     fn of_older_epoch(client: &Client) -> Self {
-        match client.bookmarks(&briefly()) {
+        match client.bookmarks(&briefly(client)) {
             Ok((_, all)) if all.is_empty() => Self::NoneAtAll,
             _ => Self::Unknown,
         }
@@ -79,12 +79,6 @@ pub fn run(args: Args) -> Result<()> {
         ..Options::default()
     };
     let client = Client::connect(&args.cluster.addresses, options)?;
-    // An export matters most when the catalog is lost, so it goes on with whatever graph is left.
-    if let Err(error) = client.confirm_name(&briefly()) {
-        anyhow::ensure!(matches!(error, Error::Unavailable { .. }), error);
-        eprintln!("warning: if the graph was swapped lately, this may export the old one: {error}");
-        client.accept_unconfirmed_name();
-    }
     let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
 
     let pin = Pin::take(&snapshot, &out.path);
@@ -127,13 +121,22 @@ pub fn run(args: Args) -> Result<()> {
 /// have halted before the newest, it takes the last epoch that they applied.
 fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
     let snapshot = |at| client.snapshot(at, &Call::default());
+    // An export matters most when the catalog is lost. So once its patience is at an end, it goes on with
+    // whatever graph is left.
+    let do_without_catalog = |error: &Error| {
+        if matches!(error, Error::Unavailable { .. }) && client.accept_unconfirmed_name() {
+            eprintln!("warning: if the graph was swapped lately, this may export the old one");
+        }
+    };
     if let Some(epoch) = args.epoch {
+        client.confirm_name(&Call::default()).unwrap_or_else(|error| do_without_catalog(&error));
         let snapshot = snapshot(At::Epoch(Epoch(epoch)))?;
         return Ok((snapshot, Bookmarks::of_older_epoch(client)));
     }
-    let caught_up = patiently(*args.patience, || client.catch_up(&briefly()));
+    let caught_up = patiently(*args.patience, || client.catch_up(&briefly(client)));
     if let Err(error) = &caught_up {
         eprintln!("warning: the export may lack the last writes: {error}");
+        do_without_catalog(error);
     }
     let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
     let status = admin.status_of(args.graph.given.as_deref()).ok();
@@ -144,7 +147,8 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
         let snapshot = client.snapshot(At::Pin(&halt_pin(epoch)), &Call::default())?;
         return Ok((snapshot, Bookmarks::of_older_epoch(client)));
     }
-    match caught_up.and_then(|()| patiently(*args.patience, || client.bookmarks(&briefly()))) {
+    match caught_up.and_then(|()| patiently(*args.patience, || client.bookmarks(&briefly(client))))
+    {
         Ok((epoch, all)) => {
             let all = all.into_iter().map(|(name, value)| (name, hex::encode(value)));
             Ok((snapshot(At::Epoch(epoch))?, Bookmarks::Exact(all.collect())))
@@ -160,8 +164,8 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
 }
 
 /// A short deadline for calls to the catalog. An export can go on if they fail.
-fn briefly() -> Call<'static> {
-    Call { timeout: Some(Duration::from_secs(10)), ..Call::default() }
+fn briefly(client: &Client) -> Call<'static> {
+    Call { timeout: Some(client.options().timeout.min(Duration::from_secs(10))), ..Call::default() }
 }
 
 /// A pin that keeps the exported epoch from expiring. It is named after the output folder, so if an
@@ -182,10 +186,10 @@ impl Pin {
         let tail = path.char_indices().map(|(at, _)| &path[at..]).find(|tail| tail.len() <= 200);
         let name = format!("{EXPORT_PIN_PREFIX}{}", tail.unwrap_or_default());
         let client = snapshot.client().clone();
-        let pin = || snapshot.pin(&name, &briefly());
-        let (is_new, pinned) = match client.snapshot(At::Pin(&name), &briefly()) {
+        let pin = || snapshot.pin(&name, &briefly(&client));
+        let (is_new, pinned) = match client.snapshot(At::Pin(&name), &briefly(&client)) {
             Ok(earlier) if earlier.epoch() == snapshot.epoch() => (false, Ok(())),
-            Ok(_) => (true, client.unpin(&name, &briefly()).and_then(|()| pin())),
+            Ok(_) => (true, client.unpin(&name, &briefly(&client)).and_then(|()| pin())),
             Err(Error::InvalidArgument(_)) => (true, pin()),
             Err(_) => (false, pin()),
         };
@@ -206,7 +210,8 @@ impl Pin {
     }
 
     fn release(&self) {
-        if let (Err(error), true) = (self.client.unpin(&self.name, &briefly()), self.is_held) {
+        let unpinned = self.client.unpin(&self.name, &briefly(&self.client));
+        if let (Err(error), true) = (unpinned, self.is_held) {
             eprintln!("warning: the pin {:?} remains, and should be removed: {error}", self.name);
         }
     }

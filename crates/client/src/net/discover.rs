@@ -187,6 +187,10 @@ pub fn discover(
                         deadline = deadline.within(second_opinion);
                         "may belong to another cluster".to_owned()
                     }
+                    // Only a client that has a graph already asks for certainty.
+                    Err(why) if why == no_graph && needed == Proof::Certain && is_ours(&map) => {
+                        return Err(Error::other_history());
+                    }
                     Err(problem) => problem,
                 },
                 Ok(Some(Reply::Rejected(why))) => return Err(Error::unavailable(why)),
