@@ -18,4 +18,7 @@ Replacing it before every write would need no time of access. But a subfolder th
 **Cost.** One `stat` for each write to the log, and two syncs of the folder once a minute. A backup that leaves no time of access (`noatime`, or a copy from a file system's snapshot) is still unnoticed if
 the servers stop within a minute of it.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review killed three servers 39 times under writes, while their folders were listed without pause, and caught a replacement half done. They always came back, in the same history. It fixed four things.
+A rewrite of the log did not replace the mark, as an append does. A file system that refuses to set a time of access would have kept a server from starting, and one that ignores it would have had the mark replaced at every write
+(from reading, with no test). The fault tests' imitated power cut could bring a deleted mark back with a new inode, which no real disk does (`tools/injector/tests/machine.rs::a_deleted_mark_does_not_come_back_as_a_copy`).
+And both tests would have failed with `noatime`, where they now skip. docs/restoring.md now names that gap.

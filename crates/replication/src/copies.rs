@@ -40,8 +40,8 @@ pub struct Marker {
     copies: u64,
     /// The marks that are to be replaced next. There is just one, unless the disk was full at the start.
     present: Vec<PathBuf>,
-    /// When the mark was made. It is `None` until this process has made one.
-    made: Option<Instant>,
+    /// When the mark was made, and its time of access then. It is `None` until this process has made one.
+    made: Option<(Instant, i64)>,
 }
 
 impl Marker {
@@ -69,13 +69,13 @@ impl Marker {
 
     /// Replaces the mark if a backup may hold it. To be called before the folder's contents change.
     pub fn before_write(&mut self) {
-        let is_unread = |mark| fs::metadata(mark).is_ok_and(|it| it.atime() == 0);
-        let is_young = self.made.is_some_and(|made| made.elapsed() < MARK_LIFE);
+        let is_good = self.made.is_some_and(|(made, accessed)| {
+            let is_unread = |mark| fs::metadata(mark).is_ok_and(|it| it.atime() == accessed);
+            made.elapsed() < MARK_LIFE && self.present.iter().all(is_unread)
+        });
         // The write itself must go on, for instance on a disk that has no room for another subfolder. The
         // next one tries again.
-        if !(is_young && self.present.iter().all(is_unread))
-            && let Err(error) = self.renew()
-        {
+        if !is_good && let Err(error) = self.renew() {
             tracing::debug!(%error, "cannot renew the folder's mark");
         }
     }
@@ -86,7 +86,12 @@ impl Marker {
         let draft = self.folder.join("mark.draft");
         fs::create_dir_all(&draft)?;
         // With Linux's default option `relatime`, only so old a time of access is sure to be updated.
-        fs::File::open(&draft)?.set_times(fs::FileTimes::new().set_accessed(UNIX_EPOCH))?;
+        // A server must also run on a file system that does not let it be set.
+        let long_ago = fs::FileTimes::new().set_accessed(UNIX_EPOCH);
+        if let Err(error) = fs::File::open(&draft)?.set_times(long_ago) {
+            tracing::debug!(%error, "cannot set the time of the folder's mark");
+        }
+        let accessed = fs::metadata(&draft)?.atime();
         let new = self.folder.join(format!("mark-{}-{:016x}", self.copies, birthmark(&draft)?));
         fs::rename(draft, &new)?;
         self.present.retain(|old| *old != new);
@@ -99,7 +104,7 @@ impl Marker {
             }
         }
         sync_parent(&new)?;
-        (self.present, self.made) = (vec![new], Some(Instant::now()));
+        (self.present, self.made) = (vec![new], Some((Instant::now(), accessed)));
         Ok(())
     }
 }

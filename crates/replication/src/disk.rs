@@ -88,7 +88,11 @@ impl Disk for Folder {
     }
 
     fn replace(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>> {
-        self.on_file(name, move |path| replace_file(path, &contents))
+        let marker = self.marker.clone();
+        self.on_file(name, move |path| {
+            marker.lock().before_write();
+            replace_file(path, &contents)
+        })
     }
 
     fn append(&self, name: &str, bytes: Bytes) -> BoxFuture<'static, io::Result<()>> {

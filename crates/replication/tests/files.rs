@@ -234,18 +234,31 @@ fn so_has_a_folder_into_which_a_backup_was_copied() {
     }
 }
 
+/// Whether listing a temporary folder changes its time of access, which it does not with `noatime`.
+fn is_listing_noted() -> bool {
+    let (folder, long_ago) = (TempDir::new().unwrap(), std::time::UNIX_EPOCH);
+    let times = fs::FileTimes::new().set_accessed(long_ago);
+    fs::File::open(folder.path()).unwrap().set_times(times).unwrap();
+    fs::read_dir(folder.path()).unwrap().for_each(drop);
+    fs::metadata(folder.path()).unwrap().accessed().unwrap() != long_ago
+}
+
 #[tokio::test]
 async fn so_has_one_whose_backup_was_taken_while_it_was_in_use() {
     let copy = |from: &TempDir, to: &TempDir| {
         let mut cp = std::process::Command::new("cp");
         assert!(cp.arg("-aT").args([from.path(), to.path()]).status().unwrap().success());
     };
-    for is_put_back in [false, true] {
+    if !is_listing_noted() {
+        return eprintln!("skipped: needs a file system that notes when a folder is listed");
+    }
+    for (is_put_back, is_rewritten) in [(false, false), (true, false), (true, true)] {
         let (folder, backup) = (TempDir::new().unwrap(), TempDir::new().unwrap());
         let disk = Folder::open(folder.path()).unwrap();
         disk.replace("log", "kept".into()).await.unwrap();
         copy(&folder, &backup);
-        disk.append("log", "lost".into()).await.unwrap();
+        let write = if is_rewritten { Folder::replace } else { Folder::append };
+        write(&disk, "log", "lost".into()).await.unwrap();
         if is_put_back {
             copy(&backup, &folder);
         }

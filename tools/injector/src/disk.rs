@@ -6,6 +6,9 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
+/// How the name of one of a server's [marks] begins.
+pub(crate) const MARK_PREFIX: &str = "mark-";
+
 /// Deletes a folder, if it is there.
 pub fn wipe(dir: &Path) -> io::Result<()> {
     match fs::remove_dir_all(dir) {
@@ -41,7 +44,7 @@ fn marks(data: &Path) -> io::Result<Vec<PathBuf>> {
 }
 
 fn is_mark(entry: &fs::DirEntry) -> bool {
-    entry.file_name().to_string_lossy().starts_with("mark-")
+    entry.file_name().to_string_lossy().starts_with(MARK_PREFIX)
 }
 
 fn remove_what_is_missing(from: &Path, to: &Path) -> io::Result<()> {

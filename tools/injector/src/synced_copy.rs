@@ -10,7 +10,7 @@ use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::time::UNIX_EPOCH;
 
-use crate::disk::wipe;
+use crate::disk::{MARK_PREFIX, wipe};
 
 const BLOCK_BYTES: usize = 64 << 10;
 
@@ -65,11 +65,15 @@ impl SyncedCopy {
             return if copy.exists() { copy_file(&copy, path) } else { fs::write(path, []) };
         }
         let names = if copy.exists() { fs::read_to_string(copy)? } else { String::new() };
-        let mut children = names.lines().filter_map(|line| line.split_once(' '));
+        let children = names.lines().filter_map(|line| line.split_once(' '));
         clear(path, |folder| {
             children.clone().any(|(key, name)| key.starts_with('d') && name == folder)
         })?;
-        children.try_for_each(|(key, name)| self.restore(key, &path.join(name)))
+        // A real disk would bring a deleted mark back with its inode. One that is made anew would look
+        // like a backup's. A server deletes a mark only once the next is synced, so none is needed.
+        children
+            .filter(|(_, name)| !name.starts_with(MARK_PREFIX) || path.join(name).exists())
+            .try_for_each(|(key, name)| self.restore(key, &path.join(name)))
     }
 }
 

@@ -56,6 +56,14 @@ fn a_name_lasts_only_if_its_folder_was_synced() {
 }
 
 #[test]
+fn a_deleted_mark_does_not_come_back_as_a_copy() {
+    let shell = Shell::new();
+    shell.run("mkdir d mark-0-old mark-0-new; sync .; rmdir d mark-0-old").unwrap();
+    shell.machine.lose_power().unwrap();
+    assert_eq!(shell.run("ls").unwrap(), "d\nmark-0-new\n");
+}
+
+#[test]
 fn a_full_disk_refuses_writes_and_a_failed_fsync_saves_nothing() {
     let shell = Shell::new();
     shell.run("echo old > a; sync a .").unwrap();
