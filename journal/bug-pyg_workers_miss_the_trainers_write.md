@@ -6,7 +6,7 @@
 **Cause.** The workers had made those batches already. They are other processes, and never learn what the trainer's client has seen, nor does it learn what they have.
 
 **Fix.** Each batch is checked as it is handed over (`python/shoal/torch/_hand_over.py`). If it is older than what `graph` has seen, or failed on an unknown node, it is made again in the trainer's process,
-at the oldest epoch that will do. Otherwise its epoch counts as seen. PyG runs none of Shoal's code at that moment, so importing `shoal.torch` wraps `_get_iterator` of `NodeLoader` and `LinkLoader`, which is what PyG itself
+at the oldest epoch that will do. Otherwise its epoch counts as seen. PyG runs none of Shoal's code at that moment, so importing `shoal.torch` wraps `_get_iterator` of `NodeLoader`, `LinkLoader` and `ZipLoader`, which is what PyG itself
 overrides to filter in the main process. Other samplers, snapshots and loaders without workers take the plain path. A floor in shared memory would miss the batches that are made already, and a check at unpickling
 comes too early for a batch that arrives out of turn.
 
@@ -16,4 +16,7 @@ and `test_pygs_workers_find_a_node_that_the_trainer_has_created_since`. Without 
 **Cost.** A batch that is made again is made while the trainer waits, with the trainer's random generator and without `get_worker_info()`. A trainer that writes or reads through the same connection at every step
 gains little from workers. A second connection avoids that. A plain `DataLoader` that is given such a loader as its `collate_fn` is not checked.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review compared loaders with and without the wrapper, on an ordinary `Data` and on a graph that nobody writes: with no, one or two workers, persistent or not, and filtering in either process.
+The batches and the random generator's state were the same. PyG's own tests of these loaders need packages that were not installed, and were skipped. It found two faults, and fixed both. PyG's `ZipLoader` still had the bug
+(`test_pygs_zip_loader_hands_over_nothing_older_than_the_trainer_has_seen`). And if a transform sampled another graph, that graph's epoch was taken for the batch's, after which every read timed out
+(`test_a_transform_that_samples_another_graph_does_not_date_the_batch`). A sampler of the user's that only holds Shoal's is not checked, and `PrefetchLoader` and `CachedLoader` keep batches after the check.

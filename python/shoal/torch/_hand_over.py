@@ -4,8 +4,8 @@ Workers make their batches ahead of time, so a batch may be older than what the 
 seen or written since. Such a batch is made again in the trainer's process. Others count as seen.
 
 PyG runs none of a remote backend's code at that moment, and has no hook for it. So importing this
-module wraps the method with which `NodeLoader` and `LinkLoader` make their iterators. The wrapper
-leaves every loader alone but one whose workers sample a live graph of Shoal's.
+module wraps the method with which `NodeLoader`, `LinkLoader` and `ZipLoader` make their iterators.
+The wrapper leaves every loader alone but one whose workers sample a live graph of Shoal's.
 """
 
 import copy
@@ -16,23 +16,18 @@ from contextlib import suppress
 from typing import Any
 
 from torch.utils.data import DataLoader
-from torch_geometric.loader import LinkLoader, NodeLoader
+from torch_geometric.loader import LinkLoader, NodeLoader, ZipLoader
 from torch_geometric.loader.base import DataLoaderIterator
 from torch_geometric.sampler import BaseSampler
 
 from ..errors import EpochExpired, UnknownNode
 from ..graph import Graph, Snapshot
 
-# The batch's positions in the loader's input, its epoch, and the batch.
-Made = tuple[Any, int, Any]
+Collate = Callable[[Any], Any]
+# The batch's positions in the loader's input, the epochs that each sampler read, and the batch.
+Made = tuple[Any, list[list[int]], Any]
 # The epoch of a batch that a worker could not make. It is older than any that a client has seen.
 NO_EPOCH = 0
-
-
-class LiveSampler(BaseSampler):  # type: ignore[misc]
-    """A sampler that obeys and updates `reading`."""
-
-    graph: Graph | Snapshot
 
 
 class Reading(threading.local):
@@ -40,57 +35,80 @@ class Reading(threading.local):
 
     floor: int | None = None
     """The epoch that the sampler must read, while a batch is being made again."""
-    epoch: int = NO_EPOCH
-    """The epoch that the sampler has read last."""
+    epochs: list[int] | None = None
+    """In a worker, the epochs that the sampler has read for the present batch."""
+
+    def __reduce__(self) -> tuple[Any, ...]:
+        return Reading, ()
 
 
-reading = Reading()
+class LiveSampler(BaseSampler):  # type: ignore[misc]
+    """A sampler that obeys and updates its `_reading`."""
+
+    graph: Graph | Snapshot
+    _reading: Reading
 
 
-def _make_in_worker(collate: Callable[[Any], Any], index: Any) -> Made:
+def _live_samplers(loader: Any) -> list[Any]:
+    """Those of a loader's samplers that read a live graph."""
+    if isinstance(loader, ZipLoader):
+        return [sampler for part in loader.loaders for sampler in _live_samplers(part)]
+    samplers = (getattr(loader, name, None) for name in ("node_sampler", "link_sampler"))
+    return [it for it in samplers if isinstance(it, LiveSampler) and isinstance(it.graph, Graph)]
+
+
+def _make_in_worker(collate: Collate, samplers: list[Any], index: Any) -> Made:
+    for sampler in samplers:
+        sampler._reading.epochs = []
     try:
         batch = collate(index)
     except UnknownNode:
         # The trainer may yet create the node before it asks for this batch.
-        return index, NO_EPOCH, None
-    return index, reading.epoch, batch
+        return index, [[NO_EPOCH]] * len(samplers), None
+    return index, [sampler._reading.epochs for sampler in samplers], batch
 
 
-def _make_again(collate: Callable[[Any], Any], index: Any, floor: int) -> Any:
+def _make_again(collate: Collate, samplers: list[Any], index: Any) -> Any:
     """Reads the oldest epoch that will do, since a newer one would outdate the next batches too."""
     try:
-        reading.floor = floor
+        for sampler in samplers:
+            sampler._reading.floor = sampler.graph._client.seen()
         with suppress(EpochExpired, UnknownNode):
             return collate(index)
     finally:
-        reading.floor = None
+        for sampler in samplers:
+            sampler._reading.floor = None
     return collate(index)
 
 
-def _hand_over(loader: Any, graph: Graph, made: Made) -> Any:
-    (index, epoch, batch), floor = made, graph._client.seen()
-    if epoch < floor:
-        batch = _make_again(loader.collate_fn, index, floor)
-    graph._client.advance_to(epoch)
+def _hand_over(loader: Any, samplers: list[Any], made: Made) -> Any:
+    index, epochs, batch = made
+    of_each = zip(samplers, epochs, strict=True)
+    reads = [(sampler.graph._client, epoch) for sampler, own in of_each for epoch in own]
+    if any(epoch < client.seen() for client, epoch in reads):
+        batch = _make_again(loader.collate_fn, samplers, index)
+    else:
+        for client, epoch in reads:
+            client.advance_to(epoch)
     return batch if loader.filter_per_worker else loader.filter_fn(batch)
 
 
-def _wrap(loader_type: Any, sampler_name: str) -> None:
+def _wrap(loader_type: Any) -> None:
     get_plain_iterator = loader_type._get_iterator
 
     @functools.wraps(get_plain_iterator)
     def get_iterator(loader: Any) -> Any:
-        sampler = getattr(loader, sampler_name)
-        graph = sampler.graph if isinstance(sampler, LiveSampler) else None
-        if loader.num_workers == 0 or not isinstance(graph, Graph):
+        samplers = _live_samplers(loader)
+        if loader.num_workers == 0 or not samplers:
             return get_plain_iterator(loader)
         for_workers = copy.copy(loader)
-        for_workers.collate_fn = functools.partial(_make_in_worker, loader.collate_fn)
+        for_workers.collate_fn = functools.partial(_make_in_worker, loader.collate_fn, samplers)
         made = DataLoader._get_iterator(for_workers)
-        return DataLoaderIterator(made, functools.partial(_hand_over, loader, graph))
+        return DataLoaderIterator(made, functools.partial(_hand_over, loader, samplers))
 
     loader_type._get_iterator = get_iterator
 
 
-_wrap(NodeLoader, "node_sampler")
-_wrap(LinkLoader, "link_sampler")
+_wrap(NodeLoader)
+_wrap(LinkLoader)
+_wrap(ZipLoader)

@@ -29,7 +29,7 @@ from torch_geometric.sampler import (
 from .. import _checks
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
-from ._hand_over import LiveSampler, reading
+from ._hand_over import LiveSampler, Reading
 from ._tensors import rows_tensor
 from ._workers import Choices
 
@@ -135,6 +135,7 @@ class NeighborSampler(LiveSampler):
         live_graph(graph)
         self.graph = graph
         self._choices = Choices()
+        self._reading = Reading()
         self.num_neighbors = _checks.fanouts(num_neighbors)
         self._negatives = torch.tensor(
             _checks.ids("negatives", () if negatives is None else negatives)
@@ -177,7 +178,8 @@ class NeighborSampler(LiveSampler):
         if isinstance(self.graph, Snapshot):
             return self.graph
         if torch.utils.data.get_worker_info() is None:
-            return self.graph if reading.floor is None else self.graph.snapshot(reading.floor)
+            floor = self._reading.floor
+            return self.graph if floor is None else self.graph.snapshot(floor)
         # Unlike taking a snapshot, this waits for seeds that another client has only just created.
         self.graph.owner(seeds)
         return self.graph.snapshot(self._choices.agree(self.graph._client.seen()))
@@ -185,7 +187,8 @@ class NeighborSampler(LiveSampler):
     def _sample(self, seeds: torch.Tensor, metadata: tuple[Any, ...]) -> SamplerOutput:
         seed = int(torch.randint(2**63 - 1, ()))
         batch = self._reader(seeds).sample(seeds, self.num_neighbors, seed, features=False)
-        reading.epoch = batch.epoch
+        if self._reading.epochs is not None:
+            self._reading.epochs.append(batch.epoch)
         row, col = torch.from_numpy(batch.edge_index)
         output = _Output(
             node=torch.from_numpy(batch.n_id),

@@ -15,7 +15,8 @@ from pathlib import Path
 import numpy as np
 import pytest
 import torch
-from torch_geometric.loader import LinkLoader, NodeLoader
+from torch_geometric.loader import LinkLoader, NodeLoader, ZipLoader
+from torch_geometric.sampler import NodeSamplerInput
 
 import shoal
 from cluster import eventually, run
@@ -204,6 +205,35 @@ def test_pygs_workers_find_a_node_that_the_trainer_has_created_since(servers):
     with pytest.raises(shoal.UnknownNode):
         next(batches)
     assert list(batches) == []
+
+
+@pytest.mark.parametrize("in_workers", [False, True])
+def test_pygs_zip_loader_hands_over_nothing_older_than_the_trainer_has_seen(servers, in_workers):
+    graph = servers(1).up().load().connect()
+    shared = NeighborSampler(graph, [2])
+    parts = [pygs_loader(graph, it) for it in (shared, shared, NeighborSampler(graph, [3]))]
+    seen, seeds = 0, []
+    for batches in ZipLoader(parts, filter_per_worker=in_workers, num_workers=2):
+        assert min(data.epoch for data in batches) >= seen
+        seeds.append([int(data.n_id[0]) for data in batches])
+        seen = graph.write(src=[1], dst=[2]).epoch
+    assert seeds == [[seed] * 3 for seed in range(8)]
+
+
+def test_a_transform_that_samples_another_graph_does_not_date_the_batch(servers):
+    cluster = servers(1).up().load().load(100, 300, 4, "--graph", "other")
+    graph, other = cluster.connect(timeout=10), cluster.connect(graph="other")
+    for _ in range(3):
+        other.write(src=[1], dst=[2])
+    second = NeighborSampler(other, [2])
+
+    def transform(data):
+        second.sample_from_nodes(NodeSamplerInput(None, torch.tensor([7])))
+        return data
+
+    loader = pygs_loader(graph, NeighborSampler(graph, [2]), transform=transform)
+    assert [data.epoch for data in loader] == [1] * 8
+    assert graph.features([7]).epoch == 1
 
 
 def test_pygs_loaders_that_share_a_sampler_and_a_seed_do_not_go_back(servers):
