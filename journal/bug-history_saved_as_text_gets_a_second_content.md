@@ -25,4 +25,5 @@ would change the log, the replicas and every count of epochs, and was not tried.
 
 **Cost.** None.
 
-**Review.** An independent review wrote the script. The argument has not yet been reviewed.
+**Review.** An independent review wrote the script. Another checked the argument, and agrees: no fix keeps all three. The second is the weakest, since the glossary says only that writes make
+"the next" epochs, and does not rule out gaps in so many words. So a fix with gaps is untried rather than impossible.

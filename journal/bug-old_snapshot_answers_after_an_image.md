@@ -16,4 +16,5 @@ it too, the call fails with `OtherHistory`, and so do live reads, which used to 
 **Cost.** A read of an older epoch waits until the server's mirror has the client's newest one, which is normally a few milliseconds after a write. For up to a second after it has lost the catalog's
 leader, a server that lacks that epoch says that it is behind, and the client tries another or waits.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the check for ways to refuse a client of the present history, such as a lagging mirror, a new leader or a forgotten branch, and found none. It ran the test three times
+on a machine with five times as many busy threads as cores, and it passed. It wrote no new variant, and changed nothing.

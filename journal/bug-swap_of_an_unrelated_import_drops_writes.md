@@ -16,4 +16,7 @@ with other data, in which writes go to both. Two graphs of which neither was exp
 **Cost.** Format version 10: one more kind of entry, and one more section at the end of the catalog's snapshot. A graph that was exported as a backup and written since needs `--force` to be swapped
 with an unrelated one that has taken no write. Bare data frames are checked only against the latest export, and not at all if it was made before `shoal upgrade`.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review used the real `shoal export` of 3343da7, as files and as data frames, with restarts before and after the import, and with a copy that was dropped and imported again.
+Each swap that would have lost a write was refused. One that lost nothing, and one of graphs that were never exported, went through. It confirmed two gaps for bare data frames, and did not close them: a later export, such as a backup,
+is taken for the one that was imported, and a single write to the copy ends the check. The catalog sees the same there as in a sound renewal or replacement, so closing them would refuse those. From reading, an export that
+could not pin its epoch, as with a reader's token, is not known either. `bookmarks=` avoids all three.
