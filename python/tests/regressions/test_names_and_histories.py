@@ -119,7 +119,7 @@ def test_a_client_that_saw_an_epoch_which_images_took_back_is_refused(servers, r
 
 def test_a_backup_of_running_servers_that_is_copied_back_begins_a_new_history(servers, tmp_path):
     os.utime(tmp_path, (0, 0))
-    os.listdir(tmp_path)
+    list(tmp_path.iterdir())
     if tmp_path.stat().st_atime == 0:
         pytest.skip("needs a file system that notes when a folder is listed")
     cluster = servers(3).up().load(100, 300)
