@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use clap::value_parser;
-use shoal_local::Up;
+use shoal_local::{Started, Up};
 
 /// The most servers that one machine is asked to run.
 const MAX_SERVERS: i64 = 256;
@@ -39,8 +39,12 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         retention: args.retention.map(|time| time.to_string()),
         keys: args.keys.map(std::path::absolute).transpose()?.map(|dir| dir.display().to_string()),
     };
-    let layout = shoal_local::up(&std::env::current_exe()?, &args.dir, &asked)?;
-    match layout.servers.len() {
+    let Started { layout, removed } =
+        shoal_local::up(&std::env::current_exe()?, &args.dir, &asked)?;
+    for id in &removed {
+        println!("Server {id} was removed from the cluster, and does not run.");
+    }
+    match layout.servers.len() - removed.len() {
         1 => println!("1 server is ready. Nothing is replicated: losing its disk loses the graph."),
         2 => println!("2 servers are ready. Both must run: it takes 3 to survive the loss of one."),
         servers => println!("{servers} servers are ready."),

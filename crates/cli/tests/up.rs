@@ -21,7 +21,7 @@ struct Folder {
 
 impl Folder {
     fn new() -> Self {
-        Self { dir: TempDir::new().unwrap(), ports: Port::reserve(3).unwrap() }
+        Self { dir: TempDir::new().unwrap(), ports: Port::reserve(4).unwrap() }
     }
 
     fn run(&self, subcommand: &str, args: &[&str]) -> Output {
@@ -119,6 +119,38 @@ fn up_finds_its_servers_in_a_folder_that_it_made_by_a_roundabout_name() {
     for up in ups {
         succeeds(up);
     }
+}
+
+#[test]
+fn up_brings_back_a_cluster_from_which_a_server_was_removed() {
+    let folder = Folder::new();
+    succeeds(folder.up("4"));
+    let Layout { address, servers, .. } = folder.layout();
+    succeeds(shoal(&["server", "remove", "0", "--cluster", &address]));
+    for is_deleted in [false, true] {
+        succeeds(folder.run("down", &[]));
+        if is_deleted {
+            std::fs::remove_dir_all(&servers[0].data).unwrap();
+        }
+        let said = succeeds(folder.run("up", &[]));
+        assert!(said.contains("Server 0 was removed") && said.contains("3 servers are"), "{said}");
+    }
+    succeeds(shoal(&["server", "add", &servers[0].address, "--cluster", &address]));
+    assert!(succeeds(folder.run("up", &[])).contains("4 servers are ready"));
+}
+
+#[test]
+fn up_names_a_server_that_cannot_start_and_leaves_the_others_running() {
+    let folder = Folder::new();
+    succeeds(folder.up("4"));
+    succeeds(folder.run("down", &[]));
+    let Layout { servers, .. } = folder.layout();
+    // A server refuses the folder of another.
+    std::fs::remove_dir_all(&servers[3].data).unwrap();
+    let copy = Command::new("cp").arg("-a").args([&servers[0].data, &servers[3].data]).status();
+    assert!(copy.unwrap().success());
+    assert_refused(folder.run("up", &[]), &["server 3 stopped"]);
+    assert!(succeeds(folder.run("down", &[])).contains("Stopped 3 servers"));
 }
 
 #[test]

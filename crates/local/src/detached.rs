@@ -1,5 +1,6 @@
 //! `shoal up` and `shoal down`: servers that keep running after the command has returned.
 
+use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::TcpListener;
 use std::path::{Path, PathBuf};
@@ -8,6 +9,7 @@ use std::{fs, io};
 
 use rustix::process::Signal;
 
+use crate::ready::Outcomes;
 use crate::{Error, Layout, Server, ports, process, ready};
 
 const DEFAULT_SERVERS: usize = 5;
@@ -17,6 +19,10 @@ const NAME_FLAG: &str = "--cluster-name";
 /// How long servers get to stop cleanly before they are killed, and then how long to wait for them to
 /// end.
 const GRACE: Duration = Duration::from_secs(15);
+/// How long the other servers are waited for once one has failed to start.
+const STRAGGLERS: Duration = Duration::from_secs(15);
+/// What `shoal serve` says as it ends, if its server has been removed from the cluster.
+const REMOVED: &str = "was removed; run `shoal server add";
 const POLL: Duration = Duration::from_millis(10);
 
 /// The options of [`up`]. One that is left out keeps the value saved in the folder, or else the
@@ -35,11 +41,22 @@ pub struct Up {
     pub keys: Option<String>,
 }
 
+/// A cluster whose servers are ready.
+#[derive(Debug)]
+pub struct Started {
+    /// Where they are.
+    pub layout: Layout,
+    /// The ids of those that have been removed from the cluster, and so do not run.
+    pub removed: Vec<usize>,
+}
+
 /// Starts whichever servers of the cluster in `dir` are not running, and returns when all are ready.
 ///
-/// `program` is the `shoal` binary. If that fails, those that it started are stopped again.
-pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
+/// `program` is the `shoal` binary. If a server does not get ready, the error names it, and the others
+/// are left running. Only a new cluster that could not be founded is stopped again.
+pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Started, Error> {
     let dir = &real_path(dir).map_err(Error::io("find", dir))?;
+    let is_new = Layout::read(dir)?.is_none();
     let mut layout = lay_out(program, dir, asked)?;
     let mut stopped = Vec::new();
     for server in &mut layout.servers {
@@ -53,28 +70,46 @@ pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
         }
     }
     fs::create_dir_all(dir).map_err(Error::io("create", dir))?;
-    let mut children = Vec::new();
-    let mut start = || {
-        // The layout is also written before the servers start, so that `down` finds them even if this
-        // command is interrupted.
-        layout.write(dir)?;
-        for &id in &stopped {
-            let Server { command, log, .. } = &layout.servers[id];
-            let child = process::spawn_detached(process::command(command, log)?)?;
-            layout.servers[id].pid = child.id();
-            children.push(child);
+    // The layout is also written before the servers start, so that `down` finds them even if this
+    // command is interrupted.
+    layout.write(dir)?;
+    let (mut children, mut errors) = (Vec::new(), BTreeMap::new());
+    for id in stopped {
+        let Server { command, log, .. } = &layout.servers[id];
+        match process::command(command, log).and_then(process::spawn_detached) {
+            Ok(child) => {
+                layout.servers[id].pid = child.id();
+                children.push(child);
+            }
+            Err(error) => drop(errors.insert(id, error)),
         }
-        layout.write(dir)?;
-        ready::wait(&layout.servers.iter().collect::<Vec<_>>())
+    }
+    layout.write(dir)?;
+
+    let running = layout.servers.iter().filter(|server| !errors.contains_key(&server.id));
+    let grace = |server: &Server| if was_removed(server) { ready::PATIENCE } else { STRAGGLERS };
+    let Outcomes { ready, failures } = ready::outcomes(running.collect(), grace);
+    let (removed, failures): (Vec<_>, Vec<_>) = failures.into_iter().partition(|(id, error)| {
+        matches!(error, Error::Stopped { .. }) && was_removed(&layout.servers[*id])
+    });
+    errors.extend(failures);
+    let Some((_, cause)) = errors.pop_first() else {
+        return Ok(Started { layout, removed: removed.into_iter().map(|(id, _)| id).collect() });
     };
-    if let Err(error) = start() {
+    if is_new && ready == 0 {
         for mut child in children {
             let _ = child.kill();
             let _ = child.wait();
         }
-        return Err(error);
+        return Err(cause);
     }
-    Ok(layout)
+    let (servers, dir) = (layout.servers.len() - removed.len(), dir.to_owned());
+    Err(Error::Partly { ready, servers, dir, cause: Box::new(cause) })
+}
+
+/// Whether the last that a stopped server said is that it has been removed from the cluster.
+fn was_removed(server: &Server) -> bool {
+    server.log_tail().lines().last().is_some_and(|line| line.contains(REMOVED))
 }
 
 /// Resolves a folder's path in the same way whether or not it exists yet, since servers are found

@@ -32,6 +32,12 @@ pub enum Error {
     Stopped { id: usize, log: PathBuf, tail: String },
     #[error("server {id} was not ready after {waited:?}; {} ends:\n{tail}", log.display())]
     NotReady { id: usize, waited: Duration, log: PathBuf, tail: String },
+    #[error(
+        "{ready} of {servers} servers are ready. All that run are left running, until `shoal down --dir \
+         {}`. But {cause}",
+        dir.display()
+    )]
+    Partly { ready: usize, servers: usize, dir: PathBuf, cause: Box<Error> },
     #[error("server {id} (process {pid}) cannot be stopped: end it as the user who started it")]
     Unstoppable { id: usize, pid: u32 },
 }

@@ -7,31 +7,55 @@ use std::time::{Duration, Instant};
 use crate::{Error, Server, process};
 
 /// How long to wait for a server. It is enough to open a large graph on a busy machine.
-const PATIENCE: Duration = Duration::from_secs(120);
+pub(crate) const PATIENCE: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(25);
 const HTTP_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_BYTES: u64 = 16 << 20;
 
 /// Returns once every server is ready, or as soon as one has stopped.
 pub(crate) fn wait(servers: &[&Server]) -> Result<(), Error> {
-    let began = Instant::now();
-    for server in servers {
-        while !matches!(http_get(&server.address, "/ready"), Ok((200, _))) {
-            if let Some(dead) = servers.iter().find(|server| process::has_ended(server.pid)) {
-                return Err(Error::Stopped {
-                    id: dead.id,
-                    log: dead.log.clone(),
-                    tail: dead.log_tail(),
-                });
-            }
-            if began.elapsed() > PATIENCE {
-                let (id, log, tail) = (server.id, server.log.clone(), server.log_tail());
-                return Err(Error::NotReady { id, waited: PATIENCE, log, tail });
-            }
-            std::thread::sleep(POLL);
+    let first = outcomes(servers.to_vec(), |_| Duration::ZERO).failures.into_iter().next();
+    first.map_or(Ok(()), |(_, error)| Err(error))
+}
+
+/// What became of the servers that were waited for. One that is in neither list is still starting.
+#[derive(Default)]
+pub(crate) struct Outcomes {
+    /// How many are ready.
+    pub ready: usize,
+    /// The id of each that has stopped or has taken too long, and the error that says so.
+    pub failures: Vec<(usize, Error)>,
+}
+
+/// Waits until each server is ready or has stopped. Once one has stopped, the others get only the time
+/// that `grace` gives, since they may be unable to get ready without it.
+pub(crate) fn outcomes(mut waiting: Vec<&Server>, grace: impl Fn(&Server) -> Duration) -> Outcomes {
+    let (patience_ends, mut outcomes) = (Instant::now() + PATIENCE, Outcomes::default());
+    let mut until = patience_ends;
+    while !waiting.is_empty() && Instant::now() < until {
+        // Only the first server that is not ready is asked, so that a large cluster is not kept busy.
+        let ready = waiting.iter().take_while(|server| is_ready(server)).count();
+        outcomes.ready += waiting.drain(..ready).len();
+        for server in waiting.extract_if(.., |server| process::has_ended(server.pid)) {
+            let (id, log, tail) = (server.id, server.log.clone(), server.log_tail());
+            outcomes.failures.push((id, Error::Stopped { id, log, tail }));
+            until = until.min(Instant::now() + grace(server));
+        }
+        std::thread::sleep(POLL);
+    }
+    for server in waiting {
+        if is_ready(server) {
+            outcomes.ready += 1;
+        } else if until == patience_ends {
+            let (id, log, tail) = (server.id, server.log.clone(), server.log_tail());
+            outcomes.failures.push((id, Error::NotReady { id, waited: PATIENCE, log, tail }));
         }
     }
-    Ok(())
+    outcomes
+}
+
+fn is_ready(server: &Server) -> bool {
+    matches!(http_get(&server.address, "/ready"), Ok((200, _)))
 }
 
 /// The status and body of a page of the local server at `address`, such as `/metrics`.
