@@ -32,6 +32,8 @@ pub struct Cluster {
     pub process: PerProcess<Process>,
     /// Whether it is still only a [guess](Proof::Guess) that the graph has the name in the options.
     is_guess: AtomicBool,
+    /// Whether every server is known to understand [`edges_before`](crate::Write::edges_before).
+    pub has_sequences: AtomicBool,
 }
 
 /// The part of a client that cannot be carried across a `fork`.
@@ -63,7 +65,17 @@ impl Cluster {
         )?;
         let (seen, map) = (Seen::new(&map, &options)?, ArcSwap::from_pointee(map));
         let is_guess = AtomicBool::new(proof == Proof::Guess);
-        let cluster = Self { options, schema, dialer, map, seen, process: per_process, is_guess };
+        let has_sequences = AtomicBool::new(false);
+        let cluster = Self {
+            options,
+            schema,
+            dialer,
+            map,
+            seen,
+            process: per_process,
+            is_guess,
+            has_sequences,
+        };
 
         let (map, deadline) = (cluster.map.load_full(), deadline.within(deadline.left() / 2));
         let work = Work::Locate { or_newer: true };

@@ -2,13 +2,16 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shoal_protocol::limits::{CLOCK_FOLLOWS, GATEWAY_HEADER, MAX_MESSAGE_BYTES, NEARLY_FULL};
 use shoal_protocol::proto::graph_client::GraphClient;
+use shoal_protocol::version::{LISTED_BOOKMARKS, SEQUENCES};
 use shoal_protocol::{Channel, Error, ServerId, proto};
 use shoal_types::{Epoch, Position, Time, Timed};
+use tonic::Code;
 
 use crate::control::Plan;
 use crate::options::Deadline;
@@ -66,7 +69,7 @@ pub struct Write<'a> {
     pub ids_have_names: bool,
     /// For each row, how many of the write's edges come before it. This puts the edges and rows in one
     /// order, and the write then has the same effect as if each had been written by itself in that
-    /// order. The cluster must use at least version [`SEQUENCES`](shoal_protocol::version::SEQUENCES).
+    /// order. The cluster must use at least version [`SEQUENCES`], or the write is refused.
     pub edges_before: Option<&'a [u32]>,
     /// The idempotency key, which makes the write safe to send again. One is generated if none is
     /// given.
@@ -181,6 +184,34 @@ impl Client {
         self.cluster.ask(deadline.within(WITHDRAWAL), request, withdraw).is_ok()
     }
 
+    /// Fails unless every server understands [`Write::edges_before`]. A server of an earlier release
+    /// would ignore it, and store another write than was meant.
+    ///
+    /// Listing bookmarks needs the same format version, and every release either does it or refuses, so
+    /// that is how the client finds out. Versions only rise, so one success is enough.
+    fn require_sequences(&self, deadline: Deadline) -> Result<(), Error> {
+        const _: () = assert!(LISTED_BOOKMARKS == SEQUENCES);
+        if self.cluster.has_sequences.load(Ordering::Relaxed) {
+            return Ok(());
+        }
+        let too_old = || {
+            Error::InvalidArgument(format!(
+                "edges_before needs format version {SEQUENCES}: upgrade the servers, and run \
+                 `shoal upgrade`"
+            ))
+        };
+        let list = async |graph: GraphClient<Channel>, request| {
+            let mut graph = graph.max_decoding_message_size(MAX_MESSAGE_BYTES);
+            graph.list_bookmarks(request).await.map_err(|status| match status.code() {
+                Code::Unimplemented | Code::InvalidArgument => too_old().into(),
+                _ => status,
+            })
+        };
+        self.cluster.ask(deadline, proto::ListBookmarksRequest {}, list)?;
+        self.cluster.has_sequences.store(true, Ordering::Relaxed);
+        Ok(())
+    }
+
     fn send(
         &self,
         write: &Write,
@@ -219,10 +250,13 @@ impl Client {
         let needs_nodes =
             write.create_missing || (self.schema().names.is_some() && !write.ids_have_names);
         let is_conditional = has_times || request.bookmark.is_some() || needs_nodes;
+        let deadline = self.deadline(call);
+        if request.sequence.is_some() {
+            self.require_sequences(deadline)?;
+        }
         // The write may be sent through a second server while the first still has it. The key keeps it
         // from being committed twice.
-        let (process, deadline, sent) =
-            (self.cluster.process.get(), self.deadline(call), Instant::now());
+        let (process, sent) = (self.cluster.process.get(), Instant::now());
         let (planned, overdue) = {
             let mut router = lock(&process.router);
             router.begin(&self.cluster.map.load());

@@ -1,0 +1,18 @@
+# A write with `edges_before` was sent to servers that ignore it
+
+**Status:** fixed
+
+**How it showed.** A write with a key and `edges_before=` was acknowledged by servers of format version 8. Sent again after their upgrade, it was refused as a
+reuse of its key.
+
+**Cause.** Those servers do not know the field. They stored the rows before the edges, which is not what was asked, and left the field out of the digest of the
+write.
+
+**Fix.** Before its first such write, a client makes sure that the cluster uses version 9 or later, and otherwise raises `InvalidArgument`. It finds out by
+listing the bookmarks, which needs the same version and which every release either does or refuses.
+
+**Test.** crates/cli/tests/upgrade.rs::a_sequence_is_refused_until_every_server_understands_it. Without the fix the write is sent.
+
+**Cost.** One more call for each client that writes with `edges_before=`. Such a write is refused until `shoal upgrade` has been run on a cluster of version 8.
+
+**Review.** Not yet reviewed.
