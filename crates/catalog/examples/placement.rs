@@ -117,7 +117,7 @@ fn grow(rig: &mut Rig, servers: u32) -> usize {
     }
     let mut moves = 0;
     loop {
-        let planned = repair::plan(rig.state(), Duration::MAX);
+        let planned = repair::plan(rig.state(), Duration::MAX, &Default::default());
         if planned.is_empty() {
             return moves;
         }

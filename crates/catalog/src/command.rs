@@ -163,6 +163,7 @@ pub enum Command {
         checkpoints: Vec<(PartitionId, Epoch)>,
     },
     /// Begins a *move*, which builds another replica of a partition on a server called its target.
+    /// In an unfinished import, from format version 10 on, the move is made at once.
     BeginMove {
         /// The partition.
         partition: PartitionId,

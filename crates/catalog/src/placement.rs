@@ -52,6 +52,12 @@ impl Placement {
             .filter(|&server| self.moving.is_none_or(|moving| moving.from != Some(server)))
     }
 
+    /// Makes the replica that is being built one of the replicas.
+    pub(crate) fn finish_move(&mut self) {
+        self.replicas = self.future().collect();
+        self.moving = None;
+    }
+
     /// Whether a part that these servers have synced may be committed.
     pub fn is_durable(&self, stored: impl Fn(ServerId) -> bool) -> bool {
         is_majority(self.replicas.iter().copied(), &stored) && is_majority(self.future(), &stored)

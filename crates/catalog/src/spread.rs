@@ -49,9 +49,9 @@ impl<'a> Spread<'a> {
         self.placements
     }
 
-    /// The available servers that have disk and memory to spare, and are building fewer replicas than
-    /// `limit`.
-    pub fn with_room(&self, limit: usize) -> Vec<ServerId> {
+    /// The available servers that have disk and memory to spare, are not `failing`, and are building
+    /// fewer replicas than `limit`.
+    pub fn with_room(&self, limit: usize, failing: &BTreeSet<ServerId>) -> Vec<ServerId> {
         let mut building = BTreeMap::<ServerId, usize>::new();
         for moving in self.placements.iter().filter_map(|placement| placement.moving) {
             *building.entry(moving.to).or_default() += 1;
@@ -59,7 +59,7 @@ impl<'a> Spread<'a> {
         let available =
             self.layout.roster().filter(|(_, it)| it.is_available() && !it.short_of_space);
         let has_room = |id: &ServerId| building.get(id).is_none_or(|&count| count < limit);
-        available.map(|(id, _)| id).filter(has_room).collect()
+        available.map(|(id, _)| id).filter(|id| has_room(id) && !failing.contains(id)).collect()
     }
 
     /// Records that a move has begun.
@@ -72,9 +72,7 @@ impl<'a> Spread<'a> {
     /// Makes a move at once, which is safe only while the partition holds no data.
     pub fn make(&mut self, step: Step) {
         self.begin(step, Epoch::default());
-        let placement = &mut self.placements[step.partition.index()];
-        placement.replicas = placement.future().collect();
-        placement.moving = None;
+        self.placements[step.partition.index()].finish_move();
     }
 
     /// A move for a partition that lacks a replica, or has one on a server that has been given up as

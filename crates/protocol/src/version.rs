@@ -67,6 +67,9 @@ pub const PROLONGED_KEYS: u8 = 10;
 pub const SLOW_WRITES: u8 = 10;
 /// From this version on, an import replaces the string ids that an unfinished import has left.
 pub const REPLACED_NAMES: u8 = 10;
+/// From this version on, the catalog can take the partitions of an unfinished import off a server that is
+/// being drained.
+pub const DRAINED_IMPORTS: u8 = 10;
 
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.

@@ -52,7 +52,7 @@ pub(crate) async fn greet(
     let mut greetings: FuturesUnordered<_> = others.into_iter().cloned().map(greet).collect();
     let mut strangers = BTreeMap::new();
     while let Some((greeting, peer)) = greetings.next().await {
-        let Some(Greeting { charter: Some(other), started: true }) = greeting else { continue };
+        let Some(Greeting { charter: Some(other), started: true, .. }) = greeting else { continue };
         if peers.adopt(other.clone()).is_related_to(&other) {
             return match says_yes(peers.ask(&peer, &Request::IsRemoved(own.to_owned()))).await {
                 true => Err(StartError::Removed(own.to_owned())),

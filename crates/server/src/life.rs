@@ -154,6 +154,7 @@ impl Server {
             peers: peers.clone(),
             founders: founders.clone(),
             replace_after: config.replace_after,
+            failing: Default::default(),
         };
         tasks.spawn(steward.run());
 

@@ -28,7 +28,7 @@ static IMPORTED: LazyLock<Catalog> = LazyLock::new(|| {
 fn apply(mut catalog: Catalog, mut bytes: &[u8]) {
     while let Ok((entry, rest)) = postcard::take_from_bytes::<Entry>(bytes) {
         catalog.apply(&entry);
-        repair::plan(catalog.state(), Duration::ZERO);
+        repair::plan(catalog.state(), Duration::ZERO, &Default::default());
         bytes = rest;
     }
 }

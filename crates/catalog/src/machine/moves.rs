@@ -1,6 +1,7 @@
 //! Commands that report on replicas and move them. See [`Placement`] for why a move loses nothing.
 
 use shoal_protocol::ServerId;
+use shoal_protocol::version::DRAINED_IMPORTS;
 use shoal_types::{Epoch, PartitionId};
 
 use super::{Catalog, invalid};
@@ -32,7 +33,11 @@ impl Catalog {
         from: Option<ServerId>,
         to: ServerId,
     ) -> Verdict {
-        let placement = self.placement(partition)?;
+        let is_importing = self.state.newest() < Epoch::IMPORT;
+        let placement = match self.state.layout.placements().get(partition.index()) {
+            Some(placement) if self.state.layout.uses(DRAINED_IMPORTS) => placement,
+            _ => self.placement(partition)?,
+        };
         let makes_room = from
             .map_or(placement.replicas.len() < REPLICAS, |from| placement.replicas.contains(&from));
         if !makes_room
@@ -43,7 +48,14 @@ impl Catalog {
             return invalid(format!("partition {partition} cannot move to server {to} now"));
         }
         let moving = Some(Move { from, to, since: self.state.newest() });
-        self.edit_placement(partition, |placement| placement.moving = moving);
+        self.edit_placement(partition, |placement| {
+            placement.moving = moving;
+            // Nothing has been promised yet. The import's commit will count only the uploads to the
+            // servers that have the partition then.
+            if is_importing {
+                placement.finish_move();
+            }
+        });
         Ok(Outcome::Done)
     }
 
@@ -74,10 +86,7 @@ impl Catalog {
                 by.server
             ));
         };
-        self.edit_placement(partition, |placement| {
-            placement.replicas = placement.future().collect();
-            placement.moving = None;
-        });
+        self.edit_placement(partition, Placement::finish_move);
         if let Some(from) = moving.from {
             self.checkpoints.forget(partition, from);
         }

@@ -5,14 +5,16 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Receipt, Standing, repair};
 use shoal_protocol::ServerId;
+use shoal_protocol::version::{DRAINED_IMPORTS, Versions};
 
-use crate::rig::Rig;
+use crate::rig::{Rig, schema};
 
 const REPLACE_AFTER: Duration = Duration::from_secs(300);
 
 /// One round of the leader's. Gives how many commands it took.
 pub fn plan(rig: &mut Rig) -> usize {
-    repair::plan(rig.state(), REPLACE_AFTER).into_iter().map(|command| rig.must(command)).count()
+    let commands = repair::plan(rig.state(), REPLACE_AFTER, &BTreeSet::new());
+    commands.into_iter().map(|command| rig.must(command)).count()
 }
 
 /// Plans and moves until nothing is left to do, and gives the number of moves.
@@ -44,7 +46,8 @@ fn join(rig: &mut Rig) {
 
 pub fn seats(rig: &Rig, members: &[u32]) -> Vec<u32> {
     let members = BTreeSet::from_iter(members.iter().copied().map(ServerId));
-    repair::seats(&rig.state().layout, &members).into_iter().map(|server| server.0).collect()
+    let seats = repair::seats(&rig.state().layout, &members, &BTreeSet::new());
+    seats.into_iter().map(|server| server.0).collect()
 }
 
 #[test]
@@ -158,4 +161,29 @@ fn a_server_that_is_short_of_space_is_given_no_replica() {
     rig.must(Command::SetShortOfSpace { by: rig.receipt(target), short: true });
     settle(&mut rig);
     assert_eq!((rig.loads()[3], rig.loads()[target as usize]), (0, 3));
+}
+
+#[test]
+fn a_drain_takes_an_unfinished_import_off_its_server_and_the_commit_counts_the_new_one() {
+    let mut rig = Rig::founded(4);
+    rig.must(Command::BeginImport { schema: schema(1, 1), fingerprint: 1 });
+    let before = rig.replicas(0);
+    rig.set_standing(before[0], Standing::Draining).unwrap();
+    assert_eq!((plan(&mut rig), plan(&mut rig)), (1, 0));
+    assert!(rig.send(rig.import(1, &before[..2])).is_err(), "only one upload is left");
+    rig.set_standing(before[0], Standing::Removed).unwrap();
+    rig.must(rig.import(1, &before[1..]));
+    assert_eq!(rig.replicas(0).len(), 3);
+}
+
+/// Members of an earlier release refuse the move, and all members must decide alike.
+#[test]
+fn an_unfinished_import_is_not_moved_in_an_earlier_format() {
+    let mut rig = Rig::founded_at(4, Versions { oldest: 8, newest: DRAINED_IMPORTS - 1 });
+    rig.must(Command::BeginImport { schema: schema(1, 1), fingerprint: 1 });
+    let before = rig.replicas(0);
+    let spare = (0..4).find(|id| !before.contains(id)).unwrap();
+    rig.set_standing(before[0], Standing::Draining).unwrap();
+    assert_eq!(plan(&mut rig), 0);
+    assert_eq!(rig.begin_move(0, before[0], spare), Err(shoal_catalog::Refusal::NoGraph));
 }

@@ -69,6 +69,34 @@ fn a_running_cluster_that_is_given_zones_moves_its_replicas_and_seats_apart() {
 }
 
 #[test]
+fn the_catalog_survives_any_one_of_three_or_more_zones() {
+    for sizes in (1..=4).flat_map(|a| (1..=3).flat_map(move |b| [[a, b, 1, 0], [1, b, a, 1]])) {
+        let zones = (0..).zip(sizes).flat_map(|(zone, size)| std::iter::repeat_n(zone, size));
+        let zones = Vec::from_iter(zones);
+        for first in [1, zones.len().min(5) as u32] {
+            let members = settle_seats(&in_zones(&zones), Vec::from_iter(0..first));
+            for zone in 0..4 {
+                let lost = members.iter().filter(|&&id| zones[id as usize] == zone).count();
+                assert!(2 * lost < members.len(), "{members:?} of {zones:?}");
+            }
+        }
+    }
+}
+
+#[test]
+fn three_members_stay_through_an_outage_and_become_five_when_the_zones_allow() {
+    let mut rig = in_zones(&[0, 1, 2, 0]);
+    rig.set_silent(1, true);
+    assert_eq!(seats(&rig, &[0, 1, 2, 3]), [0, 1, 2, 3], "a member is silent");
+    assert_eq!(seats(&rig, &[0, 1, 2]), [0, 1, 2]);
+    rig.set_silent(1, false);
+    rig.must(Command::Add { address: "graph4:7400".into() });
+    assert_eq!(seats(&rig, &[0, 1, 2]), [0, 1, 2]);
+    rig.start_in(4, Some(1.to_string()));
+    assert_eq!(settle_seats(&rig, vec![0, 1, 2]), [0, 1, 2, 3, 4]);
+}
+
+#[test]
 fn a_lost_zone_is_rebuilt_in_the_other_three() {
     let mut rig = in_zones(&Vec::from_iter((0..64).map(|server| server % 4))).with_graph(64);
     (0..64).step_by(4).for_each(|server| rig.set_silent(server, true));

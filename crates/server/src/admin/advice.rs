@@ -44,6 +44,11 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
             "the catalog is still adding members; wait for that before stopping a server".into(),
         );
     }
+    if let count @ 1.. = survey.short_of_replicas() {
+        problems.push(format!(
+            "{count} of the partitions have too few replicas; wait for more before stopping a server"
+        ));
+    }
     let seats = survey.seats();
     for (id, report) in &survey.reports {
         if let Some(trouble) = report.vitals.disk_trouble() {

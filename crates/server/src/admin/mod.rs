@@ -18,7 +18,7 @@ use shoal_protocol::proto::{
     PlanRestoreReply, PlanRestoreRequest, RestoreReply, RestoreRequest, StatusReply, StatusRequest,
     SwapReply, SwapRequest, UpgradeReply, UpgradeRequest,
 };
-use shoal_protocol::version::GUARDED_SWAPS;
+use shoal_protocol::version::{DRAINED_IMPORTS, GUARDED_SWAPS};
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId};
 use tokio::time::Instant;
@@ -153,7 +153,7 @@ impl Server {
         }
         let layout = self.proposer.newest_state(deadline).await?.layout.clone();
         if layout.server_at(&address).is_none()
-            && let Some(Greeting { charter: Some(theirs), started: true }) =
+            && let Some(Greeting { charter: Some(theirs), started: true, .. }) =
                 self.peers.greet(&address).await
             && Some(theirs.cluster) == layout.cluster
             // The server may have added itself just now.
@@ -175,6 +175,15 @@ impl Server {
         }
     }
 
+    /// The name of a graph whose import is unfinished, and has a partition on this server.
+    fn unfinished_import_on(&self, server: ServerId) -> Option<String> {
+        let found = self.mirror.graphs().into_iter().find(|(_, _, mirror)| {
+            let state = mirror.state();
+            state.newest() < Epoch::IMPORT && state.layout.held_by(server).next().is_some()
+        });
+        found.map(|(name, ..)| name)
+    }
+
     async fn set_standing(
         &self,
         server: ServerId,
@@ -188,6 +197,16 @@ impl Server {
         if standing == Standing::Removed && state.layout.address(server).is_some_and(seated) {
             return Err(Error::InvalidArgument(format!(
                 "server {server} is still a member of the catalog; drain it first"
+            )));
+        }
+        if standing == Standing::Draining
+            && !state.layout.uses(DRAINED_IMPORTS)
+            && let Some(name) = self.unfinished_import_on(server)
+        {
+            return Err(Error::InvalidArgument(format!(
+                "server {server} has partitions of the unfinished import of graph {name:?}, which can \
+                 move only in format version {DRAINED_IMPORTS}: finish that import, drop the graph, or \
+                 run `shoal upgrade`"
             )));
         }
         self.proposer

@@ -7,6 +7,7 @@ use shoal_replication::Role;
 use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, sleep};
 
+use super::survey::BEHIND;
 use crate::monitoring::{Vitals, resident_bytes};
 use crate::replicas::{self, ReplicaReport};
 use crate::server::Server;
@@ -80,6 +81,13 @@ impl Server {
             }
             sleep(SETTLE / 10).await;
         }
+    }
+
+    /// The `lag` of a batch that is read from each replica of a report. If this server has had no
+    /// confirmation of a replica's epoch, all that is known is that the replica is behind.
+    pub(crate) fn lags(&self, report: &Report) -> Vec<Duration> {
+        let confirmed = |it: &ReplicaReport| self.mirror.graph(it.graph)?.confirmed(it.applied);
+        report.replicas.iter().map(|it| confirmed(it).map_or(BEHIND, |at| at.elapsed())).collect()
     }
 
     /// Why this server is not ready yet, if it is not. A rolling restart waits for this to be

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shoal_catalog::{Layout, Placement, Standing, State};
+use shoal_catalog::{Layout, Placement, Standing, State, repair};
 use shoal_protocol::ServerId;
 use shoal_protocol::status::{
     CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
@@ -19,14 +19,15 @@ use tokio::time::{Instant, timeout};
 
 use super::Report;
 use crate::catalog::Past;
-use crate::catalog::wire::Request;
+use crate::catalog::wire::{Appended, Request};
 use crate::replicas::ReplicaReport;
 use crate::server::Server;
 
 /// How long the catalog has to answer, and then each server.
 const PATIENCE: Duration = Duration::from_secs(1);
-/// A replica is not keeping up if it has yet to apply an epoch that was committed this long ago.
-const BEHIND: Duration = Duration::from_secs(3);
+/// A replica is not keeping up if it has yet to apply an epoch that was committed this long ago, or
+/// if its server has not heard for this long whether there is such an epoch.
+pub(super) const BEHIND: Duration = Duration::from_secs(3);
 
 /// All that a status is made from.
 #[derive(Clone)]
@@ -131,14 +132,16 @@ impl Server {
         address: &str,
         wanted: Option<(GraphId, Epoch)>,
     ) -> Option<Report> {
-        let (report, memory_bytes) = if self.mirror.state().layout.uses(WHOLE_MEMORY) {
+        let has_memory = self.mirror.state().layout.uses(WHOLE_MEMORY);
+        let (mut report, memory_bytes, Appended::<Vec<Duration>>(lags)) = if has_memory {
             self.peers.ask_within(past, address, &Request::ReportWithMemory(wanted)).await.ok()?
         } else {
-            let report: Report =
+            let (report, lags): (Report, _) =
                 self.peers.ask_within(past, address, &Request::Report(wanted)).await.ok()?;
             let of_replicas = report.replicas.iter().map(|replica| replica.memory_bytes).sum();
-            (report, of_replicas)
+            (report, of_replicas, lags)
         };
+        report.replicas.iter_mut().zip(lags).for_each(|(replica, lag)| replica.lag = lag);
         Some(Report { memory_bytes, ..report })
     }
 }
@@ -177,6 +180,7 @@ impl Survey {
             healthy: self.majority
                 && replicas_well
                 && all_take_writes
+                && self.short_of_replicas() == 0
                 && !self.lacks_members()
                 && seats.values().all(|&well| well),
             available: Some(self.majority && partitions.iter().all(|it| self.is_available(it))),
@@ -224,8 +228,20 @@ impl Survey {
     /// restore.
     pub fn lacks_members(&self) -> bool {
         let members = self.seats().into_keys().collect();
-        self.majority
-            && shoal_catalog::repair::seats(&self.state.layout, &members).len() > members.len()
+        let wanted = repair::seats(&self.state.layout, &members, &BTreeSet::new());
+        self.majority && wanted.len() > members.len()
+    }
+
+    /// How many partitions have fewer replicas than there are servers for, as while a cluster grows.
+    pub fn short_of_replicas(&self) -> usize {
+        let layout = &self.state.layout;
+        let serving = layout.roster().filter(|(id, server)| {
+            server.standing == Standing::Serving && self.reports.contains_key(id)
+        });
+        match self.state.newest() >= Epoch::IMPORT {
+            true => repair::short_of_replicas(layout, serving.count()),
+            false => 0,
+        }
     }
 
     /// Whether a majority of a partition's replicas keep up, and are on servers that accept writes.
@@ -248,7 +264,9 @@ impl Survey {
             report.map_or(0, |report| report.replicas.iter().map(of).sum())
         };
         let serving = report.iter().flat_map(|it| &it.replicas).filter(|replica| replica.serving);
-        let backlog = serving.map(|replica| self.backlog(replica)).max().unwrap_or_default();
+        // A server of an earlier release reports no lag, so it is also estimated from this one's.
+        let own_lag = self.lag.unwrap_or_default();
+        let lag = serving.map(|replica| replica.lag.max(own_lag + self.backlog(replica))).max();
         ServerStatus {
             id,
             address: address.to_owned(),
@@ -273,7 +291,7 @@ impl Survey {
             disk_bytes: sum(|replica| replica.disk_bytes),
             free_bytes: report.map_or(0, |report| report.free_bytes),
             days_left: report.map(|report| report.vitals.days_left).unwrap_or_default(),
-            lag: report.map_or(0.0, |_| (self.lag.unwrap_or_default() + backlog).as_secs_f64()),
+            lag: report.map_or(0.0, |_| lag.unwrap_or(own_lag).as_secs_f64()),
         }
     }
 
@@ -283,7 +301,7 @@ impl Survey {
             let state = match report {
                 _ if !self.reports.contains_key(&server) => ReplicaState::Down,
                 _ if !placement.replicas.contains(&server) => ReplicaState::Building,
-                Some(report) if report.serving && self.keeps_up(report) => ReplicaState::Serving,
+                Some(report) if report.serving && self.is_fresh(report) => ReplicaState::Serving,
                 Some(report) if report.serving => ReplicaState::Behind,
                 _ => ReplicaState::CatchingUp,
             };
@@ -321,6 +339,12 @@ impl Survey {
         let replicas = self.reports.values().flat_map(|report| &report.replicas);
         let held = replicas.flat_map(|replica| &replica.held_by_pins);
         held.filter(|&&(epoch, _)| epoch == pin).map(|(_, bytes)| bytes).sum()
+    }
+
+    /// Whether reads from a replica are up to date. Without a majority none can know that it is, which
+    /// the status says of the catalog and not of each replica.
+    fn is_fresh(&self, replica: &ReplicaReport) -> bool {
+        self.keeps_up(replica) && (replica.lag < BEHIND || !self.majority)
     }
 
     fn keeps_up(&self, replica: &ReplicaReport) -> bool {

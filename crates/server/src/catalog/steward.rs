@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use parking_lot::Mutex;
 use shoal_catalog::{ClusterId, Command, Layout, Order, State, repair};
 use shoal_protocol::ServerId;
 use shoal_replication::{Error, Role, Seat};
@@ -23,6 +24,8 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A server is silent once it has missed this many probes in a row. Counting probes and not seconds
 /// keeps a leader that was itself paused from blaming everyone else.
 const MISSES: u32 = 3;
+/// Another server is tried once this many attempts to give one a seat have failed.
+const ATTEMPTS: u32 = 3;
 
 pub(crate) struct Steward {
     pub member: Member,
@@ -30,6 +33,8 @@ pub(crate) struct Steward {
     /// The addresses of the cluster's first servers, in case it is not founded yet.
     pub founders: Vec<String>,
     pub replace_after: Duration,
+    /// The servers which said in the last probe that they cannot write to their disks.
+    pub failing: Mutex<BTreeSet<ServerId>>,
 }
 
 impl Steward {
@@ -49,12 +54,11 @@ impl Steward {
                 self.found().await;
             } else {
                 self.decide(None, self.probe(&state.layout, &mut misses).await).await;
-                self.decide(None, repair::plan(&self.member.state().root, self.replace_after))
-                    .await;
+                let failing = self.failing.lock().clone();
+                let plan = |state: &State| repair::plan(state, self.replace_after, &failing);
+                self.decide(None, plan(&self.member.state().root)).await;
                 let states = self.member.state();
-                let repair = |(&id, state): (_, &Arc<State>)| {
-                    self.decide(Some(id), repair::plan(state, self.replace_after))
-                };
+                let repair = |(&id, state): (_, &Arc<State>)| self.decide(Some(id), plan(state));
                 join_all(states.graphs.iter().map(repair)).await;
             }
             sleep(ROUND).await;
@@ -62,12 +66,14 @@ impl Steward {
     }
 
     async fn tend_seats(&self) {
+        let mut attempts = BTreeMap::new();
         loop {
             let (_, state) = self.lead().await;
-            let moved = self.move_seat(&state.layout).await.unwrap_or_else(|error| {
-                tracing::warn!(%error, "cannot change the catalog's members yet");
-                false
-            });
+            let moved =
+                self.move_seat(&state.layout, &mut attempts).await.unwrap_or_else(|error| {
+                    tracing::warn!(%error, "cannot change the catalog's members yet");
+                    false
+                });
             // The group's status shows a change a moment after it is made.
             sleep(if moved { ROUND / 10 } else { ROUND }).await;
         }
@@ -99,14 +105,16 @@ impl Steward {
     async fn probe(&self, layout: &Layout, misses: &mut BTreeMap<ServerId, u32>) -> Vec<Command> {
         let greetings = layout.roster().map(async |(id, server)| {
             let greeting = self.peers.claim(&server.address).await;
-            let ours = |greeting: Greeting| {
+            let ours = |greeting: &Greeting| {
                 greeting.started
-                    && greeting.charter.map(|charter| charter.cluster) == layout.cluster
+                    && greeting.charter.as_ref().map(|charter| charter.cluster) == layout.cluster
             };
-            (id, server.silent_since.is_some(), greeting.is_some_and(ours))
+            (id, server.silent_since.is_some(), greeting.filter(ours))
         });
-        let mut commands = Vec::new();
-        for (server, was_silent, heard) in join_all(greetings).await {
+        let (mut commands, mut failing) = (Vec::new(), BTreeSet::new());
+        for (server, was_silent, greeting) in join_all(greetings).await {
+            let heard = greeting.is_some();
+            failing.extend(greeting.is_some_and(|it| it.disk_fails.0).then_some(server));
             let missed = misses.entry(server).or_default();
             *missed = if heard { 0 } else { missed.saturating_add(1) };
             let changed = if was_silent { heard } else { *missed >= MISSES };
@@ -114,6 +122,7 @@ impl Steward {
                 commands.push(Command::SetSilent { server, silent: !heard });
             }
         }
+        *self.failing.lock() = failing;
         commands
     }
 
@@ -128,30 +137,64 @@ impl Steward {
     }
 
     /// Makes one change towards the membership that the catalog should have, and returns whether
-    /// one was needed.
-    async fn move_seat(&self, layout: &Layout) -> Result<bool, Error> {
+    /// one was needed. `attempts` counts the vain attempts to give each server a seat.
+    async fn move_seat(
+        &self,
+        layout: &Layout,
+        attempts: &mut BTreeMap<ServerId, u32>,
+    ) -> Result<bool, Error> {
         let (group, seats) = (self.member.group(), self.member.group().status().seats);
-        let ids = seats
-            .iter()
-            .map(|seat| layout.server_at(&seat.address))
-            .collect::<Option<BTreeSet<_>>>();
-        let Some(members) = ids else { return Ok(false) };
-        let can_vote = |seat: &&Seat| {
-            layout.server_at(&seat.address).is_some_and(|id| layout.servers[&id].is_available())
+        let id_of = |seat: &Seat| layout.server_at(&seat.address);
+        let Some(members) = seats.iter().map(id_of).collect() else { return Ok(false) };
+        let address = |id: ServerId| layout.servers[&id].address.as_str();
+        let shunned = self.shunned(layout, &members, attempts);
+
+        let mut learners = seats.iter().filter(|seat| !seat.voter).filter_map(id_of);
+        if let Some(learner) = learners.find(|id| layout.servers[id].is_available()) {
+            if shunned.contains(&learner) {
+                group.remove(address(learner)).await?;
+            } else {
+                *attempts.entry(learner).or_default() += 1;
+                group.promote(address(learner)).await?;
+                attempts.remove(&learner);
+            }
+            return Ok(true);
+        }
+        let wanted = repair::seats(layout, &members, &shunned);
+        let old = members.difference(&wanted).next().copied().map(address);
+        let Some(&newcomer) = wanted.difference(&members).next() else {
+            attempts.clear();
+            let Some(old) = old else { return Ok(false) };
+            group.remove(old).await?;
+            tracing::info!(old, "changed the catalog's members");
+            return Ok(true);
         };
-        if let Some(learner) = seats.iter().filter(|seat| !seat.voter).find(can_vote) {
-            return group.promote(&learner.address).await.map(|()| true);
+        let new = address(newcomer);
+        *attempts.entry(newcomer).or_default() += 1;
+        match old {
+            Some(old) => group.replace(old, new).await?,
+            None => group.add_learner(new).await?,
         }
-        let wanted = repair::seats(layout, &members);
-        let old = members.difference(&wanted).find_map(|&id| layout.address(id));
-        let new = wanted.difference(&members).find_map(|&id| layout.address(id));
-        match (old, new) {
-            (None, None) => return Ok(false),
-            (None, Some(new)) => group.add_learner(new).await?,
-            (Some(old), None) => group.remove(old).await?,
-            (Some(old), Some(new)) => group.replace(old, new).await?,
-        }
+        attempts.remove(&newcomer);
         tracing::info!(old, new, "changed the catalog's members");
         Ok(true)
+    }
+
+    /// The servers that should not be given a seat now. Those that have only been tried in vain get new
+    /// attempts once no other is left.
+    fn shunned(
+        &self,
+        layout: &Layout,
+        members: &BTreeSet<ServerId>,
+        attempts: &mut BTreeMap<ServerId, u32>,
+    ) -> BTreeSet<ServerId> {
+        let failing = self.failing.lock().clone();
+        let tried = attempts.iter().filter(|&(_, &count)| count >= ATTEMPTS).map(|(&id, _)| id);
+        let shunned = tried.chain(failing.iter().copied()).collect();
+        if repair::spares(layout, members, &shunned).is_empty() {
+            attempts.retain(|_, count| *count < ATTEMPTS);
+            return failing;
+        }
+        shunned
     }
 }

@@ -34,7 +34,7 @@ pub(crate) enum Request {
     /// ten times a second.
     NextRound,
     /// Any server answers with a [`Report`](crate::admin::Report), after waiting a moment for its
-    /// replicas to reach the epoch.
+    /// replicas to reach the epoch. The lag of each replica is [`Appended`].
     Report(Option<(GraphId, Epoch)>),
     /// Any server answers with `()` once its mirror shows this revision.
     Reach(u64),
@@ -55,25 +55,30 @@ pub(crate) enum Request {
     HasLeft(ClusterId),
 }
 
-/// Sends an order with the number of its [rows](Order::rows) after it. That needs no format version: a
-/// leader of an earlier release does not read so far, and a number that is missing counts as zero.
+/// A value at the very end of a message. Adding one needs no format version: a server of an earlier
+/// release does not read so far, and in a message from such a server the value is its default.
+#[derive(Serialize)]
+pub(crate) struct Appended<T>(pub T);
+
+impl<'a, T: Deserialize<'a> + Default> Deserialize<'a> for Appended<T> {
+    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
+        Ok(Self(T::deserialize(from).unwrap_or_default()))
+    }
+}
+
+/// Sends an order with the number of its [rows](Order::rows) [`Appended`].
 mod with_rows {
     use serde::{Deserialize, Deserializer, Serialize, Serializer};
     use shoal_catalog::{Command, Order};
 
-    #[derive(Deserialize)]
-    struct Received(Order, #[serde(deserialize_with = "or_zero")] u64);
-
-    fn or_zero<'a, D: Deserializer<'a>>(from: D) -> Result<u64, D::Error> {
-        Ok(u64::deserialize(from).unwrap_or(0))
-    }
+    use super::Appended;
 
     pub fn serialize<S: Serializer>(order: &Order, to: S) -> Result<S::Ok, S::Error> {
         (order, order.rows()).serialize(to)
     }
 
     pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Order, D::Error> {
-        let Received(mut order, rows) = Received::deserialize(from)?;
+        let (mut order, Appended(rows)) = <(Order, Appended<u64>)>::deserialize(from)?;
         if let Order::Command(_, command) = &mut order
             && let Command::Commit(commit) | Command::Settle(commit, _) = &mut **command
         {
@@ -91,6 +96,8 @@ pub(crate) struct Greeting {
     /// Whether the catalog has given it an incarnation. In the answer to a [`Claim`], that must be under
     /// the address which was claimed.
     pub started: bool,
+    /// Whether its last trial write failed.
+    pub disk_fails: Appended<bool>,
 }
 
 /// What a server adds to its greeting if the receiver is on its roster. The module `claims` says why.

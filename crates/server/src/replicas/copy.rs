@@ -29,7 +29,7 @@ use tokio::time::{Instant, sleep};
 
 use super::follow::Follower;
 use super::generation::Generation;
-use super::headroom::{Claim, MEMORY, Margin, Need};
+use super::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
 use super::memory::WARM_UP;
 use super::offers::Wanted;
 use super::slot::Slot;
@@ -191,7 +191,7 @@ impl Copier<'_> {
     async fn replace(&mut self, at_least: Epoch) -> Result<(), String> {
         let generations = self.generations().await;
         let generations =
-            generations.map_err(|error| format!("cannot list its folders: {error}"))?;
+            generations.map_err(|it| self.disk_failed(format!("cannot list its folders: {it}")))?;
         let state = self.replicas.ports.state();
         let wanted = Wanted { at_least, own: generations.first().map_or(Epoch(0), |it| it.epoch) };
         let kept = self.replicas.earlier.folders(self.slot.partition);
@@ -310,6 +310,12 @@ impl Copier<'_> {
         self.replicas.measure_disk().await;
     }
 
+    /// Notes an error of this server's own disk, and returns its text.
+    fn disk_failed(&self, error: impl ToString) -> String {
+        self.replicas.decline_move(self.slot);
+        error.to_string()
+    }
+
     /// Why the disk has no room for what a staged checkpoint lacks.
     fn lack_of_disk(&self, staged: &Staged) -> Option<String> {
         let shortage = self.claim_room(&staged.staging.manifest, staged.lacking_bytes()).err();
@@ -342,7 +348,8 @@ impl Copier<'_> {
             io::Result::Ok(Staged { staging, lacking, mendable })
         };
         let job = self.turn.admit(job).await;
-        self.replicas.ports.disk.behind_reads(bytes, job).await.map_err(|error| error.to_string())
+        let staged = self.replicas.ports.disk.behind_reads(bytes, job).await;
+        staged.map_err(|error| self.disk_failed(error))
     }
 
     /// Fetches what a staged checkpoint lacks, and puts it into service.
@@ -365,7 +372,9 @@ impl Copier<'_> {
         for (file, _) in lacking {
             transfer.run(file, &claim).await?;
         }
-        replicas.lineage.record(&replicas.ports.state(), &*replicas.ports.disk).await?;
+        let recorded =
+            replicas.lineage.record(&replicas.ports.state(), &*replicas.ports.disk).await;
+        recorded.map_err(|error| self.disk_failed(error))?;
         drop(claim);
         self.install(staged.staging).await
     }
@@ -382,7 +391,7 @@ impl Copier<'_> {
         let Replicas { ports, headroom, .. } = self.replicas;
         let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
         if moving.is_some_and(|moving| moving.to == ports.me.server) {
-            headroom.claim(need, Margin::Wide).inspect_err(|_| headroom.note_misfit())
+            headroom.claim(need, Margin::Wide).inspect_err(|_| headroom.note_misfit(AFTER_MISFIT))
         } else {
             headroom.claim(need, Margin::Narrow)
         }
@@ -399,7 +408,7 @@ impl Copier<'_> {
             .disk
             .behind_reads(bytes, job)
             .await
-            .map_err(|error| error.to_string())?;
+            .map_err(|error| self.disk_failed(error))?;
         // This copy holds all that the last one held. Failed attempts would otherwise pile up.
         if let Some(last) = self.unopened.replace(dir.clone()) {
             self.replicas.ports.disk.run(move || folder::remove(&last)).await;
@@ -407,7 +416,7 @@ impl Copier<'_> {
         if self.tenancy.was_ever_opened() {
             self.make_way(memory).await;
         }
-        self.open(dir, memory).await.map_err(|error| error.to_string())?;
+        self.open(dir, memory).await.map_err(|error| self.disk_failed(error))?;
         self.unopened = None;
         Ok(())
     }

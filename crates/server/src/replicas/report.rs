@@ -1,5 +1,7 @@
 //! What a server says of one of its replicas, for `shoal status` and the metrics.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
@@ -13,6 +15,10 @@ pub(crate) struct ReplicaReport {
     /// What keeps it from working, as a sentence for an operator.
     pub trouble: Option<String>,
     pub applied: Epoch,
+    /// The `lag` of a batch that is read there. It is sent after the serialized report, and stays zero if
+    /// the server is of a release that does not send it.
+    #[serde(skip)]
+    pub lag: Duration,
     /// While it is being copied, the share of its bytes that has arrived.
     pub copied: Option<f64>,
     /// The nodes that exist at `applied`.

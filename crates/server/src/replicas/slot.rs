@@ -121,6 +121,7 @@ impl Slot {
             copied: *self.copied.lock(),
             held_by_pins: replica.as_ref().map(|it| it.held_by_pins()).unwrap_or_default(),
             applied: replica.map(|replica| replica.applied()).unwrap_or_default(),
+            lag: Duration::ZERO,
             nodes: stats.existing_nodes,
             entries: stats.entries,
             edge_ends: stats.edge_ends,

@@ -252,6 +252,7 @@ impl Transfer<'_> {
             self.replicas.headroom.receive(claim, bytes, Margin::Narrow)?;
             let job = move || staging.write(&entry, offset, &piece);
             let written = self.replicas.ports.disk.behind_reads(bytes, job).await;
+            let written = written.inspect_err(|_| self.replicas.decline_move(self.slot));
             written.map_err(|error| format!("cannot write {}: {error}", file.name))?;
             offset += bytes;
             self.report_progress(file, offset);

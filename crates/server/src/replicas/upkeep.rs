@@ -14,6 +14,7 @@ use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
 
 use super::Replicas;
+use super::headroom::AFTER_DISK_ERROR;
 use super::slot::Slot;
 
 const TICK: Duration = Duration::from_millis(500);
@@ -78,6 +79,7 @@ impl Replicas {
                     Err(StoreError::Damaged(damage)) => slot.condemn(&replica, &damage),
                     Err(error) => {
                         slot.note(Some(format!("cannot compact: {error}")));
+                        self.decline_move(&slot);
                         sleep(COMPACTION_RETRY).await;
                     }
                 }
@@ -150,6 +152,14 @@ impl Replicas {
     fn moving_since(&self, state: &State, slot: &Slot) -> Option<Epoch> {
         let moving = state.placement(slot.partition)?.moving?;
         (moving.to == self.ports.me.server).then_some(moving.since)
+    }
+
+    /// If this replica is being moved here, has the catalog move it elsewhere. Call it when the replica
+    /// meets an error of this server's disk, since the move might otherwise never end.
+    pub(super) fn decline_move(&self, slot: &Slot) {
+        if self.moving_since(&self.ports.state(), slot).is_some() {
+            self.headroom.note_misfit(AFTER_DISK_ERROR);
+        }
     }
 
     /// Reads the files and checks their checksums. That finds damage which no read has come upon, so

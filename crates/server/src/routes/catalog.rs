@@ -7,7 +7,7 @@ use shoal_protocol::proto::catalog_server::Catalog;
 use tonic::{Response, Status};
 
 use crate::catalog::Past;
-use crate::catalog::wire::{self, Feed, Greeting, Request};
+use crate::catalog::wire::{self, Appended, Feed, Greeting, Request};
 use crate::server::Server;
 
 #[tonic::async_trait]
@@ -45,6 +45,7 @@ impl Catalog for Server {
             Request::Hello => wire::encode(&Greeting {
                 charter: self.peers.charter().cloned(),
                 started: self.serving.get().is_some() && !is_alias,
+                disk_fails: Appended(self.vitals.lock().write_trouble.is_some()),
             }),
             Request::NextRound => wire::encode(&self.member.next_round().await),
             Request::Propose(command) => wire::encode(&self.member.propose(command).await),
@@ -58,10 +59,13 @@ impl Catalog for Server {
             Request::IsRemoved(address) => wire::encode(&self.is_removed(&address).await),
             Request::HasLeft(cluster) => wire::encode(&self.folder.has_left(cluster)),
             Request::LogEnd => wire::encode(&self.log_end()),
-            Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
+            Request::Report(epoch) => {
+                let report = self.report_at(epoch).await;
+                wire::encode(&(&report, Appended(self.lags(&report))))
+            }
             Request::ReportWithMemory(epoch) => {
                 let report = self.report_at(epoch).await;
-                wire::encode(&(&report, report.memory_bytes))
+                wire::encode(&(&report, report.memory_bytes, Appended(self.lags(&report))))
             }
         };
         Ok(Response::new(self.peers.seal(reply)))

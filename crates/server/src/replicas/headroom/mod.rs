@@ -32,7 +32,9 @@ use self::promise::Ledger;
 pub(crate) use self::promise::{BUSY, Promise, Purpose, Shortage};
 
 /// After a replica that was being moved here did not fit, the server is given no new one for this long.
-const AFTER_MISFIT: Duration = Duration::from_secs(300);
+pub(super) const AFTER_MISFIT: Duration = Duration::from_secs(300);
+/// The same after an error of the disk, which may well have passed.
+pub(super) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
 /// What a write of ordinary size may need.
 const ORDINARY_BYTES: u64 = 64 << 20;
 
@@ -171,9 +173,7 @@ impl Headroom {
     /// Whether the catalog should place no further replica here.
     pub(super) fn is_short(&self) -> bool {
         let Estimate { disk, memory, misfit, .. } = *self.0.lock();
-        disk.is_short()
-            || memory.is_short()
-            || misfit.is_some_and(|when| when.elapsed() < AFTER_MISFIT)
+        disk.is_short() || memory.is_short() || misfit.is_some_and(|until| Instant::now() < until)
     }
 
     /// `None` unless less than half of a reserve is free. Then it is how many more bytes of writes a
@@ -211,9 +211,11 @@ impl Headroom {
         self.0.lock().claimed().memory
     }
 
-    /// Records that a replica which the catalog is moving here did not fit.
-    pub(super) fn note_misfit(&self) {
-        self.0.lock().misfit = Some(Instant::now());
+    /// Records that a replica which the catalog is moving here did not fit or could not be written, so
+    /// that the server is given none for a `rest`.
+    pub(super) fn note_misfit(&self, rest: Duration) {
+        let misfit = &mut self.0.lock().misfit;
+        *misfit = (*misfit).max(Some(Instant::now() + rest));
     }
 
     /// Accounts for the next bytes of an arriving replica, unless something else has taken their room.

@@ -1,0 +1,97 @@
+"""Repairs come to an end, and `shoal status` says `healthy` only when it is safe to rely on."""
+
+import time
+
+import pytest
+
+from cluster import eventually
+from hazards import IoErrors, Links
+
+GRAPH = ["--generate", "payments", "--nodes", 1000, "--edges", 5000, "--dim", 4]
+
+
+@pytest.mark.parametrize("failing", ["*", "graphs/*", "catalog/*"])
+def test_a_dead_server_is_replaced_although_a_spare_cannot_write(servers, failing):
+    cluster = servers(7, "--replace-after", "3s")
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 14)
+    errors.fail(5, "sync", cluster.data(5) / failing)
+    cluster.kill(0)
+
+    def is_replaced():
+        status = cluster.status()
+        members = status["catalog"]["members"]
+        return len(members) == 5 and 0 not in members and status["servers"][0]["replicas"] == 0
+
+    eventually(is_replaced)
+    eventually(lambda: errors.failed(5))
+
+
+def test_four_servers_survive_the_zone_that_has_two(servers):
+    cluster = servers(4)
+    for server, wrapper in enumerate(cluster.wrappers):
+        wrapper += ["env", f"SHOAL_ZONE=z{server % 3}"]
+    cluster.up().load()
+    eventually(lambda: not any("zones" in problem for problem in cluster.status()["problems"]))
+    cluster.kill(0, 3)
+    graph = cluster.connect()
+    assert graph.write(src=[1], dst=[2]).epoch == 2
+
+
+def test_a_server_is_removed_in_the_middle_of_an_import_which_then_ends(servers):
+    cluster = servers(5).up()
+    options = [*GRAPH, "--partitions", 5, "--scratch", cluster.folder, "--share"]
+    cluster.must("import", *options, "1/2")
+    cluster.kill(1)
+    cluster.must("server", "remove", 1, timeout=60)
+    cluster.must("import", *options, "2/2")
+    eventually(cluster.is_healthy)
+    assert cluster.status()["nodes"] == 1000
+
+
+def test_a_drain_names_the_import_that_an_earlier_format_cannot_move(servers):
+    cluster = servers(4)
+    for wrapper in cluster.wrappers:
+        wrapper += ["env", "SHOAL_POSE_AS_VERSIONS=8-9"]
+    if cluster.up().status()["format_version"] != 9:
+        pytest.skip("only a debug build can pose as an earlier release")
+    cluster.must("import", *GRAPH, "--scratch", cluster.folder, "--share", "1/2", "--graph", "next")
+    refused = cluster.command("server", "drain", 3, timeout=60)
+    assert refused.returncode == 1
+    assert 'unfinished import of graph "next"' in refused.stderr
+
+
+def test_a_growing_cluster_is_healthy_only_with_three_replicas(servers):
+    cluster = servers(3, founders=1).up(0).load(1000, 5000, 4, "--partitions", 16)
+    cluster.start(1, 2)
+
+    def is_healthy_with_three():
+        status = cluster.status()
+        if not (status["healthy"] and len(status["catalog"]["members"]) == 3):
+            return False
+        return [len(partition["replicas"]) for partition in status["partitions"]]
+
+    assert eventually(is_healthy_with_three) == [3] * 16
+
+
+@pytest.mark.isolated
+def test_a_server_whose_reads_are_stale_is_not_healthy(servers):
+    """Server 6 is cut off from the catalog, but not from server 5, which makes the status."""
+    cluster = servers(7)
+    links = Links(cluster)
+    cluster.up().load()
+    links.cut([6], range(5))
+    time.sleep(6)
+    cluster.address = cluster.addresses[5]
+
+    def status_with_all():
+        status = cluster.status()
+        is_whole = status["catalog"]["majority"] and status["servers"][6]["state"] == "up"
+        return is_whole and status
+
+    status = eventually(status_with_all)
+    assert status["servers"][6]["lag"] > 5
+    assert not status["healthy"]
+    assert any("behind" in problem for problem in status["problems"])
+    links.heal()
+    eventually(cluster.is_healthy)
