@@ -14,4 +14,4 @@ stay are no majority, it follows, and sets its files aside (`is_abandoned` in se
 
 **Cost.** A new request between servers. If the operator has deleted the others' `lost-*` folders, the server exits as before.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review kept the first founder down in place of the last, and restored twice before it returned. It followed the others, and the cluster became healthy.

@@ -12,4 +12,5 @@
 
 **Cost.** If the chosen server dies in the moment between the seals and telling the others, the cluster takes no writes until it returns or the operator restores again. The seal has since been [put on disk](bug-restore_in_doubt_loses_later_writes.md).
 
-**Review.** Not yet reviewed.
+**Review.** An independent review killed one of five servers as it saved its seal, under writes, and started it again eight seconds later. No acknowledged write was lost. What it found about
+servers that a restore does not reach is in [the later fix](bug-restore_in_doubt_loses_later_writes.md).

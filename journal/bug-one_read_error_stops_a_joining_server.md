@@ -13,4 +13,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review failed every open, read, stat and listing of the small files and of the catalog, for a second or two, both as a server started and as it waited for a majority. It never exited, and the cluster healed each time.

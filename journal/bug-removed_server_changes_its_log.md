@@ -14,4 +14,4 @@ If no server has started, the member must run, since the group may need it, and 
 
 **Cost.** One more call at each start. Earlier releases do not understand it, which counts as a no.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review started a removed server on an empty folder, which was refused, and then added it and started it while a member was paused, which worked. A rolling upgrade from 3343da7 worked too.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a server must be mended or stopped before a restore.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review failed the reads of the longest log, and the opening of its `snapshot`, `end` and `seal`. Each time the restore named that server. Either it changed nothing and a
+second one kept every write, or it went on without the server, which later kept its log under `lost-*`. The second is what happens to a server that cannot read enough to listen.

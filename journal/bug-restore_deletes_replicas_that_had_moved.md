@@ -12,4 +12,4 @@
 
 **Cost.** A replica that has moved away stays on disk while most of its successors are down.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review drained two of three founders, wrote again, destroyed all three, and restored from a log of before the moves. Every row and every write in that log was read back.

@@ -12,4 +12,4 @@
 
 **Cost.** A plan takes as long as replaying a log.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review took away every server's `identity` as well as its catalog, let them run, and then put one backup back. The restore chose it, and every write was there.

@@ -111,7 +111,7 @@ impl Group {
         }
     }
 
-    /// Whether this server found its files damaged when it started, and so took them for lost.
+    /// Whether this server found its files damaged when it started, and may still lack entries for that.
     pub fn was_damaged(&self) -> bool {
         self.member.store.was_damaged()
     }

@@ -10,7 +10,7 @@ import pytest
 import shoal
 from cluster import eventually, run
 from hazards import flip_bit
-from restores import restore
+from restores import await_plan, restore
 
 NODES = range(5000, 5020)
 
@@ -97,6 +97,18 @@ def test_a_restore_uses_logs_whose_first_frames_were_ruined(servers):
     eventually(lambda: all("are completed" in cluster.log(it) for it in (0, 1)))
     restore(cluster)
     assert cluster.connect().features(NODES).x.all()
+
+
+@pytest.mark.parametrize("ruined", [[-1], [-10, -1]])
+def test_a_log_whose_end_is_ruined_is_named_by_a_restore(servers, ruined):
+    cluster, _, logs = stopped_after_writes(servers, 3, idle_seconds=2)
+    cluster.wipe(2)
+    for which in ruined:
+        ruin_a_frame(logs[1], which)
+    cluster.start(*cluster.all)
+    if len(ruined) > 1:
+        eventually(lambda: "are completed" in cluster.log(1))
+    assert f"may have had more: {cluster.addresses[1]}" in await_plan(cluster)
 
 
 def test_ruined_logs_stay_as_they_are(servers):

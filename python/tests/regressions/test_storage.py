@@ -246,6 +246,26 @@ def test_a_partition_that_cannot_be_listed_costs_its_server_no_other(servers):
     assert not any(cluster.data(0).glob("graphs/*/until-*"))
 
 
+def test_a_replica_that_can_be_neither_read_nor_renamed_costs_its_server_no_other(servers):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    cluster.up().load(1000, 5000, 4, "--partitions", 4)
+    ack = write_rows(cluster, 7)
+    cluster.kill(0)
+    for call in errors.CALLS:
+        errors.fail(0, call, "*/replicas/*-0/0*")
+    cluster.start(0)
+
+    def states():
+        partitions = (cluster.status() or {}).get("partitions", [])
+        return [it["replicas"][0]["state"] == "serving" for it in partitions]
+
+    eventually(lambda: states() == [False, True, True, True])
+    errors.clear()
+    eventually(cluster.is_healthy)
+    assert values(cluster, ack) == {7}
+
+
 def lose_history(cluster):
     """Restores four servers while the fifth, which has saved a lost write, is down."""
     others = range(4)

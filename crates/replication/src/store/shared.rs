@@ -97,6 +97,7 @@ impl Store {
                 // With another disk's id, this member says that it runs on a copy until it has caught
                 // up, even across restarts.
                 contents.identity.iter_mut().for_each(|it| it.disk_id = !disk.disk_id());
+                self.0.state.lock().damaged = contents.charter().is_some();
                 *self.contents() = contents;
             }
             Err(Unreadable::OtherFormat(error)) => return Err(error),
@@ -131,7 +132,7 @@ impl Store {
     /// Takes these contents in place of the damaged files, which the next write replaces.
     pub fn replace_damaged(&self, contents: Contents) {
         let mut state = self.0.state.lock();
-        (state.contents, state.damaged, state.due) = (contents, false, Due::BothFiles);
+        (state.contents, state.due) = (contents, Due::BothFiles);
     }
 
     pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {
@@ -142,9 +143,10 @@ impl Store {
         self.0.disk.disk_id()
     }
 
-    /// Whether the files were there at the start but could not be read.
+    /// Whether the files were damaged at the start, and what they held is not known to be made good.
     pub fn was_damaged(&self) -> bool {
-        self.0.state.lock().damaged
+        let (disk_id, state) = (self.disk_id(), self.0.state.lock());
+        state.damaged && state.contents.identity.as_ref().is_none_or(|it| it.disk_id != disk_id)
     }
 
     /// Whether the election that this member last voted in may still be under way. It assumes that the

@@ -9,8 +9,8 @@
 //!
 //! A replica whose manifest cannot be read may be of either history. The record is about to be
 //! replaced, so the name of its folder is given the last epoch that the two histories share, and it is
-//! judged by that once it can be read. If a partition's folder cannot even be listed, that epoch is noted
-//! in a file, and the server goes on with its other partitions.
+//! judged by that once it can be read. If a partition's folder cannot even be listed, or one in it cannot be
+//! renamed, that epoch is noted in a file, and the server goes on with its other partitions.
 //!
 //! Without the record, no replica could be trusted after a restore. So it is kept in two files.
 
@@ -48,7 +48,7 @@ impl LineageFile {
         loop {
             let state = ports.state();
             let (root, shared) = (root.to_owned(), last_shared_epoch(before.as_ref(), &state));
-            let (suspects, unlisted) = ports.disk.run(move || suspects(&root, shared)).await?;
+            let (suspects, mut unlisted) = ports.disk.run(move || suspects(&root, shared)).await?;
             let is_clear = suspects.is_empty() && unlisted.is_empty();
             if is_clear || ports.catalog.is_agreed(&state).await {
                 let (now, history) = (&state.layout.lineage, state.layout.lineage.history());
@@ -57,7 +57,8 @@ impl LineageFile {
                     Err(_) => suspect.limit_to(shared),
                 };
                 let job = move || {
-                    suspects.iter().try_for_each(judge)?;
+                    let failed = suspects.into_iter().filter(|(_, it)| judge(it).is_err());
+                    unlisted.extend(failed.map(|(home, _)| home));
                     unlisted.iter().try_for_each(|home| home.limit_to(shared))
                 };
                 ports.disk.run(job).await?;
@@ -106,9 +107,12 @@ pub(crate) fn last_shared_epoch(before: Option<&Lineage>, state: &State) -> Epoc
     Epoch(shared)
 }
 
+/// A replica that may be of a lost history, and the folder of its partition.
+type Suspect = (Home, Generation);
+
 /// Finds the replicas under `root` that hold an epoch after `shared`, or that may do so, and the
 /// partitions' folders that cannot be listed.
-fn suspects(root: &Path, shared: Epoch) -> io::Result<(Vec<Generation>, Vec<Home>)> {
+fn suspects(root: &Path, shared: Epoch) -> io::Result<(Vec<Suspect>, Vec<Home>)> {
     let is_suspect = |generation: &Generation| match generation.checkpoint {
         Ok(_) => generation.epoch > shared,
         // A folder of another release is never opened, and must stay as that release left it.
@@ -118,7 +122,8 @@ fn suspects(root: &Path, shared: Epoch) -> io::Result<(Vec<Generation>, Vec<Home
     let (mut suspects, mut unlisted) = (Vec::new(), Vec::new());
     for home in Home::all(root)? {
         match home.generations() {
-            Ok(generations) => suspects.extend(generations.into_iter().filter(is_suspect)),
+            Ok(generations) => suspects
+                .extend(generations.into_iter().filter(is_suspect).map(|it| (home.clone(), it))),
             Err(_) => unlisted.push(home),
         }
     }

@@ -36,7 +36,7 @@ pub(super) struct Account {
     pub graphs: Vec<GraphId>,
     /// It is `None` also for a log in which no cluster was ever founded.
     pub log: Option<LogSummary>,
-    /// Whether it has no log because its files were damaged.
+    /// Whether damage to its files has cost it its log, or may have cost it the end of it.
     pub is_damaged: bool,
     /// An earlier restore whose outcome it has not learned.
     pub in_doubt: Option<ClusterId>,
@@ -67,7 +67,7 @@ impl Server {
     pub(super) async fn account(&self) -> Result<Account, String> {
         let (log, folders) = (self.own_log().await?, GraphFolders::new(self.folder.path()));
         let (address, mut known) = (self.address.clone(), self.everyone());
-        let is_damaged = log.is_none() && self.member.group().was_damaged();
+        let is_damaged = self.member.group().was_damaged();
         let in_doubt = self.member.hold().sealed_by().map(|(restore, _)| ClusterId(restore));
         let summarize = move || {
             let graphs = folders.list();
