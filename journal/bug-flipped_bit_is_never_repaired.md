@@ -15,4 +15,5 @@ Without the fix they never serve again.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the patching for crashes, errors and files that are linked into other folders, and found no fault: only proved bytes are written, and only where
+they differ. A file that is missing cannot be patched and leads to giving up, where the review [did find one](bug-short_absence_never_catches_up.md).

@@ -9,7 +9,7 @@ parts, and nothing bounded their sum.
 
 **Fix.** Each server estimates what the logs of all its graphs take (`replicas/backlog.rs`). Beyond an eighth of its memory, or a third of what is left for
 writes, it proposes `CutLog`. That removes the oldest records, but only those that a majority has in checkpoints. If the log takes more than is left for writes,
-the server also saves at once and keeps no earlier checkpoint, as it does on a short disk. A fixed bound in the catalog was rejected: it would make large
+the server also saves at once, and keeps earlier checkpoints for a minute and no longer. A fixed bound in the catalog was rejected: it would make large
 servers copy whole replicas after a short absence.
 
 **Test.** crates/server/tests/simulation/room.rs::the_log_that_waits_for_an_absent_server_stays_within_its_share_of_memory. Without the fix the log holds all
@@ -17,7 +17,14 @@ servers copy whole replicas after a short absence.
 still needed.
 
 **Cost.** A new catalog command in format version 10, so a cluster has the fix only after `shoal upgrade`. The smallest server decides how long a peer may be
-away without copying. While the log is at its bound, a restore may find it cut past one replica's earlier checkpoint, and a server whose memory it fills keeps
-none.
+away without copying. A minute and a half of writes must fit in memory, or some are refused. So may they be while the log waits for a second copy.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review broke it in four ways, three of them in the simulation, where each now has a test in room.rs that failed before.
+
+- A copy that took longer than the bounded log lasted was useless once it was open, and so was every later one. The log now waits for the second (`replicas/chase.rs`).
+  Test: `a_copy_that_takes_longer_than_the_log_lasts_catches_up_under_steady_writes`.
+- A server whose memory the log filled deleted its earlier checkpoints, so a restore could not go back by the minute that 3343da7 promised. They now stay.
+  Test: `a_log_that_fills_memory_still_reaches_back_as_far_as_a_restore_may`.
+- Large servers kept a log that the small absent one could not have loaded. They now remember its capacity, though not across their own restarts.
+  Test: `the_log_that_waits_for_a_small_server_fits_into_that_servers_memory`.
+- A partition without a majority still keeps the whole log. That is [open](bug-lost_partition_fills_every_servers_memory.md).

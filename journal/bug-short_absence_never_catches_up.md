@@ -17,4 +17,6 @@ save. In a run where it landed, 3343da7 needed 464 MiB of the 180 that were free
 
 **Cost.** Such a copy reads the files three times over the network. While one of the two peers is down or damaged, the server waits.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review lost data with it. Two cramped replicas that lacked different files each took the other for proof, and both gave their checkpoints up. When the third
+server then lost its disk, the partition never came back. A server now withdraws its offer and then asks its witnesses again, which also notices one that died during the proof.
+room.rs::two_replicas_do_not_give_their_checkpoints_up_on_each_others_word failed before that. Crashes and errors between the steps, and pins, were checked only by reading.

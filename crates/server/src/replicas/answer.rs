@@ -18,8 +18,8 @@ use tokio::time::Instant;
 use super::Replicas;
 use super::headroom::Promise;
 use super::messages::{
-    Activity, Addressed, Fetch, Fetched, Lend, Locate, LocateActive, Located, Question, ReadFile,
-    Request, Store, Stored, Surveyed, Upload, decode, encode,
+    Activity, Addressed, Fetch, Fetched, HoldLog, Lend, Locate, LocateActive, Located, Question,
+    ReadFile, Request, Store, Stored, Surveyed, Upload, decode, encode,
 };
 use super::parts::{PartName, SealedPart};
 use super::slot::Slot;
@@ -118,6 +118,10 @@ impl Replicas {
                 self.reply(&self.fetch(question).await)
             }
             Request::Lend(question) => self.reply(&self.lend(&question)?),
+            Request::HoldLog(HoldLog { partition }) => {
+                self.slot(partition).inspect(|slot| slot.hold_log());
+                self.reply(&())
+            }
             Request::ReadFile(question) => self.reply(&self.read_file(question).await?),
             Request::Survey(_) => self.reply(&self.survey(graph).await),
         })

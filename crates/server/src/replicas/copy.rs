@@ -27,6 +27,7 @@ use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
 
+use super::cramped::Needless;
 use super::follow::Follower;
 use super::generation::Generation;
 use super::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
@@ -84,7 +85,12 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
             },
         };
         let began = Instant::now();
+        let covers =
+            |it: Arc<Replica>| replicas.ports.state().log.covers(slot.partition, it.applied());
+        let is_behind = slot.replica().is_some_and(|replica| !covers(replica));
+        slot.chase.lock().begin_copy(is_behind);
         if let Err(problem) = copier.replace(at_least).await {
+            slot.chase.lock().end();
             slot.note(Some(format!("cannot copy the replica yet: {problem}")));
             sleep((began.elapsed() / 2).clamp(LEAST_REST, LONGEST_REST)).await;
         }
@@ -290,15 +296,15 @@ impl Copier<'_> {
         let staged = self.stage(self.slot.home.copy(), chosen.manifest.clone(), donors).await?;
         if let Some(shortage) = self.lack_of_disk(&staged).filter(|_| wanted.own >= Epoch::IMPORT) {
             let transfer = self.transfer(&staged, &sources, donors);
-            let held = transfer.held_by_majority(wanted, |file| staged.has(file)).await;
-            self.give_up(held.ok_or(format!("{shortage}; {KEPT}"))?).await;
+            let proof = transfer.prove_needless(wanted, |file| staged.has(file)).await;
+            self.give_up(proof.ok_or(format!("{shortage}; {KEPT}"))?).await;
         }
         self.complete(staged, &sources, donors).await
     }
 
-    /// Deletes all that this server has of the partition but the copy under way. A majority of the
-    /// replicas must have sound checkpoints with all its writes, and with those up to the epoch `held`.
-    async fn give_up(&self, held: Epoch) {
+    /// Deletes all that this server has of the partition but the copy under way.
+    async fn give_up(&self, proof: Needless<'_>) {
+        let held = proof.held;
         let (slot, earlier) = (self.slot.clone(), self.replicas.earlier.clone());
         tracing::warn!(partition = %slot.partition, "deleting an old replica to make room for a copy");
         let job = move || {

@@ -11,6 +11,7 @@ use std::fs::File;
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
+use std::sync::atomic::Ordering::SeqCst;
 
 use bytes::Bytes;
 use futures::future::join_all;
@@ -21,6 +22,7 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::offers::Wanted;
+use super::slot::Slot;
 use super::transfer::{Plan, Source, Transfer};
 
 const BLOCK_BYTES: usize = 4 << 10;
@@ -60,6 +62,26 @@ impl Patch {
     }
 }
 
+/// Proof that this server's checkpoint may be given up. The peers are not offered it while this exists.
+pub(super) struct Needless<'a> {
+    slot: &'a Slot,
+    /// A majority of the replicas has this epoch in its checkpoints.
+    pub held: Epoch,
+}
+
+impl<'a> Needless<'a> {
+    fn new(slot: &'a Slot, held: Epoch) -> Self {
+        slot.is_withdrawn.store(true, SeqCst);
+        Self { slot, held }
+    }
+}
+
+impl Drop for Needless<'_> {
+    fn drop(&mut self) {
+        self.slot.is_withdrawn.store(false, SeqCst);
+    }
+}
+
 impl Transfer<'_> {
     /// Mends this server's copy of a file where it lies. A manifest of that folder must list `file`, or
     /// another file of the same name might be overwritten.
@@ -85,13 +107,13 @@ impl Transfer<'_> {
         Err(failure)
     }
 
-    /// If a majority of the replicas has sound checkpoints that could replace this server's own, returns
-    /// an epoch that they all hold. The files for which `is_kept` is true need no proof.
-    pub(super) async fn held_by_majority(
+    /// Proves that a majority of the replicas has sound checkpoints that could replace this server's own.
+    /// The files for which `is_kept` is true need no proof.
+    pub(super) async fn prove_needless(
         &self,
         wanted: Wanted,
         is_kept: impl Fn(&FileEntry) -> bool,
-    ) -> Option<Epoch> {
+    ) -> Option<Needless<'_>> {
         let ports = &self.replicas.ports;
         let are_majority = |peers: &[&Source]| {
             let is_among = |server| peers.iter().any(|peer| peer.server == server);
@@ -104,9 +126,19 @@ impl Transfer<'_> {
         }
         let proofs = join_all(peers.iter().map(|peer| self.is_sound(peer, &is_kept))).await;
         let sound = peers.into_iter().zip(proofs).filter(|&(_, is_sound)| is_sound);
-        let peers = Vec::from_iter(sound.map(|(peer, _)| peer));
-        let is_proved = ports.catalog.is_agreed(&ports.state()).await && are_majority(&peers);
-        peers.iter().map(|peer| peer.manifest.epoch).min().filter(|_| is_proved)
+        let mut peers = Vec::from_iter(sound.map(|(peer, _)| peer));
+        let held = peers.iter().map(|peer| peer.manifest.epoch).min()?;
+        if !are_majority(&peers) || !ports.catalog.is_agreed(&ports.state()).await {
+            return None;
+        }
+        // That took time, in which a peer may have been lost, or have come to the same conclusion on this
+        // server's word. Each withdraws its offer before it asks again, so at most one of two goes on.
+        let proof = Needless::new(self.slot, held);
+        let offers = self.replicas.offers(self.slot, |_| false).await;
+        peers.retain(|peer| {
+            offers.iter().any(|it| it.server == peer.server && it.manifest.epoch >= held)
+        });
+        are_majority(&peers).then_some(proof)
     }
 
     async fn is_sound(&self, peer: &Source, is_kept: &impl Fn(&FileEntry) -> bool) -> bool {

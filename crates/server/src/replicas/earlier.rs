@@ -11,8 +11,8 @@
 //!
 //! A [repair](super::copy) goes back to such a checkpoint too, if the replica's own cannot be mended.
 //!
-//! If the retention time is shorter than a minute, that is used instead. A server that has
-//! [no room for the log](Replicas::must_shed_log) keeps no earlier checkpoints.
+//! If the retention time is shorter than a minute, that is used instead. A server whose disk is short of
+//! space keeps no earlier checkpoints.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::{Path, PathBuf};
@@ -60,13 +60,14 @@ impl Kept {
         Some(Self { partition, epoch, serial, manifest: None })
     }
 
-    /// Whether every log that a restore must be able to use has this epoch.
-    fn is_settled(&self, state: &State) -> bool {
+    /// Whether every log that a restore must be able to use has this epoch. The log of a server that is
+    /// away counts only if there is room to `wait` for it.
+    fn is_settled(&self, state: &State, wait: bool) -> bool {
         // The log of a server that is away stays as it is. It is within reach until writes leave it
         // behind, and time alone does not do that.
         let is_away = |it: &Server| it.standing == Standing::Serving && it.silent_since.is_some();
         let last_write = state.log.record(state.newest()).map(|record| record.at);
-        let last_write = last_write.filter(|_| state.layout.servers.values().any(is_away));
+        let last_write = last_write.filter(|_| wait && state.layout.servers.values().any(is_away));
         let is_old = |at| last_write.unwrap_or(state.now).since(at) >= REACH;
         self.epoch <= state.horizon.max(state.log.base())
             || state.log.record(self.epoch).is_some_and(|record| is_old(record.at))
@@ -144,10 +145,15 @@ impl Earlier {
     }
 
     /// Those that have a later one which is settled, and those of partitions that are not `wanted`.
-    fn needless(&self, state: &State, wanted: impl Fn(PartitionId) -> bool) -> Vec<Kept> {
+    fn needless(
+        &self,
+        state: &State,
+        wait: bool,
+        wanted: impl Fn(PartitionId) -> bool,
+    ) -> Vec<Kept> {
         let mut needless = Vec::new();
         for (&partition, own) in self.kept.lock().iter() {
-            let settled = own.iter().rposition(|kept| kept.is_settled(state)).unwrap_or(0);
+            let settled = own.iter().rposition(|kept| kept.is_settled(state, wait)).unwrap_or(0);
             needless.extend_from_slice(if wanted(partition) { &own[..settled] } else { own });
         }
         needless
@@ -155,14 +161,15 @@ impl Earlier {
 
     /// Whether a replica's checkpoint should be kept. One is added once the last has settled, or lacks a
     /// write that should have been saved by now. So at most two are added in each [`CHECKPOINT_AGE`].
-    fn wants(&self, state: &State, manifest: &Manifest) -> bool {
+    fn wants(&self, state: &State, wait: bool, manifest: &Manifest) -> bool {
         self.of(manifest.partition).last().is_none_or(|last| {
             let mut overdue = state.log.after(last.epoch).take_while(|record| {
                 record.epoch <= manifest.epoch && state.now.since(record.at) >= CHECKPOINT_AGE
             });
             last.epoch <= manifest.epoch
                 && last.manifest.as_deref() != Some(manifest)
-                && (last.is_settled(state) || overdue.any(|it| it.changes(manifest.partition)))
+                && (last.is_settled(state, wait)
+                    || overdue.any(|it| it.changes(manifest.partition)))
         })
     }
 
@@ -204,13 +211,13 @@ impl Replicas {
         let mut has_failed = false;
         loop {
             // After a failure they are all given up, or an old one could keep the log from being cut.
-            let has_room = !std::mem::take(&mut has_failed) && !self.must_shed_log();
-            let state = self.ports.state();
+            let has_room = !std::mem::take(&mut has_failed) && !self.headroom.is_disk_short();
+            let (state, wait) = (self.ports.state(), !self.must_shed_log());
             let held = BTreeSet::from_iter(state.layout.held_by(self.ports.me.server));
-            let needless = self.earlier.needless(&state, |it| has_room && held.contains(&it));
+            let needless = self.earlier.needless(&state, wait, |it| has_room && held.contains(&it));
             let replicas = self.slots().into_iter().filter_map(|slot| slot.replica());
             let mut wanted = Vec::from_iter(replicas.map(|replica| replica.checkpoint()));
-            wanted.retain(|it| has_room && self.earlier.wants(&state, it.manifest()));
+            wanted.retain(|it| has_room && self.earlier.wants(&state, wait, it.manifest()));
             if !needless.is_empty() || !wanted.is_empty() {
                 let earlier = self.earlier.clone();
                 let job = move || {

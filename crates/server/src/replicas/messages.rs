@@ -52,6 +52,7 @@ questions! {
     Release on Writes gives ();
     Capacity on Writes gives u64;
     Reserve on Writes gives ();
+    HoldLog on Repairs gives ();
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -143,6 +144,13 @@ pub(crate) struct Fetched {
 /// Asks for the manifest of a replica's checkpoint. The server keeps its files for a while.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Lend {
+    pub partition: PartitionId,
+}
+
+/// Asks a replica to [keep the log from being cut](super::chase) for a few seconds. Like [`Release`], it
+/// needs no format version.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HoldLog {
     pub partition: PartitionId,
 }
 

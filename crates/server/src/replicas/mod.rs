@@ -11,7 +11,7 @@
 //! [`upkeep`] compacts the files and verifies their checksums, [`space`] frees the disk, [`memory`]
 //! decides how many rows are in memory, and [`headroom`] refuses what would fill the disk or the
 //! memory. A message is charged to it by [`intake`], and a stored part has its room [`reserved`].
-//! [`backlog`] keeps the log of epochs within the memory too.
+//! [`backlog`] keeps the log of epochs within the memory too, but it waits for a copy that must [`chase`] it.
 //! [`answer`] serves other servers' [`messages`], [`holdings`] serves reads, and [`import`]
 //! takes uploads. For a restore, [`earlier`] keeps older checkpoints and [`inventory`] tells what the
 //! disk holds. Only [`line`](mod@line) and [`live`] know of sockets and threads. The rest reach
@@ -19,6 +19,7 @@
 
 mod answer;
 mod backlog;
+mod chase;
 mod copy;
 mod cramped;
 mod earlier;
@@ -215,6 +216,7 @@ impl Replicas {
         tasks.spawn(self.clone().scrub_memory());
         tasks.spawn(self.clone().report());
         tasks.spawn(self.clone().bound_log());
+        tasks.spawn(self.clone().chase_log());
         let mut keepers = BTreeMap::new();
         loop {
             let (state, is_done) = self.rearrange(&mut tasks, &mut keepers).await;

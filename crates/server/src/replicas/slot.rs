@@ -2,6 +2,8 @@
 //! stays while replicas are replaced, and has nothing to do with a node's slot inside a replica.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -10,6 +12,7 @@ use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
+use super::chase::{Chase, LEASE};
 use super::folder::Home;
 use super::report::ReplicaReport;
 use crate::monitoring::METERS;
@@ -52,6 +55,11 @@ pub(super) struct Slot {
     pub copied: Mutex<Option<f64>>,
     /// Set once a replica was given up to make room. Its successor needs no part up to this epoch.
     pub given_up: Mutex<Option<Epoch>>,
+    /// While this is set no checkpoint is offered, since it may be about to be given up.
+    pub is_withdrawn: AtomicBool,
+    pub chase: Mutex<Chase>,
+    /// When a peer last asked this server to hold the log.
+    log_held_at: Mutex<Option<Instant>>,
 }
 
 impl Slot {
@@ -69,6 +77,9 @@ impl Slot {
             trouble,
             copied,
             given_up: Mutex::default(),
+            is_withdrawn: AtomicBool::new(false),
+            chase: Mutex::default(),
+            log_held_at: Mutex::default(),
         }
     }
 
@@ -195,6 +206,9 @@ impl Slot {
     /// Returns the replica's checkpoint, and keeps its files for a while so that a peer can copy them.
     /// It may be a damaged one, since the peer checks each file.
     pub fn lend(&self) -> Option<Arc<Checkpoint>> {
+        if self.is_withdrawn.load(SeqCst) {
+            return None;
+        }
         let open = self.replica().map(|replica| replica.checkpoint());
         let checkpoint = Arc::new(open.or_else(|| self.in_repair.lock().clone())?);
         let mut loans = self.loans.lock();
@@ -205,6 +219,17 @@ impl Slot {
         }
         loans.push((checkpoint.clone(), Instant::now() + LOAN));
         Some(checkpoint)
+    }
+
+    /// Holds the log for a peer, and extends the loans, since the peer may be checking a large file.
+    pub fn hold_log(&self) {
+        *self.log_held_at.lock() = Some(Instant::now());
+        self.loans.lock().iter_mut().for_each(|(_, until)| *until = Instant::now() + LOAN);
+    }
+
+    /// Whether the log must [wait for a peer's copy](super::chase).
+    pub fn holds_log(&self) -> bool {
+        self.log_held_at.lock().is_some_and(|at| at.elapsed() < LEASE)
     }
 
     /// Whether a peer has lately asked for a checkpoint or its files.

@@ -202,7 +202,7 @@ impl Replicas {
                 let Some(durable) = slot.replica().map(|r| r.checkpointed()) else { continue };
                 let partition = slot.partition;
                 let oldest = self.earlier.oldest(partition).map_or(durable, |it| it.min(durable));
-                checkpoints.push((partition, oldest));
+                checkpoints.extend((!slot.holds_log()).then_some((partition, oldest)));
                 if self.moving_since(&state, &slot).is_some_and(|since| since <= durable)
                     && self.is_keeping_up(&slot)
                 {

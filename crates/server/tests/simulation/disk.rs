@@ -7,6 +7,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_graph::Memory;
 use shoal_server::Space;
@@ -29,6 +30,8 @@ pub struct Drive {
     /// Chooses single calls on files that fail.
     rule: Option<Rule>,
     pub is_slow: bool,
+    /// How long each step of a copy takes besides, as if its files were large.
+    pub copy_delay: Duration,
     /// What is left of a disk of 1 GiB, whose reserve is 64 MiB. None is plenty.
     pub free_mib: Option<u64>,
     /// If this is set, a repair finds the disk full once the checkpoints take so many bytes.
@@ -198,6 +201,10 @@ impl Disk for Process {
 
     async fn execute_behind_reads(&self, job: Job) {
         self.world.machines[self.id].drive.lock().jobs_behind_reads += 1;
+        let delay = self.world.machines[self.id].drive.lock().copy_delay;
+        if !delay.is_zero() {
+            sleep(delay).await;
+        }
         self.execute(None, job).await;
     }
 

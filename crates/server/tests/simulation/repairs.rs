@@ -40,7 +40,7 @@ fn is_of_kind(path: &Path, kind: &str) -> bool {
 }
 
 /// Whether it is a file of this kind, or the parity of one.
-fn holds_kind(path: &Path, kind: &str) -> bool {
+pub fn holds_kind(path: &Path, kind: &str) -> bool {
     path.file_name().is_some_and(|name| name.to_string_lossy().split('.').any(|it| it == kind))
 }
 

@@ -11,11 +11,12 @@ use futures::future::join_all;
 use shoal_catalog::Command;
 use shoal_graph::{Memory, Replica};
 use shoal_protocol::ServerId;
-use tokio::time::sleep;
+use shoal_types::Epoch;
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::calls::Call;
 use crate::disk::files_under;
-use crate::repairs::{A, B, C, ONLY, SECOND};
+use crate::repairs::{A, B, C, ONLY, SECOND, holds_kind};
 use crate::world::{World, schema, simulate};
 
 fn scenario(servers: usize, script: impl AsyncFnOnce(&Arc<World>)) {
@@ -61,6 +62,28 @@ impl World {
         self.cramp(C);
     }
 
+    fn set_memory(&self, id: usize, total_bytes: u64, available: u64) {
+        let memory = Memory { total_bytes, available_bytes: Some(available) };
+        self.machines[id].drive.lock().memory = Some(memory);
+    }
+
+    /// Makes so many writes of one edge, a hundred at a time.
+    async fn write_small(&self, count: usize) {
+        // This spares the search of the disks at every commit.
+        self.machines.iter().for_each(|it| it.drive.lock().forgot_unnoticed = true);
+        for _ in 0..count / 100 {
+            let writes = Vec::from_iter((0..100).map(|_| self.compose(&[(1, 2)], &[])));
+            let answers = join_all(writes.iter().map(|write| self.write(A, write))).await;
+            assert!(answers.iter().all(Result::is_ok));
+        }
+    }
+
+    /// How many writes the log holds.
+    fn logged(&self) -> usize {
+        let log = self.state().log;
+        log.after(log.base()).map(|record| record.writes.len()).sum()
+    }
+
     fn manifests(&self, id: usize) -> usize {
         let files = files_under(&self.machines[id].drive.lock().data().join("replicas"));
         files.iter().filter(|path| path.ends_with("manifest")).count()
@@ -71,25 +94,90 @@ impl World {
 fn the_log_that_waits_for_an_absent_server_stays_within_its_share_of_memory() {
     scenario(3, async |world| {
         world.kill(C);
-        for id in [A, B] {
-            let mut drive = world.machines[id].drive.lock();
-            drive.memory = Some(Memory { total_bytes: 64 << 20, available_bytes: Some(1 << 30) });
-            // This spares the search of the disk at every commit.
-            drive.forgot_unnoticed = true;
-        }
-        let logged = || -> usize {
-            let log = world.state().log;
-            log.after(log.base()).map(|record| record.writes.len()).sum()
-        };
-        for _ in 0..200 {
-            let writes = Vec::from_iter((0..100).map(|_| world.compose(&[(1, 2)], &[])));
-            let answers = join_all(writes.iter().map(|write| world.write(A, write))).await;
-            assert!(answers.iter().all(Result::is_ok));
-        }
+        [A, B].into_iter().for_each(|id| world.set_memory(id, 64 << 20, 1 << 30));
+        world.write_small(20_000).await;
         sleep(200 * SECOND).await;
         // The log is cut only as far as it must be.
-        assert!((10_000..17_000).contains(&logged()), "it holds {} writes", logged());
+        assert!((10_000..17_000).contains(&world.logged()), "it holds {} writes", world.logged());
     });
+}
+
+#[test]
+fn the_log_that_waits_for_a_small_server_fits_into_that_servers_memory() {
+    scenario(3, async |world| {
+        world.set_memory(C, 64 << 20, 1 << 30);
+        sleep(40 * SECOND).await;
+        world.kill(C);
+        world.write_small(40_000).await;
+        sleep(200 * SECOND).await;
+        assert!(world.logged() < 34_000, "it holds {} writes", world.logged());
+    });
+}
+
+#[test]
+fn a_log_that_fills_memory_still_reaches_back_as_far_as_a_restore_may() {
+    scenario(3, async |world| {
+        *world.consensus.retention.lock() = Some(600 * SECOND);
+        let began = Instant::now();
+        world.write_small(40_000).await;
+        world.ids().for_each(|id| world.set_memory(id, 64 << 20, 0));
+        sleep_until(began + 55 * SECOND).await;
+        assert_eq!(world.logged(), 40_000);
+        sleep(65 * SECOND).await;
+        assert_eq!(world.logged(), 0);
+        world.ids().for_each(|id| world.machines[id].drive.lock().memory = None);
+    });
+}
+
+#[test]
+fn a_copy_that_takes_longer_than_the_log_lasts_catches_up_under_steady_writes() {
+    scenario(3, async |world| {
+        world.wipe(C);
+        for second in 0.. {
+            assert!(second < 3000, "it never caught up");
+            // Once it has files of its own, checking them takes longer than a peer lends its files unasked.
+            let delay = if world.manifests(C) == 0 { 10 } else { 35 };
+            world.machines[C].drive.lock().copy_delay = delay * SECOND;
+            world.write(A, &world.compose(&[(1, 2)], &[])).await.unwrap();
+            // This is what a server does whose memory has room for few writes.
+            world.decide(Command::CutLog { through: world.state().newest() }).await.unwrap();
+            if world.state().log.base() > Epoch::IMPORT {
+                world.start(C);
+            }
+            sleep(SECOND).await;
+            if world.has_all(C) {
+                break;
+            }
+        }
+        world.settle().await;
+    });
+}
+
+#[test]
+fn two_replicas_do_not_give_their_checkpoints_up_on_each_others_word() {
+    for seed in 0..8 {
+        simulate(seed, 3, schema(1), async |world| {
+            world.import(None).await;
+            world.write(A, &world.compose(&[(1, 2)], &[3])).await.unwrap();
+            world.settle().await;
+            for (id, lost) in [(B, "ids"), (C, "neighbors")] {
+                world.kill(id);
+                let mut files = files_under(&world.machines[id].drive.lock().data());
+                files.retain(|path| holds_kind(path, lost));
+                files.iter().try_for_each(fs::remove_file).unwrap();
+                world.cramp(id);
+                // The copy does not get far.
+                world.fail(id, move |call, path| call == Call::Write && holds_kind(path, lost));
+            }
+            [B, C].into_iter().for_each(|id| world.start(id));
+            sleep(100 * SECOND).await;
+            // B and C still make a whole replica between them.
+            world.wipe(A);
+            world.stop_failing();
+            world.machines.iter().for_each(|it| it.drive.lock().room_for_checkpoints = None);
+            world.heal().await;
+        });
+    }
 }
 
 #[test]
