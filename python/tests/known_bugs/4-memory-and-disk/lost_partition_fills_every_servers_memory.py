@@ -5,7 +5,7 @@ sys.dont_write_bytecode = True
 from concurrent.futures import ThreadPoolExecutor
 import numpy as np, shoal
 from _common import Cluster, verdict
-LIMIT, NODES, WRITES, WRITERS = 300 << 20, 200_000, 300_000, 4
+LIMIT, NODES, WRITES, WRITERS = 300 << 20, 600_000, 300_000, 4
 def can_write(node):
     try: g.write(src=[node], dst=[node], timeout=3); return True
     except (shoal.Unavailable, shoal.WriteInDoubt): return False
