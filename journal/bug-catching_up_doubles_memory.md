@@ -13,4 +13,4 @@ one is opened only if both fit. The peak is now 325 MiB.
 
 **Cost.** A replica that is too far behind, or halted, no longer answers for its old epochs while its successor is being opened.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and played the script, which copied and peaked at 325 MiB. It found no fault, and wrote no variants.

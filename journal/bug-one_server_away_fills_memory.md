@@ -19,7 +19,7 @@ still needed.
 **Cost.** A new catalog command in format version 10, so a cluster has the fix only after `shoal upgrade`. The smallest server decides how long a peer may be
 away without copying. A minute and a half of writes must fit in memory, or some are refused. So may they be while the log waits for a second copy.
 
-**Review.** An independent review broke it in four ways, three of them in the simulation, where each now has a test in room.rs that failed before.
+**Review.** An independent review broke it in four ways in the simulation. Three are fixed, each with a test in room.rs that failed before.
 
 - A copy that took longer than the bounded log lasted was useless once it was open, and so was every later one. The log now waits for the second (`replicas/chase.rs`).
   Test: `a_copy_that_takes_longer_than_the_log_lasts_catches_up_under_steady_writes`.

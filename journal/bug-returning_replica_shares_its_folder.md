@@ -15,4 +15,4 @@ same folder.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change for jobs that outlive their task, and played the script. It found no fault, and wrote no variants.

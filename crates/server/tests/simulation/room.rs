@@ -68,11 +68,11 @@ impl World {
     }
 
     /// Makes so many writes of one edge, a hundred at a time.
-    async fn write_small(&self, count: usize) {
+    async fn write_edges(&self, edge: (i64, i64), count: usize) {
         // This spares the search of the disks at every commit.
         self.machines.iter().for_each(|it| it.drive.lock().forgot_unnoticed = true);
         for _ in 0..count / 100 {
-            let writes = Vec::from_iter((0..100).map(|_| self.compose(&[(1, 2)], &[])));
+            let writes = Vec::from_iter((0..100).map(|_| self.compose(&[edge], &[])));
             let answers = join_all(writes.iter().map(|write| self.write(A, write))).await;
             assert!(answers.iter().all(Result::is_ok));
         }
@@ -95,7 +95,7 @@ fn the_log_that_waits_for_an_absent_server_stays_within_its_share_of_memory() {
     scenario(3, async |world| {
         world.kill(C);
         [A, B].into_iter().for_each(|id| world.set_memory(id, 64 << 20, 1 << 30));
-        world.write_small(20_000).await;
+        world.write_edges((1, 2), 20_000).await;
         sleep(200 * SECOND).await;
         // The log is cut only as far as it must be.
         assert!((10_000..17_000).contains(&world.logged()), "it holds {} writes", world.logged());
@@ -108,9 +108,34 @@ fn the_log_that_waits_for_a_small_server_fits_into_that_servers_memory() {
         world.set_memory(C, 64 << 20, 1 << 30);
         sleep(40 * SECOND).await;
         world.kill(C);
-        world.write_small(40_000).await;
+        world.write_edges((1, 2), 40_000).await;
         sleep(200 * SECOND).await;
         assert!(world.logged() < 34_000, "it holds {} writes", world.logged());
+    });
+}
+
+/// This shows a bug that is still open.
+#[test]
+#[should_panic(expected = "the log has outgrown its share")]
+fn a_partition_without_a_majority_does_not_keep_the_writes_to_others_in_the_log() {
+    simulate(0, 5, schema(5), async |world| {
+        world.import(None).await;
+        world.ids().for_each(|id| world.set_memory(id, 64 << 20, 1 << 30));
+        world.write(A, &world.compose(&[], &Vec::from_iter(0..40))).await.unwrap();
+        world
+            .replicas_of(ONLY)
+            .into_iter()
+            .filter(|&id| id != A)
+            .take(2)
+            .for_each(|id| world.kill(id));
+        let mut node = 0;
+        while world.write(A, &world.compose(&[(node, node)], &[])).await.is_err() {
+            node += 1;
+            assert!(node < 40, "no partition has a majority");
+        }
+        world.write_edges((node, node), 20_000).await;
+        sleep(200 * SECOND).await;
+        assert!(world.logged() < 17_000, "the log has outgrown its share");
     });
 }
 
@@ -119,7 +144,7 @@ fn a_log_that_fills_memory_still_reaches_back_as_far_as_a_restore_may() {
     scenario(3, async |world| {
         *world.consensus.retention.lock() = Some(600 * SECOND);
         let began = Instant::now();
-        world.write_small(40_000).await;
+        world.write_edges((1, 2), 40_000).await;
         world.ids().for_each(|id| world.set_memory(id, 64 << 20, 0));
         sleep_until(began + 55 * SECOND).await;
         assert_eq!(world.logged(), 40_000);
