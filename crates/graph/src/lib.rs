@@ -52,7 +52,7 @@ pub use error::{
 pub use machine::Memory;
 pub use part::{Contingent, Part};
 pub use replica::{Checkpoint, Owed, Replica, Stats};
-pub use rows::RowMemory;
+pub use rows::{Permit, RowMemory};
 pub use segment::SegmentWriter;
 pub use shoal_types::*;
 pub use view::{Draw, Rows, Subgraphs, View};

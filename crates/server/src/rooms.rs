@@ -11,7 +11,7 @@
 //! | HTTP with a read token | 1/16 |
 //! | HTTP with a write token | 1/8 |
 //!
-//! Files of rows keep up to another eighth. The rest are left for other files, other servers and operators.
+//! Files of rows and of parts keep up to another eighth. The rest are left for other files, other servers and operators.
 
 use std::io;
 use std::sync::Arc;

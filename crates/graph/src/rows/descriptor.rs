@@ -12,13 +12,13 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use rustix::process::{Resource, getrlimit};
 
-/// Files of rows may keep one in this many of the descriptors.
+/// Files of rows, and the server's files of parts, may keep one in this many of the descriptors.
 const SHARE: u64 = 8;
 
 static HELD: AtomicU64 = AtomicU64::new(0);
 
-/// The right to keep one descriptor open.
-pub(super) struct Permit(());
+/// The right to keep one file descriptor open, out of a share that the whole process has.
+pub struct Permit(());
 
 impl Permit {
     /// Returns `None` if the share is used up.

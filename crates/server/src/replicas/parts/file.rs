@@ -17,7 +17,9 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
+use parking_lot::Mutex;
 use shoal_catalog::{Time, WriteId};
+use shoal_graph::Permit;
 use shoal_replication::durable::sync_parent;
 use shoal_types::PartitionId;
 use xxhash_rust::xxh3::xxh3_64;
@@ -84,10 +86,22 @@ fn read_at(file: &File, offset: u64, length: u64) -> io::Result<Option<Vec<u8>>>
     }
 }
 
-/// Where a part's bytes are. It keeps them readable even if the file is deleted.
+/// A file's descriptor. While a server is down, each graph gathers over a hundred files. So one that is
+/// [closed](PartFile::close) keeps its descriptor only if it gets a permit, and is otherwise opened for
+/// each read.
+struct Descriptor(Mutex<Option<(Arc<File>, Option<Permit>)>>);
+
+impl Descriptor {
+    fn get(&self, path: &Path) -> io::Result<Arc<File>> {
+        let kept = self.0.lock().as_ref().map(|(file, _)| file.clone());
+        kept.map_or_else(|| File::open(path).map(Arc::new), Ok)
+    }
+}
+
+/// Where a part's bytes are.
 #[derive(Clone)]
 pub(super) struct Place {
-    file: Arc<File>,
+    file: Arc<Descriptor>,
     path: Arc<Path>,
     offset: u64,
     pub length: u32,
@@ -97,7 +111,7 @@ pub(super) struct Place {
 impl Place {
     /// The part, or `None` if it is damaged. An error says nothing about the part.
     pub fn read(&self) -> io::Result<Option<SealedPart>> {
-        let bytes = read_at(&self.file, self.offset, self.length.into())?;
+        let bytes = read_at(&*self.file.get(&self.path)?, self.offset, self.length.into())?;
         let seal = |bytes| SealedPart { bytes: Bytes::from(bytes), checksum: self.checksum };
         Ok(bytes.map(seal).filter(SealedPart::is_intact))
     }
@@ -119,7 +133,7 @@ impl PartialEq for Place {
 
 pub(super) struct PartFile {
     pub path: Arc<Path>,
-    pub file: Arc<File>,
+    file: Arc<Descriptor>,
     /// The file's length, up to the end of the last whole record.
     pub bytes: u64,
     /// The name and the size of each part in the file.
@@ -140,8 +154,16 @@ impl PartFile {
     }
 
     fn new(path: &Path, file: File) -> Self {
-        let (path, file) = (path.into(), Arc::new(file));
+        let (path, file) = (path.into(), Arc::new(Descriptor(Some((file.into(), None)).into())));
         Self { path, file, bytes: Checked::<Header>::BYTES, parts: Vec::new() }
+    }
+
+    /// Notes that nothing more will be appended.
+    pub fn close(self) -> Self {
+        let mut kept = self.file.0.lock();
+        *kept = kept.take().and_then(|(file, _)| Some((file, Some(Permit::new()?))));
+        drop(kept);
+        self
     }
 
     /// Opens a file that an earlier process wrote, and gives `found` each record that is sound.
@@ -151,8 +173,9 @@ impl PartFile {
     /// `Unsupported` if another release wrote the file.
     pub fn open(path: &Path, mut found: impl FnMut(PartName, Place)) -> io::Result<Self> {
         let mut this = Self::new(path, File::open(path)?);
-        let (length, mut failure) = (this.file.metadata()?.len(), None);
-        match Checked::<Header>::read(&this.file, 0) {
+        let file = this.file.get(path)?;
+        let (length, mut failure) = (file.metadata()?.len(), None);
+        match Checked::<Header>::read(&file, 0) {
             Ok(Some(header)) if header.magic != MAGIC || header.version.get() != VERSION => {
                 let path = path.display();
                 let problem = format!(
@@ -179,21 +202,22 @@ impl PartFile {
                 }
             }
         }
-        failure.map_or(Ok(this), Err)
+        failure.map_or(Ok(this.close()), Err)
     }
 
     /// The first whole record that starts within [`SEARCH_BYTES`] of `offset`, and where it starts.
     /// `length` is the file's.
     fn record_near(&self, offset: u64, length: u64) -> io::Result<Option<(u64, Record)>> {
+        let file = self.file.get(&self.path)?;
         let fits = |start, record: &Record| self.place(start, record).end() <= length;
         if offset == self.bytes
-            && let Some(record) = Checked::<Record>::read(&self.file, offset)?
+            && let Some(record) = Checked::<Record>::read(&file, offset)?
             && fits(offset, &record)
         {
             return Ok(Some((offset, record)));
         }
         let bytes = (SEARCH_BYTES + Checked::<Record>::BYTES - 1).min(length - offset);
-        let Some(bytes) = read_at(&self.file, offset, bytes)? else { return Ok(None) };
+        let Some(bytes) = read_at(&file, offset, bytes)? else { return Ok(None) };
         for (start, bytes) in (offset..).zip(bytes.windows(Checked::<Record>::BYTES as usize)) {
             // The part is checked too, since a user's row could be made to look like a record that
             // covers the real ones after it.
@@ -229,7 +253,7 @@ impl PartFile {
             buffer.extend_from_slice(&part.bytes);
             records.push(record.fields);
         }
-        disk.save(&self.path, self.file.clone(), self.bytes, buffer).await?;
+        disk.save(&self.path, self.file.get(&self.path)?, self.bytes, buffer).await?;
         Ok(records.iter().map(|record| self.admit(self.bytes, record)).collect())
     }
 

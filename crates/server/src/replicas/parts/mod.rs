@@ -210,17 +210,16 @@ impl PartStore {
         };
         let mut index = self.index.lock();
         // The part may have been stored again meanwhile, or its file deleted.
-        if index.get(&name) == Some(&place) {
-            index.remove(&name);
-            if let Some(error) = failure {
-                tracing::warn!(?name, %error, "cannot read a stored part yet");
-                self.unread.lock().add(name, place);
-            } else {
-                tracing::warn!(
-                    ?name,
-                    "a stored part is damaged, and will be fetched if it is needed"
-                );
-            }
+        if *index.get(&name)? != place {
+            drop(index);
+            return self.get(name);
+        }
+        index.remove(&name);
+        if let Some(error) = failure {
+            tracing::warn!(?name, %error, "cannot read a stored part yet");
+            self.unread.lock().add(name, place);
+        } else {
+            tracing::warn!(?name, "a stored part is damaged, and will be fetched if it is needed");
         }
         None
     }
@@ -345,7 +344,7 @@ impl Appender {
         {
             return put;
         }
-        self.store.closed.lock().extend(self.open.take().map(|(file, _)| file));
+        self.store.closed.lock().extend(self.open.take().map(|(file, _)| file.close()));
         self.queue.recv().await
     }
 
@@ -374,7 +373,7 @@ impl Appender {
                 if file.parts.is_empty() {
                     disk.run(move || file::delete(&file.path)).await;
                 } else {
-                    self.store.closed.lock().push(file);
+                    self.store.closed.lock().push(file.close());
                 }
                 Err(error)
             }
