@@ -13,4 +13,5 @@ opened: "the memory is nearly full: 72 MiB are free, and 78 MiB must be". 3343da
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review flipped a bit instead of failing a call. That mend has a file to rebuild, so it still asked for memory, and the replica never opened. Now no mend of
+a server's own checkpoint asks for memory. The test is `test_a_replica_that_only_just_fits_in_memory_is_mended_from_its_parity`. Going back or splicing still asks for it if a file must be fetched.

@@ -7,12 +7,21 @@ edge is intact on some server, but the partition stays down. Its files are kept,
 
 **Cause.** No peer has the file, and its [parity](bug-three_damaged_checkpoints_that_differ.md) mends only 31 KiB in each 2 MiB.
 
-**Fix.** The parity was built, and covers the narrower damage. A repair that pools the sound rows and lists of several checkpoints was thought through, and not built. A manifest does not say which versions a
-file of rows held, and compaction mixes epochs in one file, so nothing could prove that the pooled rows are all that there were. A missing version would be served as its predecessor, which is worse than no answer.
-That repair needs a digest of each checkpoint's contents that does not depend on its files. The other way is for all replicas to save and compact in the same steps, which one that was away, or is short of room, cannot do.
+**Fix.** In part. The lists and nodes of a checkpoint, and its rows, are two halves that each have their own checksums, and share only the nodes' slots. As a last resort a server now
+*splices* its own lists with the rows of a peer that has saved exactly the same writes (`Manifest::with_rows_of`, and `splice` in `replicas/copy.rs`). The others then copy it. That mends the case as it was first shown, with
+two logs and one file of rows destroyed. These cases are still open:
 
-**Test.** `python/tests/known_bugs/1-lost-data/three_destroyed_files_that_differ.py`, which is expected to fail. With the argument `control` only two disks are damaged.
+- Every replica has lost part of the same half. A manifest does not say which versions a file of rows held, and compaction mixes epochs in one file, so the sound files of several replicas cannot be proved to hold every version.
+  A missing one would be served as its predecessor, which is worse than no answer. That repair needs a digest of a checkpoint's contents that does not depend on its files, which is a new format.
+- The two sound halves hold different writes, as is likely if the servers stopped under load. The later half would have to be written again without its last epochs.
+- The graph drops idle nodes, so that its replicas' slots differ.
 
-**Cost.** None.
+None of these is impossible, unless some row or edge was in a destroyed file on all three disks.
 
-**Review.** Not yet reviewed.
+**Test.** For splicing, `one_replicas_lists_are_spliced_with_anothers_rows` in `crates/server/tests/simulation/repairs.rs` and in `python/tests/regressions/test_storage.py`, where no replica opens without it.
+`lists_are_not_spliced_with_rows_that_lack_a_write` guards the condition, and every history of `crates/graph/tests/graph/random_histories.rs` now ends with a splice.
+`python/tests/known_bugs/1-lost-data/three_destroyed_files_that_differ.py` now destroys a file of rows on each server, and is expected to fail. With the argument `control` only two disks are damaged.
+
+**Cost.** A repair that fails asks the peers once more. There is one more kind of temporary folder, `splice/`.
+
+**Review.** An independent review found that a sound fix was not impossible, and wrote the splice. Nobody else has tried to break that yet.

@@ -147,6 +147,30 @@ def test_a_replica_that_only_just_fits_in_memory_is_opened_after_a_passing_error
     assert cluster.connect().features([5]).x.shape == (1, 1)
 
 
+def test_a_replica_that_only_just_fits_in_memory_is_mended_from_its_parity(servers):
+    cluster = servers(1)
+    cluster.up().load(600_000, 3_000_000, 1, "--partitions", 1).kill(0)
+    cluster.wrappers[0] += ["prlimit", f"--rss={110 << 20}"]
+    flip_bit(*files(cluster, 0, "ids"))
+    cluster.start(0)
+    assert cluster.connect().features([5]).x.shape == (1, 1)
+
+
+def test_more_files_of_parts_than_descriptors_are_all_read(servers):
+    cluster = servers(1)
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+    ack = write_rows(cluster, 7)
+    cluster.kill(0)
+    # A graph gathers this many files while another server is down.
+    (parts,) = cluster.data(0).glob("graphs/*/parts/*")
+    for number in range(1, 120):
+        shutil.copy(parts, parts.with_name(str(int(parts.name) + number)))
+    cluster.wrappers[0] += ["prlimit", "--nofile=128:128"]
+    assert values(cluster.up(), ack) == {7}
+    assert values(cluster, write_rows(cluster, 8)) == {8}
+    assert "Too many open files" not in cluster.log(0)
+
+
 def test_more_files_of_rows_than_descriptors_stop_no_checkpoint(servers):
     cluster = servers(1, "--retention", "1s")
     cluster.wrappers[0] += ["prlimit", "--nofile=128:128"]
@@ -188,6 +212,28 @@ def test_written_files_that_are_damaged_on_every_server_are_mended_from_their_pa
             with path.open("r+b") as file:
                 file.write(bytes(4096))
     assert values(cluster.up(), ack) == {5}
+
+
+def test_one_replicas_lists_are_spliced_with_anothers_rows(servers):
+    cluster = servers(3, "--retention", "1s")
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+    for away in cluster.all:
+        # A server that was away saves in one step what its peers saved in two.
+        cluster.kill(away)
+        for value in (2 * away, 2 * away + 1):
+            ack = write_rows(cluster, value, NODES + 1000 * value)
+            cluster.connect().write(src=[1], dst=[1000 * value + 2])
+            time.sleep(2)
+        cluster.up(away)
+    before = cluster.connect().sample([1], [100], seed=0)
+    eventually(lambda: not any(cluster.folder.glob("data-*/graphs/*/parts/*")))
+    cluster.kill(*cluster.all)
+    for server, kind in enumerate(["log", "log", "versions"]):
+        for path in cluster.data(server).glob(f"graphs/**/*{kind}.*"):
+            path.write_bytes(b"")
+    cluster.up()
+    assert all(values(cluster, ack, NODES + 1000 * value) == {value} for value in range(6))
+    assert np.array_equal(cluster.connect().sample([1], [100], seed=0).n_id, before.n_id)
 
 
 @pytest.mark.isolated

@@ -1,5 +1,8 @@
 //! Any order of writes, compactions, expiries, restarts and copies leaves every readable epoch exact.
 
+use std::fs;
+use std::path::Path;
+
 use proptest::prelude::*;
 use shoal_graph::*;
 
@@ -136,6 +139,30 @@ impl Run {
         self.pair.replica = replica;
     }
 
+    /// Has a second replica, which is still at the import, save all the writes in one step. Then it goes
+    /// on with the lists of one and the rows of the other.
+    fn splice(&mut self, other: &Path, has_own_lists: bool) {
+        let Pair { replica, model, dir, .. } = &mut self.pair;
+        let other = Replica::open(other).unwrap();
+        for (epoch, parts) in &self.log {
+            other.apply_at(*epoch, model.clock(*epoch), parts).unwrap();
+        }
+        other.retain(self.horizon, &self.pins);
+        other.compact_fully(&mut |_| ()).unwrap();
+        replica.compact(&mut |_| ()).unwrap();
+        let (lists, rows) = if has_own_lists { (&*replica, &other) } else { (&other, &*replica) };
+        let (lists, rows) = (lists.checkpoint(), rows.checkpoint());
+        let Some(spliced) = lists.manifest().with_rows_of(rows.manifest()) else { return };
+        let new = tempfile::tempdir().unwrap();
+        for file in &spliced.files {
+            let from = if lists.manifest().files.contains(file) { &lists } else { &rows };
+            fs::copy(from.path(file), new.path().join(&file.name)).unwrap();
+        }
+        spliced.install(new.path()).unwrap();
+        *dir = new;
+        self.take(Step::Restart);
+    }
+
     fn check(&self) {
         let Pair { replica, model, .. } = &self.pair;
         let applied = replica.applied();
@@ -171,6 +198,7 @@ proptest! {
         steps in prop::collection::vec(step(), 0..100),
     ) {
         let pair = Pair::with_stripes_of(stripe_bytes, schema, &degrees, seed);
+        let import = copy(&pair.replica.checkpoint());
         let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
         let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
         for step in steps {
@@ -183,5 +211,9 @@ proptest! {
         run.check();
         run.pair.replica.scrub_memory(&mut |_| ()).unwrap();
         run.pair.replica.scrub(&mut |_| ()).unwrap();
+        run.splice(import.path(), seed.is_multiple_of(2));
+        run.take(Step::Write { skipped: 0, parts: 1, created: 2, rows: 5, entries: 20 });
+        run.take(Step::CompactFully);
+        run.check();
     }
 }

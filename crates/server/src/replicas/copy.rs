@@ -9,7 +9,8 @@
 //! The server first tries to *mend* its own checkpoint, which fetches only the files that are damaged or
 //! cannot be read, or rebuilds them from their parity. If that fails, it copies a peer's checkpoint, but
 //! only one that holds every write that its own held. Failing that, it goes back to an
-//! [earlier](super::earlier) checkpoint of its own, if it still has the parts of all the writes since. Its
+//! [earlier](super::earlier) checkpoint of its own, if it still has the parts of all the writes since. The
+//! last resort is to *splice* its own lists with the rows of a peer whose own lists are beyond repair. Its
 //! own folders are deleted last, once the new replica is open. Until then it keeps trying every way, and
 //! lends its sound files to the peers.
 //! Only a disk that is too [cramped](super::cramped) for both gives the old folders up earlier.
@@ -32,7 +33,7 @@ use super::follow::Follower;
 use super::generation::Generation;
 use super::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
 use super::memory::WARM_UP;
-use super::offers::Wanted;
+use super::offers::{Wanted, hold_the_same};
 use super::slot::Slot;
 use super::staging::{Staging, distinct};
 use super::tenancy::{Tenancy, Turn};
@@ -235,7 +236,30 @@ impl Copier<'_> {
                 return Ok(());
             }
         }
+        if let Some(own) = own
+            && self.splice(own.manifest(), &donors).await
+        {
+            self.was_mended = true;
+            self.failed.clear();
+            return Ok(());
+        }
         Err(problems.join(", and "))
+    }
+
+    /// Puts this server's lists into service with the rows of a peer that has saved the same writes, and
+    /// returns whether it did.
+    async fn splice(&mut self, own: &Manifest, donors: &[PathBuf]) -> bool {
+        let sources = self.replicas.offers(self.slot, |_| false).await;
+        let state = self.replicas.ports.state();
+        let peers = sources.iter().filter(|peer| hold_the_same(own, &peer.manifest, &state));
+        for spliced in Vec::from_iter(peers.filter_map(|peer| own.with_rows_of(&peer.manifest))) {
+            if let Ok(staged) = self.stage(self.slot.home.splice(), spliced, donors).await
+                && self.complete(staged, &sources, donors).await.is_ok()
+            {
+                return true;
+            }
+        }
+        false
     }
 
     /// Puts an earlier checkpoint into service, unless a write would be lost, and returns whether it did.
@@ -393,7 +417,11 @@ impl Copier<'_> {
         self.replicas.upload_claims.lock().remove(&self.slot.partition);
         // If an old copy is open, it is closed before the new one is opened.
         let freed = self.slot.replica().map_or(0, |old| old.fixed_bytes());
-        let need = Need { disk, memory: manifest.fixed_bytes().saturating_sub(freed) };
+        // Its own checkpoint was here before, so like a start a mend of that asks for no memory.
+        let is_own =
+            self.slot.in_repair.lock().as_ref().is_some_and(|it| it.manifest() == manifest);
+        let memory = if is_own { 0 } else { manifest.fixed_bytes().saturating_sub(freed) };
+        let need = Need { disk, memory };
         let Replicas { ports, headroom, .. } = self.replicas;
         let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
         if moving.is_some_and(|moving| moving.to == ports.me.server) {

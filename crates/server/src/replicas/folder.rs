@@ -9,6 +9,7 @@
 //!                          copy/      a copy of a peer's checkpoint under way
 //!                          mend/      a repair of this server's own checkpoint under way
 //!                          back/      a repair of one of its earlier checkpoints under way
+//!                          splice/    a repair with its own lists and a peer's rows under way
 //! until-GRAPH-PARTITION               a limit E for all the generations, which could not be listed
 //! ```
 //!
@@ -30,8 +31,9 @@ const UPLOAD: &str = "upload";
 const COPY: &str = "copy";
 const MEND: &str = "mend";
 const BACK: &str = "back";
+const SPLICE: &str = "splice";
 /// The names of all the folders in which a replica is gathered. A later process may append to their files.
-pub(crate) const UNFINISHED: [&str; 4] = [UPLOAD, COPY, MEND, BACK];
+pub(crate) const UNFINISHED: [&str; 5] = [UPLOAD, COPY, MEND, BACK, SPLICE];
 
 /// The folder of one partition. All its methods that touch the disk block.
 #[derive(Clone, PartialEq, Eq)]
@@ -70,6 +72,10 @@ impl Home {
 
     pub fn back(&self) -> PathBuf {
         self.0.join(BACK)
+    }
+
+    pub fn splice(&self) -> PathBuf {
+        self.0.join(SPLICE)
     }
 
     pub fn uploaded(&self) -> PathBuf {

@@ -45,6 +45,12 @@ impl Replicas {
     }
 }
 
+/// Whether two checkpoints of a partition are known to hold exactly the same writes.
+pub(super) fn hold_the_same(one: &Manifest, other: &Manifest, state: &State) -> bool {
+    let wanted = Wanted { at_least: Epoch::IMPORT, own: one.epoch.max(other.epoch) };
+    wanted.is_met_by(one, state) && wanted.is_met_by(other, state)
+}
+
 /// What a checkpoint must hold to become this server's replica.
 #[derive(Clone, Copy)]
 pub(super) struct Wanted {

@@ -302,6 +302,13 @@ pub async fn save_scarce_files(world: &Arc<World>) {
 }
 
 impl World {
+    /// Empties a server's files of a kind, and their parity.
+    fn destroy(&self, id: usize, kind: &str) {
+        let all = files_under(&self.machines[id].drive.lock().data());
+        all.iter().filter(|it| holds_kind(it, kind)).for_each(|it| fs::write(it, []).unwrap());
+        self.machines[id].drive.lock().has_flipped_bits = true;
+    }
+
     /// Damages the oldest file of a kind, and all links to it, but not its parity.
     pub fn harm(&self, id: usize, kind: &str, harm: fn(&mut Vec<u8>)) {
         let path = self.files(id, kind).remove(0);
@@ -325,6 +332,36 @@ fn damaged_files_that_no_peer_has_are_mended_from_their_parity() {
             });
         }
     }
+}
+
+#[test]
+fn one_replicas_lists_are_spliced_with_anothers_rows() {
+    for kinds in [["log", "log", "versions"], ["versions", "log", "versions"]] {
+        scenario(3, async |world| {
+            save_scarce_files(world).await;
+            world.ids().for_each(|id| world.destroy(id, kinds[id]));
+            world.restart_all();
+            world.mended().await;
+        });
+    }
+}
+
+#[test]
+fn lists_are_not_spliced_with_rows_that_lack_a_write() {
+    scenario(3, async |world| {
+        save_scarce_files(world).await;
+        world.heal().await;
+        world.write_row().await;
+        world.catch_up().await;
+        world.serving(A, ONLY).unwrap().compact(&mut |_| ()).unwrap();
+        world.fail(A, |call, path| call == Call::Open && holds_kind(path, "versions"));
+        for id in [B, C] {
+            world.fail(id, |call, path| call == Call::Open && holds_kind(path, "log"));
+        }
+        world.restart_all();
+        sleep(100 * SECOND).await;
+        world.stop_failing();
+    });
 }
 
 #[test]
