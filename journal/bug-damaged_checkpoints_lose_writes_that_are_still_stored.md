@@ -18,4 +18,4 @@ guards the condition, `sweep.rs` fails each call on the way, and `python/tests/r
 
 **Cost.** A repair that fails reads up to two minutes of stored parts at each attempt. There is one more kind of temporary folder, `back/`.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the conditions for going back, and found none that can drop a write. It ran no new case for this way of repair, beyond those of [splicing](bug-three_destroyed_files_that_differ.md).

@@ -14,4 +14,5 @@ a flip in the directory was found by the next scrub, and the replica was repaire
 **Cost.** Each change to those tables hashes a few words, and saving the nodes reads them once or twice more. Neither was measured. Reads do not check them, so until the scrub arrives
 a damaged id can be served, and a damaged entry of the directory can send a write to the wrong node. Only memory with error correction prevents that.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read each change to the four tables, and found none that hides damage or lets it into a file. It ran no new case. The write that a damaged entry of the
+directory misdirects, as said above, would be stored for good.

@@ -15,4 +15,7 @@ That adds up to 85 s. The page promises a minute and a half again.
 **Cost.** Under light writes there are five times as many checkpoints. Heavy writes caused them that often already. A replica keeps six to twelve earlier checkpoints instead of two, as hard links, but the oldest is younger than before.
 While a server is down, each graph has up to 120 files of parts open instead of 40. The margin is a few seconds, so a disk that takes longer than that for one checkpoint of each replica is late by as much.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review wrote to every partition of one real server twice a second, on a machine that was overloaded ten times. With 200 partitions the parts stayed for up to 111 s. With 1,500 none had gone
+after 143 s, and neither had they at 3343da7. So the 90 s hold only where one checkpoint of every replica takes a few seconds. With 1,500 partitions, memory and the latency of writes were about as at 3343da7, and the folder took
+179 MB instead of 119. The threefold number of open files of parts was [a bug](bug-checkpoints_use_up_descriptors.md), and is fixed. The test's bound on earlier checkpoints was raised from 8 to 14 after it had failed.
+The review worked that bound out from `Earlier::wants` and agrees: 8 was a wrong guess that no page promises, and the limits of 90 s and of a minute were not touched.

@@ -20,4 +20,7 @@ The older tests of repairs now damage a file's parity too, so that they still ne
 **Cost.** 2% more disk and writing, up to 32 KiB more for each small file, and twice as many files. No manifest or message has changed, and the last release ignores the new files, though it does not delete them
 when it compacts. A folder of that release gets its parity after the first scrub. Parity is not synced, so a loss of power can leave the newest files without it until the next scrub.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review took three real servers from 3343da7 to this release one at a time, had an old one copy from new ones, and took one back and forward again. The parity that the old release left behind was deleted at
+the next start. It then flipped the same bit in every data file on all three, and all were mended. It found no path on which a mended file escapes the manifest's checksum, and the older tests are as strict as they were.
+A mend failed on a server [that was short of memory](bug-passing_error_strands_a_replica_short_of_memory.md), which is fixed. No claim on the disk counts parity: it comes out of the reserve until the next measurement.
+That is 2% for large files, but doubles small ones. An import in 1,500 tiny partitions took 92 MB instead of 56, with its first earlier checkpoints. A loss of power was judged only by reading.
