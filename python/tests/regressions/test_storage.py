@@ -162,7 +162,7 @@ def test_more_files_of_parts_than_descriptors_are_all_read(servers):
     ack = write_rows(cluster, 7)
     cluster.kill(0)
     # A graph gathers this many files while another server is down.
-    (parts,) = cluster.data(0).glob("graphs/*/parts/*")
+    parts = max(cluster.data(0).glob("graphs/*/parts/*"), key=lambda path: int(path.name))
     for number in range(1, 120):
         shutil.copy(parts, parts.with_name(str(int(parts.name) + number)))
     cluster.wrappers[0] += ["prlimit", "--nofile=128:128"]
