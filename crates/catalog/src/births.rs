@@ -54,6 +54,7 @@ pub(crate) struct Register {
     rows: Vec<u64>,
     /// The ids that large writes have announced ahead of their commits, by write and by the number of
     /// the announcement.
+    #[serde(deserialize_with = "crate::decode_map")]
     announced: imbl::OrdMap<(WriteId, u32), Arc<Vec<NodeId>>>,
     /// The ids that recent commits created, oldest first.
     recent: imbl::Vector<Created>,

@@ -115,6 +115,7 @@ pub(crate) struct Ruling {
 pub(crate) struct Arbiter {
     /// The listed nodes that large writes have sent ahead of their commits, by write and by the number
     /// of the command.
+    #[serde(deserialize_with = "crate::decode_map")]
     pieces: imbl::OrdMap<(WriteId, u32), Arc<Vec<Unsettled>>>,
     /// The attempts that were refused here. A late copy of one must be refused too, even if the claim
     /// that it conflicted with has expired.

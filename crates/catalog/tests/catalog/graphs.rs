@@ -244,3 +244,13 @@ fn a_key_lives_for_as_long_as_it_is_prolonged_and_a_snapshot_carries_that() {
     wait(&mut cluster, 66);
     assert_eq!(cluster.command(1, recall), Ok(Outcome::Done));
 }
+
+#[test]
+fn a_snapshot_that_claims_a_huge_length_anywhere_does_not_panic() {
+    let mut parts = Cluster::holding(&["a"]).catalogs.snapshot();
+    let (sound, huge) = (parts[0].clone(), postcard::to_stdvec(&(u64::MAX >> 8)).unwrap());
+    for at in 0..sound.len() {
+        parts[0] = [&sound[..at], &huge, &sound[at + 1..]].concat().into();
+        Catalogs::from_snapshot(&parts);
+    }
+}
