@@ -1,5 +1,5 @@
 # A history that was saved as text does not protect an epoch from disk images
-**Status:** shown impossible, unless one of three documented promises is given up
+**Status:** open. No fix keeps all three of the premises below, and giving up the second has not been tried.
 
 **How it showed.** A job saved a result's `epoch` and `history` as JSON. All disks were put back from images, nobody ran `shoal restore`, and other writes followed.
 `snapshot(epoch, history=history)` then gave another row. `str` and `torch.save` lose the mark too. `history.mark`, `pickle` and a loader's state are [safe](bug-epoch_gets_a_second_content.md).
