@@ -83,7 +83,7 @@ The auditor listed the promises of [promises.md](../docs/promises.md), [faults.m
 ## The fifth audit
 
 It checked 280,799 answers through 328 faults at `96ad28d`. No answer was wrong, and no acknowledged write was lost. It saw one server panic and three other limits missed, which are findings 12 to 15.
-Findings 12 to 14 have been fixed, and finding 15 is open. [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers through 269 faults, and none was wrong.
+Findings 12 to 14 were fixed then, and finding 15 [later](bug-healthy_while_reads_are_stale.md). [A repeat](#the-repeat-after-the-fixes) at `7e5e3a8` checked 270,292 answers through 269 faults, and none was wrong.
 
 It ran every earlier scenario, and added five for what had changed since `2c36274`. The release build of `96ad28d` ran on four separate machines with 8 cores each. Each scenario
 had all its servers on one machine, with their folders on its disk, and up to five scenarios ran at once. [The raw verdicts](../tools/audit/results/96ad28d.json) are kept.
@@ -109,7 +109,7 @@ Rehearsals with seed 60 on earlier builds are not counted. Neither is one run th
 14. **With `--drop-idle`, `shoal status` can count more nodes than there have ever been ids. [Fixed](#after-the-repeat).** It gave 43,067 where the epoch held 20,767. A node that is created anew seems to count again until
     compaction. [time.md](../docs/time.md) says that the count can be far too high, but the audit's bound is the number of ids. Both scenarios with large writes passed that bound in every run. `graph.ids()` was exact.
     The repeat saw it again in both, with 43,231 nodes for 22,314 and 34,896 for 21,141.
-15. **Three reads had a `lag` of over 5 s just after the catalog came back. Open.** The network had been whole for under a second, and `shoal status` had just said healthy. The `lag` was true.
+15. **Three reads had a `lag` of over 5 s just after the catalog came back. [Fixed since](bug-healthy_while_reads_are_stale.md).** The network had been whole for under a second, and `shoal status` had just said healthy. The `lag` was true.
     The repeat did not see it, but no change was aimed at it.
 
 Two more misses remain. In the fault `squeeze`, every server seems to have no memory for some seconds, and 14 writes waited over 3 s or were refused. That is the new
