@@ -71,6 +71,8 @@ pub struct Admission {
     large_draws: Quota,
     heads: Quota,
     connections: Gauge,
+    /// Those of the connections that come from this host. Each may hold a second descriptor, of an array.
+    local_connections: Gauge,
     max_connections: u64,
     /// Asks the connection that has been idle for longest to close.
     crowded: Notify,
@@ -152,6 +154,7 @@ impl Admission {
             large_draws,
             heads,
             connections: Gauge::default(),
+            local_connections: Gauge::default(),
             max_connections: (memory_bytes / MEMORY_PER_CONNECTION).max(MIN_CONNECTIONS),
             crowded: Notify::new(),
         }
@@ -243,12 +246,12 @@ impl Admission {
     }
 
     /// Waits until one more reader may be connected, and closes idle connections to make room.
-    pub async fn connection(&self) -> Counted {
+    pub async fn connection(&self, is_local: bool) -> (Counted, Option<Counted>) {
         while self.is_crowded() {
             self.crowded.notify_one();
             tokio::time::sleep(Duration::from_millis(1)).await;
         }
-        self.connections.enter()
+        (self.connections.enter(), is_local.then(|| self.local_connections.enter()))
     }
 
     /// Returns when an idle connection should close, to give its descriptor to another.
@@ -263,8 +266,9 @@ impl Admission {
 
     /// Whether readers have used up their [share](crate::rooms) of the descriptors, or of the memory.
     pub fn is_crowded(&self) -> bool {
-        u64::from(self.connections.count())
-            >= (max_descriptors() / 16 * 7).min(self.max_connections)
+        let connections = u64::from(self.connections.count());
+        let descriptors = connections + u64::from(self.local_connections.count());
+        descriptors >= max_descriptors() / 16 * 7 || connections >= self.max_connections
     }
 }
 

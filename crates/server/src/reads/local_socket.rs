@@ -22,6 +22,7 @@ use shoal_protocol::reads::LocalSocket;
 use tokio::time::{sleep, timeout};
 
 use super::Reads;
+use super::closer::Closer;
 use super::shared::Shared;
 use crate::rooms::max_descriptors;
 
@@ -96,12 +97,14 @@ async fn accept(reads: &Reads, listener: &tokio::net::UnixListener) -> io::Resul
 
 /// Unmaps, for ever, the arrays that clients have freed or stopped using.
 pub async fn sweep(shared: Arc<Shared>) {
+    // A stranger can keep all threads of the shared closer waiting, and the arrays would pile up behind them.
+    let closer = Closer::default();
     loop {
         sleep(SWEEP_EVERY).await;
         // Freeing gigabytes takes a while, and this thread keeps the time for all calls.
         let gone = shared.destinations.take_unwanted();
         if !gone.is_empty() {
-            shared.closer.close(gone);
+            closer.close(gone);
         }
     }
 }

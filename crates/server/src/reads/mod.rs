@@ -107,7 +107,7 @@ impl Reads {
         let (transport, versions) =
             place.on_probation(greeting::greet(&shared.keys, socket)).await??;
         let counted = tokio::select! {
-            counted = shared.admission.connection() => counted,
+            counted = shared.admission.connection(is_local) => counted,
             () = place.must_close() => return Err(io::Error::other("too many readers are connected")),
         };
         self.pool.spawn(transport.socket().descriptor().clone(), |watch| async move {

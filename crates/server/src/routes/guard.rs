@@ -8,7 +8,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::body::{Body, HttpBody};
 use axum::extract::{Request, State};
-use axum::http::header::{CONTENT_TYPE, HOST};
+use axum::http::header::{ACCEPT_LANGUAGE, CONTENT_TYPE, HOST};
 use axum::http::uri::Authority;
 use axum::http::{HeaderMap, Method, StatusCode, Version};
 use axum::middleware::Next;
@@ -35,8 +35,9 @@ const GRPC_PREFIX_BYTES: usize = 5;
 
 pub(super) struct Guard {
     keys: Keys,
-    /// This server's host name, if nothing but listening on loopback keeps others out.
-    loopback_name: Option<String>,
+    /// This server's host name.
+    name: String,
+    is_on_loopback: bool,
     /// For each costly route, the turns of the holders of each right.
     turns: HashMap<&'static str, [Semaphore; Right::ALL.len()]>,
 }
@@ -81,14 +82,18 @@ impl Guard {
     /// For a server that others know by `address`, and that listens on `bound`.
     pub fn new(keys: Keys, address: &str, bound: SocketAddr) -> Self {
         let host = address.rsplit_once(':').map_or(address, |(host, _)| host);
-        let loopback_name = (!keys.are_needed() && bound.ip().is_loopback()).then(|| host.into());
         let turns = ROUTES.iter().filter_map(|route| match route.size {
             Size::Costly(at_once) => {
                 Some((route.path, Right::ALL.map(|_| Semaphore::new(at_once))))
             }
             Size::Small | Size::Bulk => None,
         });
-        Self { keys, loopback_name, turns: turns.collect() }
+        Self {
+            keys,
+            name: host.into(),
+            is_on_loopback: bound.ip().is_loopback(),
+            turns: turns.collect(),
+        }
     }
 
     /// The route of a request that may be answered, or else the answer that refuses it.
@@ -119,7 +124,7 @@ impl Guard {
                 Err(error) if is_grpc => return Err(Status::from(error).into_http().into()),
                 Err(error) => return Err(refuse(StatusCode::UNAUTHORIZED, &error.to_string())),
             }
-            if !is_grpc && request.headers().contains_key(HOST) && self.may_be_a_web_site(host) {
+            if !is_grpc && self.checks_host(request.headers()) && self.may_be_a_web_site(host) {
                 let why =
                     "a server without keys shows this only under its own address or localhost";
                 return Err(refuse(StatusCode::FORBIDDEN, why));
@@ -131,16 +136,28 @@ impl Guard {
         })
     }
 
-    /// A web site can make its own name lead to loopback, and a browser then lets it read the answers.
+    /// Whether nothing but a request's host keeps web sites out.
+    ///
+    /// Beyond loopback, Prometheus may know a server by any name, so only browsers are checked there. They
+    /// send `Accept-Language` with every request, and a page can change that header but not remove it.
+    fn checks_host(&self, headers: &HeaderMap) -> bool {
+        !self.keys.are_needed()
+            && headers.contains_key(HOST)
+            && (self.is_on_loopback || headers.contains_key(ACCEPT_LANGUAGE))
+    }
+
+    /// A web site can make its own name lead to this server, and a browser then lets it read the answers.
     /// Such a request still names the site as its host.
     fn may_be_a_web_site(&self, host: Option<Authority>) -> bool {
-        let Some(own) = &self.loopback_name else { return false };
         let Some(host) = host.map(|it| it.host().to_ascii_lowercase()) else { return true };
         let is_address = host.trim_matches(['[', ']']).parse::<IpAddr>().is_ok();
         // Nobody can register a name under these. Containers call their host by one under the second.
         let is_reserved = |name: &str| name.ends_with(".localhost") || name.ends_with(".internal");
         let name = host.trim_end_matches('.');
-        name.contains('.') && !is_reserved(name) && !is_address && !name.eq_ignore_ascii_case(own)
+        name.contains('.')
+            && !is_reserved(name)
+            && !is_address
+            && !name.eq_ignore_ascii_case(self.name.trim_end_matches('.'))
     }
 }
 
