@@ -3,13 +3,16 @@
 //! A link opens with a *greeting*, which has the client's token and the format versions that it
 //! supports.
 
+use std::fs::File;
 use std::io::{self, ErrorKind, IoSlice, Read, Write};
 use std::mem::MaybeUninit;
 use std::net::{Shutdown, SocketAddr};
 use std::os::fd::{AsFd, OwnedFd};
+use std::os::unix::fs::MetadataExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use nix::errno::Errno;
 use nix::sys::socket::{getsockopt, sockopt};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
@@ -26,6 +29,32 @@ const LOCAL_SEND_BUFFER_BYTES: usize = 1 << 20;
 const KEPT_BYTES: usize = 4 << 20;
 /// A handshake that has taken this long is not worth keeping: its packets may have been lost.
 const LONGEST_HANDSHAKE: Duration = Duration::from_secs(3);
+
+/// The process that listens on a Unix socket.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Listener {
+    /// Its process id.
+    Visible(i32),
+    /// All processes in other containers have the id 0. Since Linux 6.9, the inode of a *pidfd* tells them
+    /// apart.
+    Hidden { inode: Option<u64> },
+}
+
+impl Listener {
+    fn of(socket: &Socket, id: i32) -> io::Result<Self> {
+        if id != 0 {
+            return Ok(Self::Visible(id));
+        }
+        let inode = match getsockopt(socket, sockopt::PeerPidfd) {
+            Ok(pidfd) => Some(File::from(pidfd).metadata()?.ino()),
+            Err(error @ (Errno::EMFILE | Errno::ENFILE | Errno::ENOMEM)) => {
+                return Err(error.into());
+            }
+            Err(_) => None,
+        };
+        Ok(Self::Hidden { inode })
+    }
+}
 
 pub struct Link {
     socket: Arc<Socket>,
@@ -67,9 +96,9 @@ impl Link {
     /// ended, any process can take its socket's name, so later connections must name that `process`.
     pub fn open_local(
         local_socket: LocalSocket,
-        process: Option<i32>,
+        process: Option<Listener>,
         dialer: &Dialer,
-    ) -> io::Result<(Self, i32)> {
+    ) -> io::Result<(Self, Listener)> {
         if process.is_none() && !local_socket.is_on_this_host()? {
             return Err(ErrorKind::NotFound.into());
         }
@@ -79,10 +108,11 @@ impl Link {
         socket.connect(&SockAddr::unix(format!("\0{}", local_socket.name()))?)?;
         // A process in another container has the number 0, which rustix cannot represent.
         let peer = getsockopt(&socket, sockopt::PeerCredentials)?;
-        if peer.uid() != local_socket.user || process.is_some_and(|it| it != peer.pid()) {
+        let listener = Listener::of(&socket, peer.pid())?;
+        if peer.uid() != local_socket.user || process.is_some_and(|it| it != listener) {
             return Err(ErrorKind::PermissionDenied.into());
         }
-        Ok((Self::over(socket, true, dialer), peer.pid()))
+        Ok((Self::over(socket, true, dialer), listener))
     }
 
     fn over(socket: Socket, local: bool, dialer: &Dialer) -> Self {

@@ -20,7 +20,7 @@ use shoal_protocol::reads::LocalSocket;
 use shoal_protocol::{ClusterMap, Dialer, ServerId};
 use shoal_scheduler::Location;
 
-use super::link::Link;
+use super::link::{Link, Listener};
 use crate::process::lock;
 
 /// The most connections to one server. With three, two batches can be receiving rows from it while
@@ -53,7 +53,7 @@ struct Server {
     idle: Vec<(Link, Instant)>,
     leased: usize,
     /// The Unix socket that the server last named, and the server's process if it opened.
-    local_socket: Option<(LocalSocket, Option<i32>)>,
+    local_socket: Option<(LocalSocket, Option<Listener>)>,
 }
 
 /// The right to one connection to a server. Dropping it closes the connection.
@@ -168,17 +168,24 @@ impl Connections {
     }
 
     fn open(&self, server: ServerId, map: &ClusterMap, dialer: &Dialer) -> io::Result<Link> {
-        let local_socket =
-            lock(&self.state).servers.get(&server).and_then(|entry| entry.local_socket);
-        if let Some((local_socket, Some(process))) = local_socket {
-            if let Ok((link, _)) = Link::open_local(local_socket, Some(process), dialer) {
-                return Ok(link);
-            }
-            // The server may have restarted. If so, its next report will name another socket.
-            lock(&self.state).servers.entry(server).or_default().local_socket = None;
+        if let Some(link) = self.open_local(server, dialer) {
+            return Ok(link);
         }
         let address = map.servers.get(&server);
         self.dial(address.ok_or_else(|| io::Error::other("it has left the cluster"))?, dialer)
+    }
+
+    /// Connects to the server's Unix socket again, if the same process still listens there.
+    fn open_local(&self, server: ServerId, dialer: &Dialer) -> Option<Link> {
+        let (local_socket, process) = lock(&self.state).servers.get(&server)?.local_socket?;
+        let opened = Link::open_local(local_socket, Some(process?), dialer);
+        if opened.as_ref().is_err_and(is_elsewhere) {
+            // The server has given the name up, and will name another socket. The name is remembered,
+            // since an earlier report with it may still arrive.
+            let mut state = lock(&self.state);
+            state.servers.entry(server).or_default().local_socket = Some((local_socket, None));
+        }
+        opened.ok().map(|(link, _)| link)
     }
 
     /// Closes the connections over the network that have been idle since `then`, or longer.
@@ -258,4 +265,27 @@ impl Drop for Lease<'_> {
 fn is_elsewhere(error: &io::Error) -> bool {
     use ErrorKind::{ConnectionRefused, NotFound, PermissionDenied};
     matches!(error.kind(), ConnectionRefused | NotFound | PermissionDenied)
+}
+
+#[cfg(test)]
+mod tests {
+    use std::os::linux::net::SocketAddrExt;
+    use std::os::unix::net::{SocketAddr, UnixListener};
+
+    use super::*;
+
+    #[test]
+    fn a_late_report_does_not_bring_back_a_name_that_its_server_gave_up() -> io::Result<()> {
+        let (connections, dialer, server) =
+            (Connections::default(), Dialer::default(), ServerId(1));
+        let socket = LocalSocket::new(std::process::id(), rustix::process::geteuid().as_raw())?;
+        let listen = || UnixListener::bind_addr(&SocketAddr::from_abstract_name(socket.name())?);
+        let listener = listen()?;
+        assert_eq!(connections.locate(server, Some(socket), &dialer), Location::Local);
+        drop(listener);
+        assert!(connections.open_local(server, &dialer).is_none());
+        let _impostor = listen()?;
+        assert_eq!(connections.locate(server, Some(socket), &dialer), Location::Remote);
+        Ok(())
+    }
 }
