@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review watched an import of string ids with the umask 0 and a `--scratch` folder that did not exist yet. Both folders that it made there had the mode 700. It also read every other place that makes a temporary file or folder, and found none that is open to others.

@@ -12,4 +12,4 @@
 
 **Cost.** One more system call for each read of a Unix socket. A local user can push that host's trainers to TCP.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that reads go on, but that arrays which trainers had freed waited for the same threads as the stranger's sockets. So a stranger could make them stay mapped, each with its memory and a descriptor, for as long as it liked. They now have threads of their own (python/tests/regressions/test_security.py::test_sockets_that_never_close_keep_no_arrays_mapped).

@@ -12,4 +12,4 @@
 
 **Cost.** A server keeps HTTP connections for read tokens up to 1/16 of its descriptors, and for write tokens up to 1/8. Its memory limits each to between 256 and 4,096. Others reconnect.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found another way on the server's own host. A connection to the Unix socket keeps an array that no call has taken, which was counted nowhere, so readers could hold seven eighths of the descriptors. Such a connection now counts as two, and a server keeps half as many of them (python/tests/regressions/test_security.py::test_arrays_that_no_call_takes_count_as_descriptors_of_readers).

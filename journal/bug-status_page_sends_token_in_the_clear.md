@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review asked for the page without TLS under twelve spellings of its paths, and over HTTP/2. Each request was redirected or refused.

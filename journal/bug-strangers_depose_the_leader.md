@@ -12,4 +12,4 @@
 
 **Cost.** `/ready` may be 50 ms old. A prober without a token must reconnect after 16 requests. All handshakes share one thread.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review flooded three servers, with and without TLS, with pipelined HTTP/1 requests, pings, settings, resets, endless headers and wrong tokens. A writer and two trainers had no failed call, and no connection got more than 16 answers to `/ready`. Eight kinds of connection that send a byte at a time were all closed within about ten seconds.

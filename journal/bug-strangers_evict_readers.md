@@ -12,4 +12,4 @@
 
 **Cost.** Connections for batches get 7/16 of the descriptors instead of half, and at most one for each 512 KiB of memory, or 1,024 if that is more.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review held 300 connections to each of three servers with 512 descriptors, stopped at six points of a greeting or a handshake, during a flood of requests. No reader's connection was closed, and trainers over TCP and over shared memory had no failed call.

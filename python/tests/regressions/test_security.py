@@ -1,5 +1,6 @@
 """A stranger, or the holder of a small right, gets no more than docs/security.md says."""
 
+import fcntl
 import os
 import re
 import resource
@@ -7,6 +8,7 @@ import shutil
 import socket
 import struct
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
@@ -36,6 +38,7 @@ from attacks import (
 from cluster import PATIENCE, ROOT, eventually, run
 
 MEMORY_MIB = 1024
+LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 @pytest.fixture
@@ -100,6 +103,21 @@ def test_a_web_page_can_neither_change_nor_read_a_cluster_without_keys(servers):
     for path in ["/status.json", "/metrics"]:
         with tcp(cluster.address) as link:
             assert {host: ask(link, path, host=host)[0] for host in hosts} == hosts
+
+
+@pytest.mark.isolated
+def test_a_web_page_cannot_read_an_insecure_server_but_prometheus_can(servers):
+    run("ip", "addr", "add", "10.9.9.1/32", "dev", "lo")
+    cluster = servers(1, "--insecure")
+    cluster.address = cluster.founders = cluster.addresses[0] = "10.9.9.1:7400"
+    cluster.up()
+    browser = [("accept-language", "en")]
+    for path in ["/status.json", "/metrics"]:
+        with tcp(cluster.address) as link:
+            assert ask(link, path, browser, host="example.org:7400")[0] == 403
+            assert ask(link, path, browser, host=cluster.address)[0] == 200
+            assert ask(link, path, browser, host="graph1:7400")[0] == 200
+            assert ask(link, path, host="graph1.example.org:7400")[0] == 200
 
 
 def test_a_stranger_gets_few_answers_and_none_from_the_threads_of_raft(locked):
@@ -202,6 +220,46 @@ def test_sockets_that_never_close_hold_up_no_reads(locked, keys, right, among):
     eventually(reader.local_socket)
 
 
+def connect_locally(name, keys, cleanup):
+    link, token = cleanup.enter_context(socket.socket(socket.AF_UNIX)), keys.tokens["read"]
+    link.settimeout(PATIENCE)
+    link.connect(name)
+    link.sendall(b"SHOALRD" + bytes([0, 255, len(token)]) + token.encode())
+    return link
+
+
+def send_array(link, head):
+    """Sends a request with shared memory, and waits for the first frame of the answer."""
+    with os.fdopen(os.memfd_create("sent-array", os.MFD_ALLOW_SEALING), "wb") as array:
+        array.truncate(1 << 21)
+        fcntl.fcntl(array, fcntl.F_ADD_SEALS, fcntl.F_SEAL_SHRINK)
+        socket.send_fds(link, [struct.pack("<II", len(head), 0) + head], [array.fileno()])
+    link.recv(sum(struct.unpack("<II", link.recv(8))))
+
+
+def test_sockets_that_never_close_keep_no_arrays_mapped(locked, keys, held):
+    cluster = locked()
+    reader, maps = Reader(cluster.address, keys), Path(f"/proc/{cluster.processes[0].pid}/maps")
+    name, link = reader.local_socket(), connect_locally(reader.local_socket(), keys, held)
+    send_array(link, reader.read())
+    eventually(lambda: "sent-array" not in maps.read_text())
+    freeze(cluster, 0)
+    for _ in range(100):
+        pass_lingering_socket(name, held).close()
+    cluster.resume(0)
+    eventually(lambda: reader.local_socket() is None)
+    send_array(link, reader.read())
+    eventually(lambda: "sent-array" not in maps.read_text())
+
+
+def test_arrays_that_no_call_takes_count_as_descriptors_of_readers(locked, keys, held):
+    cluster = locked(files=800)
+    name, before = Reader(cluster.address, keys).local_socket(), descriptors(cluster)
+    for _ in range(340):
+        send_array(connect_locally(name, keys, held), b"\0\7default\0")
+    eventually(lambda: descriptors(cluster) - before <= 800 / 2)
+
+
 def squat(name):
     squatter = socket.socket(socket.AF_UNIX)
     squatter.bind(name)
@@ -249,6 +307,30 @@ def test_no_token_goes_to_a_socket_with_the_name_of_a_dead_server(locked, keys):
         cluster.up()
         with suppress(shoal.Unavailable):
             graph.sample([1, 2], [5])
+        assert overheard(squatter) == b""
+
+
+@pytest.mark.isolated
+@pytest.mark.skipif(LINUX < (6, 9), reason="cannot tell processes in other containers apart")
+def test_no_token_goes_from_a_container_to_the_name_of_a_dead_server(locked, keys, held):
+    cluster = locked()
+    program = f"""import shoal
+graph = shoal.connect("{cluster.address}", timeout={PATIENCE}, cache_bytes=0)
+for _ in range(2):
+    graph.sample([1, 2], [5])
+    print(flush=True)
+    input()"""
+    container = ["unshare", "--pid", "--fork", "--kill-child", sys.executable, "-c", program]
+    inside = held.enter_context(subprocess.Popen(container, stdin=-1, stdout=-1, bufsize=0))
+    held.callback(inside.kill)
+    assert inside.stdout.readline()
+    name = Reader(cluster.address, keys).local_socket()
+    assert run("cat", "/proc/net/unix").count(name[1:]) > 1
+    cluster.kill(0)
+    with squat(name) as squatter:
+        cluster.up()
+        inside.stdin.write(b"\n")
+        inside.stdout.readline()
         assert overheard(squatter) == b""
 
 
