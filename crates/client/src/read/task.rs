@@ -114,8 +114,9 @@ impl<'a> Task<'a> {
             let longest = left.max().unwrap_or(0);
             most = match &outcome {
                 Ok(()) if longest > 0 && most < usize::MAX => 2 * most,
-                Err(Stop::Failed(error)) if *error == Error::no_room() && most.min(longest) > 1 => {
-                    most.min(longest).div_ceil(4)
+                // A replica that was asked as well may have sent the rest since the others refused.
+                Err(Stop::Failed(error)) if *error == Error::no_room() && most > 1 => {
+                    most.min(longest).div_ceil(4).max(1)
                 }
                 _ => return outcome,
             };
@@ -164,4 +165,24 @@ fn slice<T: Copy>(columns: &[Vec<T>], starts: &[usize], most: usize) -> Vec<Vec<
     let part =
         |(column, &start): (&Vec<T>, _)| column.iter().skip(start).take(most).copied().collect();
     columns.iter().zip(starts).map(part).collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lack_of_room_fails_nothing_that_another_replica_has_answered_meanwhile() {
+        let pieces = [vec![Handle::imported(0); 4]];
+        let mut is_first = true;
+        let run = |_: &Task, sink: &mut Sink| {
+            if !std::mem::take(&mut is_first) {
+                return Ok(());
+            }
+            let partition = PartitionId(0);
+            sink(Chunk { partition, nodes: 0..4, work: Work::Ids, body: &[] }).unwrap();
+            Err(Error::no_room().into())
+        };
+        assert!(Task::new(Work::Ids, &pieces).in_slices(&mut |_| Ok(()), run).is_ok());
+    }
 }
