@@ -15,4 +15,5 @@ In the script the free space now stays above 110 of its 130 MiB, where it fell t
 
 **Cost.** A small replica has more files of rows, and a thorough compaction has more fsyncs. No format changes. A larger file that an earlier release wrote needs room for its own live rows once, and is split then.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review killed a server 51 times while it saved and rewrote files of 16 MiB, at random or paused at the first to fourth opening, write or sync of a file of rows, or at a sync or the renaming of the manifest.
+Every row of the newest epoch and of a pinned one was right after each start. The kills kept the kernel's cache, so they were not losses of power. Nothing was found.

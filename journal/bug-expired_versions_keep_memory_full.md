@@ -18,4 +18,5 @@ The pytest's first form timed out once on an overloaded machine, and seven more 
 
 **Cost.** Each step of packing scans one word for each node, and copies the histories that it moves. No format changes.
 
-**Review.** Not yet reviewed. The two tests replace the script, and need a review as well.
+**Review.** An independent review ran both forms of the pytest and recorded the server's memory. In the first form it fell from 900 MiB to 140 within half a minute, stayed there until the rows were packed at about 60 s, and ended at 6.
+The test allowed 150 MiB and 60 s, so the timeout came from its margin and hid no fault. In the present form the memory falls to 20 MiB, against a bound of 100, and the release before the fix stays at 226. The two tests are stricter than the script, which only asked whether one small write fits.

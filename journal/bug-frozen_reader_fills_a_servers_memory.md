@@ -13,4 +13,5 @@ very slowly. A transfer whose time is up ends once it has not moved for 10 s, wh
 
 **Cost.** An epoch can now expire in the middle of a piece, as it already could between two pieces. A read of the newest epoch then starts again.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read batches of 100,000 rows from three servers of 300 MiB, over TCP and in shared memory, while a writer replaced every row and servers were paused and squeezed. Each such call takes many views.
+None of about a thousand batches, over 90 epochs, mixed two written epochs, and no server died.

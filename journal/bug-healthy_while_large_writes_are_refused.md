@@ -1,16 +1,18 @@
-# The status is healthy while large writes are refused for lack of memory
+# The status was healthy while large writes were refused for lack of memory
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** In an independent audit, servers of 500 MiB refused large writes while the status said that all reads and writes work. In an idle cluster, one write of 8 MB was refused 13 times in 20 s, with
 "the memory is nearly full" and "see `shoal status`". The status was `healthy` after 12 of those refusals. A feed that repeats such a write is stuck, and nothing alerts its operator. Nothing is lost.
 
-**Cause.** Not traced in the code. A write is refused if the reserve and its own need do not fit, and the status seems to look at the reserve alone.
+**Cause.** A write is refused if the reserve and its own need do not fit, and the status looked only at the reserve and a quarter more. So did the thorough compaction that frees what has expired, which therefore did not run for such a writer.
 
-**Fix.** None has been tried.
+**Fix.** A server remembers for ten seconds that it has refused a write because its graphs have the memory (`Headroom::note_refusal`), and that counts as a shortage. A write that could never fit does not count.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/healthy_while_large_writes_are_refused.py`, which is expected to fail.
+**Test.** `python/tests/regressions/test_reclaiming.py::test_the_status_shows_that_a_large_write_finds_no_memory`, in which the status had no problem to report. It replaces the script, which often failed to fill the memory at all.
+`headroom/promise.rs` has a unit test of the ten seconds.
 
-**Cost.** None.
+**Cost.** Behavior: after one such refusal the status is not `healthy`, and `shoal_memory_full` is 1, for ten seconds, even if smaller writes commit. A large write that a disk has no room for still shows only if the disk is near its reserve,
+since a full disk also makes a server unready.
 
 **Review.** Not yet reviewed.

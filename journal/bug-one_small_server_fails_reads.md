@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review compared one large server with three of 200 MiB, which had to answer in slices. Batches of a million edges with times, attributes and ids had the same bytes: uniform, latest, within a window, and disjoint.
+By reading it found a race: if a hedged call brought the rest of a piece just after a majority had refused, the read failed for lack of memory although it had its answer. It now goes on (the unit test in `client/src/read/task.rs`).

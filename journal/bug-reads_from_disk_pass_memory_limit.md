@@ -17,4 +17,5 @@ In the script the server now goes from 241 to 270 MiB.
 **Cost.** A call for many rows reserves about 1.2 MiB and not 0.25, so a small server runs fewer at once: 20 with 400 MiB, and 800 with 16 GiB. A large sample's room grows twofold at each try and not eightfold, so that it fits on a
 nearly full server, and more tries are thrown away.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read batches of 100,000 rows from three servers of 300 MiB, over TCP and in shared memory, while a writer replaced every row and servers were paused and squeezed. No row was wrong, and no server died.
+It read the joining of disk reads and found no fault. It did not repeat the script. [A large batch can still starve](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) beside other readers of a slow disk.

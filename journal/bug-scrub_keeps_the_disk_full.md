@@ -12,4 +12,4 @@
 
 **Cost.** A file that is written during one pass of the scrub waits for the next, as before. Otherwise none.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change, and found no fault. It did not run a scrub of its own.

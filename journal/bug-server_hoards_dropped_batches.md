@@ -13,4 +13,5 @@ that a client does not hold anyway. A limit in bytes was rejected, because the l
 
 **Cost.** A mapped array keeps a descriptor open, and at most a thirty-second of the descriptors go to that. A client of an earlier release takes no lock, so its arrays are mapped again several times a second, which is slower.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change, and ran nothing new. A lock that ends too early only makes the server map the array again: a call keeps its own mapping, so no row is lost or misplaced.
+A client that holds the lock on an array that it no longer uses keeps it mapped for ten seconds at most.

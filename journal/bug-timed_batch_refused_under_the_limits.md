@@ -12,4 +12,4 @@
 
 **Cost.** The new refusal goes only to clients of format version 10. The sampled neighbors of a single node must still fit in a quarter of some replica's memory, and in 4 GiB. The error says so if they do not.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review compared one large server with three of 200 MiB, which had to answer in slices. Batches of a million edges with times, attributes and ids had the same bytes: uniform, latest, within a window, and disjoint.

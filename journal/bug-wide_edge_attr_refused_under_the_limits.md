@@ -12,4 +12,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review compared one large server with three of 200 MiB, which had to answer in slices. Batches of a million edges with times, attributes and ids had the same bytes: uniform, latest, within a window, and disjoint. The edges had 12 attributes. It did not repeat the script.

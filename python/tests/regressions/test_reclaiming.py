@@ -32,13 +32,13 @@ def test_the_memory_of_expired_versions_goes_back_to_the_kernel(servers):
     eventually(lambda: held_mib(cluster) < before + 100)
 
 
-def windowed(cluster, name=np.asarray):
+def windowed(cluster, name=np.asarray, **more):
     """A graph of a million edges at the time 10, with a window of 1000."""
     count, names = 1_000_000, name(np.arange(1000))
     src, dst = names[np.random.default_rng(0).integers(1000, size=(2, count))]
     edges = {"src": src, "dst": dst, "t": np.full(count, 10), "a": np.zeros((count, 8), np.float32)}
     rules = {"time": "t", "edge_attr": "a", "window": 1000, "scratch": cluster.folder}
-    shoal.import_graph(cluster.up().address, edges=edges, **rules)
+    shoal.import_graph(cluster.up().address, edges=edges, **rules, **more)
     return cluster.connect()
 
 
@@ -99,3 +99,29 @@ def test_a_full_window_follows_the_feed_but_no_wild_time(servers):
     assert before.degree(np.arange(1000)).sum() > 1_000_000
     graph.unpin("before")
     eventually(lambda: outcome(next(feed)) == "committed")
+
+
+def test_the_clock_follows_no_write_that_breaks_max_jump(servers):
+    cluster = servers(1)
+    graph = windowed(cluster, max_jump=2000)
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (140 * MIB, 140 * MIB))
+    eventually(lambda: "nearly full" in send(graph, 10, [1], 10))
+
+    # With room, this write would be refused for good, and expire nothing.
+    until = time.monotonic() + 16
+    while time.monotonic() < until:
+        assert send(graph, [1500, 3000], [1, 1], 10) != "committed"
+    assert graph.clock == 10
+    eventually(lambda: send(graph, [1500, 2000], [1, 1], 10) and graph.clock == 1500)
+
+
+def test_the_status_shows_that_a_large_write_finds_no_memory(servers):
+    cluster = servers(1)
+    graph = windowed(cluster)
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (400 * MIB, 400 * MIB))
+    eventually(cluster.is_healthy)
+    ends = np.ones(400_000, np.int64)
+    for _ in range(2):
+        eventually(lambda: "nearly full" in send(graph, 10, ends, 10))
+        assert "refuses writes (the memory" in " ".join(cluster.status()["problems"])
+    eventually(lambda: send(graph, 10, [1], 10) == "committed")

@@ -128,6 +128,7 @@ impl Gateway {
     /// The error for a write that this server lacks the memory to take. It is final only if no other
     /// server could take it either.
     pub(crate) async fn explain(&self, shortage: Shortage) -> Error {
+        self.replicas.budget().headroom.note_refusal(&shortage);
         let problem = format!("nothing was written: server {}: {shortage}", self.ports().me.server);
         let (Shortage::Never { needed, .. }, state) = (shortage, self.ports().state()) else {
             return Error::unavailable(problem);

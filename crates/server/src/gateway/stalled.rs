@@ -6,12 +6,13 @@
 //! be too large for a full server to read, or find no room for its string ids before it is even sent. Its
 //! writer then gives the times in a call of their own.
 //!
-//! Edges that have left the window never come back, so it is careful in three ways. A write that is
-//! refused once and given up moves nothing. The clock goes only to the *earliest* time in the writes that
+//! Edges that have left the window never come back, so it is careful in three ways. A single
+//! refusal moves nothing. The clock goes only to the *earliest* time in the writes that
 //! were refused, so one with a wrong time does not count beside others, and none of them becomes late.
-//! And it never goes further at once than `--max-jump`, or than two windows if the graph has no such limit.
+//! And it never goes further at once than two windows, unless the graph has a `--max-jump`. Then it follows
+//! only a write that keeps to that limit, since any other could not have been committed.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use shoal_catalog::{Ack, Command, Outcome, WriteTimes};
@@ -40,13 +41,14 @@ pub(super) struct Stall {
 struct Refusals {
     first: Instant,
     last: Instant,
-    earliest: Time,
+    /// The first and the last time in the write that begins earliest.
+    earliest: (Time, Time),
 }
 
 impl Stall {
-    /// Notes a refusal. If they have lasted, it returns their earliest time and begins anew.
-    fn refuse(&mut self, times: RangeInclusive<Time>, now: Instant) -> Option<Time> {
-        let (earliest, latest) = times.into_inner();
+    /// Notes a refusal. If they have lasted, it returns the earliest write's times and begins anew.
+    fn refuse(&mut self, times: RangeInclusive<Time>, now: Instant) -> Option<(Time, Time)> {
+        let earliest @ (_, latest) = times.into_inner();
         // Such a write would not have moved the clock, and does not hold it back either.
         if Some(latest) <= self.clock {
             return None;
@@ -84,14 +86,18 @@ impl Gateway {
     pub(crate) fn note_refusal(&self, times: RangeInclusive<Time>) {
         if let Some(rules) = self.ports().state().schema().and_then(|schema| schema.timed)
             && let Some(window) = rules.window
-            && let Some(to) = self.stall.lock().refuse(times, Instant::now())
+            && let Some((first, last)) = self.stall.lock().refuse(times, Instant::now())
         {
-            self.follow(to, rules.max_jump.unwrap_or(window.saturating_mul(MOST_WINDOWS)));
+            let least = match rules.max_jump {
+                Some(max_jump) => last.saturating_sub(max_jump),
+                None => first.saturating_sub(window.saturating_mul(MOST_WINDOWS)),
+            };
+            self.follow(least..first);
         }
     }
 
-    /// Moves the clock in the background, unless that would be a longer jump than `most`.
-    fn follow(&self, to: Time, most: i64) {
+    /// Moves the clock in the background to the end of `span`, if it is within that.
+    fn follow(&self, span: Range<Time>) {
         let (replicas, stall) = (self.replicas.clone(), self.stall.clone());
         tokio::spawn(async move {
             let deadline = Instant::now() + CATALOG_TIMEOUT;
@@ -102,7 +108,8 @@ impl Gateway {
             };
             // The clock never moves back, so this only reads it, and the jump can only get shorter.
             let mut clock = move_to(Time::MIN).await?;
-            if clock < to && to.saturating_sub(clock) <= most {
+            if clock > Time::MIN && span.contains(&clock) {
+                let to = span.end;
                 tracing::warn!(
                     from = clock,
                     to,
@@ -130,7 +137,7 @@ mod tests {
         assert_eq!(refuse(500, 900, 900), None, "the first was given up long ago");
         assert_eq!(refuse(501, 20, 30), None);
         assert_eq!(refuse(506, 5, 10), None, "it has no time after the clock");
-        assert_eq!(refuse(507, 900, 900), Some(20));
+        assert_eq!(refuse(507, 900, 900), Some((20, 30)));
         assert_eq!(refuse(508, 900, 900), None);
     }
 }

@@ -172,7 +172,8 @@ impl Intake {
             }
             false => Ok(None),
         };
-        if admission.is_err() {
+        if let Err(shortage) = &admission {
+            self.budget.headroom.note_refusal(shortage);
             head = number_alone(&reader.skip_all_but(NUMBER_BYTES).await?);
         }
         *admissions.0.lock() = Some(admission);

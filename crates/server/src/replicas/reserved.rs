@@ -77,9 +77,7 @@ impl Replicas {
         }
         let bytes: u64 = parts.iter().map(|(_, part)| part.bytes().len() as u64).sum();
         let need = Need { disk: need.disk + bytes, memory: need.memory + passing };
-        let promise =
-            self.budget.promise_for(Purpose::Stored, &self.ports.disk, need, Instant::now());
-        let promise = Arc::new(promise.await?);
+        let promise = Arc::new(self.room_to_store(need).await?);
         for (write, partitions) in by_write {
             // A replica that is being opened or copied will not apply the part soon.
             let served = partitions.into_iter().filter(|&it| self.serving(it).is_some());
@@ -108,14 +106,17 @@ impl Replicas {
         if bytes <= kept {
             return Ok(());
         }
-        let need = Need { disk: 0, memory: bytes - kept };
-        let promise =
-            self.budget.promise_for(Purpose::Stored, &self.ports.disk, need, Instant::now());
-        let promise = promise.await?;
+        let promise = self.room_to_store(Need { disk: 0, memory: bytes - kept }).await?;
         let mut writes = self.reserved.0.lock();
         let parts = writes.entry(write).or_default();
         parts.settling = Some(promise).filter(|_| !parts.is_released);
         Ok(())
+    }
+
+    async fn room_to_store(&self, need: Need) -> Result<Promise, Shortage> {
+        let promise =
+            self.budget.promise_for(Purpose::Stored, &self.ports.disk, need, Instant::now());
+        promise.await.inspect_err(|shortage| self.headroom.note_refusal(shortage))
     }
 
     async fn costs(&self, parts: Vec<(PartName, SealedPart)>) -> Vec<Cost> {

@@ -35,6 +35,8 @@ pub(crate) use self::promise::{BUSY, Promise, Purpose, Shortage};
 pub(super) const AFTER_MISFIT: Duration = Duration::from_secs(300);
 /// The same after an error of the disk, which may well have passed.
 pub(super) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
+/// A write that found too little memory counts as a shortage for this long.
+const AFTER_REFUSAL: Duration = Duration::from_secs(10);
 /// What a write of ordinary size may need.
 const ORDINARY_BYTES: u64 = 64 << 20;
 
@@ -117,6 +119,8 @@ struct Estimate {
     ledger: Ledger,
     /// When a replica that was being moved here last did not fit.
     misfit: Option<Instant>,
+    /// The last refusal of a write for lack of memory, and when it was.
+    refusal: Option<(String, Instant)>,
 }
 
 /// How much of the reserves an arriving replica must leave free.
@@ -131,8 +135,8 @@ pub(super) enum Margin {
 impl Default for Headroom {
     fn default() -> Self {
         let ample = Gauge { free: 1 << 60, reserve: 0, most: u64::MAX };
-        let (claims, ledger) = Default::default();
-        Self(Mutex::new(Estimate { disk: ample, memory: ample, claims, ledger, misfit: None }))
+        let (claims, ledger, misfit, refusal) = Default::default();
+        Self(Mutex::new(Estimate { disk: ample, memory: ample, claims, ledger, misfit, refusal }))
     }
 }
 
@@ -148,9 +152,21 @@ impl Headroom {
 
     /// Why writes are refused, or the next large one would be.
     pub fn shortage(&self) -> Option<String> {
-        let Estimate { disk, memory, .. } = *self.0.lock();
-        let check = |name, gauge: Gauge| gauge.require(name, gauge.reserve / 4 + gauge.reserve);
-        check(DISK, disk).and_then(|()| check(MEMORY, memory)).err()
+        let Estimate { disk, memory, refusal, .. } = &*self.0.lock();
+        let check = |name, gauge: &Gauge| gauge.require(name, gauge.reserve / 4 + gauge.reserve);
+        let recent = refusal.as_ref().filter(|(_, when)| when.elapsed() < AFTER_REFUSAL);
+        let measured = check(DISK, disk).and_then(|()| check(MEMORY, memory)).err();
+        measured.or_else(|| recent.map(|(why, _)| why.clone()))
+    }
+
+    /// Notes why a write was refused. A large one may need far more memory than the reserve, so the
+    /// measurements alone do not show that its writer is stuck.
+    pub fn note_refusal(&self, shortage: &Shortage) {
+        if let Shortage::Full(why) = shortage
+            && why.starts_with(MEMORY)
+        {
+            self.0.lock().refusal = Some((why.clone(), Instant::now()));
+        }
     }
 
     /// Whether disk is so short that the server should delete the parts that it keeps only for a peer

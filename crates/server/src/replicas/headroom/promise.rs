@@ -354,6 +354,18 @@ mod tests {
         assert!(matches!(ask(&headroom, 900, Purpose::Stored), Err(Shortage::Never { .. })));
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn a_refused_write_counts_as_a_shortage_for_a_while() {
+        let headroom = Arc::default();
+        measure(&headroom, 500, 500);
+        headroom.note_refusal(&ask(&headroom, 900, Purpose::Stored).err().unwrap());
+        assert_eq!(headroom.shortage(), None, "that write was only too large");
+        headroom.note_refusal(&ask(&headroom, 700, Purpose::Stored).err().unwrap());
+        assert!(headroom.shortage().is_some_and(|why| why.starts_with(MEMORY)));
+        tokio::time::advance(super::super::AFTER_REFUSAL).await;
+        assert_eq!(headroom.shortage(), None);
+    }
+
     #[test]
     fn a_full_server_stores_nothing_and_serves_a_few_small_requests() {
         let headroom = Arc::default();
