@@ -5,11 +5,11 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shoal_partition::{Plan, Progress};
-use shoal_protocol::Channel;
 use shoal_protocol::proto::import_client::ImportClient;
 use shoal_protocol::proto::{
     BeginImportRequest, CommitImportRequest, ImportTargets, SurveyReply, SurveyRequest,
 };
+use shoal_protocol::{Channel, majority};
 use shoal_types::{GraphId, PartitionId};
 use tokio::runtime::Runtime;
 use tonic::{Response, Status};
@@ -143,12 +143,19 @@ impl<'a> Cluster<'a> {
     /// Tries each server at most once.
     fn ask_once<T>(&self, call: &impl Call<T>) -> Result<T, Error> {
         let mut addresses = self.addresses.lock();
-        let mut untried = addresses.len();
+        let (mut untried, mut denials) = (addresses.len(), 0);
         loop {
             let address = &addresses[0];
-            let outcome = self.runtime.block_on(async {
+            let mut outcome = self.runtime.block_on(async {
                 answer(address, CALL_TIMEOUT, call(self.client(address)?)).await
             });
+            // One server's list of tokens may be out of date.
+            if let Err(Error::Unauthorized(why)) = &outcome {
+                denials += 1;
+                if denials < majority(addresses.len()) {
+                    outcome = Err(Error::Unavailable(format!("{address}: {why}")));
+                }
+            }
             untried -= 1;
             if untried == 0 || !matches!(outcome, Err(Error::Unavailable(_))) {
                 return outcome;

@@ -86,6 +86,8 @@ impl<'a> Uploader<'a> {
                     )));
                 }
                 Err(Error::Unavailable(cause)) => cause,
+                // Another server has accepted the token, so this one's list may be out of date.
+                Err(Error::Unauthorized(why)) => format!("{address}: {why}"),
                 Err(error) => return Err(error),
             };
             if held > most_held {

@@ -139,6 +139,10 @@ def test_every_call_succeeds_if_one_server_lacks_the_token(servers, tmp_path, mo
         shoal.connect(cluster.addresses[0], graph="integers")
     for _ in range(5):
         succeed(every_call(cluster, same_host=False))
+    edges = {"src": [1], "dst": [2]}
+    assert shoal.import_graph(cluster.address, None, edges, name="another").num_edges == 1
+    (tmp_path / "edges.csv").write_text("src,dst\n1,2\n")
+    cluster.must("ingest", "--graph", "another", "--name", "a", "--edges", tmp_path / "edges.csv")
     with pytest.raises(shoal.Unauthorized):
         cluster.connect(graph="integers", token="a token that no server knows of at all")
     with pytest.raises(shoal.Unauthorized):
@@ -160,6 +164,19 @@ def test_every_call_succeeds_after_a_firewall_has_forgotten_idle_connections(ser
     hook = "type filter hook input priority 0;"
     run("nft", "-f", "-", input=f"table ip forgotten {{ chain in {{ {hook} {rules} }}; }}\n")
     succeed(sorted(calls, key=lambda it: it[0] != "write"))
+
+
+@pytest.mark.isolated
+def test_a_late_answer_on_an_old_connection_is_taken(servers):
+    cluster = servers(1).up().load()
+    graph = cluster.connect(same_host=False, timeout=20)
+    degrees = graph.degree([1, 2])
+    # As on a slow link, no new connection can be made in the time that is left.
+    chain = "type filter hook input priority 0; tcp flags == syn drop;"
+    run("nft", "-f", "-", input=f"table ip slow {{ chain in {{ {chain} }}; }}\n")
+    cluster.pause(0)
+    threading.Timer(3, cluster.resume, [0]).start()
+    assert (graph.degree([1, 2]) == degrees).all()
 
 
 @pytest.mark.parametrize("fault", [dead, paused])

@@ -39,8 +39,8 @@ const LEASE_TICK: Duration = Duration::from_millis(1);
 const INSIST_AFTER: Duration = Duration::from_millis(250);
 
 /// A firewall may forget an idle connection, and drop its packets from then on. So if nothing at all
-/// comes on a connection that had been idle, the call is given up and the server is dialed anew. That
-/// happens after the read's time divided by the first of these, or after the second if that is sooner.
+/// comes on a connection that had been idle, the call is sent again on a new one. That happens after the
+/// read's time divided by the first of these, or after the second if that is sooner.
 const REDIAL_AFTER: (u32, Duration) = (3, Duration::from_secs(1));
 
 pub struct Session<'a> {
@@ -71,6 +71,10 @@ pub struct Session<'a> {
 /// The I/O of one call in flight.
 struct Call<'a> {
     lease: Lease<'a>,
+    asks: Vec<Ask>,
+    /// The silent connection on which it was first sent. The server may only be far away or busy, so the
+    /// call goes on with whichever connection answers first.
+    doubted: Option<net::Link>,
     work: Work,
     received_bytes: usize,
     /// How many of those have come since its last whole chunk.
@@ -213,6 +217,8 @@ impl<'a> Session<'a> {
                     let (sent, waited) = (Instant::now(), Duration::ZERO);
                     let mut call = Call {
                         lease,
+                        asks,
+                        doubted: None,
                         work: task.work,
                         received_bytes: 0,
                         pending_bytes: 0,
@@ -221,7 +227,7 @@ impl<'a> Session<'a> {
                     };
                     self.stats.hedges += u64::from(is_hedge);
                     starved = Duration::ZERO;
-                    match self.send(&mut call, task, &asks) {
+                    match self.send(&mut call, task) {
                         Ok(()) => calls.push(call),
                         Err(error) => self.failed(call, &error),
                     }
@@ -232,7 +238,7 @@ impl<'a> Session<'a> {
                 }
                 Action::Wait(timeout) => {
                     let lacking = lacks_connection.then_some(leases_ended);
-                    let (ready, waited) = self.wait(&calls, lacking, timeout);
+                    let (ready, waited) = self.wait(&mut calls, lacking, timeout);
                     starved += if lacks_connection { waited } else { Duration::ZERO };
                     for at in (0..ready.len()).rev().filter(|&at| ready[at]) {
                         match self.receive(&mut calls[at], task, sink) {
@@ -242,7 +248,7 @@ impl<'a> Session<'a> {
                         }
                     }
                     self.check_size(task, calls.iter().map(|call| call.pending_bytes).sum());
-                    self.give_up_forgotten(&mut calls, waited);
+                    self.redial_forgotten(&mut calls, task, waited);
                     self.check_interrupted();
                 }
                 Action::Finish(outcome) => return outcome,
@@ -250,7 +256,8 @@ impl<'a> Session<'a> {
         }
     }
 
-    fn send(&mut self, call: &mut Call, task: &Task, asks: &[Ask]) -> io::Result<()> {
+    fn send(&mut self, call: &mut Call, task: &Task) -> io::Result<()> {
+        let asks = &call.asks;
         let version = if self.schema.dtype == Dtype::Float8 { FLOAT8_ROWS } else { 0 };
         let link = call.lease.open_needing(version, &self.map, &self.cluster.dialer)?;
         let with_nodes = || asks.iter().filter(|ask| !ask.nodes.is_empty());
@@ -280,7 +287,7 @@ impl<'a> Session<'a> {
     /// one.
     fn wait(
         &mut self,
-        calls: &[Call],
+        calls: &mut [Call],
         leases_ended: Option<u64>,
         timeout: Duration,
     ) -> (Vec<bool>, Duration) {
@@ -292,7 +299,7 @@ impl<'a> Session<'a> {
             }
             _ => {
                 timeout = if leases_ended.is_some() { timeout.min(LEASE_TICK) } else { timeout };
-                net::wait(calls.iter().filter_map(|call| call.lease.link.as_ref()), timeout)
+                wait_for_any(calls, timeout)
             }
         };
         // Any time beyond the timeout was this process not being scheduled, and is not the server's
@@ -317,6 +324,7 @@ impl<'a> Session<'a> {
         for _ in 0..READS_A_TURN {
             let Some(bytes) = link.receive()? else { break };
             self.read.round().heard(server, bytes);
+            call.doubted.take_if(|_| bytes > 0);
             call.received_bytes += bytes;
             call.pending_bytes += bytes;
             self.stats.bytes_received += bytes as u64;
@@ -378,18 +386,22 @@ impl<'a> Session<'a> {
         self.abandon(&mut call);
     }
 
-    /// Ends the calls whose connections a firewall may have forgotten, and closes all connections that
-    /// have been idle since before them. The scheduler asks those servers again if it needs them.
-    fn give_up_forgotten(&mut self, calls: &mut Vec<Call>, waited: Duration) {
+    /// Sends again the calls whose connections a firewall may have forgotten, and closes all connections
+    /// that have been idle since before them.
+    fn redial_forgotten(&mut self, calls: &mut Vec<Call>, task: &Task, waited: Duration) {
         let patience = (self.allowed / REDIAL_AFTER.0).min(REDIAL_AFTER.1);
-        let is_forgotten = |call: &mut Call| {
+        for at in (0..calls.len()).rev() {
+            let call = &mut calls[at];
             call.waited += waited;
             let is_remote = call.lease.link.as_ref().is_some_and(|link| !link.is_local());
-            call.lease.reused && is_remote && call.received_bytes == 0 && call.waited > patience
-        };
-        for call in calls.extract_if(.., is_forgotten) {
-            self.process.connections.close_idle_since(call.sent);
-            self.failed(call, &io::ErrorKind::TimedOut.into());
+            if call.lease.reused && is_remote && call.received_bytes == 0 && call.waited > patience
+            {
+                self.process.connections.close_idle_since(call.sent);
+                call.doubted = call.lease.link.take();
+                if let Err(error) = self.send(call, task) {
+                    self.failed(calls.swap_remove(at), &error);
+                }
+            }
         }
     }
 
@@ -439,4 +451,20 @@ impl<'a> Session<'a> {
             }
         }
     }
+}
+
+/// Waits until some calls can make progress, and says which. A call whose doubted connection shows a sign
+/// of life goes back to it.
+fn wait_for_any(calls: &mut [Call], timeout: Duration) -> Vec<bool> {
+    let links = calls.iter().filter_map(|call| call.lease.link.as_ref());
+    let doubted = calls.iter().filter_map(|call| call.doubted.as_ref());
+    let mut ready = net::wait(links.chain(doubted), timeout);
+    let mut is_alive = ready.split_off(calls.len()).into_iter();
+    for (call, ready) in calls.iter_mut().zip(&mut ready) {
+        if let Some(link) = call.doubted.take_if(|_| is_alive.next() == Some(true)) {
+            (call.lease.link, call.lease.reused) = (Some(link), true);
+            (call.waited, *ready) = (Duration::ZERO, true);
+        }
+    }
+    ready
 }
