@@ -4,6 +4,7 @@ import json
 import signal
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import numpy as np
@@ -88,6 +89,18 @@ def test_no_page_of_an_order_is_left_behind(servers, tmp_path):
     assert len(bookmarks(cluster)) == 3
     cluster.must("ingest", "--name", "daily", "--forget")
     assert bookmarks(cluster) == []
+
+
+def test_an_order_for_which_there_is_no_room_takes_none(servers, tmp_path):
+    cluster = servers(1).up().load(100, 1, 1)
+    graph, others = cluster.connect(), [(str(it), b"", b"1") for it in range(9998)]
+    with ThreadPoolExecutor(64) as pool:
+        list(pool.map(lambda it: graph.write(src=[1], dst=[1], bookmark=it), others))
+    for file in range(70):
+        write(tmp_path / f"edges/{file}.parquet", src=[file], dst=[file])
+    ingest = cluster.command("ingest", "--name", "daily", "--edges", tmp_path / "edges")
+    assert "bookmarks already" in ingest.stderr
+    assert len(bookmarks(cluster)) == 9998
 
 
 def test_an_order_that_an_earlier_release_saved_is_followed(servers, tmp_path):

@@ -10,7 +10,7 @@
 use std::time::Instant;
 
 use anyhow::{Context, Result};
-use shoal_client::{Bookmark, Call, Write};
+use shoal_client::{Bookmark, Call, Error, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Ingest;
@@ -84,7 +84,13 @@ impl Ingest {
         for piece in pieces {
             let number = rand::random::<u64>().max(1);
             let page = [&new.last_page().to_le_bytes(), piece].concat();
-            self.set(&self.page_name(number), &page)?;
+            if let Err(error) = self.set(&self.page_name(number), &page) {
+                // If the catalog is full, the pages so far would keep it full for good.
+                if matches!(error.downcast_ref(), Some(Error::InvalidArgument(_))) {
+                    self.discard(&new, present)?;
+                }
+                return Err(error);
+            }
             new.pages.push((number, piece.to_vec()));
         }
         Ok(new)
