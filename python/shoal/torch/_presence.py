@@ -230,10 +230,16 @@ class _Listener:
         atexit.register(self._end)
 
     def _run(self) -> None:
+        # PyTorch prints a stack trace for each call to a store that has gone, so one is enough.
+        failed = weakref.WeakSet[Any]()
         while not self._stop.wait(BEAT_SECONDS):
-            with suppress(RuntimeError, ValueError):  # The group or its store has gone.
-                if job()[1] > 1 and not Presence.exists() and store().check([WANTED]):
-                    Presence.current()
+            with suppress(KeyError, RuntimeError, TypeError, ValueError):  # The group has gone.
+                if job()[1] > 1 and not Presence.exists() and dist.group.WORLD not in failed:
+                    try:
+                        if store().check([WANTED]):
+                            Presence.current()
+                    except RuntimeError:
+                        failed.add(dist.group.WORLD)
 
     def _end(self) -> None:
         """See `Presence._end`."""

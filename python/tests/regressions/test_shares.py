@@ -8,6 +8,7 @@ import json
 import subprocess
 import sys
 import threading
+import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
@@ -17,7 +18,7 @@ import torch
 from torch_geometric.data import Batch, Data
 
 import shoal
-from cluster import free_ports
+from cluster import eventually, free_ports
 from shoal.torch import NeighborLoader, _presence, import_data
 
 COUNT = 120
@@ -121,6 +122,27 @@ def test_a_loader_of_one_rank_goes_alone_beside_a_rank_without_loaders(server):
 
 def test_a_rank_that_is_slow_to_start_is_waited_for(server):
     assert_whole([passes[0] for passes in job(server, "a_rank_that_is_slow_to_start")])
+
+
+def test_a_store_that_has_gone_is_not_asked_again_and_again(monkeypatch, tmp_path):
+    asked = []
+
+    def gone():
+        asked.append(threading.current_thread())
+        raise RuntimeError("Connection reset by peer")
+
+    torch.distributed.init_process_group("gloo", f"file://{tmp_path}/store", world_size=1, rank=0)
+    with ExitStack() as undo:
+        undo.callback(torch.distributed.destroy_process_group)
+        undo.callback(monkeypatch.undo)
+        monkeypatch.setattr(_presence, "store", gone)
+        monkeypatch.setattr(_presence, "job", lambda: (1, 2))
+        monkeypatch.setattr(_presence, "BEAT_SECONDS", 0.01)
+        listener = _presence._Listener()
+        undo.callback(listener._end)
+        eventually(lambda: listener._thread in asked)
+        time.sleep(0.5)
+        assert asked.count(listener._thread) == 1
 
 
 def test_a_status_is_made_while_loaders_are(tmp_path):
