@@ -12,4 +12,5 @@
 
 **Cost.** An ingest needs a bookmark for every 31 files, where it was 64.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change, ran its tests, and went on with names that 3343da7 had begun, on growing folders whose files had random
+names. It found nothing.

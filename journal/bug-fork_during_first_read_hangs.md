@@ -14,4 +14,5 @@ of exceptions, and NumPy's modules that are imported on first use.
 
 **Cost.** `import shoal` also imports `numpy.ma` and `numpy.random`.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again and read the change. The test of imports is as strict as before: all that `numpy.random` adds
+outside NumPy and the standard library is Cython's runtime.

@@ -14,4 +14,5 @@ are dropped. A hint that is not found is looked up again at the newest epoch.
 
 **Cost.** A write whose time runs out during the look-up is refused, with nothing written. A hint that names no node costs one more round trip to the catalog.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again and read the change. By that reading, a write with a timeout under two seconds is now refused if
+every replica that could answer for its hint has just gone silent. It did not try that.

@@ -13,4 +13,5 @@ that has used up most of its time.
 
 **Cost.** Under overload, a caller that passes ever shorter timeouts has fewer batches turned away early.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again and read the change. The changed test makes the same four checks with the same time left, now as
+the rest of a longer timeout, and is as strict.

@@ -17,4 +17,6 @@ alarm ends it.
 **Cost.** One sleeping thread in each process that imports `shoal.torch`, and one call to the store each second from each rank that has no loader. Going alone
 takes about six seconds.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried forks, exits of forked children, pools and the workers of a `DataLoader`, and none hung. It found that a rank which
+outlived the store's host printed one of PyTorch's stack traces every second. The thread now leaves such a store alone after the first
+(`test_a_store_that_has_gone_is_not_asked_again_and_again`).

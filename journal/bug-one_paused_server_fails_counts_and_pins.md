@@ -12,4 +12,4 @@
 
 **Cost.** `DescribeRequest` has a new field, which older servers ignore.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again and read the change. It found nothing, and tried no variant.

@@ -14,4 +14,5 @@ addresses for connecting and for commands. An import still needs every server th
 
 **Cost.** A bad token is refused after calls to a majority. If no majority answers, the error is `Unavailable`, and quotes the refusal.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review took the token from each of three servers in turn. Every call, the status and an export succeeded, but an import failed. It
+now passes over such a server too, and the test covers it. The scheduler's test fails with only this fix taken out.

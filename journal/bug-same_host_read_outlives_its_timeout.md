@@ -12,4 +12,4 @@
 
 **Cost.** An array that was cut short stays partly on small pages, and is slower to fill.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again and read the change. It found nothing, and tried no variant.

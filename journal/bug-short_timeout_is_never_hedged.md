@@ -12,4 +12,4 @@
 
 **Cost.** Reads with timeouts under four seconds may hedge sooner. The default timeout is not affected.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again, and saw the test fail with only this fix taken out. It tried no other variant.

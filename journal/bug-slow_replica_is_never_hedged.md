@@ -13,4 +13,4 @@ third. A step before the last has half of the read's remaining time.
 
 **Cost.** If the client's own link is the slow one, a read that was on course to miss its deadline now fetches some bytes twice.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again, and saw the test fail with only this fix taken out. It tried no other variant.

@@ -13,4 +13,5 @@
 
 **Cost.** It needs format version 10. The catalog holds up to four times as many ids, within the same bound of four million.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again, and saw the test fail without the fix. The three longer waits are as strict as before: each is
+on the same side of the 40 s as it was of the 10 s, and within the 60 s in which a commit is allowed.

@@ -13,4 +13,5 @@ digest.
 
 **Cost.** It needs format version 10.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script again, and raced two imports of different strings four times. One won each time, and the graph had its
+strings. A loser can take long to give up, and may then blame the servers.
