@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_protocol::ServerId;
-use shoal_protocol::version::DRAINED_IMPORTS;
+use shoal_protocol::version::{DRAINED_IMPORTS, SEATS_BY_ZONE};
 use shoal_types::{Epoch, PartitionId};
 
 use crate::placement::REPLICAS;
@@ -164,7 +164,8 @@ fn seat_count(layout: &Layout) -> usize {
         }
     }
     let shared = zones.values().filter(|&&servers| servers > 1).count();
-    if zones.len() + alone == FEWER_SEATS && shared == 1 { FEWER_SEATS } else { SEATS }
+    let is_lopsided = zones.len() + alone == FEWER_SEATS && shared == 1;
+    if is_lopsided && layout.uses(SEATS_BY_ZONE) { FEWER_SEATS } else { SEATS }
 }
 
 /// Declares lost the servers that have been silent too long. It does nothing if half or more are

@@ -70,6 +70,9 @@ pub const REPLACED_NAMES: u8 = 10;
 /// From this version on, the catalog can take the partitions of an unfinished import off a server that is
 /// being drained.
 pub const DRAINED_IMPORTS: u8 = 10;
+/// From this version on, the catalog has only three members if more would not survive the loss of a zone.
+/// A server of an earlier release would report that as unhealthy, and so hold up a rolling upgrade.
+pub const SEATS_BY_ZONE: u8 = 10;
 
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.
