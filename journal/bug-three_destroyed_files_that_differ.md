@@ -24,4 +24,8 @@ None of these is impossible, unless some row or edge was in a destroyed file on 
 
 **Cost.** A repair that fails asks the peers once more. There is one more kind of temporary folder, `splice/`.
 
-**Review.** An independent review found that a sound fix was not impossible, and wrote the splice. Nobody else has tried to break that yet.
+**Review.** An independent review found that a sound fix was not impossible, and wrote the splice. A second one could not make it give a wrong or stale answer. On real servers, with times, a
+window, pins and created nodes in two partitions, every answer was the same before and after a splice, also when all servers were killed eight times in its middle, and after a restore. When the
+only sound rows, or the only sound lists, lacked one write, the partition stayed down. It found that a splice was refused needlessly if the rows had been compacted at a later epoch which changed nothing in
+the partition. The result now takes the later epoch, and the random histories give the two halves different pins, horizons and empty epochs. The test on real servers waited 60 s for parts that
+took 47 s or more to go, and sometimes over 60 s. It now deletes them itself, once every replica has saved the last write.

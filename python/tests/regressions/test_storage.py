@@ -222,12 +222,16 @@ def test_one_replicas_lists_are_spliced_with_anothers_rows(servers):
         cluster.kill(away)
         for value in (2 * away, 2 * away + 1):
             ack = write_rows(cluster, value, NODES + 1000 * value)
-            cluster.connect().write(src=[1], dst=[1000 * value + 2])
+            last = cluster.connect().write(src=[1], dst=[1000 * value + 2])
             time.sleep(2)
         cluster.up(away)
     before = cluster.connect().sample([1], [100], seed=0)
-    eventually(lambda: not any(cluster.folder.glob("data-*/graphs/*/parts/*")))
+    for data in map(cluster.data, cluster.all):
+        eventually(lambda data=data: any(data.glob(f"graphs/*/earlier/0.{last.epoch}.*")))
     cluster.kill(*cluster.all)
+    # The parts are needless now, but a server that has restarted keeps them for another minute.
+    for path in list(cluster.folder.glob("data-*/graphs/*/parts/*")):
+        path.unlink()
     for server, kind in enumerate(["log", "log", "versions"]):
         for path in cluster.data(server).glob(f"graphs/**/*{kind}.*"):
             path.write_bytes(b"")

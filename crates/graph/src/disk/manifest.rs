@@ -102,6 +102,8 @@ impl Manifest {
         let rows = other.files.iter().filter(has_rows);
         let is_new = !rows.clone().eq(self.files.iter().filter(has_rows));
         let spliced = Self {
+            // The rows may answer only for epochs after this one's, which changed nothing here.
+            epoch: self.epoch.max(other.epoch),
             files: self.files.iter().filter(|it| !has_rows(it)).chain(rows).cloned().collect(),
             rows_kept: other.rows_kept.clone(),
             serial: self.serial.max(other.serial),

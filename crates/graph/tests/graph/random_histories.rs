@@ -140,25 +140,45 @@ impl Run {
     }
 
     /// Has a second replica, which is still at the import, save all the writes in one step. Then it goes
-    /// on with the lists of one and the rows of the other.
+    /// on with the lists of one and the rows of the other. The two may have heard of different pins,
+    /// horizons and empty epochs.
     fn splice(&mut self, other: &Path, has_own_lists: bool) {
-        let Pair { replica, model, dir, .. } = &mut self.pair;
+        let Pair { replica, model, dir, random } = &mut self.pair;
         let other = Replica::open(other).unwrap();
         for (epoch, parts) in &self.log {
             other.apply_at(*epoch, model.clock(*epoch), parts).unwrap();
         }
-        other.retain(self.horizon, &self.pins);
+        if random.below(2) == 0 {
+            let empty = (other.applied().next(), Vec::new());
+            other.apply_at(empty.0, model.clock(empty.0), &empty.1).unwrap();
+            self.log.push(empty);
+        }
+        let newest = other.applied();
+        let horizon = newest.min(Epoch(1 + random.below(newest.0 as usize * 3 / 2) as u64));
+        self.horizon = self.horizon.max(horizon);
+        self.pins.retain(|_| random.below(4) > 0);
+        other.retain(horizon, &self.pins);
         other.compact_fully(&mut |_| ()).unwrap();
         replica.compact(&mut |_| ()).unwrap();
         let (lists, rows) = if has_own_lists { (&*replica, &other) } else { (&other, &*replica) };
         let (lists, rows) = (lists.checkpoint(), rows.checkpoint());
-        let Some(spliced) = lists.manifest().with_rows_of(rows.manifest()) else { return };
+        let Some(spliced) = lists.manifest().with_rows_of(rows.manifest()) else {
+            let has_versions = |it: &FileEntry| it.name.starts_with("versions");
+            let [own, others] =
+                [&lists, &rows].map(|it| it.manifest().files.iter().filter(|it| has_versions(it)));
+            assert!(model.schema.drops_idle() || own.eq(others), "the halves were not spliced");
+            return self.take(Step::Restart);
+        };
         let new = tempfile::tempdir().unwrap();
         for file in &spliced.files {
             let from = if lists.manifest().files.contains(file) { &lists } else { &rows };
             fs::copy(from.path(file), new.path().join(&file.name)).unwrap();
         }
         spliced.install(new.path()).unwrap();
+        // An epoch that only one half has kept must count as expired, even before anyone says so.
+        *replica = Replica::open(new.path()).unwrap();
+        let views = (1..=replica.applied().0).filter_map(|epoch| replica.view(Epoch(epoch)).ok());
+        views.for_each(|view| model.check(&view).unwrap());
         *dir = new;
         self.take(Step::Restart);
     }
