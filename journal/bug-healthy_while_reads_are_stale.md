@@ -17,4 +17,6 @@ Without the fix the status is healthy, with a lag near zero, after six seconds o
 **Cost.** A report has a few more bytes for each replica at its end, which earlier releases ignore. The lag of a server of an earlier release is estimated as
 before.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script, which found nothing in six turns, and the new test on the earlier release, where it fails with a lag of 0.02 s. The test
+forces the same cause without a race, and checks both the health and the lag. It has no pause and no client reads, which the script has. In a cluster of six that was upgraded one server
+at a time, both releases' `shoal status` worked through every server at every step.

@@ -15,4 +15,4 @@ partitions with fewer.
 
 **Cost.** A growing cluster is healthy later.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the original script, saw the test fail on the earlier release, and found that a cluster of both releases is healthy at every step of an upgrade.

@@ -15,4 +15,5 @@ test after it there; and two tests of the catalog in crates/catalog/tests/catalo
 **Cost.** The catalog accepts `BeginMove` during an import from version 10 on (`DRAINED_IMPORTS`). An import that is running during a drain may send some
 partitions again.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review removed three of six servers between two shares of an import. Every removal ended, and the graph was not committed without its data. But the
+first share had to be run again, whereas the documents said that any share would do. They are corrected.

@@ -17,4 +17,5 @@ catalog alone. Without the fix it waits in vain.
 **Cost.** The greeting has one more byte at its end, which earlier releases ignore. One passing error during a move cancels the moves to that server, and delays
 new ones by ten seconds.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review failed the spare's opens, reads, writes, renames, stats and listings under its graphs, and its writes under its catalog. The dead server was replaced
+each time. It also ran servers of both releases together. It did not try a disk that hangs.

@@ -15,4 +15,5 @@ listing the bookmarks, which needs the same version and which every release eith
 
 **Cost.** One more call for each client that writes with `edges_before=`. Such a write is refused until `shoal upgrade` has been run on a cluster of version 8.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change, and wrote with `edges_before=` at every step of an upgrade from version 9, which was never refused. Listing bookmarks needs
+the same token as writing. It had no program of version 8, and so could not run the original script.

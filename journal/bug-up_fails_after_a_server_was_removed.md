@@ -13,4 +13,4 @@ each time, so `shoal server add` brings it back.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review removed two of five servers, the first among them, and deleted one's folder. `shoal up` passed over both, from a stopped cluster and from a running one.

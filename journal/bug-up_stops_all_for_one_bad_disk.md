@@ -14,4 +14,5 @@ stops, since one that hangs takes two minutes to reach the same code.
 
 **Cost.** After one server has stopped, `up` waits up to 15 s for the others before it reports that.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review put a file in place of a data folder, after two of five servers had been removed. `shoal up` named the server after 15 s and left the others
+running. They cannot serve then, since a catalog of three needs all its members to start. The removed servers cannot learn of their removal either, so the error counts them.
