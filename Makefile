@@ -42,7 +42,7 @@ simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted b
 	$(PYTHON) tools/simulator/variants.py planted
 
 test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
-	$(BIN)/pytest --numprocesses $(CORES) --maxprocesses 8 --maxschedchunk 1
+	$(BIN)/pytest --numprocesses $$((($(CORES) + 1) / 2)) --maxprocesses 16 --maxschedchunk 1
 
 test-known-bugs: build .venv/.test .venv/.torch ## Show each open bug, as a test that is expected to fail. Skipped without root
 	$(BIN)/pytest python/tests/known_bugs -rXs --numprocesses $$((($(CORES) + 2) / 3)) --maxschedchunk 1

@@ -7,63 +7,17 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [damaged_logs_are_not_pieced_together](bug-damaged_logs_are_not_pieced_together.md) | Damage in every member's log stops the cluster, although each entry is intact elsewhere | yes |
-| [founder_is_left_behind_in_an_empty_cluster](bug-founder_is_left_behind_in_an_empty_cluster.md) | A founder is left behind in a cluster that was founded by mistake | yes |
+| [batch_fails_on_a_slow_disk_while_memory_is_short](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) | A large batch starves beside smaller readers when rows come from a slow disk | no |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
-| [live_backup_copied_in_place_keeps_the_history](bug-live_backup_copied_in_place_keeps_the_history.md) | A backup of running servers that is copied back in place keeps the history | yes |
-| [lone_loader_waits_for_ranks_without_one](bug-lone_loader_waits_for_ranks_without_one.md) | A loader of one rank waits if the other ranks have made no loader at all | no |
-| [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | no |
-| [pyg_workers_miss_the_trainers_write](bug-pyg_workers_miss_the_trainers_write.md) | PyG's workers hand over batches from before the trainer's own write | yes |
-| [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | no |
-| [restore_in_doubt_loses_later_writes](bug-restore_in_doubt_loses_later_writes.md) | Writes that are acknowledged while a restore is in doubt can be lost | yes |
-| [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
-| [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lose a partition whose replicas have different files | yes |
-| [unlistable_partition_stops_a_server](bug-unlistable_partition_stops_a_server.md) | One partition's folder that cannot be listed keeps its whole server from starting | yes |
-
-No fix has been tried for these yet. Each has a script, which `make test` plays as an expected failure.
-
-- [catching_up_doubles_memory](../python/tests/known_bugs/4-memory-and-disk/catching_up_doubles_memory.py)
-- [expired_rows_are_never_reclaimed](../python/tests/known_bugs/4-memory-and-disk/expired_rows_are_never_reclaimed.py)
-- [expired_versions_keep_memory_full](../python/tests/known_bugs/4-memory-and-disk/expired_versions_keep_memory_full.py)
-- [flipped_bit_is_never_repaired](../python/tests/known_bugs/4-memory-and-disk/flipped_bit_is_never_repaired.py)
-- [frozen_reader_fills_a_servers_memory](../python/tests/known_bugs/4-memory-and-disk/frozen_reader_fills_a_servers_memory.py)
-- [full_window_never_frees_itself](../python/tests/known_bugs/4-memory-and-disk/full_window_never_frees_itself.py)
-- [idle_string_ids_are_never_freed](../python/tests/known_bugs/4-memory-and-disk/idle_string_ids_are_never_freed.py)
-- [one_server_away_fills_memory](../python/tests/known_bugs/4-memory-and-disk/one_server_away_fills_memory.py)
-- [reads_fail_while_memory_is_short](../python/tests/known_bugs/4-memory-and-disk/reads_fail_while_memory_is_short.py)
-- [reads_from_disk_pass_memory_limit](../python/tests/known_bugs/4-memory-and-disk/reads_from_disk_pass_memory_limit.py)
-- [scrub_keeps_the_disk_full](../python/tests/known_bugs/4-memory-and-disk/scrub_keeps_the_disk_full.py)
-- [server_hoards_dropped_batches](../python/tests/known_bugs/4-memory-and-disk/server_hoards_dropped_batches.py)
-- [short_absence_never_catches_up](../python/tests/known_bugs/4-memory-and-disk/short_absence_never_catches_up.py)
-- [short_of_memory_reads_fail](../python/tests/known_bugs/4-memory-and-disk/short_of_memory_reads_fail.py)
-- [checkpoints_use_up_descriptors](../python/tests/known_bugs/5-hangs-and-failed-calls/checkpoints_use_up_descriptors.py)
-- [dead_idle_connections_fail_reads](../python/tests/known_bugs/5-hangs-and-failed-calls/dead_idle_connections_fail_reads.py)
-- [file_names_collide_and_jam_ingest](../python/tests/known_bugs/5-hangs-and-failed-calls/file_names_collide_and_jam_ingest.py)
-- [fork_during_first_read_hangs](../python/tests/known_bugs/5-hangs-and-failed-calls/fork_during_first_read_hangs.py)
-- [four_servers_in_three_zones_stop](../python/tests/known_bugs/5-hangs-and-failed-calls/four_servers_in_three_zones_stop.py)
-- [healthy_while_reads_are_stale](../python/tests/known_bugs/5-hangs-and-failed-calls/healthy_while_reads_are_stale.py)
-- [healthy_with_a_single_replica](../python/tests/known_bugs/5-hangs-and-failed-calls/healthy_with_a_single_replica.py)
-- [hints_are_dropped_with_a_short_timeout](../python/tests/known_bugs/5-hangs-and-failed-calls/hints_are_dropped_with_a_short_timeout.py)
-- [ingest_stops_before_the_bad_record](../python/tests/known_bugs/5-hangs-and-failed-calls/ingest_stops_before_the_bad_record.py)
-- [loader_refused_as_overloaded](../python/tests/known_bugs/5-hangs-and-failed-calls/loader_refused_as_overloaded.py)
-- [many_partitions_stall_every_server](../python/tests/known_bugs/5-hangs-and-failed-calls/many_partitions_stall_every_server.py)
-- [one_paused_server_fails_counts_and_pins](../python/tests/known_bugs/5-hangs-and-failed-calls/one_paused_server_fails_counts_and_pins.py)
-- [one_server_without_the_token_fails_reads](../python/tests/known_bugs/5-hangs-and-failed-calls/one_server_without_the_token_fails_reads.py)
-- [one_small_server_fails_reads](../python/tests/known_bugs/5-hangs-and-failed-calls/one_small_server_fails_reads.py)
-- [remove_hangs_on_an_abandoned_import](../python/tests/known_bugs/5-hangs-and-failed-calls/remove_hangs_on_an_abandoned_import.py)
-- [repair_waits_for_ever_on_a_failing_disk](../python/tests/known_bugs/5-hangs-and-failed-calls/repair_waits_for_ever_on_a_failing_disk.py)
-- [returning_replica_shares_its_folder](../python/tests/known_bugs/5-hangs-and-failed-calls/returning_replica_shares_its_folder.py)
-- [same_host_read_outlives_its_timeout](../python/tests/known_bugs/5-hangs-and-failed-calls/same_host_read_outlives_its_timeout.py)
-- [sequence_resent_across_an_upgrade_is_refused](../python/tests/known_bugs/5-hangs-and-failed-calls/sequence_resent_across_an_upgrade_is_refused.py)
-- [short_timeout_is_never_hedged](../python/tests/known_bugs/5-hangs-and-failed-calls/short_timeout_is_never_hedged.py)
-- [slow_replica_is_never_hedged](../python/tests/known_bugs/5-hangs-and-failed-calls/slow_replica_is_never_hedged.py)
-- [slow_write_always_loses](../python/tests/known_bugs/5-hangs-and-failed-calls/slow_write_always_loses.py)
-- [string_import_is_not_replaced](../python/tests/known_bugs/5-hangs-and-failed-calls/string_import_is_not_replaced.py)
-- [timed_batch_refused_under_the_limits](../python/tests/known_bugs/5-hangs-and-failed-calls/timed_batch_refused_under_the_limits.py)
-- [two_ingests_jam_the_name](../python/tests/known_bugs/5-hangs-and-failed-calls/two_ingests_jam_the_name.py)
-- [up_fails_after_a_server_was_removed](../python/tests/known_bugs/5-hangs-and-failed-calls/up_fails_after_a_server_was_removed.py)
-- [up_stops_all_for_one_bad_disk](../python/tests/known_bugs/5-hangs-and-failed-calls/up_stops_all_for_one_bad_disk.py)
-- [wide_edge_attr_refused_under_the_limits](../python/tests/known_bugs/5-hangs-and-failed-calls/wide_edge_attr_refused_under_the_limits.py)
+| [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes are never freed | no |
+| [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | no |
+| [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stops the writes to all others in the end | yes |
+| [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stops an ingest before it has written anything | no |
+| [parts_outstay_their_time_with_many_partitions](bug-parts_outstay_their_time_with_many_partitions.md) | With very many partitions, stored parts stay for longer than 90 s | yes |
+| [renewal_from_bare_frames_loses_writes](bug-renewal_from_bare_frames_loses_writes.md) | A renewal from bare data frames can still lose writes at the swap | yes |
+| [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stops writes on disks that are two thirds full | no |
+| [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
+| [timed_batch_outlives_its_timeout](bug-timed_batch_outlives_its_timeout.md) | A batch as of a time outlives its timeout | no |
 
 ## Shown impossible
 
@@ -83,66 +37,96 @@ No fix has been tried for these yet. Each has a script, which `make test` plays 
 | [backup_copied_in_place_keeps_the_history](bug-backup_copied_in_place_keeps_the_history.md) | A backup that was copied into the folders kept the history | yes |
 | [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | yes |
 | [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | yes |
+| [catching_up_doubles_memory](bug-catching_up_doubles_memory.md) | A server that caught up by copying held its replica twice | yes |
 | [checkpoint_keeps_activity_of_lost_epochs](bug-checkpoint_keeps_activity_of_lost_epochs.md) | A checkpoint held activity of later epochs | yes |
+| [checkpoints_use_up_descriptors](bug-checkpoints_use_up_descriptors.md) | Checkpoints of many partitions used up a server's file descriptors | yes |
 | [clock_fails_on_a_slow_link](bug-clock_fails_on_a_slow_link.md) | `graph.clock` failed on a slow link | yes |
 | [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | yes |
 | [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | yes |
-| [damaged_checkpoints_lose_writes_that_are_still_stored](bug-damaged_checkpoints_lose_writes_that_are_still_stored.md) | Damage to the latest checkpoints lost a partition whose writes were all still stored | no |
+| [damaged_checkpoints_lose_writes_that_are_still_stored](bug-damaged_checkpoints_lose_writes_that_are_still_stored.md) | Damage to the latest checkpoints lost a partition whose writes were all still stored | yes |
 | [damaged_lineage_sets_replicas_aside](bug-damaged_lineage_sets_replicas_aside.md) | A damaged record of the lineage set every replica aside | yes |
+| [damaged_logs_are_not_pieced_together](bug-damaged_logs_are_not_pieced_together.md) | Damage in every member's log stops the cluster, although each entry is intact elsewhere | yes |
+| [dead_idle_connections_fail_reads](bug-dead_idle_connections_fail_reads.md) | Calls failed after a firewall had forgotten idle connections | yes |
 | [dead_partition_starves_other_writes](bug-dead_partition_starves_other_writes.md) | Writes to a dead partition shut out those to healthy ones | yes |
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
+| [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
+| [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
 | [export_forgets_the_clock](bug-export_forgets_the_clock.md) | An export forgot the clock | yes |
 | [export_overwrites_a_description](bug-export_overwrites_a_description.md) | An export overwrote an earlier `export.json` | yes |
 | [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
 | [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
 | [failed_stat_empties_the_only_copy](bug-failed_stat_empties_the_only_copy.md) | A repair emptied a replica's file through its own hard link | yes |
+| [file_names_collide_and_jam_ingest](bug-file_names_collide_and_jam_ingest.md) | Two file names with the same short hash jammed an ingest | yes |
 | [flipped_bit_hides_later_parts](bug-flipped_bit_hides_later_parts.md) | One damaged record hid every later part in its file | yes |
+| [flipped_bit_is_never_repaired](bug-flipped_bit_is_never_repaired.md) | One flipped bit was never repaired on a disk that was half full | yes |
 | [flipped_bits_erase_the_catalog](bug-flipped_bits_erase_the_catalog.md) | Members overwrote their damaged logs of the catalog | yes |
 | [flipped_last_frame_loses_a_write_in_silence](bug-flipped_last_frame_loses_a_write_in_silence.md) | A damaged last write of the catalog's log passed for a torn one | yes |
 | [flipped_list_in_memory_is_served_for_ever](bug-flipped_list_in_memory_is_served_for_ever.md) | A bit that flipped in a neighbor list was saved under a good checksum | yes |
-| [flipped_node_in_memory_is_saved](bug-flipped_node_in_memory_is_saved.md) | A bit that flipped in a table of nodes was saved under a good checksum | no |
+| [flipped_node_in_memory_is_saved](bug-flipped_node_in_memory_is_saved.md) | A bit that flipped in a table of nodes was saved under a good checksum | yes |
+| [fork_during_first_read_hangs](bug-fork_during_first_read_hangs.md) | A child that was forked during its parent's first call hung | yes |
+| [founder_is_left_behind_in_an_empty_cluster](bug-founder_is_left_behind_in_an_empty_cluster.md) | A founder is left behind in a cluster that was founded by mistake | yes |
+| [four_servers_in_three_zones_stop](bug-four_servers_in_three_zones_stop.md) | The catalog did not survive the largest of three zones | yes |
+| [frozen_reader_fills_a_servers_memory](bug-frozen_reader_fills_a_servers_memory.md) | A frozen trainer filled a server's memory | yes |
+| [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
+| [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | no |
+| [healthy_while_reads_are_stale](bug-healthy_while_reads_are_stale.md) | The status was healthy while a server's reads were stale | yes |
+| [healthy_with_a_single_replica](bug-healthy_with_a_single_replica.md) | The status was healthy while partitions had one replica | yes |
 | [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | yes |
 | [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |
+| [hints_are_dropped_with_a_short_timeout](bug-hints_are_dropped_with_a_short_timeout.md) | Hints were dropped for good when a look-up was slow | yes |
 | [hub_with_attributes_cannot_be_exported](bug-hub_with_attributes_cannot_be_exported.md) | A hub with wide attributes could not be exported | yes |
+| [huge_length_in_a_snapshot_stops_a_member](bug-huge_length_in_a_snapshot_stops_a_member.md) | A snapshot that claimed a huge length stopped its reader | no |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
-| [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | no |
+| [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
+| [ingest_stops_before_the_bad_record](bug-ingest_stops_before_the_bad_record.md) | An ingest left out good records before a bad one | yes |
 | [ingest_writes_a_cut_line](bug-ingest_writes_a_cut_line.md) | An ingest wrote a line that was cut off | yes |
 | [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
-| [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | no |
+| [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | yes |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
 | [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
+| [live_backup_copied_in_place_keeps_the_history](bug-live_backup_copied_in_place_keeps_the_history.md) | A backup of running servers that is copied back in place keeps the history | yes |
 | [loader_goes_back_an_epoch](bug-loader_goes_back_an_epoch.md) | A loader went back to an older epoch | yes |
 | [loader_hangs_in_a_new_group](bug-loader_hangs_in_a_new_group.md) | A loader hung in a new process group | yes |
+| [loader_refused_as_overloaded](bug-loader_refused_as_overloaded.md) | Batches were refused as overloaded with their whole timeout left | yes |
 | [local_data_overrides_the_batch](bug-local_data_overrides_the_batch.md) | The user's `Data` replaced fields of the batch | yes |
-| [local_stranger_hangs_all_reads](bug-local_stranger_hangs_all_reads.md) | A passed descriptor blocked every read thread | no |
+| [local_stranger_hangs_all_reads](bug-local_stranger_hangs_all_reads.md) | A passed descriptor blocked every read thread | yes |
 | [lone_founder_founds_a_second_cluster](bug-lone_founder_founds_a_second_cluster.md) | A cluster's only founder founded a second one | yes |
 | [lone_founder_runs_a_rogue_catalog](bug-lone_founder_runs_a_rogue_catalog.md) | A founder that knew its cluster still founded a Raft group | yes |
+| [lone_loader_waits_for_ranks_without_one](bug-lone_loader_waits_for_ranks_without_one.md) | A loader of one rank waited if the other ranks had made no loader at all | yes |
 | [lone_loader_waits_ten_minutes](bug-lone_loader_waits_ten_minutes.md) | A loader of one rank waited ten minutes | yes |
 | [long_log_keeps_servers_from_starting](bug-long_log_keeps_servers_from_starting.md) | A long log kept every server from starting | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
+| [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | no |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
+| [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
 | [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
 | [one_large_write_kills_every_server](bug-one_large_write_kills_every_server.md) | One write of 61 MiB killed every server | yes |
-| [one_read_error_stops_a_joining_server](bug-one_read_error_stops_a_joining_server.md) | One read error stopped a joining server | no |
+| [one_paused_server_fails_counts_and_pins](bug-one_paused_server_fails_counts_and_pins.md) | Counting waited for a paused server | yes |
+| [one_read_error_stops_a_joining_server](bug-one_read_error_stops_a_joining_server.md) | One read error stopped a joining server | yes |
+| [one_server_away_fills_memory](bug-one_server_away_fills_memory.md) | One absent server filled the memory of the others | yes |
+| [one_server_without_the_token_fails_reads](bug-one_server_without_the_token_fails_reads.md) | One server's refusal of a token ended the call | yes |
 | [one_small_read_takes_gigabytes](bug-one_small_read_takes_gigabytes.md) | One small read took gigabytes | yes |
+| [one_small_server_fails_reads](bug-one_small_server_fails_reads.md) | One small server failed a read that the others could answer | yes |
 | [one_write_jumps_the_memory_reserve](bug-one_write_jumps_the_memory_reserve.md) | A write of 3 MB took 600 MB | no |
 | [one_write_kills_every_server](bug-one_write_kills_every_server.md) | One write that creates its nodes killed every server | yes |
+| [overloaded_reads_are_thrown_away_and_misnamed](bug-overloaded_reads_are_thrown_away_and_misnamed.md) | Overloaded reads were started again too late, and blamed a missing majority | yes |
 | [padding_hides_a_real_seed](bug-padding_hides_a_real_seed.md) | Padding hid a real seed | yes |
-| [passing_error_strands_a_replica_short_of_memory](bug-passing_error_strands_a_replica_short_of_memory.md) | A passing read error kept a replica closed while memory was tight | no |
+| [passing_error_strands_a_replica_short_of_memory](bug-passing_error_strands_a_replica_short_of_memory.md) | A passing read error kept a replica closed while memory was tight | yes |
 | [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | yes |
 | [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | yes |
+| [pyg_workers_miss_the_trainers_write](bug-pyg_workers_miss_the_trainers_write.md) | PyG's workers hand over batches from before the trainer's own write | yes |
 | [ranks_deal_by_different_graphs](bug-ranks_deal_by_different_graphs.md) | Ranks dealt their seeds by different states of the graph | yes |
 | [read_error_after_restore_deletes_every_catalog](bug-read_error_after_restore_deletes_every_catalog.md) | One read error after a restore deleted every catalog | yes |
 | [read_error_at_a_start_ends_the_server](bug-read_error_at_a_start_ends_the_server.md) | A passing disk error at a start ended the server | yes |
@@ -150,45 +134,74 @@ No fix has been tried for these yet. Each has a script, which `make test` plays 
 | [read_error_deletes_an_upload](bug-read_error_deletes_an_upload.md) | An error in reading an upload's manifest deleted the upload | yes |
 | [read_error_revives_lost_history](bug-read_error_revives_lost_history.md) | A failed read revived a replica of a lost history | yes |
 | [read_token_exhausts_memory_over_grpc](bug-read_token_exhausts_memory_over_grpc.md) | A read token could exhaust memory over gRPC | yes |
-| [read_token_takes_every_descriptor](bug-read_token_takes_every_descriptor.md) | A read token could take every file descriptor | no |
+| [read_token_takes_every_descriptor](bug-read_token_takes_every_descriptor.md) | A read token could take every file descriptor | yes |
+| [reads_fail_while_memory_is_short](bug-reads_fail_while_memory_is_short.md) | A read that waited for disks blamed a lost majority | yes |
+| [reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md) | Reads took memory that nothing counted | yes |
 | [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
 | [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | yes |
+| [remove_hangs_on_an_abandoned_import](bug-remove_hangs_on_an_abandoned_import.md) | A drain waited for ever for an unfinished import | yes |
+| [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | yes |
 | [renewal_doubles_every_edge](bug-renewal_doubles_every_edge.md) | A renewal doubled every edge of a feed | yes |
 | [renewal_swaps_colliding_ids](bug-renewal_swaps_colliding_ids.md) | A renewal swapped the integers of two colliding strings | yes |
 | [repair_deletes_the_only_copy](bug-repair_deletes_the_only_copy.md) | A repair replaced the only copy of a write by an older checkpoint | yes |
+| [repair_waits_for_ever_on_a_failing_disk](bug-repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
+| [reported_restore_loses_later_writes](bug-reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | no |
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
-| [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | no |
-| [restore_deletes_replicas_that_had_moved](bug-restore_deletes_replicas_that_had_moved.md) | A restore deleted replicas that had moved | no |
+| [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | yes |
+| [restore_deletes_replicas_that_had_moved](bug-restore_deletes_replicas_that_had_moved.md) | A restore deleted replicas that had moved | yes |
+| [restore_in_doubt_loses_later_writes](bug-restore_in_doubt_loses_later_writes.md) | Writes that are acknowledged while a restore is in doubt can be lost | yes |
 | [restore_leaves_the_graph_unreadable](bug-restore_leaves_the_graph_unreadable.md) | A restore left the graph unreadable | yes |
 | [restore_of_a_working_cluster_destroys_partitions](bug-restore_of_a_working_cluster_destroys_partitions.md) | A restore of a working cluster destroyed partitions | yes |
 | [restore_overlooks_the_longest_log](bug-restore_overlooks_the_longest_log.md) | A restore overlooked the longest log | yes |
-| [restore_prefers_the_empty_catalog](bug-restore_prefers_the_empty_catalog.md) | A restore preferred an empty catalog to a backup | no |
+| [restore_prefers_the_empty_catalog](bug-restore_prefers_the_empty_catalog.md) | A restore preferred an empty catalog to a backup | yes |
 | [restore_prints_too_late_an_epoch](bug-restore_prints_too_late_an_epoch.md) | A restore printed too late an epoch | yes |
 | [restore_sets_aside_replicas_seconds_ahead](bug-restore_sets_aside_replicas_seconds_ahead.md) | A restore could not use replicas that were seconds ahead | yes |
 | [retired_founders_stop_restarts](bug-retired_founders_stop_restarts.md) | Servers could not start once the founders were retired | yes |
 | [retries_outlive_their_key](bug-retries_outlive_their_key.md) | A committed write was refused until its key expired | yes |
+| [returning_replica_shares_its_folder](bug-returning_replica_shares_its_folder.md) | A replica that moved away and back shared a folder with its predecessor | yes |
+| [same_host_read_outlives_its_timeout](bug-same_host_read_outlives_its_timeout.md) | A first large read on a server's host outlasted its timeout | yes |
 | [same_seeds_are_not_shared](bug-same_seeds_are_not_shared.md) | The same seeds at different times were taken for a split | yes |
 | [sampler_resumes_in_another_order](bug-sampler_resumes_in_another_order.md) | A sampler resumed a pass in another order | yes |
+| [scrub_keeps_the_disk_full](bug-scrub_keeps_the_disk_full.md) | The scrub kept replaced files for hours | yes |
 | [scrub_never_reads_the_disk](bug-scrub_never_reads_the_disk.md) | The scrub checked the page cache and not the disk | yes |
 | [scrub_races_with_a_reused_slot](bug-scrub_races_with_a_reused_slot.md) | The memory scrub took a reused slot for damage | yes |
+| [second_restore_loses_a_history](bug-second_restore_loses_a_history.md) | A second restore made one of two histories give up its writes | no |
 | [second_server_lost_at_promotion_stops_writes](bug-second_server_lost_at_promotion_stops_writes.md) | A second server that lost its disk while it was made a voter stopped all writes | yes |
+| [sequence_resent_across_an_upgrade_is_refused](bug-sequence_resent_across_an_upgrade_is_refused.md) | A write with `edges_before` was sent to servers that ignore it | yes |
 | [server_deletes_a_folder_named_graphs](bug-server_deletes_a_folder_named_graphs.md) | A server deleted whatever was under `graphs/` | yes |
+| [server_hoards_dropped_batches](bug-server_hoards_dropped_batches.md) | A server kept the batches that its clients had dropped | yes |
+| [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
+| [short_absence_never_catches_up](bug-short_absence_never_catches_up.md) | A server on a nearly full disk never caught up | yes |
+| [short_of_memory_reads_fail](bug-short_of_memory_reads_fail.md) | Reads failed while servers were short of memory | yes |
+| [short_timeout_is_never_hedged](bug-short_timeout_is_never_hedged.md) | Reads with a short timeout were never hedged | yes |
+| [slow_replica_is_never_hedged](bug-slow_replica_is_never_hedged.md) | A round's only call was never hedged while bytes came | yes |
+| [slow_write_always_loses](bug-slow_write_always_loses.md) | A write of new nodes that took over ten seconds never committed | yes |
 | [stale_file_of_rows_is_served](bug-stale_file_of_rows_is_served.md) | A file of rows from a lost history was served | yes |
-| [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | no |
-| [strangers_depose_the_leader](bug-strangers_depose_the_leader.md) | Requests for /ready stopped all writes | no |
-| [strangers_evict_readers](bug-strangers_evict_readers.md) | Strangers took the places of readers | no |
+| [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | yes |
+| [stored_parts_outstay_their_time](bug-stored_parts_outstay_their_time.md) | Stored parts stayed for longer than the promised 90 s | yes |
+| [strangers_depose_the_leader](bug-strangers_depose_the_leader.md) | Requests for /ready stopped all writes | yes |
+| [strangers_evict_readers](bug-strangers_evict_readers.md) | Strangers took the places of readers | yes |
 | [strangers_exhaust_memory](bug-strangers_exhaust_memory.md) | Strangers could get a server killed for memory | yes |
 | [stray_quote_swallows_rows](bug-stray_quote_swallows_rows.md) | A stray quote swallowed the rows after it | yes |
 | [string_ids_outlast_the_deadline](bug-string_ids_outlast_the_deadline.md) | Calls with string ids outlasted their deadline | yes |
+| [string_import_is_not_replaced](bug-string_import_is_not_replaced.md) | An unfinished import with string ids had to be dropped by hand | yes |
 | [suspended_server_understates_lag](bug-suspended_server_understates_lag.md) | A suspended server understated its lag | yes |
 | [swap_drops_keyed_writes_in_silence](bug-swap_drops_keyed_writes_in_silence.md) | A renewal lost the writes that had no bookmark | yes |
 | [swap_in_doubt_says_to_try_again](bug-swap_in_doubt_says_to_try_again.md) | A swap in doubt said that it was safe to try again | yes |
+| [swap_of_an_unrelated_import_drops_writes](bug-swap_of_an_unrelated_import_drops_writes.md) | A swap lost writes when the import did not say what it had copied | yes |
+| [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lost a partition whose replicas had different files | yes |
 | [three_flipped_bits_lose_a_partition](bug-three_flipped_bits_lose_a_partition.md) | Three flipped bits in different files lost a partition | yes |
+| [timed_batch_refused_under_the_limits](bug-timed_batch_refused_under_the_limits.md) | A batch as of a time was refused at a third of the limit | yes |
 | [tls_records_without_data_hold_read_threads](bug-tls_records_without_data_hold_read_threads.md) | TLS records without data held the read threads | yes |
-| [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | no |
+| [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | yes |
 | [two_exports_leave_a_partial_backup](bug-two_exports_leave_a_partial_backup.md) | Two exports to one folder left a partial backup | yes |
-| [unlistable_folder_stops_a_server](bug-unlistable_folder_stops_a_server.md) | One replica's folder that could not be listed kept its whole server from starting | no |
+| [two_ingests_jam_the_name](bug-two_ingests_jam_the_name.md) | Two copies of an ingest jammed its name for good | yes |
+| [unlistable_folder_stops_a_server](bug-unlistable_folder_stops_a_server.md) | One replica's folder that could not be listed kept its whole server from starting | yes |
+| [unlistable_partition_stops_a_server](bug-unlistable_partition_stops_a_server.md) | One partition's folder that could not be listed kept its whole server from starting | yes |
 | [unopened_copy_replaces_a_newer_folder](bug-unopened_copy_replaces_a_newer_folder.md) | A copy that had failed to open later replaced a newer folder | yes |
 | [unseen_memory_limit_aborts_servers](bug-unseen_memory_limit_aborts_servers.md) | Servers aborted under `ulimit -d` | yes |
+| [up_fails_after_a_server_was_removed](bug-up_fails_after_a_server_was_removed.md) | `shoal up` failed once a server had been removed | yes |
+| [up_stops_all_for_one_bad_disk](bug-up_stops_all_for_one_bad_disk.md) | `shoal up` killed every server because one was not ready | yes |
 | [web_page_drops_the_graph](bug-web_page_drops_the_graph.md) | A web page could drop the graph of a local cluster | yes |
+| [wide_edge_attr_refused_under_the_limits](bug-wide_edge_attr_refused_under_the_limits.md) | A batch with wide edge attributes was refused far under the limits | yes |
 | [wiped_founder_locks_out_the_data](bug-wiped_founder_locks_out_the_data.md) | A wiped founder made the servers with the data exit | yes |

@@ -69,6 +69,9 @@ Each of these had at least ten minutes of CPU time, with debug assertions and no
 | `replica_files` | a replica's manifest and files | 1.5 million | `b3cd08f` |
 | `parquet` | an import's input, uncompressed | 2.2 million | `b3cd08f` |
 
+All eight ran again for ten minutes each at `83cc08a`, on a busy machine, with between 15,000 (`replica_files`) and 17 million executions. `catalog` found
+[one panic](bug-huge_length_in_a_snapshot_stops_a_member.md), and with that fixed it ran 5.9 million more. Some decoders have changed since.
+
 What that does not show:
 
 - `read_calls` opens a connection for each input, so it is slow, and was still reaching new code at the end.

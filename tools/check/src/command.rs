@@ -112,7 +112,9 @@ fn observe(
 
 fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Vec<Run>> {
     let local = &args.local;
-    let temporary = || std::env::temp_dir().join(format!("shoal-check-{}", std::process::id()));
+    // A failed run keeps its folder, and its process's number may be used again.
+    let temporary =
+        || std::env::temp_dir().join(format!("shoal-check-{:08x}", rand::random::<u32>()));
     let campaign = Campaign {
         program,
         dir: local.dir.clone().unwrap_or_else(temporary),
