@@ -15,4 +15,4 @@
 **Cost.** Behavior: after one such refusal the status is not `healthy`, and `shoal_memory_full` is 1, for ten seconds, even if smaller writes commit. A large write that a disk has no room for still shows only if the disk is near its reserve,
 since a full disk also makes a server unready.
 
-**Review.** Not yet reviewed.
+**Review.** Not yet reviewed. A second reader saw the test fail without the fix, and found it stricter than the script that it replaces, though it has one server and not three.

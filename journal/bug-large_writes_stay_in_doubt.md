@@ -9,7 +9,8 @@ stayed in doubt for over a minute, and attempts ended up to 1.3 s late. With no 
 
 **Fix.** None has been tried.
 
-**Test.** None. A script with four such writers was not conclusive, since one of its writes was refused for good as too large.
+**Test.** `python/tests/known_bugs/4-memory-and-disk/large_writes_stay_in_doubt.py`, which is expected to fail. It showed doubts of 25 s in three of four runs, and none without the limit on memory.
+It does not show the late endings.
 
 **Cost.** None.
 

@@ -10,7 +10,7 @@ making them all.
 
 **Fix.** None was tried.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/parts_outstay_their_time_with_many_partitions.py`, which is expected to fail.
+**Test.** `python/tests/known_bugs/4-memory-and-disk/parts_outstay_their_time_with_many_partitions.py`, which is expected to fail. It fails only on a busy machine.
 
 **Cost.** None.
 

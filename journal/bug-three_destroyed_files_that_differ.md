@@ -29,3 +29,5 @@ window, pins and created nodes in two partitions, every answer was the same befo
 only sound rows, or the only sound lists, lacked one write, the partition stayed down. It found that a splice was refused needlessly if the rows had been compacted at a later epoch which changed nothing in
 the partition. The result now takes the later epoch, and the random histories give the two halves different pins, horizons and empty epochs. The test on real servers waited 60 s for parts that
 took 47 s or more to go, and sometimes over 60 s. It now deletes them itself, once every replica has saved the last write.
+
+A second reader found the changed test of the splice as strict as before. In one of its runs two replicas had the same file of rows, so ordinary mending was enough: it does not need the splice every time.

@@ -9,7 +9,7 @@ used 0.94 s of processor time after its deadline, so the machine's load is not t
 
 **Fix.** None has been tried.
 
-**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/timed_batch_outlives_its_timeout.py`, which is expected to fail.
+**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/timed_batch_outlives_its_timeout.py`, which is expected to fail. On a quiet machine the batch can be too quick to show the bug.
 
 **Cost.** None.
 

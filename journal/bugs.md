@@ -16,6 +16,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [parts_outstay_their_time_with_many_partitions](bug-parts_outstay_their_time_with_many_partitions.md) | With very many partitions, stored parts stay for longer than 90 s | yes |
 | [renewal_from_bare_frames_loses_writes](bug-renewal_from_bare_frames_loses_writes.md) | A renewal from bare data frames can still lose writes at the swap | yes |
 | [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stops writes on disks that are two thirds full | no |
+| [servers_own_user_takes_its_socket](bug-servers_own_user_takes_its_socket.md) | A process of the server's own user can be sent a client's token | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 | [timed_batch_outlives_its_timeout](bug-timed_batch_outlives_its_timeout.md) | A batch as of a time outlives its timeout | no |
 
