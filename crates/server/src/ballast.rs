@@ -14,6 +14,19 @@ use crate::Space;
 
 const LEAST_BYTES: u64 = 2 << 20;
 
+/// Deletes the ballast if the disk is almost full, and otherwise changes nothing. Blocks.
+pub(crate) fn release_if_needed(data: &Path) -> io::Result<()> {
+    if Space::of(data)?.free < wanted_bytes(data) / 2 { adjust(data) } else { Ok(()) }
+}
+
+/// The ballast must be larger than the catalog's files, since the catalog replaces a file by writing a
+/// new one beside it.
+fn wanted_bytes(data: &Path) -> u64 {
+    let files = fs::read_dir(data.join("catalog")).into_iter().flatten().flatten();
+    let catalog: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
+    (2 * catalog).max(LEAST_BYTES).next_power_of_two()
+}
+
 /// Makes, enlarges or deletes the ballast in a data folder, as its disk's free space requires. Blocks.
 pub(crate) fn adjust(data: &Path) -> io::Result<()> {
     let (path, free) = (data.join("ballast"), Space::of(data)?.free);
@@ -21,11 +34,7 @@ pub(crate) fn adjust(data: &Path) -> io::Result<()> {
     let draft = path.with_extension("draft");
     let _ = fs::remove_file(&draft);
     let held = fs::metadata(&path).map_or(0, |file| file.len());
-    // The ballast must be larger than the catalog's files, since the catalog replaces a file by writing
-    // a new one beside it.
-    let files = fs::read_dir(data.join("catalog")).into_iter().flatten().flatten();
-    let catalog: u64 = files.filter_map(|file| Some(file.metadata().ok()?.len())).sum();
-    let wanted = (2 * catalog).max(LEAST_BYTES).next_power_of_two();
+    let wanted = wanted_bytes(data);
 
     if held > 0 && free < wanted / 2 {
         tracing::error!(

@@ -36,7 +36,7 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     if let Some(charter) = charter {
         // The ballast is a file that reserves disk space. If the disk is full, this deletes it, since
         // the steps of starting need to write.
-        crate::ballast::adjust(folder.path()).ok();
+        crate::ballast::release_if_needed(folder.path()).ok();
         let restored = || async { restore::complete(&folder, &address, &charter) };
         peers.adopt(once_disk_works(folder.path(), restored).await?);
     }

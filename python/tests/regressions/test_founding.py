@@ -131,6 +131,8 @@ def test_the_refused_start_of_a_removed_server_changes_nothing(servers):
     cluster = servers(4).up().load()
     cluster.must("server", "remove", 3)
     eventually(lambda: not cluster.is_running(3))
+    # A server that has run only briefly may not have made its ballast yet.
+    (cluster.data(3) / "ballast").unlink(missing_ok=True)
     before = contents(cluster.data(3)), set(cluster.data(3).rglob("*"))
     cluster.start(3)
     eventually(lambda: not cluster.is_running(3))
