@@ -8,10 +8,9 @@
 //! each copy was made. A swap is refused if the first is later than the second. Writers stay with their
 //! graph after a swap, so the same is checked again when either graph is dropped or they are swapped back.
 //!
-//! An import cannot always say what it has copied, since it may be given an export as data frames. So a
-//! new graph is *presumed* to be a copy of each other graph's latest export. The presumption ends if the
-//! import does name its origin. It also ends when the new graph takes a plain write, which shows that the
-//! operator sends such writes to both graphs, as is done to replace a graph with other data.
+//! An import cannot always say what it has copied, since it may be given an export as data frames. Any
+//! earlier export may be the one. So a new graph is *presumed* to be a copy of each other graph's oldest
+//! export, unless the import names its origin. Only the operator can know better, and then forces the swap.
 
 use std::collections::BTreeMap;
 
@@ -35,7 +34,7 @@ pub(crate) struct Renewals {
 /// What the catalog presumes of the graphs whose origin it has not been told.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub(crate) struct Presumptions {
-    /// The epoch of each graph's latest export.
+    /// The epoch of each graph's oldest export.
     exported: BTreeMap<GraphId, Epoch>,
     /// As [`Renewals::copied`].
     copied: BTreeMap<(GraphId, GraphId), Epoch>,
@@ -43,7 +42,8 @@ pub(crate) struct Presumptions {
 
 impl Presumptions {
     pub fn note_export(&mut self, graph: GraphId, epoch: Epoch) {
-        self.exported.insert(graph, epoch);
+        let oldest = self.exported.entry(graph).or_insert(epoch);
+        *oldest = epoch.min(*oldest);
     }
 
     /// Notes that the import of `copy` has begun.
@@ -76,7 +76,6 @@ impl Renewals {
     pub fn note_plain_write(&mut self, graph: GraphId, epoch: Epoch) {
         let last = self.last_plain.entry(graph).or_default();
         *last = epoch.max(*last);
-        self.presumptions.end(graph);
     }
 
     /// Notes that `copy` has been loaded with an export of this epoch of `original`.

@@ -63,13 +63,37 @@ def test_a_renewal_from_the_export_of_an_earlier_release_is_guarded(servers, tmp
     (out / "export.json").write_text(json.dumps(about))
     if is_missed:
         old.write(src=[1], dst=[3])
-    # The catalog knows only of the latest export, and of none from before an upgrade.
+    # The catalog knows of no export from before an upgrade, so the file's epoch must count.
     export(cluster, tmp_path / "backup")
     cluster.must("import", *tables, "--graph", "next")
     assert is_swap_refused(cluster) == is_missed
 
 
-def test_other_data_replaces_an_exported_graph_once_it_gets_the_writes_too(servers, tmp_path):
+@pytest.mark.parametrize("then", ["a backup", "a write to the copy"])
+def test_nothing_misleads_the_guard_of_a_renewal_from_bare_frames(servers, tmp_path, then):
+    cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
+    export(cluster, out)
+    cluster.connect().write(src=[1], dst=[2])
+    if then == "a backup":
+        export(cluster, tmp_path / "backup")
+    tables = [pq.read_table(out / name) for name in ["nodes", "edges"]]
+    copy = shoal.import_graph(cluster.address, *tables, name="next")
+    if then == "a write to the copy":
+        copy.write(src=[3], dst=[4])
+    assert is_swap_refused(cluster)
+
+
+def test_a_renewal_that_names_its_export_is_not_refused_for_an_older_one(servers, tmp_path):
+    cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
+    export(cluster, tmp_path / "backup")
+    cluster.connect().write(src=[1], dst=[2])
+    export(cluster, out)
+    tables = [pq.read_table(out / name) for name in ["nodes", "edges"]]
+    shoal.import_graph(cluster.address, *tables, name="next", bookmarks=out / "export.json")
+    assert not is_swap_refused(cluster)
+
+
+def test_other_data_replaces_an_exported_graph_when_forced(servers, tmp_path):
     cluster = servers(1).up().load(100, 500)
     export(cluster, tmp_path / "backup")
     cluster.load(100, 500, 8, "--graph", "next")
@@ -77,7 +101,8 @@ def test_other_data_replaces_an_exported_graph_once_it_gets_the_writes_too(serve
     assert is_swap_refused(cluster)
     cluster.connect(graph="next").write(src=[1], dst=[2])
     cluster.connect().write(src=[1], dst=[3])
-    assert not is_swap_refused(cluster)
+    assert is_swap_refused(cluster)
+    cluster.must("swap", "default", "next", "--force")
     cluster.must("drop", "next")
 
 

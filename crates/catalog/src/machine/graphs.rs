@@ -410,8 +410,8 @@ impl Catalogs {
             Some(epoch) => invalid(format!(
                 "nothing was changed, since writes would be lost: {original:?} took writes without a \
                  bookmark after epoch {epoch}, and nothing shows that {copy:?} has them. \
-                 Stop those writers. Then renew the graph again, or send the writes to {copy:?} too and \
-                 add --force"
+                 Stop those writers, and renew the graph again with the export's export.json as its \
+                 bookmarks. If {copy:?} does have those writes, add --force"
             )),
         }
     }

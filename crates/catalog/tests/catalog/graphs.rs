@@ -183,7 +183,7 @@ fn a_write_that_a_copy_lacks_stops_a_swap_in_either_direction_and_after_a_snapsh
 }
 
 #[test]
-fn a_graph_of_unknown_origin_is_presumed_to_be_a_copy_of_the_latest_export() {
+fn a_graph_of_unknown_origin_is_presumed_to_be_a_copy_of_an_export() {
     let mut cluster = Cluster::holding(&["a"]);
     let export = Command::Pin { name: "export to /renewal".into(), epoch: Epoch::IMPORT, nonce: 9 };
     cluster.command(1, export).unwrap();
