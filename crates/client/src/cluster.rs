@@ -143,7 +143,7 @@ impl Cluster {
     /// Learns whether a server is on this host, from the report with which it ended a reply.
     pub fn locate(&self, process: &Process, report: &Report) {
         let location = match self.options.same_host {
-            true => process.connections.locate(report.server, report.local_socket, &self.dialer),
+            true => process.connections.locate(report.server, report.local_socket.zip(report.pass)),
             false => Location::Remote,
         };
         lock(&process.health).locate(report.server, location);

@@ -3,14 +3,19 @@
 //! Any process can listen under any free name, and a Unix socket has no TLS. So a client may trust a
 //! name only on the server's own host, where the server holds it. A client learns the name from a server
 //! whose certificate it has checked, and half of the name is a hash of that server's host.
+//!
+//! Even there, another process can take the name once the server has died. So a client never sends its
+//! token to a Unix socket. It shows a [`Pass`], which is worth nothing once that socket has closed.
 
-use std::{fs, io};
+use std::{fmt, fs, io};
 
 use ring::digest::{Context, SHA256};
 use serde::{Deserialize, Serialize};
 
+use crate::access::Token;
+
 /// A server's abstract Unix socket. Only a client on the same host can connect to it, and that
-/// client must send the same greeting as over TCP.
+/// client must send the same greeting as over TCP, with its token or the socket's [`Pass`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LocalSocket {
     /// The high half is drawn at random each time that the socket is opened, and the low half is a hash
@@ -51,5 +56,29 @@ impl LocalSocket {
     /// The socket's name.
     pub fn name(self) -> String {
         format!("shoal-reads-{:016x}", self.number)
+    }
+}
+
+/// A random secret that gives the right to read through one [`LocalSocket`], for as long as that is open.
+/// A server tells it to the readers that it has let in.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pass(pub u128);
+
+impl Pass {
+    /// What a greeting has in place of the client's own token.
+    pub fn token(self) -> Token {
+        format!("{:032x}", self.0).parse().expect("hexadecimal digits make a token")
+    }
+
+    /// Whether a greeting's token is this pass. Comparing numbers, and not text, keeps the time that this
+    /// takes from revealing how much of a guess was right.
+    pub fn is_shown_by(self, token: &[u8]) -> bool {
+        str::from_utf8(token).is_ok_and(|text| u128::from_str_radix(text, 16) == Ok(self.0))
+    }
+}
+
+impl fmt::Debug for Pass {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("Pass(..)")
     }
 }

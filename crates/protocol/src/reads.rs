@@ -16,7 +16,7 @@ use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId};
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
-pub use crate::local_socket::LocalSocket;
+pub use crate::local_socket::{LocalSocket, Pass};
 use crate::urgency::{Pace, Urgency, if_sent};
 use crate::{ClusterMap, ServerId, handles};
 
@@ -257,13 +257,16 @@ pub struct Report {
     pub busy: u32,
     /// The Unix socket at which a client on the same host can reach this server.
     pub local_socket: Option<LocalSocket>,
-    /// How fast the trainers on this server's host get their batches, if it has any. This field and the
-    /// next must stay the last ones, so that an older release can ignore them.
+    /// How fast the trainers on this server's host get their batches, if it has any. This field and those
+    /// after it must stay the last ones, so that an older release can ignore them.
     #[serde(deserialize_with = "if_sent")]
     pub host_pace: Option<Pace>,
     /// Whether the server has too little memory for this graph's rows, and so reads them from disk.
     #[serde(deserialize_with = "if_sent")]
     pub is_short_of_memory: bool,
+    /// What the client shows at `local_socket`, in place of its token.
+    #[serde(deserialize_with = "if_sent")]
+    pub pass: Option<Pass>,
 }
 
 /// Appends the nodes of a partition whose rows changed, or nothing at all if they are not known.

@@ -116,9 +116,9 @@ mod tests {
         let hinted = Reply::Done(Report { is_short_of_memory: true, ..paced.clone() });
         let bytes = postcard::to_stdvec(&hinted).expect("it fits in memory");
         assert_eq!(frames::head(&bytes), Ok(hinted));
-        // Format version 9 ends one byte sooner, and version 8 three.
-        assert_eq!(frames::head(&bytes[..bytes.len() - 1]), Ok(Reply::Done(paced)));
-        assert_eq!(frames::head(&bytes[..bytes.len() - 3]), Ok(Reply::Done(plain)));
+        // Format version 9 ends two bytes sooner, and version 8 four.
+        assert_eq!(frames::head(&bytes[..bytes.len() - 2]), Ok(Reply::Done(paced)));
+        assert_eq!(frames::head(&bytes[..bytes.len() - 4]), Ok(Reply::Done(plain)));
     }
 
     #[test]

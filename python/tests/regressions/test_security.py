@@ -4,6 +4,7 @@ import fcntl
 import os
 import re
 import resource
+import select
 import shutil
 import socket
 import struct
@@ -13,7 +14,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from pathlib import Path
-from threading import Event
+from threading import Event, Thread
 
 import grpc
 import numpy as np
@@ -35,7 +36,7 @@ from attacks import (
     peak_mebibytes,
     tcp,
 )
-from cluster import PATIENCE, ROOT, eventually, run
+from cluster import PATIENCE, ROOT, eventually, free_ports, run
 
 MEMORY_MIB = 1024
 LINUX = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -332,6 +333,50 @@ for _ in range(2):
         inside.stdin.write(b"\n")
         inside.stdout.readline()
         assert overheard(squatter) == b""
+
+
+def test_no_token_goes_to_the_name_of_a_server_that_dies_as_it_names_it(servers, keys, held):
+    """A relay between clients and the server kills it before it passes on a chosen reply."""
+    door = held.enter_context(socket.create_server(("127.0.0.1", free_ports(1))))
+    public = f"127.0.0.1:{door.getsockname()[1]}"
+    cluster = servers(1, *keys.options, "--advertise", public)
+    cluster.founders, replies_left, squatters = public, -1, []
+
+    def relay(client):
+        nonlocal replies_left
+        with client, suppress(OSError), tcp(cluster.addresses[0]) as server:
+            is_reader = client.recv(7, socket.MSG_PEEK) == b"SHOALRD"
+            while data := (source := select.select([client, server], [], [])[0][0]).recv(1 << 16):
+                if source is server and is_reader:
+                    while select.select([server], [], [], 0.2)[0] and (
+                        more := server.recv(1 << 16)
+                    ):
+                        data += more
+                    replies_left -= 1
+                    if replies_left == 0:
+                        cluster.kill(0)
+                        squatters.append(held.enter_context(squat(name)))
+                (server if source is client else client).sendall(data)
+
+    def accept():
+        with suppress(OSError):
+            while True:
+                Thread(target=relay, args=(door.accept()[0],), daemon=True).start()
+
+    Thread(target=accept, daemon=True).start()
+    held.callback(door.shutdown, socket.SHUT_RDWR)
+    cluster.up().load()
+    heard = b""
+    for reply in range(1, 8):
+        name, replies_left = Reader(cluster.addresses[0], keys).local_socket(), reply
+        with suppress(shoal.Unavailable):
+            shoal.connect(public, timeout=4)
+        if heard := b"".join(map(overheard, squatters)):
+            break
+        if not cluster.is_running(0):
+            cluster.up()
+    assert heard.startswith(b"SHOALRD")
+    assert keys.tokens["admin"].encode() not in heard
 
 
 def test_with_keys_the_status_page_is_served_only_over_tls(locked, keys):

@@ -174,6 +174,11 @@ fn a_reader_on_the_same_host_needs_the_same_token() {
     assert!(matches!(knock(None), Reply::Unauthorized(_)));
     assert!(matches!(knock(Some("a-guess")), Reply::Unauthorized(_)));
     assert!(matches!(knock(Some(&token)), Reply::Done(_)));
+
+    let pass = report.pass.unwrap().token();
+    assert!(matches!(knock(Some(pass.reveal())), Reply::Done(_)));
+    let encrypted = locked.keys.dialer(None).encrypt(plain()).unwrap();
+    assert!(matches!(greet(encrypted, Some(pass.reveal())), Reply::Unauthorized(_)));
 }
 
 #[test]

@@ -17,8 +17,9 @@ use nix::sys::socket::{getsockopt, sockopt};
 use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::Dialer;
+use shoal_protocol::access::Token;
 use shoal_protocol::frames::{self, Inbox};
-use shoal_protocol::reads::{LocalSocket, MAX_FRAME_BYTES, Request};
+use shoal_protocol::reads::{LocalSocket, MAX_FRAME_BYTES, Pass, Request};
 use shoal_protocol::tls::TlsStream;
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -62,6 +63,8 @@ pub struct Link {
     tls: Option<Box<TlsStream<Unsignalled>>>,
     /// Whether this is a Unix socket to a server on the same host.
     local: bool,
+    /// What the greeting shows: the client's token, or the pass of a Unix socket.
+    token: Option<Token>,
     /// The format version that the greeting demanded of the server, or 0.
     needs: u8,
     /// A file descriptor to send with the next bytes.
@@ -85,7 +88,7 @@ impl Link {
             Err(error) if error.raw_os_error() != Some(IN_PROGRESS) => return Err(error),
             _ => {}
         }
-        let mut link = Self::over(socket, false, dialer);
+        let mut link = Self::over(socket, false, dialer.token().cloned());
         if dialer.is_secure() {
             link.tls = Some(Box::new(dialer.encrypt(Unsignalled(link.socket.clone()))?));
         }
@@ -95,9 +98,8 @@ impl Link {
     /// Connects to a server if it is on this host, and says which process it is. Once the server has
     /// ended, any process can take its socket's name, so later connections must name that `process`.
     pub fn open_local(
-        local_socket: LocalSocket,
+        (local_socket, pass): (LocalSocket, Pass),
         process: Option<Listener>,
-        dialer: &Dialer,
     ) -> io::Result<(Self, Listener)> {
         if process.is_none() && !local_socket.is_on_this_host()? {
             return Err(ErrorKind::NotFound.into());
@@ -112,15 +114,16 @@ impl Link {
         if peer.uid() != local_socket.user || process.is_some_and(|it| it != listener) {
             return Err(ErrorKind::PermissionDenied.into());
         }
-        Ok((Self::over(socket, true, dialer), listener))
+        Ok((Self::over(socket, true, Some(pass.token())), listener))
     }
 
-    fn over(socket: Socket, local: bool, dialer: &Dialer) -> Self {
-        let outbox = frames::greeting(dialer.token());
+    fn over(socket: Socket, local: bool, token: Option<Token>) -> Self {
+        let outbox = frames::greeting(token.as_ref());
         Self {
             socket: Arc::new(socket),
             tls: None,
             local,
+            token,
             needs: 0,
             file: None,
             outbox,
@@ -132,9 +135,9 @@ impl Link {
     }
 
     /// Makes a new link's greeting demand a server that supports `version`.
-    pub fn needing(self, version: u8, dialer: &Dialer) -> Self {
+    pub fn needing(self, version: u8) -> Self {
         Self {
-            outbox: frames::greeting_that_needs(version, dialer.token()),
+            outbox: frames::greeting_that_needs(version, self.token.as_ref()),
             needs: version,
             ..self
         }

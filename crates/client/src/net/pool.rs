@@ -16,7 +16,7 @@ use foldhash::HashMap;
 use rustix::io::Errno;
 use rustix::process::{Resource, getrlimit};
 use shoal_protocol::Names;
-use shoal_protocol::reads::LocalSocket;
+use shoal_protocol::reads::{LocalSocket, Pass};
 use shoal_protocol::{ClusterMap, Dialer, ServerId};
 use shoal_scheduler::Location;
 
@@ -52,8 +52,8 @@ struct Server {
     /// Each with the time at which it was last used.
     idle: Vec<(Link, Instant)>,
     leased: usize,
-    /// The Unix socket that the server last named, and the server's process if it opened.
-    local_socket: Option<(LocalSocket, Option<Listener>)>,
+    /// The Unix socket that the server last named with its pass, and the server's process if it opened.
+    local_socket: Option<((LocalSocket, Pass), Option<Listener>)>,
 }
 
 /// The right to one connection to a server. Dropping it closes the connection.
@@ -131,18 +131,13 @@ impl Connections {
     }
 
     /// Tries the Unix socket that a report names, if it is new. Says where the server is.
-    pub fn locate(
-        &self,
-        server: ServerId,
-        local_socket: Option<LocalSocket>,
-        dialer: &Dialer,
-    ) -> Location {
+    pub fn locate(&self, server: ServerId, local_socket: Option<(LocalSocket, Pass)>) -> Location {
         let Some(local_socket) = local_socket else { return Location::Remote };
         let known = lock(&self.state).servers.get(&server).and_then(|entry| entry.local_socket);
         let opens = match known {
             Some((known, process)) if known == local_socket => process.is_some(),
             _ => {
-                let (link, process) = match Link::open_local(local_socket, None, dialer) {
+                let (link, process) = match Link::open_local(local_socket, None) {
                     Ok((mut link, process)) => {
                         // Until it has sent its greeting, the link takes one of the server's few places
                         // for strangers. A failure shows again when the link is used.
@@ -168,7 +163,7 @@ impl Connections {
     }
 
     fn open(&self, server: ServerId, map: &ClusterMap, dialer: &Dialer) -> io::Result<Link> {
-        if let Some(link) = self.open_local(server, dialer) {
+        if let Some(link) = self.open_local(server) {
             return Ok(link);
         }
         let address = map.servers.get(&server);
@@ -176,9 +171,9 @@ impl Connections {
     }
 
     /// Connects to the server's Unix socket again, if the same process still listens there.
-    fn open_local(&self, server: ServerId, dialer: &Dialer) -> Option<Link> {
+    fn open_local(&self, server: ServerId) -> Option<Link> {
         let (local_socket, process) = lock(&self.state).servers.get(&server)?.local_socket?;
-        let opened = Link::open_local(local_socket, Some(process?), dialer);
+        let opened = Link::open_local(local_socket, Some(process?));
         if opened.as_ref().is_err_and(is_elsewhere) {
             // The server has given the name up, and will name another socket. The name is remembered,
             // since an earlier report with it may still arrive.
@@ -225,7 +220,7 @@ impl Lease<'_> {
         self.reused &= idle.is_some();
         let link = match idle {
             Some(link) => link,
-            None => self.connections.open(self.server, map, dialer)?.needing(version, dialer),
+            None => self.connections.open(self.server, map, dialer)?.needing(version),
         };
         Ok(self.link.insert(link))
     }
@@ -276,16 +271,15 @@ mod tests {
 
     #[test]
     fn a_late_report_does_not_bring_back_a_name_that_its_server_gave_up() -> io::Result<()> {
-        let (connections, dialer, server) =
-            (Connections::default(), Dialer::default(), ServerId(1));
+        let (connections, server) = (Connections::default(), ServerId(1));
         let socket = LocalSocket::new(std::process::id(), rustix::process::geteuid().as_raw())?;
         let listen = || UnixListener::bind_addr(&SocketAddr::from_abstract_name(socket.name())?);
         let listener = listen()?;
-        assert_eq!(connections.locate(server, Some(socket), &dialer), Location::Local);
+        assert_eq!(connections.locate(server, Some((socket, Pass(1)))), Location::Local);
         drop(listener);
-        assert!(connections.open_local(server, &dialer).is_none());
+        assert!(connections.open_local(server).is_none());
         let _impostor = listen()?;
-        assert_eq!(connections.locate(server, Some(socket), &dialer), Location::Remote);
+        assert_eq!(connections.locate(server, Some((socket, Pass(1)))), Location::Remote);
         Ok(())
     }
 }

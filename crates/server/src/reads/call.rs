@@ -245,6 +245,7 @@ impl<'a> Call<'a> {
         let asked = |partition| self.read.pieces.iter().any(|piece| piece.0 == partition);
         let newest = held.iter().filter(|held| asked(held.0)).map(|held| held.1).min();
         let lag = |epoch| Some(holdings?.confirmed(epoch)?.elapsed());
+        let (local_socket, pass) = self.shared.local_socket.lock().unzip();
         Report {
             server: self.shared.graphs.server(),
             lag: lag(self.read.epoch),
@@ -253,9 +254,10 @@ impl<'a> Call<'a> {
             held,
             start_epoch: holdings.map(Holdings::start_epoch).unwrap_or_default(),
             busy,
-            local_socket: *self.shared.local_socket.lock(),
+            local_socket,
             host_pace: self.shared.host_pace.lock().at(Instant::now()),
             is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
+            pass,
         }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use rustix::net::Shutdown;
 use shoal_protocol::access::Right;
 use shoal_protocol::frames::{self, MAGIC, Malformed, TLS_PREAMBLE};
-use shoal_protocol::reads::Reply;
+use shoal_protocol::reads::{Pass, Reply};
 use shoal_protocol::tls::TlsStream;
 use shoal_protocol::version::Versions;
 use tokio::io::Interest;
@@ -21,8 +21,12 @@ use crate::keys::{Keys, Shown};
 use crate::rooms::STRANGER_BYTES;
 
 /// Checks a client's version and token, and returns its connection and versions if it may read. The
-/// caller limits how long this takes.
-pub async fn greet(keys: &Keys, mut socket: Socket) -> io::Result<(Transport, Versions)> {
+/// `pass` of a Unix socket does as well as a token. The caller limits how long this takes.
+pub async fn greet(
+    keys: &Keys,
+    pass: Option<Pass>,
+    mut socket: Socket,
+) -> io::Result<(Transport, Versions)> {
     socket.allow(Some(STRANGER_BYTES));
     let (watched, mut is_private) = (socket.watched()?, socket.is_local());
     let mut stranger = Stranger { watched, transport: Transport::Plain(socket) };
@@ -45,7 +49,8 @@ pub async fn greet(keys: &Keys, mut socket: Socket) -> io::Result<(Transport, Ve
     let mut token = vec![0; stranger.byte().await?.into()];
     stranger.read_exact(&mut token).await?;
     let shown = if is_private { Shown::Token(&token) } else { Shown::InTheClear };
-    if let Err(why) = keys.admit(shown, Right::Read) {
+    let has_pass = pass.is_some_and(|pass| pass.is_shown_by(&token));
+    if !has_pass && let Err(why) = keys.admit(shown, Right::Read) {
         return stranger.refuse(Reply::Unauthorized(why.to_string())).await;
     }
     stranger.transport.socket_mut().allow(None);

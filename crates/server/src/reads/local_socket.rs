@@ -18,7 +18,7 @@ use rustix::net::Shutdown;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use shoal_memory::Destination;
 use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
-use shoal_protocol::reads::LocalSocket;
+use shoal_protocol::reads::{LocalSocket, Pass};
 use tokio::time::{sleep, timeout};
 
 use super::Reads;
@@ -48,7 +48,7 @@ pub fn open(shared: &Shared) -> Option<tokio::net::UnixListener> {
         let listener = UnixListener::bind_addr(&address)?;
         listener.set_nonblocking(true)?;
         let listener = listener.try_into()?;
-        *shared.local_socket.lock() = Some(local_socket);
+        *shared.local_socket.lock() = Some((local_socket, Pass(rand::random())));
         io::Result::Ok(listener)
     };
     open().inspect_err(|error| tracing::warn!(%error, "clients on this host must use TCP")).ok()

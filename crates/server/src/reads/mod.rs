@@ -104,8 +104,9 @@ impl Reads {
     ) -> io::Result<()> {
         let shared = self.shared.clone();
         let socket = socket::Socket::new(socket, is_local.then(|| shared.closer.clone()))?;
+        let pass = shared.local_socket.lock().filter(|_| is_local).map(|(_, pass)| pass);
         let (transport, versions) =
-            place.on_probation(greeting::greet(&shared.keys, socket)).await??;
+            place.on_probation(greeting::greet(&shared.keys, pass, socket)).await??;
         let counted = tokio::select! {
             counted = shared.admission.connection(is_local) => counted,
             () = place.must_close() => return Err(io::Error::other("too many readers are connected")),

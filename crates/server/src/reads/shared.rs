@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use parking_lot::Mutex;
-use shoal_protocol::reads::LocalSocket;
+use shoal_protocol::reads::{LocalSocket, Pass};
 use shoal_protocol::urgency::HostPace;
 use shoal_types::Handle;
 
@@ -27,7 +27,7 @@ pub struct Shared {
     pub link: Link,
     pub host_pace: Mutex<HostPace>,
     /// The Unix socket, while it is open.
-    pub local_socket: Mutex<Option<LocalSocket>>,
+    pub local_socket: Mutex<Option<(LocalSocket, Pass)>>,
     pub closer: Closer,
     pub destinations: Destinations,
     /// The most recently used buffers come last, since they are the likeliest to be in a CPU cache.
