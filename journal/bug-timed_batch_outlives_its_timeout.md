@@ -1,16 +1,19 @@
-# A batch as of a time outlives its timeout
+# A large batch outlived its timeout
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** In an independent audit on a busy machine, four batches as of a time failed 0.7 to 2.5 s after their deadline. With 16,384 seeds, the calling thread
-used 0.94 s of processor time after its deadline, so the machine's load is not the only cause. 3343da7 used 0.64 s. No answer was wrong.
+**How it showed.** In an independent audit on a busy machine, four batches as of a time failed 0.7 to 2.5 s after their deadline. With 16,384 seeds, the calling
+thread used 0.94 s of processor time after its deadline. No answer was wrong.
 
-**Cause.** Not traced in the code. The client seems to have a step that does not look at the deadline, and that grows with the batch. It takes about 0.15 s for 1,024 seeds.
+**Cause.** A client looked at the deadline only while it waited for servers. Between rounds it labels nodes, finds repeated rows, copies rows and merges the
+edges' values, and all of that grows with the batch.
 
-**Fix.** None has been tried.
+**Fix.** Those loops, for batches with and without times, call `Deadline::check`, which fails with an error that says where the time went.
 
-**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/timed_batch_outlives_its_timeout.py`, which is expected to fail. On a quiet machine the batch can be too quick to show the bug.
+**Test.** `python/tests/regressions/test_deadlines.py::test_putting_a_large_batch_together_does_not_outlast_the_deadline` measures the processor time that is
+used after the deadline.
 
-**Cost.** None.
+**Cost.** A read of the clock for every 2,048 steps, or for each seed of a hop. A batch whose answers have all come can now fail at its deadline, where it
+returned late.
 
 **Review.** Not yet reviewed.

@@ -92,6 +92,7 @@ impl<'a> Deadline<'a> {
     pub const TICK: Duration = Duration::from_millis(50);
     const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
     const MARGIN: Duration = Duration::from_millis(100);
+    const STEPS: usize = 2048;
 
     pub fn new(call: &Call<'a>, options: &Options) -> Self {
         let timeout = call.timeout.unwrap_or(options.timeout).min(Self::LONGEST);
@@ -106,6 +107,26 @@ impl<'a> Deadline<'a> {
 
     pub fn passed(&self) -> bool {
         self.left().is_zero()
+    }
+
+    /// Fails if the time is up. Work that grows with a batch calls this between its steps, since only waiting
+    /// for servers ends by itself. It may use up the margin.
+    pub fn check(&self) -> Result<(), Error> {
+        if Instant::now() < self.at + Self::MARGIN {
+            return Ok(());
+        }
+        Err(Error::unavailable(format!(
+            "the read did not end within {:?}. The time ran out in this process, while it put the \
+             servers' answers together: allow longer, or ask for less at a time",
+            self.timeout
+        )))
+    }
+
+    /// As [`check`](Self::check), for step number `step` of a loop whose steps are too short to read the
+    /// clock in each.
+    #[inline]
+    pub fn check_at(&self, step: usize) -> Result<(), Error> {
+        if step.is_multiple_of(Self::STEPS) { self.check() } else { Ok(()) }
     }
 
     /// The same, but no more than `span` from now.

@@ -1,14 +1,16 @@
 """A call ends by its deadline, however many requests it makes."""
 
 import sys
+import threading
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
 import pytest
 
 import shoal
-from cluster import run
+from cluster import PATIENCE, run
 from shoal._names import Names
 
 TIMEOUT = 4
@@ -57,6 +59,36 @@ def test_preparing_shared_memory_does_not_outlast_the_deadline(servers):
     with pytest.raises(shoal.Unavailable):
         graph.features(np.arange(500_000) % 2000, timeout=0.2)
     assert sum(size for file, size in shared_bytes().items() if file not in before) < 3e9
+
+
+def test_putting_a_large_batch_together_does_not_outlast_the_deadline(servers):
+    cluster, random, nodes = servers(1).up(), np.random.default_rng(0), 200_000
+    src, dst, times = random.integers([[nodes], [nodes], [1000]], size=(3, 2_000_000))
+    shoal.import_graph(
+        cluster.address,
+        {"id": np.arange(nodes), "x": np.zeros((nodes, 16), "f4"), "t": np.zeros(nodes, int)},
+        {"src": src, "dst": dst, "t": times},
+        time="t",
+    )
+    graph, seeds = cluster.connect(same_host=False), np.arange(16_384)
+    # A busy machine cannot stretch the time for which this thread computes.
+    clock = time.pthread_getcpuclockid(threading.get_ident())
+
+    def computed_after(timeout):
+        marks = []
+        timer = threading.Timer(timeout, lambda: marks.append(time.clock_gettime(clock)))
+        timer.start()
+        with suppress(shoal.Unavailable):
+            graph.sample(
+                seeds, [15, 10, 5], 1, input_time=np.full(len(seeds), 990), timeout=timeout
+            )
+        timer.cancel()
+        return time.clock_gettime(clock) - marks[0] if marks else 0
+
+    began = time.monotonic()
+    computed_after(PATIENCE)
+    whole = time.monotonic() - began
+    assert max(computed_after(whole * share / 8) for share in range(2, 8)) < 0.4
 
 
 FORKS = """

@@ -15,6 +15,7 @@ use zerocopy::IntoBytes;
 
 use crate::batch::EdgeValues;
 use crate::buffer::{Buffer, Element, Pool, Writers};
+use crate::options::Deadline;
 
 /// For most nodes, one column of their sampled edges' values takes no more bytes than this.
 const FEW_BYTES: usize = 64;
@@ -60,11 +61,12 @@ impl EdgeCollector {
         nodes: &[Handle],
         counts: &[u32],
         pool: &Arc<Pool>,
+        deadline: &Deadline,
     ) -> Result<EdgeValues, Error> {
         Ok(EdgeValues {
-            time: self.column(0, schema, nodes, counts, pool)?,
-            edge_attr: self.column(1, schema, nodes, counts, pool)?,
-            e_id: self.column(2, schema, nodes, counts, pool)?,
+            time: self.column(0, schema, nodes, counts, pool, deadline)?,
+            edge_attr: self.column(1, schema, nodes, counts, pool, deadline)?,
+            e_id: self.column(2, schema, nodes, counts, pool, deadline)?,
         })
     }
 
@@ -75,6 +77,7 @@ impl EdgeCollector {
         nodes: &[Handle],
         counts: &[u32],
         pool: &Arc<Pool>,
+        deadline: &Deadline,
     ) -> Result<Option<Buffer<T>>, Error> {
         let (width, owners) = (edge_data::widths(schema)[column], schema.owners());
         if width == 0 {
@@ -84,7 +87,8 @@ impl EdgeCollector {
         let bytes: usize = left.iter().map(|values| values.len()).sum();
         let mut merged: Buffer<T> = pool.take(bytes / size_of::<T>(), Writers::Client)?;
         let mut room = merged.as_mut_bytes();
-        for (node, &count) in fetched_ahead(nodes).zip(counts) {
+        for (at, (node, &count)) in fetched_ahead(nodes).zip(counts).enumerate() {
+            deadline.check_at(at)?;
             let (from, bytes) = (&mut left[owners.of(node).index()], count as usize * width);
             fetch_ahead(from, 0);
             fetch_ahead(room, 0);

@@ -7,6 +7,7 @@ use shoal_protocol::Error;
 
 use crate::Buffer;
 use crate::buffer::{Pool, Writers};
+use crate::options::Deadline;
 
 /// The number of values of `edge_index` in one cache line.
 const LINE: usize = 8;
@@ -29,15 +30,18 @@ impl Edges {
     }
 
     /// The two rows of `edge_index`.
-    pub fn index(&self, pool: &Arc<Pool>) -> Result<Buffer<i64>, Error> {
+    pub fn index(&self, pool: &Arc<Pool>, deadline: &Deadline) -> Result<Buffer<i64>, Error> {
         let mut index = pool.take(2 * self.neighbors.len(), Writers::Client)?;
         let (first_row, mut second_row) = index.split_at_mut(self.neighbors.len());
-        for (wide, narrow) in first_row.chunks_mut(LINE).zip(self.neighbors.chunks(LINE)) {
+        let lines = first_row.chunks_mut(LINE).zip(self.neighbors.chunks(LINE));
+        for (line, (wide, narrow)) in lines.enumerate() {
+            deadline.check_at(line)?;
             fetch_ahead(wide, 0);
             fetch_ahead(narrow, 0);
             wide.iter_mut().zip(narrow).for_each(|(wide, &label)| *wide = label.into());
         }
         for (label, &count) in (0..).zip(&self.counts) {
+            deadline.check_at(label as usize)?;
             fetch_ahead(second_row, 0);
             // Write a whole cache line, which needs no branch on the count. Later nodes overwrite
             // the excess.

@@ -83,8 +83,12 @@ impl Fetcher {
             pieces.fill_beside(&mut past.times, time_at);
             past.reduce(session, pieces, remote, cache.as_deref(), (ids, x))?;
             filling.ask_servers(Some(&past.times))?;
-            past.complete(cache.as_deref(), filling.ids, filling.x);
-            Ok(())
+            Ok(past.complete(
+                cache.as_deref(),
+                filling.ids,
+                filling.x,
+                &filling.session.deadline,
+            )?)
         })
     }
 }
@@ -123,7 +127,7 @@ impl Filling<'_, '_> {
         // A server reads its disk for only a few hundred rows at a time. In this order, rows that lie
         // close together are among the same few hundred, and one read fetches them all.
         if features && session.is_any_server_short_of_memory() {
-            pieces.sort();
+            pieces.sort(&session.deadline)?;
         }
         // A partition must confirm the epoch even if all its rows come from the cache.
         session.touch(&pieces.nodes);
@@ -155,6 +159,7 @@ impl Filling<'_, '_> {
         cache.begin(visit, self.session.epoch, lookups);
         let map = self.session.cluster.map.load();
         for &partition in self.remote {
+            self.session.deadline.check()?;
             let nodes = &mut self.pieces.nodes[partition.index()];
             let places = &mut self.pieces.places[partition.index()];
             let crowding = lock(&self.session.process.health).crowding(map.replicas(partition));

@@ -17,6 +17,7 @@ use super::draws::Draws;
 use super::edges::Edges;
 use crate::Buffer;
 use crate::buffer::{Pool, Writers};
+use crate::options::Deadline;
 
 /// The number of nodes whose samples are labelled at a time, so that they stay in the CPU cache.
 const MERGED_NODES: usize = 256;
@@ -72,10 +73,12 @@ impl Labels {
         edges: &mut Edges,
         neighbors: &mut Vec<Handle>,
         pool: &Arc<Pool>,
+        deadline: &Deadline,
     ) -> Result<(), Error> {
         self.reserve(draws.edges(), pool)?;
         let (mut merged, end) = (draws.merged(), self.count);
         for first in (std::mem::replace(&mut self.expanded, end)..end).step_by(MERGED_NODES) {
+            deadline.check()?;
             neighbors.clear();
             let nodes = &self.nodes[first..end.min(first + MERGED_NODES)];
             merged.take(nodes, &mut edges.counts, neighbors);

@@ -11,6 +11,7 @@ use std::collections::hash_map::Entry;
 use foldhash::HashMap;
 use shoal_cache::{Version, VersionCache};
 use shoal_memory::Matrix;
+use shoal_protocol::Error;
 use shoal_protocol::frames::take_array;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, PartitionId, Time};
@@ -18,6 +19,7 @@ use shoal_types::{Handle, PartitionId, Time};
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::task::{Chunk, Task};
+use crate::options::Deadline;
 
 /// How many rows ahead memory is prefetched.
 const AHEAD: usize = 12;
@@ -83,6 +85,7 @@ impl PastRows {
             distinct.clear();
             for (at, (&node, &start)) in asked[partition].iter().zip(&starts[partition]).enumerate()
             {
+                session.deadline.check_at(at)?;
                 let (time, place) = (times[at], places[at]);
                 let version =
                     Version { node, start: if start > time { BEFORE_CREATION } else { start } };
@@ -101,6 +104,7 @@ impl PastRows {
             places.clear();
             times.clear();
             for (at, &row) in distinct.iter().enumerate() {
+                session.deadline.check_at(at)?;
                 // A version that starts at the graph's clock or later may yet be replaced by a write,
                 // so it is not cached.
                 if let Some(cache) = cache.filter(|_| row.version.start < clock) {
@@ -124,19 +128,28 @@ impl PastRows {
     }
 
     /// Once the remaining rows have arrived, fills in the repeats, and offers the new rows to the cache.
-    pub fn complete(&self, cache: Option<&VersionCache>, ids: &mut [i64], x: &Matrix) {
+    pub fn complete(
+        &self,
+        cache: Option<&VersionCache>,
+        ids: &mut [i64],
+        x: &Matrix,
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
         x.publish();
         for (at, &(place, first)) in self.repeats.iter().enumerate() {
+            deadline.check_at(at)?;
             self.repeats.get(at + AHEAD).inspect(|later| x.prefetch(later.1 as usize));
             ids[place as usize] = ids[first as usize];
             x.put_from(place as usize, x, first as usize);
         }
-        let Some(cache) = cache else { return };
+        let Some(cache) = cache else { return Ok(()) };
         for (at, row) in self.fetched.iter().enumerate() {
+            deadline.check_at(at)?;
             self.fetched.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
             let place = row.place as usize;
             cache.offer(row.version, row.uses, ids[place], x, place);
         }
+        Ok(())
     }
 }
 

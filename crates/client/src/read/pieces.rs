@@ -1,7 +1,10 @@
 //! Groups nodes by the partition that owns them.
 
 use shoal_memory::{fetch_ahead, fetched_ahead};
+use shoal_protocol::Error;
 use shoal_types::{Handle, Owners, PartitionId};
+
+use crate::options::Deadline;
 
 /// Some nodes, by partition, each in the order given.
 #[derive(Default)]
@@ -33,12 +36,14 @@ impl Pieces {
 
     /// Puts each partition's nodes in the order of their row numbers, which is mostly that of their rows
     /// on disk.
-    pub fn sort(&mut self) {
+    pub fn sort(&mut self, deadline: &Deadline) -> Result<(), Error> {
         for (nodes, places) in self.nodes.iter_mut().zip(&mut self.places) {
+            deadline.check()?;
             let mut pairs = Vec::from_iter(nodes.drain(..).zip(places.drain(..)));
             pairs.sort_unstable_by_key(|pair| pair.0);
             (*nodes, *places) = pairs.into_iter().unzip();
         }
+        Ok(())
     }
 
     /// How many nodes these partitions have.

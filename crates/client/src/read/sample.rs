@@ -56,7 +56,7 @@ impl Steps<'_> {
             }
             None => fetcher.fetch(session, nodes, sample.features),
         }?;
-        let buffers = &session.process.buffers;
+        let (buffers, deadline) = (&session.process.buffers, &session.deadline);
         let widen = |_| {
             let mut batch: Buffer<i64> = buffers.take(nodes.len(), Writers::Client)?;
             batch.iter_mut().zip(subgraph_of).for_each(|(wide, &seed)| *wide = seed.into());
@@ -64,9 +64,15 @@ impl Steps<'_> {
         };
         Ok(Batch {
             n_id,
-            edge_index: edges.index(buffers)?,
+            edge_index: edges.index(buffers, deadline)?,
             x: sample.features.then_some(x),
-            edges: edge_values.finish(&session.cluster.schema, nodes, &edges.counts, buffers)?,
+            edges: edge_values.finish(
+                &session.cluster.schema,
+                nodes,
+                &edges.counts,
+                buffers,
+                deadline,
+            )?,
             batch: disjoint.map(widen).transpose()?,
             num_sampled_nodes,
             num_sampled_edges,
@@ -137,9 +143,10 @@ impl Steps<'_> {
             task.time_rules = disjoint.time_rules;
         }
         draws.fetch(&mut self.session, task, fanout, edges.neighbors.len(), edge_values)?;
+        let (buffers, deadline) = (&self.session.process.buffers, &self.session.deadline);
         match disjoint {
-            Some(_) => forest.grow(draws, edges, handles),
-            None => labels.grow(draws, edges, handles, &self.session.process.buffers)?,
+            Some(_) => forest.grow(draws, edges, handles, deadline)?,
+            None => labels.grow(draws, edges, handles, buffers, deadline)?,
         }
         match self.nodes(disjoint).len() {
             ..=MAX_BATCH_NODES => Ok(()),

@@ -59,7 +59,7 @@ pub struct Session<'a> {
     /// The bytes of the present task's answer so far, without the copies that hedges have brought.
     taken_bytes: usize,
     read: Read,
-    deadline: Deadline<'a>,
+    pub deadline: Deadline<'a>,
     /// The time that the read had when it began.
     allowed: Duration,
     map: Arc<ClusterMap>,

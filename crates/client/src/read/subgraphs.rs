@@ -7,10 +7,12 @@
 
 use std::ops::Range;
 
+use shoal_protocol::Error;
 use shoal_types::Handle;
 
 use super::draws::Draws;
 use super::edges::Edges;
+use crate::options::Deadline;
 
 /// The subgraphs of a batch so far.
 #[derive(Default)]
@@ -46,10 +48,17 @@ impl Forest {
     }
 
     /// Labels what the nodes of the last hop have drawn. `neighbors` is working memory.
-    pub fn grow(&mut self, draws: &Draws, edges: &mut Edges, neighbors: &mut Vec<Handle>) {
+    pub fn grow(
+        &mut self,
+        draws: &Draws,
+        edges: &mut Edges,
+        neighbors: &mut Vec<Handle>,
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
         let Self { nodes, subgraph_of, gained, subgraphs, table } = self;
         let (mut merged, last_hop) = (draws.merged(), gained.len() - *subgraphs);
         for subgraph in 0..*subgraphs {
+            deadline.check()?;
             neighbors.clear();
             merged.take(&nodes[gained[last_hop + subgraph].clone()], &mut edges.counts, neighbors);
             let known = || gained[subgraph..].iter().step_by(*subgraphs).cloned().flatten();
@@ -66,6 +75,7 @@ impl Forest {
             subgraph_of.resize(nodes.len(), subgraph as u32);
             gained.push(first_new..nodes.len());
         }
+        Ok(())
     }
 }
 
