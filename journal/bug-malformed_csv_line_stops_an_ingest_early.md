@@ -1,18 +1,19 @@
-# A malformed line of a CSV file stops an ingest before it has written anything
+# A malformed line of a CSV file stopped an ingest before it had written anything
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** An independent review put a line with too few fields, an open quote, or a word among integer ids after 70,000 good rows. The ingest stopped
-and named the file, but had written none of them, where [export-and-ingest.md](../docs/export-and-ingest.md) promises all. Nothing is lost or doubled: once
-the line is mended, the same command writes every record.
+and named the file, but had written none of them, where [export-and-ingest.md](../docs/export-and-ingest.md) promises all. Nothing was lost or doubled.
 
-**Cause.** A CSV file is read once as it is opened, to count its rows and to find each column's type. These faults are found then, before the first write.
+**Cause.** A CSV file is read once as it is opened, to count its rows and to find each column's type. These faults were found then, or made text of a column of
+integers.
 
-**Fix.** None has been tried. The scan would have to end at the bad line and keep its error for the last chunk, and a column's type would have to come from the
-graph.
+**Fix.** The scan ends at a line that it cannot parse, and keeps that as a last row which fails when it is read. An import still refuses the file at once. Text
+is read as integers where integers are wanted, up to the first value that is not one. An ingest takes the unit of times from the graph alone.
 
-**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/malformed_csv_line_stops_an_ingest_early.py`, which is expected to fail.
+**Test.** `python/tests/regressions/test_ingests.py::test_every_line_of_csv_before_a_malformed_one_is_written`, with seven kinds of line. Without the fix
+nothing is written.
 
-**Cost.** None.
+**Cost.** A column of text whose values are all plain integers is now accepted as integers.
 
 **Review.** Not yet reviewed.

@@ -133,6 +133,34 @@ def test_every_record_before_a_bad_one_is_written(servers, tmp_path, bad):
         assert cluster.must("ingest", "--name", name, "--count") == "1500\n"
 
 
+@pytest.mark.parametrize(
+    "bad", ["1,2", "1,2,7,8", '"1,2,7', '"1"2,2,7', "abc,2,7", "1,2,soon", "1,2,\udcff"]
+)
+def test_every_line_of_csv_before_a_malformed_one_is_written(servers, tmp_path, bad):
+    cluster, path = servers(1).up(), tmp_path / "edges.csv"
+    graph = shoal.import_graph(cluster.address, edges={"src": [1], "dst": [2], "t": [7]}, time="t")
+
+    def ingest(line):
+        text = "src,dst,time\n" + "1,2,7\n" * 1500 + f"{line}\n" + "2,1,7\n" * 10
+        path.write_text(text, errors="surrogateescape")
+        return cluster.command("ingest", "--name", "edges", "--edges", path)
+
+    stopped = ingest(bad)
+    assert (stopped.returncode, "row 1500" in stopped.stderr) == (1, True), stopped.stderr
+    assert cluster.must("ingest", "--name", "edges", "--count") == "1500\n"
+    assert ingest("2,2,7").returncode == 0
+    graph.write(src=[1], dst=[1], time=[7])
+    assert graph.num_edges == 1513
+
+
+def test_timestamps_are_not_ingested_into_a_graph_whose_times_are_integers(servers, tmp_path):
+    cluster, path = servers(1).up(), tmp_path / "edges.csv"
+    shoal.import_graph(cluster.address, edges={"src": [1], "dst": [2], "t": [7]}, time="t")
+    path.write_text("src,dst,time\n1,2,2025-03-01T12:00:00Z\n")
+    refused = cluster.command("ingest", "--name", "edges", "--edges", path)
+    assert "the graph's times are integers" in refused.stderr
+
+
 def test_an_import_with_other_string_ids_replaces_an_unfinished_one(servers, tmp_path):
     cluster, path = servers(1).up(), tmp_path / "edges.csv"
     # Two shares with the same ids and other edges finish the table of ids, and not the graph.

@@ -331,7 +331,6 @@ impl Ingest {
         let mut source =
             Tables::open_any(nodes, edges, for_graph(columns, &self.client.schema())?)?;
         columns::report_left_out(&source);
-        source.keep_rows_before_an_error();
         if let Some(registrar) = self.registrar.clone() {
             source.look_up_with(Box::new(move |names| {
                 registrar.ids(names).map_err(|error| error.to_string())

@@ -3,6 +3,9 @@
 //! Opening it reads it once, to count its rows, to find where chunks can begin (a quoted field may
 //! hold a line break) and to find each column's type. Guessing a type from the first rows would not
 //! do: the ids `7` and `007` must stay apart even if the second comes on the last line.
+//!
+//! The scan ends at a line that cannot be parsed. That line counts as a last row, which fails when it is
+//! read, so an ingest can write all the rows before it.
 
 use std::fmt::Display;
 use std::io::Cursor;
@@ -14,7 +17,7 @@ use parquet::file::reader::{ChunkReader, Length};
 
 use super::files::Reader;
 use super::format::{Batches, Format};
-use super::quotes::QuoteCheck;
+use super::quotes::{Flaw, QuoteCheck};
 use crate::{Error, Result};
 
 const CHUNK_BYTES: u64 = 4 << 20;
@@ -24,8 +27,10 @@ pub(super) struct Csv {
     /// A column is of integers or of booleans if all of its values are, and otherwise of text. One
     /// without any value has the type `Null`.
     schema: SchemaRef,
-    /// The columns that cannot be read because of a stray quote, each with the reason.
-    flaws: Vec<(usize, String)>,
+    /// A column cannot be read from its flaw on. The row with a flaw begins a chunk.
+    flaws: Vec<Flaw>,
+    /// Why the scan ended early, if it did. The last chunk then stands for the line at which it did.
+    bad_line: Option<String>,
     ends_in_mid_line: bool,
     /// Each chunk's bytes, and its number of rows.
     chunks: Vec<(Range<u64>, u64)>,
@@ -55,19 +60,27 @@ impl Csv {
         let (mut integers, mut booleans) = (vec![true; names.len()], vec![true; names.len()]);
         let (mut chunks, mut record) = (Vec::new(), csv::ByteRecord::new());
         let (mut start, mut rows) = (reader.position().byte(), 0);
-        while reader.read_byte_record(&mut record)? {
+        let bad_line = loop {
+            let row_start = reader.position().byte();
+            let read = reader.read_byte_record(&mut record);
+            let (end, quotes) = (reader.position().byte(), reader.get_ref());
+            let has_flaw = quotes.flaws.iter().any(|it| (row_start..end).contains(&it.offset));
+            if !matches!(read, Ok(true)) || has_flaw || row_start - start >= CHUNK_BYTES {
+                chunks.push((start..row_start, rows));
+                (start, rows) = (row_start, 0);
+            }
+            match read {
+                Ok(true) => rows += 1,
+                Ok(false) => break None,
+                Err(error) if error.is_io_error() && quotes.failure.is_none() => return Err(error),
+                Err(error) => break Some(error.to_string()),
+            }
             for (at, field) in record.iter().enumerate().filter(|(_, field)| !field.is_empty()) {
                 integers[at] = integers[at] && is_plain_integer(field);
                 booleans[at] = booleans[at] && is_boolean(field);
             }
-            rows += 1;
-            let end = reader.position().byte();
-            if end - start >= CHUNK_BYTES {
-                chunks.push((start..end, rows));
-                (start, rows) = (end, 0);
-            }
-        }
-        chunks.push((start..reader.position().byte(), rows));
+        };
+        chunks.extend(bad_line.is_some().then_some((start..start, 1)));
         let fields = names.iter().enumerate().map(|(at, name)| {
             let kind = match (integers[at], booleans[at]) {
                 (true, true) => DataType::Null,
@@ -78,8 +91,8 @@ impl Csv {
             Field::new(name, kind, true)
         });
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
-        let flaws = reader.into_inner().into_flaws();
-        Ok(Self { delimiter, schema, flaws, ends_in_mid_line, chunks })
+        let flaws = reader.into_inner().flaws;
+        Ok(Self { delimiter, schema, flaws, bad_line, ends_in_mid_line, chunks })
     }
 }
 
@@ -96,6 +109,10 @@ impl Format for Csv {
         self.ends_in_mid_line
     }
 
+    fn bad_line(&self) -> Option<&str> {
+        self.bad_line.as_deref()
+    }
+
     fn batches(
         &self,
         reader: Reader,
@@ -103,10 +120,12 @@ impl Format for Csv {
         columns: Vec<usize>,
         rows: usize,
     ) -> Result<Batches, String> {
-        if let Some((_, flaw)) = self.flaws.iter().find(|(column, _)| columns.contains(column)) {
-            return Err(flaw.clone());
-        }
         let Range { start, end } = self.chunks[chunk].0;
+        let flaw = self.flaws.iter().find(|it| it.offset < end && columns.contains(&it.column));
+        let bad_line = self.bad_line.as_ref().filter(|_| chunk + 1 == self.chunks.len());
+        if let Some(cause) = flaw.map(|flaw| &flaw.cause).or(bad_line) {
+            return Err(cause.clone());
+        }
         let bytes =
             reader.get_bytes(start, (end - start) as usize).map_err(|cause| cause.to_string())?;
         // The decoder allocates space for every field of a batch, even in columns that are not read. So
@@ -126,7 +145,7 @@ impl Format for Csv {
 }
 
 /// Whether the field is an int64 in its canonical form, with no plus sign, spaces or leading zeros.
-fn is_plain_integer(field: &[u8]) -> bool {
+pub(super) fn is_plain_integer(field: &[u8]) -> bool {
     let digits = field.strip_prefix(b"-").unwrap_or(field);
     let is_plain = field == b"0" || matches!(digits.first(), Some(b'1'..=b'9'));
     is_plain && str::from_utf8(field).is_ok_and(|text| text.parse::<i64>().is_ok())

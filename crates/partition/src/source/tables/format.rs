@@ -23,6 +23,10 @@ pub(super) trait Format: Send + Sync {
     fn may_be_cut_off(&self) -> bool {
         false
     }
+    /// What is wrong with the file's last row, if opening the file got no further than that.
+    fn bad_line(&self) -> Option<&str> {
+        None
+    }
     /// Decodes some columns of a chunk, in batches of `rows` rows.
     fn batches(
         &self,

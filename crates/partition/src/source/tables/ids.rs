@@ -7,6 +7,7 @@ use arrow_array::types::Int64Type;
 use arrow_array::{Array, ArrayRef, StringArray};
 use arrow_schema::DataType;
 
+use super::csv::is_plain_integer;
 use crate::source::Place;
 use crate::{Error, Result};
 
@@ -44,10 +45,20 @@ pub(super) fn integers_or_none(
     Ok(widened.as_primitive::<Int64Type>().iter().map(|id| id.unwrap_or(-1)).collect())
 }
 
-/// A column of integers as int64, with a null for each that does not fit.
-fn widen(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<ArrayRef> {
+/// A column of integers as int64, with a null for each that does not fit. One word makes text of a whole
+/// CSV column, so text is read too, and the error names the row of that word.
+pub(super) fn widen(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<ArrayRef> {
+    if let Some(texts) = column.as_string_opt::<i32>() {
+        let is_word = |text: Option<&str>| text.is_some_and(|it| !is_plain_integer(it.as_bytes()));
+        if let Some(at) = texts.iter().position(is_word) {
+            let problem = format!("{name} is {:?}, which is not a plain int64", texts.value(at));
+            return Err(Error::input(place.after(at), problem, "Correct it, or drop the row"));
+        }
+    }
     let kind = column.data_type();
-    let widened = arrow_cast::cast(column, &DataType::Int64).ok().filter(|_| kind.is_integer());
+    let widened = arrow_cast::cast(column, &DataType::Int64)
+        .ok()
+        .filter(|_| kind.is_integer() || *kind == DataType::Utf8);
     widened.ok_or_else(|| {
         Error::input(
             place.file,

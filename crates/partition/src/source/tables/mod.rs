@@ -83,12 +83,13 @@ impl Tables {
         Self::open_graph(Some(nodes), edges, Columns::default())
     }
 
-    /// Opens tables of records to add to an existing graph. A table that is left out is empty.
+    /// Opens tables of records to add to an existing graph. A table that is left out is empty. A read
+    /// that fails at some row first hands over all the rows before it, so whatever takes them must not fail.
     ///
     /// Such files often arrive while they are being read, and a record cannot be taken back. So a text
     /// file that ends in the middle of a line is refused.
     pub fn open_any(nodes: Option<&str>, edges: Option<&str>, columns: Columns) -> Result<Self> {
-        let tables = Self::open_columns(nodes, edges, columns)?;
+        let tables = Self::open_columns(nodes, edges, columns, Table::open_up_to_errors)?;
         for table in [&tables.nodes, &tables.edges] {
             if let Some(file) = table.file_that_may_be_cut_off() {
                 return Err(Error::input(
@@ -105,8 +106,9 @@ impl Tables {
         nodes_at: Option<&str>,
         edges_at: Option<&str>,
         mut columns: Columns,
+        open: fn(&str) -> Result<Table>,
     ) -> Result<Self> {
-        let open = |at: Option<&str>| at.map_or_else(|| Ok(Table::default()), Table::open);
+        let open = |at: Option<&str>| at.map_or_else(|| Ok(Table::default()), open);
         let (mut nodes, mut edges) = (open(nodes_at)?, open(edges_at)?);
         let description = Description::check(nodes_at, "nodes", &nodes)?
             .or(Description::check(edges_at, "edges", &edges)?);
@@ -126,9 +128,6 @@ impl Tables {
             if marks_first_rows {
                 nodes.require(FIRST_ROW, "Give all of the nodes' files that column, or none")?;
             }
-            if columns.time_unit.is_none() {
-                columns.time_unit = time_unit(time, &edges, &nodes)?;
-            }
         }
         if let Some(edge_id) = &columns.edge_id {
             edges.require(edge_id, "Check the name given to --edge-id")?;
@@ -145,7 +144,7 @@ impl Tables {
         let numbers = |table: &mut Table, names, dtype, remedy| -> Result<_> {
             let names = columns::expand(names, table.unread());
             names.iter().try_for_each(|name| table.require(name, remedy))?;
-            let first = table.first_row()?;
+            let first = if names.is_empty() { Vec::new() } else { table.first_row()? };
             let first = &first[first.len().saturating_sub(names.len())..];
             Ok(Numbers::new(&names, first, dtype, columns.casts))
         };
@@ -200,7 +199,10 @@ impl Tables {
                 "Give one with --nodes",
             ));
         }
-        let mut tables = Self::open_columns(nodes, Some(edges), columns)?;
+        let mut tables = Self::open_columns(nodes, Some(edges), columns, Table::open)?;
+        if let (Some(time), None) = (&tables.columns.time, tables.columns.time_unit) {
+            tables.columns.time_unit = time_unit(time, &tables.edges, &tables.nodes)?;
+        }
         if is_empty {
             tables.nodes.clear();
             tables.edges.clear();
@@ -246,13 +248,6 @@ impl Tables {
     /// Treats the input's ids as string ids of an existing graph, which `look_up` turns into integers.
     pub fn look_up_with(&mut self, look_up: Box<LookUp>) {
         self.naming = Naming::LookedUp(look_up);
-    }
-
-    /// Makes a read that fails at some row first hand over all the rows before it. Whatever takes the
-    /// rows must not fail.
-    pub fn keep_rows_before_an_error(&mut self) {
-        self.nodes.keeps_rows_before_an_error = true;
-        self.edges.keeps_rows_before_an_error = true;
     }
 
     /// Converts a column of the input's ids, which may be strings, to the graph's integer ids.

@@ -12,7 +12,6 @@ const ADVICE: &str = "put such a field in quotes, and double each quote within i
 pub(super) struct QuoteCheck<R> {
     input: R,
     delimiter: u8,
-    has_begun: bool,
     state: State,
     previous: u8,
     /// The current line, counted from 1, and the field's place in its row.
@@ -27,9 +26,21 @@ pub(super) struct QuoteCheck<R> {
     /// Whether each line of the current row so far would be blank or a whole row if quotes meant nothing.
     lines_look_like_rows: bool,
     row_began_on: u64,
-    /// For each column in which a field goes on after its closing quote, what is wrong with the first
-    /// such field. That loses no row, so it matters only if the column is read.
-    flaws: Vec<(usize, String)>,
+    /// How many bytes have been checked.
+    offset: u64,
+    /// The first flaw of each column, in the order of the file.
+    pub flaws: Vec<Flaw>,
+    /// Why the file cannot be read beyond what has been passed on.
+    pub failure: Option<String>,
+}
+
+/// A field that goes on after its closing quote. That loses no row, so it matters only if its column is
+/// read.
+pub(super) struct Flaw {
+    pub column: usize,
+    /// Where it is in the file, in bytes.
+    pub offset: u64,
+    pub cause: String,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -46,7 +57,6 @@ impl<R: Read> QuoteCheck<R> {
         Self {
             input,
             delimiter,
-            has_begun: false,
             state: State::FieldStart,
             previous: b'\n',
             line: 1,
@@ -56,13 +66,10 @@ impl<R: Read> QuoteCheck<R> {
             line_delimiters: 0,
             lines_look_like_rows: true,
             row_began_on: 1,
+            offset: 0,
             flaws: Vec::new(),
+            failure: None,
         }
-    }
-
-    /// The columns that must not be read, each with the reason.
-    pub fn into_flaws(self) -> Vec<(usize, String)> {
-        self.flaws
     }
 
     fn step(&mut self, byte: u8) -> Result<(), String> {
@@ -114,8 +121,8 @@ impl<R: Read> QuoteCheck<R> {
         if line != self.line {
             return Err(flaw());
         }
-        if !is_header && !self.flaws.iter().any(|&(flawed, _)| flawed == column) {
-            self.flaws.push((column, flaw()));
+        if !is_header && !self.flaws.iter().any(|it| it.column == column) {
+            self.flaws.push(Flaw { column, offset: self.offset, cause: flaw() });
         }
         Ok(())
     }
@@ -148,16 +155,24 @@ impl<R: Read> QuoteCheck<R> {
 }
 
 impl<R: Read> Read for QuoteCheck<R> {
+    /// Passes on all the bytes before a failure, so that the rows before it can be read.
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
-        let count = self.input.read(buffer)?;
-        let mut bytes = &buffer[..count];
-        if !std::mem::replace(&mut self.has_begun, true) {
-            bytes = bytes.strip_prefix(BYTE_ORDER_MARK).unwrap_or(bytes);
+        let start = self.offset;
+        if self.failure.is_none() {
+            let count = self.input.read(buffer)?;
+            let mut bytes = &buffer[..count];
+            if let (0, Some(rest)) = (start, bytes.strip_prefix(BYTE_ORDER_MARK)) {
+                (bytes, self.offset) = (rest, BYTE_ORDER_MARK.len() as u64);
+            }
+            let checked = match count {
+                0 => self.end_file(),
+                _ => bytes.iter().try_for_each(|&byte| self.step(byte).map(|()| self.offset += 1)),
+            };
+            self.failure = checked.err();
         }
-        let checked = match count {
-            0 => self.end_file(),
-            _ => bytes.iter().try_for_each(|&byte| self.step(byte)),
-        };
-        checked.map(|()| count).map_err(io::Error::other)
+        match (self.offset - start, &self.failure) {
+            (0, Some(failure)) => Err(io::Error::other(failure.clone())),
+            (passed, _) => Ok(passed as usize),
+        }
     }
 }

@@ -23,7 +23,7 @@ pub(crate) struct Table {
     files: Vec<TableFile>,
     chunks: Vec<Chunk>,
     /// Whether a read that fails at some row must first hand over all the rows before it.
-    pub keeps_rows_before_an_error: bool,
+    keeps_rows_before_an_error: bool,
 }
 
 struct TableFile {
@@ -42,6 +42,22 @@ struct Chunk {
 impl Table {
     /// Opens the files at `location`. No column is read until it is [required](Self::require).
     pub fn open(location: &str) -> Result<Self> {
+        let table = Self::open_despite_bad_lines(location)?;
+        for TableFile { file, format } in &table.files {
+            if let Some(cause) = format.bad_line() {
+                return Err(format.damaged(&file.name, cause));
+            }
+        }
+        Ok(table)
+    }
+
+    /// As [`open`](Self::open), but a line that cannot be parsed is an error only once it is read. Every
+    /// row before an error is handed over first, so whatever takes the rows must not fail.
+    pub fn open_up_to_errors(location: &str) -> Result<Self> {
+        Ok(Self { keeps_rows_before_an_error: true, ..Self::open_despite_bad_lines(location)? })
+    }
+
+    fn open_despite_bad_lines(location: &str) -> Result<Self> {
         let files = files::find(location)?.into_par_iter();
         let files: Vec<_> = files.map(TableFile::open).collect();
         let files = files.into_iter().collect::<Result<Vec<_>>>()?;

@@ -9,6 +9,7 @@ use arrow_cast::parse::string_to_datetime;
 use arrow_schema::{DataType, TimeUnit as ArrowUnit};
 use shoal_types::{Time, TimeUnit, Timed};
 
+use super::ids;
 use crate::source::Place;
 use crate::{Error, Result};
 
@@ -55,6 +56,12 @@ pub(super) fn times(
     let kind = column.data_type();
     if kind.is_null() {
         return Ok(vec![Time::MIN; column.len()]);
+    }
+    // One word makes text of a CSV column of integers.
+    if let (Some(texts), None) = (column.as_string_opt::<i32>(), unit)
+        && texts.iter().flatten().any(|text| parse_timestamp(text, TimeUnit::Millis).is_err())
+    {
+        return times(&ids::widen(column, name, place)?, name, unit, place);
     }
     let scale = match (nanos_per_tick(kind), unit) {
         (Some(nanos), Some(unit)) => Some((i128::from(nanos), unit)),
