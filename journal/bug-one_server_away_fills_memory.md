@@ -27,4 +27,4 @@ away without copying. A minute and a half of writes must fit in memory, or some 
   Test: `a_log_that_fills_memory_still_reaches_back_as_far_as_a_restore_may`.
 - Large servers kept a log that the small absent one could not have loaded. They now remember its capacity, though not across their own restarts.
   Test: `the_log_that_waits_for_a_small_server_fits_into_that_servers_memory`.
-- A partition without a majority still keeps the whole log. That is [open](bug-lost_partition_fills_every_servers_memory.md).
+- A partition without a majority kept the whole log. That has [a fix of its own](bug-lost_partition_fills_every_servers_memory.md).

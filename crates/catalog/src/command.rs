@@ -241,7 +241,8 @@ pub enum Command {
         key: Digest,
     },
     /// Removes the log's oldest records, as far as a majority of their replicas has saved them. A replica
-    /// that has not must then copy a peer's files. From format version 10.
+    /// that has not must then copy a peer's files. The writes of a partition without a majority stay, but
+    /// do not keep later ones in the log. From format version 10.
     CutLog {
         /// The last epoch to remove.
         through: Epoch,

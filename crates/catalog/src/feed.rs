@@ -90,6 +90,8 @@ impl State {
             }
             room
         };
+        // The table of removed epochs changes without the base only while the log has gaps.
+        let may_be_cut = cursor.base != self.log.base || self.log.thinned() > self.log.base;
         let follows =
             cursor.revision <= self.revision && !self.has_diverged(cursor.revision, cursor.leader);
         follows.then(|| Update {
@@ -101,7 +103,7 @@ impl State {
             edges: self.edges,
             layout: (cursor.layout != self.layout.version).then(|| self.layout.clone()),
             base: self.log.base,
-            last_cut: (cursor.base != self.log.base).then(|| self.log.last_cut.clone()),
+            last_cut: may_be_cut.then(|| self.log.last_cut.clone()),
             records: self.log.after(cursor.newest).take_while(fits).cloned().collect(),
             newest: self.newest(),
         })
@@ -131,6 +133,7 @@ impl State {
         if let Some(layout) = layout {
             self.layout = layout;
         }
+        let is_cut = last_cut.as_ref().is_some_and(|it| *it != self.log.last_cut);
         if let Some(last_cut) = last_cut {
             self.log.last_cut = last_cut;
         }
@@ -138,10 +141,14 @@ impl State {
             self.log.records.pop_front();
         }
         self.log.base = self.log.base.max(base);
+        let thinned = self.log.thinned();
         for record in records {
-            if record.epoch == self.newest().next() {
+            if (self.newest().next()..=self.newest().max(thinned).next()).contains(&record.epoch) {
                 self.log.records.push_back(record);
             }
+        }
+        if is_cut {
+            self.thin_log();
         }
         self.newest() == newest
     }

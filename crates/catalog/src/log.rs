@@ -4,6 +4,12 @@
 //! removed (*cut*) once the replicas have them in their checkpoints. For each partition the log
 //! remembers the last removed epoch that changed it. So a replica whose partition gets no writes can
 //! tell that it has missed nothing, however old its checkpoint is, and never has to write a new one.
+//!
+//! A partition that has lost its majority cannot save its last writes, so their records must stay. Later
+//! writes to the other partitions are then removed from behind them, which *thins* the log. The same
+//! table says how far: a write is gone once it is at or before the last removed epoch of every partition
+//! that it touches. So a mirror thins its log from that table alone, and [`Log::covers`] means the same
+//! whether the log has gaps or not.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +17,7 @@ use std::sync::Arc;
 use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, PartitionId, Position, Settlement};
 
-use crate::{Time, WriteId};
+use crate::{State, Time, WriteId};
 
 /// A set of partitions, stored as a bitmap.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -93,24 +99,35 @@ impl EpochRecord {
     }
 }
 
-/// The epochs after [`Log::base`], without a gap. A clone shares its records.
+/// The epochs after [`Log::base`]. Records and writes may be missing up to [`Log::thinned`], and none
+/// is after that. A clone shares its records.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Log {
     pub(crate) base: Epoch,
     pub(crate) records: imbl::Vector<Arc<EpochRecord>>,
-    /// For each partition, the last epoch up to `base` that changed it.
+    /// For each partition, the last epoch that changed it and that its replicas can no longer count on.
     pub(crate) last_cut: Arc<BTreeMap<PartitionId, Epoch>>,
 }
 
 impl Log {
-    /// The last epoch that the log does not hold: the import, or the last that was cut.
+    /// The epoch up to which the log holds nothing: the import, or the last that was cut.
     pub fn base(&self) -> Epoch {
         self.base
     }
 
-    /// The newest epoch.
+    /// The epoch after which the log holds everything. It is the base unless the log has been thinned.
+    pub fn thinned(&self) -> Epoch {
+        self.last_cut.values().copied().fold(self.base, Epoch::max)
+    }
+
+    /// The newest epoch. Thinning never removes its record.
     pub(crate) fn newest(&self) -> Epoch {
-        Epoch(self.base.0 + self.records.len() as u64)
+        self.records.back().map_or(self.base, |record| record.epoch)
+    }
+
+    /// How many epochs have a record.
+    pub fn epochs(&self) -> usize {
+        self.records.len()
     }
 
     /// Whether the log holds every write to `partition` after `applied`. If not, a replica at that
@@ -119,17 +136,28 @@ impl Log {
         self.last_cut.get(&partition).is_none_or(|&cut| cut <= applied)
     }
 
-    /// The records after `epoch` that the log holds, in order. The first may be later than the next
-    /// epoch, if older records have been removed. [`Log::covers`] says whether a partition has missed a
-    /// write that way.
+    /// The records after `epoch` that the log holds, in order. Some may have been removed, and
+    /// [`Log::covers`] says whether a partition has missed a write that way.
     pub fn after(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<EpochRecord>> + '_ {
-        let skipped = epoch.0.saturating_sub(self.base.0).min(self.records.len() as u64);
-        (skipped as usize..self.records.len()).map(|index| &self.records[index])
+        (self.count_through(epoch)..self.records.len()).map(|index| &self.records[index])
+    }
+
+    /// How many records there are up to this epoch.
+    fn count_through(&self, epoch: Epoch) -> usize {
+        // Counting back from the newest record is enough unless there is a gap after the epoch.
+        let later = self.newest().0.saturating_sub(epoch.max(self.base).0);
+        let count = self.records.len().saturating_sub(later as usize);
+        if self.records.get(count).is_none_or(|next| next.epoch > epoch) {
+            return count;
+        }
+        let found = self.records.binary_search_by(|record| record.epoch.cmp(&epoch));
+        found.map_or_else(|count| count, |index| index + 1)
     }
 
     /// The record of one epoch, if the log holds it.
     pub fn record(&self, epoch: Epoch) -> Option<&EpochRecord> {
-        self.records.get(epoch.0.checked_sub(self.base.0 + 1)? as usize).map(Arc::as_ref)
+        let last = self.records.get(self.count_through(epoch).checked_sub(1)?)?;
+        (last.epoch == epoch).then_some(last)
     }
 
     /// The graph's clock just before the first write in the log that was committed at the catalog time
@@ -144,7 +172,51 @@ impl Log {
     pub(crate) fn cut(&mut self, partitions: u32) {
         let Some(record) = self.records.pop_front() else { return };
         self.base = record.epoch;
-        Arc::make_mut(&mut self.last_cut)
-            .extend(record.partitions(partitions).map(|partition| (partition, record.epoch)));
+        record.partitions(partitions).for_each(|partition| self.note_cut(partition, record.epoch));
+    }
+
+    /// Notes that the log no longer has to keep a partition's writes up to this epoch.
+    pub(crate) fn note_cut(&mut self, partition: PartitionId, epoch: Epoch) {
+        let last = Arc::make_mut(&mut self.last_cut).entry(partition).or_default();
+        *last = epoch.max(*last);
+    }
+
+    /// For each of so many partitions, the last epoch whose writes the log no longer has to keep.
+    pub(crate) fn last_cuts(&self, partitions: usize) -> Vec<Epoch> {
+        let last = |partition| self.last_cut.get(&partition).copied().unwrap_or_default();
+        (0..partitions as u32).map(PartitionId).map(last).collect()
+    }
+}
+
+impl State {
+    /// Removes the writes that no partition can count on any more, from wherever they are in the log.
+    ///
+    /// A record that is left without writes stays only if it moves the clock, which every replica keeps.
+    /// Such a record goes too once its epochs have expired and the next one only moves the clock further,
+    /// since nothing can then read or depend on the clock in between.
+    pub(crate) fn thin_log(&mut self) {
+        let (thinned, pinned) = (self.log.thinned(), self.pinned());
+        let last_cuts = self.log.last_cuts(self.layout.placements().len());
+        let mut kept = Vec::<Arc<EpochRecord>>::new();
+        for _ in 0..self.log.count_through(thinned) {
+            let Some(mut record) = self.log.records.pop_front() else { break };
+            let epoch = record.epoch;
+            let is_needed = |write: &WriteRecord| {
+                write.partitions.iter().any(|it| last_cuts.get(it.index()) < Some(&epoch))
+            };
+            if !record.writes.iter().all(is_needed) {
+                let writes = record.writes.iter().filter(|it| is_needed(it)).cloned().collect();
+                record = Arc::new(EpochRecord { writes, ..*record });
+            }
+            if record.writes.is_empty() && record.new_clock.is_none() {
+                continue;
+            }
+            if record.writes.is_empty() && epoch <= self.horizon {
+                let is_pinned_from = |first| pinned.iter().any(|pin| (first..epoch).contains(pin));
+                kept.pop_if(|last| last.writes.is_empty() && !is_pinned_from(last.epoch));
+            }
+            kept.push(record);
+        }
+        kept.into_iter().rev().for_each(|record| self.log.records.push_front(record));
     }
 }

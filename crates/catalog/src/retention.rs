@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
+use shoal_protocol::version::THINNED_LOG;
 use shoal_types::{Epoch, PartitionId};
 
-use crate::{State, Time};
+use crate::{EpochRecord, Placement, State, Time};
 
 /// The ages of epochs are tracked this coarsely, so one can expire up to this much late.
 const GRAIN: Duration = Duration::from_millis(500);
@@ -20,6 +21,13 @@ const PATIENCE: Duration = Duration::from_secs(20 * 60);
 
 /// At most this many log records are removed at a time, so that applying an entry stays quick.
 const MAX_CUT: usize = 1_000;
+
+/// While every partition has a majority, a record is saved within this time. The log is thinned only
+/// behind one that is older.
+const STUCK: Duration = Duration::from_secs(90);
+
+/// Thinning reads all the records that are stuck, so time alone causes it only this often.
+const THIN_EVERY: Duration = Duration::from_secs(10);
 
 /// When epochs were replaced.
 #[derive(Clone, Default, Serialize, Deserialize)]
@@ -71,7 +79,7 @@ impl Checkpoints {
         let partitions = state.layout.placements().len() as u32;
         for _ in 0..MAX_CUT {
             let Some(record) = state.log.records.front() else { return };
-            let overdue = record.epoch <= unwanted || state.now.since(record.at) > PATIENCE;
+            let overdue = is_overdue(record, state, unwanted);
             let needless = record.partitions(partitions).all(|partition| {
                 let holds = |server| {
                     self.0.get(&(partition, server)).is_some_and(|&epoch| epoch >= record.epoch)
@@ -85,4 +93,57 @@ impl Checkpoints {
             state.log.cut(partitions);
         }
     }
+
+    /// If the oldest record is stuck because a partition has no majority, removes the later writes that
+    /// [`Checkpoints::cut`] would remove if it could get past that record.
+    pub(crate) fn thin(&self, state: &mut State, unwanted: Epoch) {
+        let Some(oldest) = state.log.records.front() else { return };
+        if !state.layout.uses(THINNED_LOG) || state.now.since(oldest.at) < STUCK {
+            return;
+        }
+        let placements = state.layout.placements();
+        let before = state.log.last_cuts(placements.len());
+        let saved = (0..).map(PartitionId).zip(placements).zip(&before);
+        let saved = Vec::from_iter(saved.map(|((id, it), &cut)| self.saved(id, it).max(cut)));
+        let is_saved = |partition: PartitionId, epoch| saved[partition.index()] >= epoch;
+        if oldest.partitions(placements.len() as u32).all(|it| is_saved(it, oldest.epoch)) {
+            return;
+        }
+        let mut after = before.clone();
+        let overdue = state.log.records.iter().take_while(|record| {
+            record.epoch < state.newest() && is_overdue(record, state, unwanted)
+        });
+        for EpochRecord { epoch, writes, .. } in overdue.map(|record| &**record) {
+            let writes = writes.iter().map(|write| &write.partitions);
+            let needless = writes.filter(|write| write.iter().all(|it| is_saved(it, *epoch)));
+            for partition in needless.flat_map(|write| write.iter()) {
+                after[partition.index()] = after[partition.index()].max(*epoch);
+            }
+        }
+        if after != before {
+            let cuts = (0..).map(PartitionId).zip(after).filter(|&(_, epoch)| epoch > Epoch(0));
+            cuts.for_each(|(partition, epoch)| state.log.note_cut(partition, epoch));
+            state.thin_log();
+        }
+    }
+
+    /// Thins the log of the writes that have waited too long, if that is due since the time `before`.
+    pub(crate) fn thin_if_due(&self, state: &mut State, before: Time) {
+        let period = |time: Time| time.since(Time(0)).as_secs() / THIN_EVERY.as_secs();
+        if period(state.now) > period(before) {
+            self.thin(state, Epoch(0));
+        }
+    }
+
+    /// The last epoch that a majority of a partition's replicas has saved.
+    fn saved(&self, partition: PartitionId, placement: &Placement) -> Epoch {
+        let of = |server| self.0.get(&(partition, server)).copied().unwrap_or_default();
+        let is_durable = |&epoch: &Epoch| placement.is_durable(|server| of(server) >= epoch);
+        placement.holders().map(of).filter(is_durable).max().unwrap_or_default()
+    }
+}
+
+/// Whether a record no longer waits for a minority that has not saved it.
+fn is_overdue(record: &EpochRecord, state: &State, unwanted: Epoch) -> bool {
+    record.epoch <= unwanted || state.now.since(record.at) > PATIENCE
 }

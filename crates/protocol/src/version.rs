@@ -58,6 +58,9 @@ pub const NO_ROOM_REFUSALS: u8 = 10;
 pub const GUARDED_SWAPS: u8 = 10;
 /// From this version on, a server that has no memory for the log of epochs can have the catalog cut it.
 pub const BOUNDED_LOG: u8 = 10;
+/// From this version on, the log of epochs may have gaps, behind the writes that a partition without a
+/// majority still needs.
+pub const THINNED_LOG: u8 = 10;
 /// From this version on, a writer can withdraw a call that a silent server may still hold.
 pub const WITHDRAWALS: u8 = 10;
 /// From this version on, the catalog keeps the key of a committed write for as long as servers turn its

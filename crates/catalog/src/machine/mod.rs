@@ -73,6 +73,7 @@ impl Catalog {
     pub fn apply(&mut self, entry: &Entry) -> Vec<Verdict> {
         self.state.revision += 1;
         self.note_leader(entry.leader);
+        let before = self.state.now;
         self.state.now = self.state.now.after(entry.elapsed.min(MAX_STEP));
         self.state.fence = self.state.now.before(COMMIT_WINDOW);
         self.ages.advance(&mut self.state, entry.retention);
@@ -107,6 +108,7 @@ impl Catalog {
             self.state.log.records.push_back(Arc::new(record));
         }
         self.checkpoints.cut(&mut self.state, Epoch(0));
+        self.checkpoints.thin_if_due(&mut self.state, before);
         verdicts
     }
 
@@ -137,6 +139,7 @@ impl Catalog {
             Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
             Command::CutLog { through } => {
                 self.checkpoints.cut(&mut self.state, *through);
+                self.checkpoints.thin(&mut self.state, *through);
                 Ok(Outcome::Done)
             }
             Command::BeginMove { partition, from, to } => self.begin_move(*partition, *from, *to),

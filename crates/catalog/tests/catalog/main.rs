@@ -16,4 +16,5 @@ mod races;
 mod repair;
 mod rig;
 mod safety;
+mod thinning;
 mod zones;

@@ -40,7 +40,7 @@ impl Server {
         let default = self.mirror.named(DEFAULT_GRAPH).map(|(_, graph)| graph.state().newest());
         let graphs = Vec::from_iter(self.mirror.graphs().into_iter().map(|(_, _, it)| it.state()));
         let sum = |of: fn(&State) -> usize| graphs.iter().map(|it| of(it)).sum::<usize>() as f64;
-        let logged = sum(|it| (it.newest().0 - it.log.base().0) as usize);
+        let logged = sum(|it| it.log.epochs());
         let partitions =
             sum(|it| if it.newest() < Epoch::IMPORT { 0 } else { it.layout.placements().len() });
         let leads = self.member.group().status().role == Role::Leader;

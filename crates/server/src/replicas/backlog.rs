@@ -5,6 +5,7 @@
 //! minutes, which can be more than a server has room for. So each server estimates what the logs of its
 //! graphs take. If that is too much, it asks the catalog to remove the oldest records as soon as a
 //! majority has saved them. The replica that is away will then [copy](super::copy) a peer's checkpoint.
+//! A partition without a majority keeps its own last writes in the log, and the later ones go all the same.
 //!
 //! A server that returns loads the whole log before it can ask for anything. So the others remember how
 //! much memory it has, and keep the log within that too.
@@ -50,36 +51,56 @@ pub(super) struct LogBytes(AtomicU64);
 /// One graph's log, which counts towards [`LogBytes`] until this is dropped.
 struct Backlog<'a> {
     all_graphs: &'a LogBytes,
-    /// The bytes of each epoch, oldest first.
-    epochs: VecDeque<(Epoch, u64)>,
-    /// Their sum.
+    /// The epochs that have a record, oldest first.
+    epochs: VecDeque<Estimate>,
+    /// The sum of their bytes.
+    bytes: u64,
+}
+
+/// What the record of an epoch took when it had so many writes.
+struct Estimate {
+    epoch: Epoch,
+    writes: usize,
     bytes: u64,
 }
 
 impl Backlog<'_> {
     fn follow(&mut self, state: &State, bytes_of: impl Fn(&EpochRecord) -> u64) {
-        let (before, last) = (self.bytes, self.epochs.back().map_or(Epoch(0), |&(epoch, _)| epoch));
-        let cut = self.epochs.partition_point(|&(epoch, _)| epoch <= state.log.base());
-        self.bytes -= self.epochs.drain(..cut).map(|(_, bytes)| bytes).sum::<u64>();
-        for record in state.log.after(last) {
-            let bytes = bytes_of(record);
-            self.epochs.push_back((record.epoch, bytes));
-            self.bytes += bytes;
+        let estimate = |record: &EpochRecord| Estimate {
+            epoch: record.epoch,
+            writes: record.writes.len(),
+            bytes: bytes_of(record),
+        };
+        let (before, last) = (self.bytes, self.epochs.back().map_or(Epoch(0), |it| it.epoch));
+        let thinned = state.log.thinned();
+        let changed = self.epochs.partition_point(|it| it.epoch <= thinned);
+        for old in Vec::from_iter(self.epochs.drain(..changed)).into_iter().rev() {
+            self.bytes -= old.bytes;
+            if let Some(record) = state.log.record(old.epoch) {
+                let new = if record.writes.len() == old.writes { old } else { estimate(record) };
+                self.bytes += new.bytes;
+                self.epochs.push_front(new);
+            }
+        }
+        for new in state.log.after(last).map(|record| estimate(record)) {
+            self.bytes += new.bytes;
+            self.epochs.push_back(new);
         }
         self.all_graphs.0.fetch_add(self.bytes.wrapping_sub(before), Relaxed);
     }
 
     /// The last epoch that must go, if every graph is to give up the same share of its log and all
-    /// together are to take no more than `allowed`.
-    fn excess(&self, allowed: u64) -> Option<Epoch> {
+    /// together are to take no more than `allowed`. What is left up to the epoch `thinned` could not go
+    /// before, so later epochs must make up for it.
+    fn excess(&self, allowed: u64, thinned: Epoch) -> Option<Epoch> {
         let all = self.all_graphs.0.load(Relaxed);
         let excess = all.checked_sub(allowed).filter(|&excess| excess > 0)?;
         let mut left = (u128::from(self.bytes) * u128::from(excess) / u128::from(all)) as u64;
-        let last = self.epochs.iter().find(|&&(_, bytes)| {
-            left = left.saturating_sub(bytes);
+        let last = self.epochs.iter().filter(|it| it.epoch > thinned).find(|it| {
+            left = left.saturating_sub(it.bytes);
             left == 0
         });
-        last.map(|&(epoch, _)| epoch)
+        last.or(self.epochs.back()).map(|it| it.epoch)
     }
 }
 
@@ -143,7 +164,7 @@ impl Replicas {
             let share =
                 (self.ports.disk.memory().total_bytes / SHARE).min(least / SHARE_OF_CAPACITY);
             let allowed = share.min(self.headroom.spare_memory() / 2).max(LEAST_BYTES);
-            if let Some(through) = backlog.excess(allowed) {
+            if let Some(through) = backlog.excess(allowed, state.log.thinned()) {
                 let cut = Command::CutLog { through };
                 let _ = self.ports.catalog.propose(cut, Instant::now() + CUT_TIMEOUT).await;
             }

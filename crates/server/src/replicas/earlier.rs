@@ -69,8 +69,9 @@ impl Kept {
         let last_write = state.log.record(state.newest()).map(|record| record.at);
         let last_write = last_write.filter(|_| wait && state.layout.servers.values().any(is_away));
         let is_old = |at| last_write.unwrap_or(state.now).since(at) >= REACH;
-        self.epoch <= state.horizon.max(state.log.base())
-            || state.log.record(self.epoch).is_some_and(|record| is_old(record.at))
+        // If the epoch's record has been thinned out, the next one is no older.
+        let record = state.log.after(Epoch(self.epoch.0.saturating_sub(1))).next();
+        self.epoch <= state.horizon.max(state.log.base()) || record.is_some_and(|it| is_old(it.at))
     }
 }
 

@@ -101,12 +101,14 @@ impl Replicas {
         let checkpoints: HashMap<PartitionId, Epoch> = slots.iter().filter_map(saved).collect();
         let job = move || {
             drop(ended);
-            let cut = recent.iter().take_while(|record| record.epoch <= state.log.base());
+            let thinned = state.log.thinned();
+            let cut = recent.iter().take_while(|record| record.epoch <= thinned);
             let epochs: HashMap<WriteId, Epoch> = (cut.chain(state.log.after(Epoch(0))))
                 .flat_map(|record| record.writes.iter().map(|write| (write.write, record.epoch)))
                 .collect();
             parts.sweep(|PartName { write, partition }| match epochs.get(&write) {
                 Some(&epoch) if epoch <= state.log.base() => false,
+                Some(epoch) if !state.log.covers(partition, Epoch(epoch.0 - 1)) => false,
                 Some(epoch) => checkpoints.get(&partition).is_none_or(|saved| saved < epoch),
                 None => write.begun >= state.fence,
             })

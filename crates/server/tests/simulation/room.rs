@@ -114,9 +114,7 @@ fn the_log_that_waits_for_a_small_server_fits_into_that_servers_memory() {
     });
 }
 
-/// This shows a bug that is still open.
 #[test]
-#[should_panic(expected = "the log has outgrown its share")]
 fn a_partition_without_a_majority_does_not_keep_the_writes_to_others_in_the_log() {
     simulate(0, 5, schema(5), async |world| {
         world.import(None).await;
@@ -136,6 +134,30 @@ fn a_partition_without_a_majority_does_not_keep_the_writes_to_others_in_the_log(
         world.write_edges((node, node), 20_000).await;
         sleep(200 * SECOND).await;
         assert!(world.logged() < 17_000, "the log has outgrown its share");
+        // What the lost partition needs outlasts a restart of all, and goes once it is saved.
+        world.ids().for_each(|id| world.cut_power(id));
+        world.heal().await;
+        world.settle().await;
+    });
+}
+
+#[test]
+fn a_partition_without_a_majority_keeps_the_parts_of_others_for_no_more_than_twenty_minutes() {
+    simulate(0, 5, schema(5), async |world| {
+        world.import(None).await;
+        world.write(A, &world.compose(&[], &Vec::from_iter(0..40))).await.unwrap();
+        let lost = world.replicas_of(ONLY).into_iter().filter(|&id| id != A).take(2);
+        lost.for_each(|id| world.kill(id));
+        for node in 0..40 {
+            let _ = world.write(A, &world.compose(&[(node, node)], &[])).await;
+            sleep(15 * SECOND).await;
+        }
+        assert!(world.logged() > 5);
+        sleep(21 * 60 * SECOND).await;
+        // The first write and the last remain.
+        assert_eq!(world.logged(), 2);
+        assert!(world.machines[A].drive.lock().part_files().len() <= 2);
+        world.heal().await;
     });
 }
 

@@ -6,6 +6,7 @@
 //! replica must be the model's.
 
 mod draw;
+mod lost_partition;
 mod model;
 mod read;
 
@@ -92,14 +93,9 @@ type DrawWrite = fn(&mut Dice, &Graph, String) -> WriteRequest;
 fn check_writes(draw_write: DrawWrite) {
     for_each_seed(|seed| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
-        let (mut graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
+        let (graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
         simulate(seed, servers, graph.schema, async |world| {
-            world.note(format_args!("{:?}", graph.schema));
-            world.import_with(None, |at, writer| read::write_partition(&graph, at, writer)).await;
-            graph.move_clock(graph.schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
-            let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
-            let mut run =
-                Run { world: world.clone(), dice, draw_write, epochs, acknowledged: Vec::new() };
+            let mut run = Run::import(world, graph, dice, draw_write).await;
             run.check().await;
             for _ in 0..STEPS {
                 run.step().await;
@@ -118,6 +114,19 @@ struct Run {
 }
 
 impl Run {
+    async fn import(
+        world: &Arc<World>,
+        mut graph: Graph,
+        dice: Dice,
+        draw_write: DrawWrite,
+    ) -> Self {
+        world.note(format_args!("{:?}", graph.schema));
+        world.import_with(None, |at, writer| read::write_partition(&graph, at, writer)).await;
+        graph.move_clock(graph.schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
+        let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
+        Self { world: world.clone(), dice, draw_write, epochs, acknowledged: Vec::new() }
+    }
+
     async fn step(&mut self) {
         let server = self.dice.below(self.world.machines.len());
         match self.dice.below(100) {
