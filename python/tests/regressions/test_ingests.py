@@ -103,6 +103,21 @@ def test_an_order_for_which_there_is_no_room_takes_none(servers, tmp_path):
     assert len(bookmarks(cluster)) == 9998
 
 
+@pytest.mark.parametrize("then", ["another file", "--forget"])
+def test_the_pages_that_a_killed_ingest_has_left_are_deleted(servers, tmp_path, then):
+    cluster = servers(1).up().load(100, 1, 1)
+    ingest = ["ingest", "--name", "daily", "--edges", tmp_path / "edges"]
+    write(tmp_path / "edges/a.parquet", src=[1], dst=[2])
+    cluster.must(*ingest)
+    (page,) = set(bookmarks(cluster)) - {"daily"}
+    left = page[:-16] + "0" * 16
+    cluster.connect().write(src=[1], dst=[1], bookmark=(left, b"", b"never switched to"))
+
+    write(tmp_path / "edges/b.parquet", src=[1], dst=[3])
+    cluster.must(*(ingest if then == "another file" else [*ingest[:3], "--forget"]))
+    assert len(bookmarks(cluster)) == (2 if then == "another file" else 0)
+
+
 def test_an_order_that_an_earlier_release_saved_is_followed(servers, tmp_path):
     cluster = servers(1).up().load(100, 1, 1)
     graph, ingest = cluster.connect(), ["ingest", "--name", "daily", "--edges", tmp_path]

@@ -123,8 +123,9 @@ pub fn run(args: Args) -> Result<()> {
     }
     let (before, saved) = ingest.load()?;
     if forget {
+        let listed = ingest.list_pages(&saved)?;
         ingest.send(&Write::default(), before, Progress::default())?;
-        return ingest.discard(&saved, &Saved::default());
+        return ingest.sweep(&listed, &Saved::default());
     }
     let files = match (nodes.as_deref(), edges.as_deref()) {
         (None, None) => None,
@@ -226,16 +227,17 @@ impl Ingest {
                 stored = Some(self.store(order, &saved)?);
             }
             after.last_page = stored.as_ref().map_or(after.last_page, Saved::last_page);
+            let switched = stored.as_ref().filter(|_| after.last_page != progress.last_page);
+            let listed = switched.map(|_| self.list_pages(&saved)).transpose()?;
             let error = match self.send(&batch.write(), progress, after) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
                     rules.clock = ack.clock.max(batch.latest());
                     rules.most_records =
                         rules.most_records.saturating_add(rules.most_records.div_ceil(4));
-                    if let Some(new) =
-                        stored.as_ref().filter(|_| after.last_page != progress.last_page)
-                    {
-                        self.discard(&std::mem::replace(&mut saved, new.clone()), new)?;
+                    if let Some((new, listed)) = switched.zip(listed) {
+                        saved = new.clone();
+                        self.sweep(&listed, new)?;
                     }
                     (progress, failing_since) = (after, None);
                     continue;

@@ -5,8 +5,11 @@
 //! stores the pages that differ, and then its first write of records switches to them. So the progress
 //! always names the order in which its records were read, however many copies of the command run.
 //!
-//! A page that the progress has stopped using is never used again, so any run may delete it.
+//! A page that the progress has stopped using is never used again, so any run may delete it. Nor is one
+//! that was stored before the progress moved without it, so a run that switches orders also deletes what
+//! killed runs have left.
 
+use std::collections::HashSet;
 use std::time::Instant;
 
 use anyhow::{Context, Result};
@@ -16,7 +19,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::Ingest;
 use super::order::Tags;
 use super::progress::Progress;
-use crate::patience::is_passing;
+use crate::patience::{is_passing, patiently};
 
 /// The size of a bookmark.
 const BOOKMARK_BYTES: usize = 256;
@@ -98,11 +101,30 @@ impl Ingest {
 
     /// Deletes the pages of `other` that the `present` order does not use.
     pub(super) fn discard(&self, other: &Saved, present: &Saved) -> Result<()> {
+        self.pages_beyond(other, present).iter().try_for_each(|name| self.set(name, &[]))
+    }
+
+    fn pages_beyond(&self, other: &Saved, present: &Saved) -> Vec<String> {
         let shared = other.pages.iter().zip(&present.pages).take_while(|(a, b)| a.0 == b.0).count();
         let pages = other.pages[shared..].iter().map(|page| self.page_name(page.0));
         let old_pages = 0..if present.old_pages.is_empty() { other.old_pages.len() } else { 0 };
-        let mut names = pages.chain(old_pages.rev().map(|page| self.old_page_name(page)));
-        names.try_for_each(|name| self.set(&name, &[]))
+        pages.chain(old_pages.rev().map(|page| self.old_page_name(page))).collect()
+    }
+
+    /// The names of all the pages of this input that are in the catalog, in use or not. A cluster of
+    /// format version 8 cannot list them, and then only those of the `saved` order are known.
+    pub(super) fn list_pages(&self, saved: &Saved) -> Result<Vec<String>> {
+        let prefix = self.prefix();
+        match patiently(self.patience, || self.client.bookmarks(&Call::default())) {
+            Err(Error::InvalidArgument(_)) => Ok(self.pages_beyond(saved, &Saved::default())),
+            listed => Ok(listed?.1.into_keys().filter(|name| name.starts_with(&prefix)).collect()),
+        }
+    }
+
+    /// Deletes the pages that were `listed` before the progress switched to `present`, unless it uses them.
+    pub(super) fn sweep(&self, listed: &[String], present: &Saved) -> Result<()> {
+        let used: HashSet<_> = present.pages.iter().map(|page| self.page_name(page.0)).collect();
+        listed.iter().filter(|&name| !used.contains(name)).try_for_each(|name| self.set(name, &[]))
     }
 
     fn set(&self, name: &str, to: &[u8]) -> Result<()> {
@@ -121,10 +143,14 @@ impl Ingest {
     }
 
     fn page_name(&self, number: u64) -> String {
-        format!("files of ingest {:016x}, part {number:016x}", xxh3_64(self.name.as_bytes()))
+        format!("{}part {number:016x}", self.prefix())
     }
 
     fn old_page_name(&self, page: usize) -> String {
-        format!("files of ingest {:016x}, page {page}", xxh3_64(self.name.as_bytes()))
+        format!("{}page {page}", self.prefix())
+    }
+
+    fn prefix(&self) -> String {
+        format!("files of ingest {:016x}, ", xxh3_64(self.name.as_bytes()))
     }
 }

@@ -1,0 +1,18 @@
+# Killed ingests left bookmarks that nothing deleted
+
+**Status:** fixed
+
+**How it showed.** After some thirty kills, about twenty pages of an ingest's [order of files](bug-two_ingests_jam_the_name.md) were left, and `--forget` did
+not find them. A graph has room for 10,000 bookmarks.
+
+**Cause.** A page has a random name, and was found only through the progress. A run that was killed just before or after it switched orders took the names with
+it.
+
+**Fix.** Before it switches orders or forgets, a run lists the input's pages. Once its write has committed, it deletes those that the new order lacks. No other
+run can still switch to them, since its write expects the earlier progress.
+
+**Test.** `python/tests/regressions/test_ingests.py::test_the_pages_that_a_killed_ingest_has_left_are_deleted`. Without the fix the page stays.
+
+**Cost.** One listing of the bookmarks for each run that finds new files.
+
+**Review.** Not yet reviewed.
