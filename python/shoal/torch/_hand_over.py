@@ -53,8 +53,17 @@ def _live_samplers(loader: Any) -> list[Any]:
     """Those of a loader's samplers that read a live graph."""
     if isinstance(loader, ZipLoader):
         return [sampler for part in loader.loaders for sampler in _live_samplers(part)]
-    samplers = (getattr(loader, name, None) for name in ("node_sampler", "link_sampler"))
-    return [it for it in samplers if isinstance(it, LiveSampler) and isinstance(it.graph, Graph)]
+    # A sampler of the user's may hold Shoal's, by itself or in a collection.
+    left = [getattr(loader, name, None) for name in ("node_sampler", "link_sampler")]
+    met = {}
+    while left:
+        held = left.pop()
+        if isinstance(held, BaseSampler | list | tuple | dict) and id(held) not in met:
+            met[id(held)] = held
+            parts = vars(held) if isinstance(held, BaseSampler) else held
+            left += parts.values() if isinstance(parts, dict) else parts
+    samplers = (it for it in met.values() if isinstance(it, LiveSampler))
+    return [it for it in samplers if isinstance(it.graph, Graph)]
 
 
 def _make_in_worker(collate: Collate, samplers: list[Any], index: Any) -> Made:

@@ -16,7 +16,7 @@ import numpy as np
 import pytest
 import torch
 from torch_geometric.loader import LinkLoader, NodeLoader, ZipLoader
-from torch_geometric.sampler import NodeSamplerInput
+from torch_geometric.sampler import BaseSampler, NodeSamplerInput
 
 import shoal
 from cluster import eventually, run
@@ -218,6 +218,23 @@ def test_pygs_zip_loader_hands_over_nothing_older_than_the_trainer_has_seen(serv
         seeds.append([int(data.n_id[0]) for data in batches])
         seen = graph.write(src=[1], dst=[2]).epoch
     assert seeds == [[seed] * 3 for seed in range(8)]
+
+
+def test_a_sampler_that_holds_shoals_hands_over_nothing_older_than_the_trainer_has_seen(servers):
+    class Alternating(BaseSampler):
+        def __init__(self, *samplers):
+            self.samplers = samplers
+
+        def sample_from_nodes(self, index):
+            return self.samplers[int(index.node[0]) % 2].sample_from_nodes(index)
+
+        sample_from_edges = None
+
+    graph, seen = servers(1).up().load().connect(), 0
+    sampler = Alternating(NeighborSampler(graph, [2]), NeighborSampler(graph, [3]))
+    for data in pygs_loader(graph, sampler):
+        assert data.epoch >= seen
+        seen = graph.write(src=[1], dst=[2]).epoch
 
 
 def test_a_transform_that_samples_another_graph_does_not_date_the_batch(servers):
