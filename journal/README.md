@@ -84,4 +84,5 @@ in the history, at the commit that its entry names.
 | [oracle](oracle.md) | How every batch of a benchmark is checked. |
 | [checker](checker.md) | How faults are inflicted and judged, and the bugs that this found. |
 | [audit](audit.md) | What independent audits of the promises found. |
+| [promises](promises.md) | How each place was settled where the documents promised less than the brief, or disagreed. |
 | [bugs](bugs.md) | Every known bug, as fixed, open or shown impossible, with a file for each that has been worked on. |

@@ -1,5 +1,5 @@
 # A saved epoch got a second content after all disks went back to images
-**Status:** fixed for a result's `history` and for a saved `history.mark`; [shown impossible](bug-history_saved_as_text_gets_a_second_content.md) for the bare name of a history
+**Status:** fixed for a result's `history` and for a saved `history.mark`; [open](bug-history_saved_as_text_gets_a_second_content.md) for the bare name of a history
 
 **How it showed.** All disks were put back from images, and other writes followed. `snapshot(epoch, history=batch.history)` then gave another row than the batch had.
 

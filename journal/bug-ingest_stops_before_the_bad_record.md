@@ -14,4 +14,4 @@ error names it.
 **Cost.** A chunk with a bad row is read up to five times.
 
 **Review.** An independent review tried ten kinds of bad line in a CSV file, after 7 and after 70,000 rows. At a null, a negative id or an unknown node, all
-earlier rows were written. A fault that is found as the file is opened [still stops the ingest early](bug-malformed_csv_line_stops_an_ingest_early.md).
+earlier rows were written. A fault that is found as the file is opened [was a bug of its own](bug-malformed_csv_line_stops_an_ingest_early.md).

@@ -12,4 +12,4 @@
 
 **Cost.** No format changes. A new client reads a server of the previous release over TCP, even on its host. Old clients keep the bug until they are upgraded. Virtual machines that were cloned from one running image share a boot id, and are taken for one host.
 
-**Review.** An independent review found two ways in which a process with the server's user number could still take a dead server's name. To a client in a container, all processes outside it have the id 0, and the impostor heard the token. The client now tells them apart by a pidfd (python/tests/regressions/test_security.py::test_no_token_goes_from_a_container_to_the_name_of_a_dead_server). And a client forgot a name that had failed, so a late report made it trust that name anew. It now remembers it (crates/client/src/net/pool.rs::a_late_report_does_not_bring_back_a_name_that_its_server_gave_up). Only the user number is checked in two cases that remain: a client in another container on Linux before 6.9, and a server that dies between its first report and the client's first connection.
+**Review.** An independent review found two ways in which a process with the server's user number could still take a dead server's name. To a client in a container, all processes outside it have the id 0, and the impostor heard the token. The client now tells them apart by a pidfd (python/tests/regressions/test_security.py::test_no_token_goes_from_a_container_to_the_name_of_a_dead_server). And a client forgot a name that had failed, so a late report made it trust that name anew. It now remembers it (crates/client/src/net/pool.rs::a_late_report_does_not_bring_back_a_name_that_its_server_gave_up). Only the user number is checked in two cases that remain: a client in another container on Linux before 6.9, and a server that dies between its first report and the client's first connection. [No token is sent in those either now](bug-servers_own_user_takes_its_socket.md).
