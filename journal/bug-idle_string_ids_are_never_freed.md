@@ -1,24 +1,25 @@
-# The strings of dropped nodes are never freed
+# The strings of dropped nodes filled memory and disk
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** With `--drop-idle`, after 60 turnovers of 20,000 nodes, a graph with string ids took 188 MiB of disk, and one with integer ids took 10.
+**How it showed.** With `--drop-idle`, after 60 turnovers of 20,000 nodes, a graph with string ids took 188 MiB of disk, and one with integer ids took 10. Memory grew likewise, until writes were refused.
 
-**Cause.** The table of strings is a hidden graph without a window, and nothing removes a row from it.
+**Cause.** The table of strings is a hidden graph without a window. Every string that was ever written stayed a full node of it, with a slot, an entry in the directory and a padded row.
 
-**Fix.** None was built, because no table of bounded size can keep both promises: that a string's integer is permanent, and that two strings never share one.
+**Fix.** The strings leave memory, and shrink on disk. **They are not deleted**, since no table of bounded size keeps both promises. If S has the hash H and is forgotten, a later T with the same hash gets H, and S must then share it or change.
 
-Take strings S and T with the same hash H, such as the pair in `test_names.py`. S gets H, goes idle, and is forgotten. The cluster is now in the state that it would have had without S, so T gets H. When S returns, it must
-either share H or get another integer, and whoever has saved H for S now reads T. Keeping only the strings that have collided does not help, since T comes after S is gone. Nor does another hash, since there are more strings than integers.
-Among 3 billion strings such a pair is about as likely as not. A counter would never give an integer twice, but a forgotten string would return with a new one. So something must be kept for every string that was ever seen.
+A tombstone of the integer and a second hash would take 16 bytes. But it makes "two strings are never one node" a matter of chance, and it must know which nodes every pin and every batch in a trainer's hands still has. Keeping the string itself
+costs little more, and has no race, because the table's contents do not change at all. So a replica of such a table puts its new nodes in an *archive* (`graph/src/archive/`), which is a few sorted files with only their indexes in memory.
+It gives the same answers at every epoch, so clients of any release work as before. The files are in the manifest, so copying, parity, the scrub and restores cover them. The same run now takes 43 MiB of disk against 11.
 
-It could be far less than the 160 bytes of today. The integer and a second hash of 64 bits would do, on disk alone, which would make the growth ten times slower and take it out of memory. That needs a new kind of file in every replica, with its look-up, copying and repair, and the table
-would have to learn which nodes every pin still holds. It was not tried.
+What still grows, for each string on each replica, is its length plus 15 to 20 bytes of disk, and 1/128 of that in memory. Imported strings, and those written before format version 10, stay in memory until [a renewal](../docs/renewal.md).
 
-Until then, [a renewal](../docs/renewal.md) sheds the strings of dropped nodes, and keeps the integers of those that exist. docs/string-ids.md now says so.
+**Test.** `python/tests/regressions/test_idle_strings.py`. Without the fix its first test waited in vain for the disk to shrink. The second has two colliding strings, a pin, a restart and a lost disk.
+`crates/graph/tests/graph/archive.rs` bounds the memory, compares the archive with a plain list through merges and restarts, and flips bits in its files. Once, by hand, three racing writers brought 1.3 million strings
+through a rolling upgrade from the last release, kills, wiped disks and damaged files, and every string kept its integer.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/idle_string_ids_are_never_freed.py`, which is expected to fail.
-
-**Cost.** None.
+**Cost.** Format: two new kinds of file, from version 10 on. Speed, only with both string ids and `--drop-idle`, in a debug build on a busy machine: `names` and `ids_of` took 5 microseconds a string instead of 1,
+and writes in which every string was new took twice as long. A look-up reads the disk if the kernel has not cached the block, which was not measured. Behavior: the hidden graph refuses a write that does anything but add strings,
+and an archived string has no neighbor list there, so sampling the hidden graph itself fails.
 
 **Review.** Not yet reviewed.

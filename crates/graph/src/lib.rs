@@ -12,6 +12,7 @@
 //! | `segment` | writing an imported partition |
 //! | `view` | sampling neighbors and reading rows at one epoch |
 //! | `state` | the lists and the nodes, as readers see them |
+//! | `archive` | the string ids of a graph that drops idle nodes, on disk |
 //! | `rows` | every version of the feature rows, in managed memory and on disk |
 //! | `lists` | the neighbor lists with their times and edge data, in stripes |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
@@ -24,6 +25,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("Shoal's files are little-endian, and are read in place");
 
+mod archive;
 mod cost;
 mod disk;
 pub mod draw;

@@ -5,6 +5,7 @@
 
 use std::sync::Arc;
 
+use crate::archive::Archive;
 use crate::disk::layout::{ListsLayout, Totals};
 use crate::lists::Lists;
 use crate::lists::merge::EntryCount;
@@ -25,6 +26,8 @@ pub(crate) struct State {
     /// The neighbor lists. Their tails are shared with later states, and may already hold later epochs.
     pub lists: Arc<Lists>,
     pub nodes: Nodes,
+    /// The nodes that have no slots. Only a table of string ids has any.
+    pub archive: Archive,
     /// The epochs that views of this state may be for.
     pub readable: Arc<Readable>,
     /// The description of the stripes in `lists`, as the last step of compaction wrote it.

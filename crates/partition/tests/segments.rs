@@ -64,7 +64,7 @@ fn check(source: &Memory, partitions: u32, options: &Options) {
     let (views, owners) = (open_all(&plan, home.path()), plan.schema(GraphId(1)).owners());
     let locate = |&id: &i64| {
         let mut found = Vec::new();
-        views[owners.shard_of(NodeId(id)).index()].locate(&[NodeId(id)], &mut found);
+        views[owners.shard_of(NodeId(id)).index()].locate(&[NodeId(id)], &mut found).unwrap();
         (found[0].unwrap(), id)
     };
     let ids: HashMap<Handle, i64> = source.ids.iter().map(locate).collect();

@@ -76,6 +76,9 @@ pub const DRAINED_IMPORTS: u8 = 10;
 /// From this version on, the catalog has only three members if more would not survive the loss of a zone.
 /// A server of an earlier release would report that as unhealthy, and so hold up a rolling upgrade.
 pub const SEATS_BY_ZONE: u8 = 10;
+/// From this version on, the string ids that are written to a graph that drops idle nodes are kept in files
+/// of their own, and not in memory.
+pub const ARCHIVED_NAMES: u8 = 10;
 
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.

@@ -146,7 +146,8 @@ impl Graphs {
             }
             let (folders, root) = (self.folders.clone(), self.mirror.state());
             let data = disk().run(move || folders.create(id, &root)).await?;
-            let catalog = Catalog { mirror: mirror.clone(), proposer: self.proposer.for_graph(id) };
+            let (root, proposer) = (self.mirror.clone(), self.proposer.for_graph(id));
+            let catalog = Catalog { mirror: mirror.clone(), root, proposer };
             let (catalog, peers) = (Arc::new(catalog), self.peers.clone());
             let ports = Ports { me: self.me, catalog, peers, disk: disk() };
             let (start_epoch, budget) = (mirror.state().newest(), self.budget.clone());

@@ -4,12 +4,13 @@
 //! has. The graph's *table of names* records which name has which id. It is a hidden companion graph
 //! without edges, in which the row of a node is its name. A row is written once and never changes, and
 //! every look-up compares the whole name. So two names never get one id, however their hashes collide.
+//! No name is ever removed, so the table of a graph that drops idle nodes is kept on disk.
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 /// Fills a row after the name. No UTF-8 text contains this byte.
-const PADDING: u8 = 0xff;
+pub const PADDING: u8 = 0xff;
 
 /// Describes a table of names. It is in the schemas of both the graph and its table.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

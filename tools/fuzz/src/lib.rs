@@ -68,7 +68,7 @@ pub fn read_all(replica: &Replica) {
     let Ok(view) = replica.view(replica.applied()) else { return };
     let mut nodes = Vec::new();
     view.scan(0, 1000, &mut nodes).ok();
-    view.locate(&Vec::from_iter((0..120).map(NodeId)), &mut Vec::new());
+    let _ = view.locate(&Vec::from_iter((0..120).map(NodeId)), &mut Vec::new());
     view.append_rows(&nodes, &mut Vec::new()).ok();
     for fanout in [Fanout(3), Fanout(u32::MAX)] {
         view.draw(&nodes, 0, fanout, 1 << 16, &mut Vec::new(), &mut Vec::new()).ok();

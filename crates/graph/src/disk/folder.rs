@@ -55,9 +55,11 @@ pub(crate) enum Kind {
     PastStarts,
     PastDegrees,
     Log,
+    Strings,
+    NewStrings,
 }
 
-const KINDS: [(Kind, &str); 15] = [
+const KINDS: [(Kind, &str); 17] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Ids, "ids"),
@@ -73,6 +75,8 @@ const KINDS: [(Kind, &str); 15] = [
     (Kind::PastStarts, "past-starts"),
     (Kind::PastDegrees, "past-degrees"),
     (Kind::Log, "log"),
+    (Kind::Strings, "strings"),
+    (Kind::NewStrings, "new-strings"),
 ];
 
 impl Kind {

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use super::folder::{FileEntry, Kind, drop_from_cache};
 use super::layout::ListsLayout;
+use crate::archive::BLOCK_BYTES;
 use crate::envelope::Envelope;
 use crate::retention::Retention;
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
@@ -124,8 +125,13 @@ impl Manifest {
         /// The memory that a node takes besides what is in its files: its entry in the index of rows,
         /// and the record of its list's tail.
         const NODE_BYTES: u64 = 64;
-        let loaded = self.files.iter().filter(|it| !it.is(Kind::Rows) && !it.is(Kind::Versions));
-        loaded.map(|file| file.bytes).sum::<u64>() + u64::from(self.lists.totals.slots) * NODE_BYTES
+        let loaded = |file: &FileEntry| match Kind::of(&file.name) {
+            Some(Kind::Rows | Kind::Versions) => 0,
+            // Only the index is loaded, which has two numbers for each block.
+            Some(Kind::Strings | Kind::NewStrings) => file.bytes / BLOCK_BYTES * 16,
+            _ => file.bytes,
+        };
+        self.files.iter().map(loaded).sum::<u64>() + u64::from(self.lists.totals.slots) * NODE_BYTES
     }
 
     /// The size of an imported partition: its number of nodes, and twice its [share of the

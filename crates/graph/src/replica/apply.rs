@@ -53,7 +53,9 @@ impl Replica {
         draft.require(epoch > state.applied, || {
             format!("the replica is at epoch {}", state.applied)
         })?;
-        parts.into_iter().try_for_each(|part| draft.add(part))?;
+        let mut parts = parts.into_iter();
+        let (archive, archived) = self.archive(&state, epoch, &mut parts)?;
+        parts.try_for_each(|part| draft.add(part))?;
         draft.require(RowStore::can_number(epoch, &draft.rows), || {
             "its rows cannot be numbered".into()
         })?;
@@ -93,8 +95,9 @@ impl Replica {
         self.publish(&mut applier, |state| {
             (state.applied, state.nodes, state.totals) = (epoch, nodes, totals);
             state.held = in_window.unwrap_or(totals.entries);
-            state.unsaved_bytes += unsaved_bytes;
-            state.unsaved_rows_digest ^= rows_digest;
+            state.archive = archive;
+            state.unsaved_bytes += unsaved_bytes + archived.bytes;
+            state.unsaved_rows_digest ^= rows_digest ^ archived.digest;
             state.recent.push(&recent);
             let kept = (slot_count as usize).clamp(LEAST_RECENT_ROWS, MOST_RECENT_ROWS);
             if let Some(last_forgotten) = state.recent.len().checked_sub(kept + 1) {

@@ -42,8 +42,11 @@ impl Replica {
         (manifest.epoch, manifest.lists.totals, manifest.lists.kept) =
             (epoch, state.totals, kept.clone());
         let readable = Arc::new(Readable::new(kept, &state.nodes.timeline, &self.schema));
+        let archive = state.archive.clone();
         drop(state);
         save_log(&unsaved, &set, &mut manifest.files, pacer)?;
+        archive.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
+        let archive_files = archive.prepare(&self.folder, &manifest)?;
         let mut first = Some(set);
         let next_set = &mut || first.take().unwrap_or_else(|| self.next_files(epoch));
         let rows = self.rows.save(next_set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
@@ -57,6 +60,7 @@ impl Replica {
             state.unsaved_bytes -= saved_bytes;
             state.unsaved_rows_digest ^= saved_rows;
             state.readable = readable;
+            state.archive.adopt(archive_files, epoch);
         });
         Ok(())
     }

@@ -76,6 +76,7 @@ impl Replica {
         let leftovers = self.leftovers.lock();
         self.unsaved_bytes() >= UNSAVED_BYTES
             || self.rows.wants_compaction(&self.manifest.load(), &|epoch| self.horizon_at(epoch))
+            || self.wants_archive_merge()
             || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)
             || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
     }
@@ -129,6 +130,7 @@ impl Replica {
         self.free_unused_memory();
         let saved = self.save(&mut saver, pacer);
         let compacted = saved.and_then(|()| self.compact_rows(&mut saver, is_thorough, pacer));
+        let compacted = compacted.and_then(|()| self.merge_archive(&mut saver, pacer));
         let swept = self.sweep(&saver);
         compacted.and(swept)
     }

@@ -9,6 +9,7 @@
 //! [`Replica::checkpointed`] has passed them, and applies them again after a restart.
 
 mod apply;
+mod archive;
 mod checkpoint;
 mod compact;
 mod load;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
 pub use self::owed::Owed;
+use crate::archive::Archive;
 use crate::disk::folder::Folder;
 use crate::disk::log::Record;
 use crate::lists::appender::Appender;
@@ -59,6 +61,8 @@ pub struct Replica {
     /// before `saver`.
     merger: Mutex<()>,
     step_has_failed: AtomicBool,
+    /// Whether [`Replica::archive_names`] has been called.
+    archives: AtomicBool,
     /// The last serial number that was used in a file's name.
     serial: AtomicU64,
     /// Files from this serial number on must not be deleted, because a merge may be writing them.
@@ -165,6 +169,7 @@ impl Replica {
             held: expiry.as_ref().map_or(layout.totals.entries, |expiry| expiry.held),
             lists: appender.lists.clone(),
             nodes,
+            archive: Archive::open(&folder, &manifest)?,
             readable,
             layout: Arc::new(layout.clone()),
             filled: appender.filled(),
@@ -191,6 +196,7 @@ impl Replica {
             saver: Mutex::default(),
             merger: Mutex::default(),
             step_has_failed: false.into(),
+            archives: false.into(),
             serial: manifest.serial.into(),
             unswept_from: u64::MAX.into(),
             leftovers: Mutex::new(leftovers),
@@ -227,8 +233,8 @@ impl Replica {
         let (rows, entries) =
             (self.rows.memory(), state.totals.entries.without(state.layout.expired));
         Stats {
-            nodes: (state.totals.slots - state.vacant).into(),
-            existing_nodes: state.nodes.count,
+            nodes: u64::from(state.totals.slots - state.vacant) + state.archive.nodes,
+            existing_nodes: state.nodes.count + state.archive.nodes,
             entries: entries.entries,
             edge_ends: state.held.edge_ends(&self.schema),
             memory_bytes: self.fixed_bytes() + rows.wanted_bytes,
@@ -243,6 +249,7 @@ impl Replica {
             + u64::from(state.totals.slots) * (Tails::NODE_BYTES + Expiry::slot_bytes(&self.schema))
             + state.tail_bytes
             + state.nodes.bytes()
+            + state.archive.memory_bytes()
             + state.unsaved_bytes
             + state.recent.bytes()
             + self.rows.memory().index_bytes

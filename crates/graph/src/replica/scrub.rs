@@ -73,6 +73,7 @@ impl Replica {
     /// checked, and may sleep.
     pub fn scrub_memory(&self, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
         self.rows.scrub(pace)?;
+        self.state.load_full().archive.scrub_memory()?;
         let nodes = self.state.load().nodes.clone();
         self.check_nodes(&nodes, pace)?;
         // Stripes may be replaced while `pace` sleeps, so each is found by a slot, and none is held.

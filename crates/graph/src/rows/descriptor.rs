@@ -36,7 +36,7 @@ impl Drop for Permit {
 }
 
 /// A file of rows, which is open if it has a permit or is about to lose its name.
-pub(super) struct Descriptor {
+pub(crate) struct Descriptor {
     file: OnceLock<File>,
     _permit: Option<Permit>,
 }

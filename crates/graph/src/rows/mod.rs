@@ -54,6 +54,7 @@ mod residency;
 mod store;
 mod version;
 
+pub(crate) use descriptor::Descriptor;
 pub use descriptor::Permit;
 pub(crate) use gather::{Gathered, gathering_bytes};
 pub(crate) use import::RowsWriter;

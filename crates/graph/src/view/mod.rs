@@ -7,6 +7,7 @@
 //! Reads take no lock, and keep their scratch space from call to call. Handles come from the
 //! network, so each is checked.
 
+mod archived;
 mod lists;
 mod picks;
 mod rows;
@@ -21,7 +22,7 @@ use crate::machine::prefetch_all;
 use crate::nodes::When;
 use crate::rows::Lease;
 use crate::state::State;
-use crate::{Epoch, Handle, NodeId, ReadError, Time};
+use crate::{Damage, Epoch, Handle, NodeId, ReadError, Time};
 
 /// A thread keeps room for this many slots between calls.
 const KEPT_SLOTS: usize = 1 << 16;
@@ -63,39 +64,66 @@ impl View {
 
     /// How many nodes the replica is keeping, for this epoch or any other.
     pub fn stored_nodes(&self) -> u64 {
-        (self.state.totals.slots - self.state.vacant).into()
+        u64::from(self.state.totals.slots - self.state.vacant) + self.state.archive.nodes
     }
 
     /// Appends the handle of each id, or `None` unless the id is in this partition's share of the
     /// directory and exists at this epoch. Returns a time at or after which every node found has had a
     /// row or an edge. If idle nodes are dropped, none of them can be until the window has passed that
     /// time.
-    pub fn locate(&self, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) -> Time {
+    pub fn locate(
+        &self,
+        ids: &[NodeId],
+        handles: &mut Vec<Option<Handle>>,
+    ) -> Result<Time, Damage> {
         let mut active_since = Time::MAX;
         self.locate_each(ids, |found| {
             active_since = found.map_or(active_since, |(_, active)| active.min(active_since));
             handles.push(found.map(|(handle, _)| handle));
-        });
-        active_since
+        })?;
+        Ok(active_since)
     }
 
     /// As [`View::locate`], but calls `each` with every node's handle and the time of its latest row or
     /// edge, as of this epoch or a later one.
-    pub fn locate_each(&self, ids: &[NodeId], each: impl FnMut(Option<(Handle, Time)>)) {
-        self.locate_at(self.when.epoch, ids, each);
+    pub fn locate_each(
+        &self,
+        ids: &[NodeId],
+        each: impl FnMut(Option<(Handle, Time)>),
+    ) -> Result<(), Damage> {
+        self.locate_at(self.when.epoch, ids, each)
     }
 
     /// As [`View::locate`], but finds only the nodes that are sure to have that handle at `epoch` and
     /// at all later ones. In a graph that drops idle nodes, that is none.
-    pub fn locate_lasting(&self, epoch: Epoch, ids: &[NodeId], handles: &mut Vec<Option<Handle>>) {
+    pub fn locate_lasting(
+        &self,
+        epoch: Epoch,
+        ids: &[NodeId],
+        handles: &mut Vec<Option<Handle>>,
+    ) -> Result<(), Damage> {
         if self.state.nodes.drops_idle {
             handles.resize(handles.len() + ids.len(), None);
+            Ok(())
         } else {
-            self.locate_at(epoch.min(self.when.epoch), ids, |it| handles.push(it.map(|it| it.0)));
+            self.locate_at(epoch.min(self.when.epoch), ids, |it| handles.push(it.map(|it| it.0)))
         }
     }
 
     fn locate_at(
+        &self,
+        epoch: Epoch,
+        ids: &[NodeId],
+        each: impl FnMut(Option<(Handle, Time)>),
+    ) -> Result<(), Damage> {
+        if !self.state.archive.is_empty() {
+            return self.locate_with_archive(epoch, ids, each);
+        }
+        self.locate_in_memory(epoch, ids, each);
+        Ok(())
+    }
+
+    fn locate_in_memory(
         &self,
         epoch: Epoch,
         ids: &[NodeId],
@@ -108,6 +136,9 @@ impl View {
 
     /// The id of each node.
     pub fn ids(&self, nodes: &[Handle], ids: &mut Vec<NodeId>) -> Result<(), ReadError> {
+        if self.state.archive.nodes > 0 {
+            return self.rows_with_archive(nodes, &mut |id, _| ids.push(id));
+        }
         let table = &*self.state.nodes.slots;
         self.with_slots(nodes, |slots| {
             for slots in slots.chunks(spans::BLOCK) {
@@ -122,7 +153,7 @@ impl View {
     /// more. The order is that of their row numbers, so it is the same on every replica.
     pub fn scan(&self, from: u64, limit: usize, nodes: &mut Vec<Handle>) -> Result<(), ReadError> {
         self.state.nodes.scan(&self.when, from, limit, nodes);
-        Ok(())
+        Ok(self.scan_archive(from, limit, nodes)?)
     }
 
     /// Checks that the nodes exist here, and calls `rest` with their slots. Every kind of read begins

@@ -34,6 +34,22 @@ impl Rows<'_> {
         count: usize,
         mut each: impl FnMut(NodeId, &[u8]),
     ) -> Result<(), ReadError> {
+        if self.view.state.archive.nodes == 0 {
+            return self.for_each_in_slots(count, each);
+        }
+        let (first, left) = (self.found, &self.nodes[self.found..]);
+        let nodes = &left[..count.min(left.len())];
+        self.found += nodes.len();
+        self.view.rows_with_archive(nodes, &mut each).map_err(|error| error.after(first))
+    }
+
+    /// As [`Rows::for_each`], for nodes that are not in the archive.
+    #[inline(always)]
+    pub(super) fn for_each_in_slots(
+        &mut self,
+        count: usize,
+        mut each: impl FnMut(NodeId, &[u8]),
+    ) -> Result<(), ReadError> {
         let mut left = count.min(self.nodes.len() - self.found + self.gathered.left());
         while left > 0 {
             if self.gathered.left() == 0 {

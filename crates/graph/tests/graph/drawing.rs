@@ -118,7 +118,8 @@ fn only_a_partitions_own_nodes_are_known_to_it() {
         assert_eq!(view.ids(&nodes, &mut vec![]), unknown);
     }
     let mut found = Vec::new();
-    view.locate(&[NodeId(-1), NodeId(i64::MIN), NodeId(0), pair.random.id(&schema)], &mut found);
+    view.locate(&[NodeId(-1), NodeId(i64::MIN), NodeId(0), pair.random.id(&schema)], &mut found)
+        .unwrap();
     assert_eq!(found, [None; 4]);
 }
 

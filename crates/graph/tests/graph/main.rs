@@ -1,6 +1,7 @@
 //! The crate through its public interface, mostly against a plain model of a partition.
 #![allow(clippy::unwrap_used)]
 
+mod archive;
 mod concurrency;
 mod damage;
 mod drawing;

@@ -288,7 +288,7 @@ impl Model {
 
         let (ids, mut located): (Vec<_>, _) =
             (present.iter().chain(&absent).map(|it| self.nodes[it].id).collect(), vec![]);
-        view.locate(&ids, &mut located);
+        view.locate(&ids, &mut located).unwrap();
         let handles = HashMap::<_, _>::from_iter(ids.iter().zip(&present));
         assert_eq!(located, Vec::from_iter(ids.iter().map(|id| handles.get(id).copied().copied())));
 

@@ -94,6 +94,8 @@ const INLINE_BYTES: usize = 256 << 10;
 const RETRY: Duration = Duration::from_millis(10);
 
 const NEEDS_NAMES: &str = "this graph has string ids, so a new node needs one: create it from Python or with `shoal ingest`";
+const HOLDS_NAMES: &str =
+    "this graph holds another's string ids, which never change: write to that other graph";
 
 /// Takes writes.
 pub struct Gateway {
@@ -153,6 +155,10 @@ impl Gateway {
                 return Err(self.turn_away(key, refusal, deadline).await);
             }
         };
+        let only_adds_nodes = request.keep_rows && request.src.is_empty();
+        if !only_adds_nodes && self.ports().catalog.named_graph().is_some() {
+            return Err(Error::InvalidArgument(HOLDS_NAMES.into()));
+        }
         let _under_way = self.traffic.enter(request.urgent);
         let check = move || Write::check(request, &schema).map(|write| (write.name(), write));
         let (name, write) = self.compute_in(room, bytes, check).await?;

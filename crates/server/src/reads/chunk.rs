@@ -110,9 +110,9 @@ impl Answer {
                 located.clear();
                 ids.extend(nodes.iter().map(|node| node.unlocated_id().unwrap_or_default()));
                 if or_newer {
-                    view.locate_lasting(asked_epoch, ids, located);
+                    view.locate_lasting(asked_epoch, ids, located)?;
                 } else {
-                    view.locate(ids, located);
+                    view.locate(ids, located)?;
                 }
                 handles.extend(located.iter().zip(nodes).map(|(found, id)| found.unwrap_or(*id)));
                 handles::put(out, handles);

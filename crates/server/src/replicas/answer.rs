@@ -147,11 +147,13 @@ impl Replicas {
     async fn locate(&self, Locate { shards }: Locate) -> Vec<Option<(Located, Activity)>> {
         let slots: Vec<_> = shards.iter().map(|(shard, _)| self.slot(*shard)).collect();
         let ids: usize = shards.iter().map(|(_, ids)| ids.len()).sum();
+        let mut replicas = slots.iter().flatten().filter_map(|slot| slot.serving());
+        let is_quick = ids <= INLINE_IDS && !replicas.any(|replica| replica.has_archive());
         let job = move || {
             let shards = slots.into_iter().zip(shards);
             shards.map(|(slot, (_, ids))| locate_in(&*slot?, &ids)).collect()
         };
-        if ids <= INLINE_IDS { job() } else { self.ports.disk.run(job).await }
+        if is_quick { job() } else { self.ports.disk.run(job).await }
     }
 
     async fn store(&self, Store { parts }: Store) -> Result<Stored, String> {
@@ -268,10 +270,11 @@ fn locate_in(slot: &Slot, ids: &[NodeId]) -> Option<(Located, Activity)> {
     let replica: Arc<Replica> = slot.serving()?;
     let view = replica.view(replica.applied()).ok()?;
     let (mut handles, mut times) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
-    view.locate_each(ids, |found| {
+    let read = view.locate_each(ids, |found| {
         handles.push(found.map(|(handle, _)| handle));
         times.extend(found.map(|(_, active)| active));
     });
+    read.inspect_err(|damage| slot.condemn(&replica, damage)).ok()?;
     let active_since = times.iter().copied().fold(shoal_types::Time::MAX, Ord::min);
     let located =
         Located { epoch: view.epoch(), handles, active_since, nodes: view.stored_nodes() };

@@ -12,7 +12,8 @@ use std::time::Duration;
 use shoal_catalog::{Command, Outcome, State};
 use shoal_graph::Memory;
 use shoal_protocol::Error;
-use shoal_types::Epoch;
+use shoal_protocol::limits::COMPANION_PREFIX;
+use shoal_types::{Epoch, Schema};
 use tokio::sync::oneshot;
 use tokio::task::spawn_blocking;
 use tokio::time::Instant;
@@ -24,6 +25,8 @@ use crate::catalog::{Mirror, ProposeError, Proposer};
 
 pub(crate) struct Catalog {
     pub mirror: Mirror,
+    /// The mirror of the root catalog, which has the graphs' names.
+    pub root: Mirror,
     pub proposer: Proposer,
 }
 
@@ -51,6 +54,14 @@ impl CatalogLink for Catalog {
 
     fn members(&self) -> Vec<String> {
         self.mirror.seats().borrow().members.clone()
+    }
+
+    fn named_graph(&self) -> Option<Schema> {
+        let own = self.state().schema().copied().filter(|schema| schema.names.is_some())?;
+        let names = &self.root.state().layout.names;
+        let (name, _) = names.iter().find(|&(_, &id)| id == own.graph)?;
+        let named = self.root.graph(*names.get(name.strip_prefix(COMPANION_PREFIX)?)?)?;
+        named.state().schema().copied().filter(|schema| schema.names == own.names)
     }
 }
 

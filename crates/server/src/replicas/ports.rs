@@ -13,7 +13,7 @@ use bytes::Bytes;
 use shoal_catalog::{Command, Outcome, Receipt, State};
 use shoal_graph::Memory;
 use shoal_protocol::{Error, ServerId};
-use shoal_types::Epoch;
+use shoal_types::{Epoch, Schema};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tonic::async_trait;
@@ -65,6 +65,10 @@ pub trait CatalogLink: Send + Sync {
     async fn is_agreed(&self, state: &State) -> bool;
     /// The addresses of the catalog's members, as last heard.
     fn members(&self) -> Vec<String>;
+    /// If this graph is the hidden table of another's string ids, the schema of that other graph.
+    fn named_graph(&self) -> Option<Schema> {
+        None
+    }
 }
 
 /// Which of two connections a message takes, so that no write queues behind the copying of a replica.

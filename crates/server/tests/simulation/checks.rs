@@ -147,7 +147,7 @@ impl World {
         let named: Vec<i64> = model.sent.values().flat_map(|write| write.ids.clone()).collect();
         for id in named.into_iter().filter(|&id| owners.shard_of(NodeId(id)) == partition) {
             let mut found = Vec::new();
-            view.locate(&[NodeId(id)], &mut found);
+            view.locate(&[NodeId(id)], &mut found).unwrap();
             assert_eq!(found[0].is_some(), nodes.contains_key(&id), "node {id} at epoch {epoch}");
             found[0].into_iter().for_each(|handle| model.see(id, handle));
         }

@@ -45,7 +45,7 @@ pub fn assert_holds(views: &[View], graph: &Graph) {
     }
     let locate = |id: NodeId| {
         let mut found = Vec::new();
-        views[owners.shard_of(id).index()].locate(&[id], &mut found);
+        views[owners.shard_of(id).index()].locate(&[id], &mut found).unwrap();
         Some((found[0]?, id))
     };
     let listed = BTreeMap::from_iter((0..IDS).map(NodeId).filter_map(locate));

@@ -1,0 +1,84 @@
+//! Adds to the [archive](crate::archive) of a table of string ids, and merges its files.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::Replica;
+use super::compact::{Pacer, Saver};
+use crate::archive::{Added, Archive};
+use crate::state::State;
+use crate::{BrokenInvariant, Epoch, Manifest, Part, StoreError};
+
+impl Replica {
+    /// From now on, keeps the nodes that are written on disk, and not in memory. The replica must be of a
+    /// [table of names](shoal_types::names), and takes nothing from a write but its new nodes. Those can be
+    /// located and scanned, and their ids and rows can be read. They have no neighbor lists.
+    ///
+    /// A replica that has archived anything goes on doing so, even after it has been opened again.
+    pub fn archive_names(&self) {
+        self.archives.store(self.schema.names.is_some() && self.schema.timed.is_none(), Relaxed);
+    }
+
+    /// Whether a look-up may have to read the disk.
+    pub fn has_archive(&self) -> bool {
+        !self.state.load().archive.is_empty()
+    }
+
+    /// The archive of `state` with the new nodes of an epoch's parts, which this takes. It takes none if the
+    /// replica keeps its nodes in slots.
+    pub(super) fn archive<'a>(
+        &self,
+        state: &State,
+        epoch: Epoch,
+        parts: impl Iterator<Item = &'a Part>,
+    ) -> Result<(Archive, Added), BrokenInvariant> {
+        let (mut archive, mut added) = (state.archive.clone(), Added::default());
+        if archive.is_empty() && !self.archives.load(Relaxed) {
+            return Ok((archive, added));
+        }
+        let (broken, width) =
+            (|it: &str| BrokenInvariant { epoch, problem: it.into() }, self.schema.row_bytes());
+        for part in parts {
+            if !part.fits(&self.schema) {
+                return Err(broken("a part does not fit the schema"));
+            }
+            let places = foldhash::HashMap::from_iter(part.nodes.iter().copied().zip(0..));
+            for &id in &part.created {
+                let row = u64::from(state.totals.slots) + archive.nodes;
+                let place = places.get(&state.nodes.handle_of_row(row));
+                let place: usize = *place.ok_or_else(|| broken("a new node has no row"))?;
+                archive.add_node(
+                    row,
+                    (id, &part.rows[place * width..][..width]),
+                    epoch,
+                    &mut added,
+                );
+            }
+            part.named.iter().for_each(|&(id, node)| archive.add_id(id, node, epoch, &mut added));
+        }
+        Ok((archive, added))
+    }
+
+    pub(super) fn wants_archive_merge(&self) -> bool {
+        self.state.load().archive.wants_merge(&self.manifest.load())
+    }
+
+    /// Writes one stripe of the archive again, if that is due.
+    pub(super) fn merge_archive(
+        &self,
+        saver: &mut Saver,
+        pacer: &mut Pacer,
+    ) -> Result<(), StoreError> {
+        if !self.wants_archive_merge() {
+            return Ok(());
+        }
+        let archive = self.state.load().archive.clone();
+        let mut manifest = Manifest::clone(&self.manifest.load());
+        let epoch = manifest.epoch;
+        let next_set = &mut || self.next_files(epoch);
+        archive.merge_stripe(next_set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
+        let files = archive.prepare(&self.folder, &manifest)?;
+        self.commit(saver, manifest)?;
+        self.publish(&mut self.applier.lock(), |state| state.archive.adopt(files, epoch));
+        Ok(())
+    }
+}
