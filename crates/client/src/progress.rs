@@ -22,6 +22,9 @@ const WAIT_AFTER_REFUSAL: Duration = Duration::from_millis(300);
 /// If servers say that their memory is full, the client stops sending copies once the call has lasted
 /// this long.
 const WAIT_FOR_MEMORY: Duration = Duration::from_millis(1500);
+/// A gateway that lacks the memory to take a write speaks only for itself, so this many are tried, or a
+/// majority if that is fewer.
+const FULL_GATEWAYS: usize = 3;
 
 /// What a call does.
 #[derive(Clone, Copy)]
@@ -84,6 +87,8 @@ pub struct Progress {
     /// The servers that have refused the client's token. A single one's list of tokens may be out of
     /// date, so such a refusal counts only once a majority agrees.
     deniers: BTreeSet<ServerId>,
+    /// The servers that have failed the call for lack of memory, their own or another's.
+    full: BTreeSet<ServerId>,
     /// Whether a copy that has failed may have had its effect all the same.
     in_doubt: bool,
 }
@@ -102,6 +107,7 @@ impl Progress {
             transport,
             foreign,
             deniers: BTreeSet::new(),
+            full: BTreeSet::new(),
             in_doubt,
         }
     }
@@ -116,9 +122,16 @@ impl Progress {
         let elapsed = now - self.began;
         let any_failed = self.refusal.is_some() || self.transport.is_some();
         let is_too_late = any_failed && elapsed >= self.allowed - self.allowed / 4;
-        let stays_full = elapsed >= WAIT_FOR_MEMORY
-            && self.refusal.as_ref().is_some_and(|error| error.to_string().contains(MEMORY_FULL));
+        let stays_full = elapsed >= WAIT_FOR_MEMORY && self.is_memory_full();
         !(self.refused_at.is_some() || is_too_late || stays_full)
+    }
+
+    /// Whether a partition's replicas lack the memory for the call, or enough gateways do.
+    fn is_memory_full(&self) -> bool {
+        let Some(Error::Unavailable { partitions, message }) = &self.refusal else { return false };
+        let tried = self.full.union(&self.holders).count();
+        message.contains(MEMORY_FULL)
+            && (!partitions.is_empty() || tried >= FULL_GATEWAYS.min(majority(self.servers)))
     }
 
     /// Whether there is nothing left to wait for.
@@ -144,6 +157,7 @@ impl Progress {
     /// Notes that a server has failed to answer its copy, or the ping that comes before a copy.
     pub fn failed(&mut self, server: ServerId, address: &str, status: &Status, now: Instant) {
         let had_copy = self.holders.remove(&server);
+        self.full.extend(status.message().contains(MEMORY_FULL).then_some(server));
         match Error::from_status(status) {
             None => {
                 self.in_doubt |= had_copy && !never_connected(status);
@@ -246,5 +260,13 @@ mod tests {
         progress.failed(SECOND, "second", &full, later);
         assert!(progress.is_over(later));
         assert!(!progress.conclude(2, HOUR).in_doubt);
+    }
+
+    #[test]
+    fn one_gateway_that_is_slow_to_find_its_memory_full_does_not_end_a_write() {
+        let (began, full) = (Instant::now(), Error::unavailable(MEMORY_FULL).into());
+        let (mut progress, later) = (write(began), began + WAIT_FOR_MEMORY);
+        progress.failed(FIRST, "first", &full, later);
+        assert!(progress.wants_copy(later));
     }
 }
