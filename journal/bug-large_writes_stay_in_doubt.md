@@ -1,17 +1,24 @@
 # Several large writes to small servers stay in doubt, and end late
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** In an independent audit, four writers each sent writes of about 50 MB to five servers of 500 or 600 MiB, with a timeout of 5 s, and sent them again with their keys. In three runs on a busy machine, such writes
 stayed in doubt for over a minute, and attempts ended up to 1.3 s late. With no limit on memory they took 2 to 3 s at a like load. Small writes and reads went on, and no write was lost or applied twice.
 
-**Cause.** Not known. Attempts that are given up at their deadline may keep the room from those that follow.
+**Cause.** There were three.
 
-**Fix.** None has been tried.
+- The doubt: a server began to count a write's time only once it had arrived and been decoded, and did not look at the deadline while it checked, placed or split it. So its answer came when the client had given up.
+- The lack of progress: there was room for one such write. Four came through four gateways, each took the memory that the others needed at its replicas, and all were refused after most of their work, and began again.
+- The late ends: the client copied the write before it began to count.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/large_writes_stay_in_doubt.py`, which is expected to fail. It showed doubts of 25 s in three of four runs, and none without the limit on memory.
-It does not show the late endings.
+**Fix.** Both ends count from the start of the call, and a gateway answers at the deadline while a step is still running. Large writes take turns, which the first running server gives out (`replicas/turns.rs`).
+A write waits before its body is read. In a strict order of arrival every turn would go to a write that has used up its time in the queue, so such writes are passed over.
 
-**Cost.** None.
+**Test.** `python/tests/regressions/test_large_writes.py`. Without the fix, a second large write never waits, and a write that arrives after its deadline is committed. `replicas/turns.rs` has unit tests of the order.
+They replace the script, which needed a busy machine. No test shows the client's late start, which is as long as one copy of the write takes.
+
+**Cost.** `Turn` is a new question between servers. An earlier release answers it with an error, and the write then goes ahead as before. Servers with under 4 GiB free take fewer large writes at once, even where a cluster of many would have room for more.
+A gateway that dies holds the others' large writes up for a second, and a writer that freezes while it sends for its timeout, or ten seconds at most.
+A write that needs longer than its timeout even when it is alone still never commits, and the client cannot stop in the middle of encoding one.
 
 **Review.** Not yet reviewed.

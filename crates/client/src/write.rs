@@ -218,6 +218,8 @@ impl Client {
         bookmark: Option<proto::BookmarkMove>,
         call: &Call,
     ) -> Result<Ack, Error> {
+        // The time that it takes to copy a large write counts too.
+        let deadline = self.deadline(call);
         let random = random()?;
         let key = write
             .key
@@ -250,7 +252,6 @@ impl Client {
         let needs_nodes =
             write.create_missing || (self.schema().names.is_some() && !write.ids_have_names);
         let is_conditional = has_times || request.bookmark.is_some() || needs_nodes;
-        let deadline = self.deadline(call);
         if request.sequence.is_some() {
             self.require_sequences(deadline)?;
         }

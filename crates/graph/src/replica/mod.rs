@@ -245,14 +245,21 @@ impl Replica {
     /// An estimate of the memory that it cannot do without: all but the feature rows.
     pub fn fixed_bytes(&self) -> u64 {
         let state = self.state.load();
-        state.lists.stripe_bytes()
-            + u64::from(state.totals.slots) * (Tails::NODE_BYTES + Expiry::slot_bytes(&self.schema))
+        self.settled_bytes()
             + state.tail_bytes
-            + state.nodes.bytes()
-            + state.archive.memory_bytes()
             + state.unsaved_bytes
             + state.recent.bytes()
             + self.rows.memory().index_bytes
+    }
+
+    /// The part of [`Replica::fixed_bytes`] that does not shrink by itself, as recent writes do when they are
+    /// saved and compacted, and versions of rows when their epochs expire.
+    pub fn settled_bytes(&self) -> u64 {
+        let state = self.state.load();
+        state.lists.stripe_bytes()
+            + u64::from(state.totals.slots) * (Tails::NODE_BYTES + Expiry::slot_bytes(&self.schema))
+            + state.nodes.bytes()
+            + state.archive.memory_bytes()
     }
 
     /// For each pin, the bytes that are kept for it: replaced rows, and entries that have left the

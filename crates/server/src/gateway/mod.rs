@@ -15,7 +15,8 @@
 //! case that it cannot, the write has *lost a race*, and the gateway starts again from the look-up.
 //!
 //! Before each of these steps, the write is promised the memory that the step takes ([`room`]). If
-//! writes find no room for long, the graph's clock is moved all the same ([`stalled`]).
+//! writes find no room for long, the graph's clock is moved all the same ([`stalled`]). A large write
+//! first waits for its [`turn`].
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), and [`choice`] tells writers
 //! which gateways to use.
@@ -45,6 +46,7 @@ mod split;
 mod stalled;
 mod store;
 mod times;
+mod turn;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -70,6 +72,7 @@ use self::room::{Attempt, Step};
 use self::rounds::{Rounds, Traffic};
 use self::split::Split;
 use self::stalled::Stall;
+pub(crate) use self::turn::Place;
 use crate::catalog::ProposeError;
 use crate::replicas::headroom::Promise;
 use crate::replicas::messages::Store;
@@ -110,6 +113,7 @@ pub struct Gateway {
     stall: Arc<Mutex<Stall>>,
     room: Semaphore,
     look_ups: Semaphore,
+    waiting: Semaphore,
     attempts: AtomicU32,
 }
 
@@ -128,6 +132,7 @@ impl Gateway {
             replicas,
             room: Semaphore::new(IN_FLIGHT_BYTES),
             look_ups: Semaphore::new(repeats::MAX_LOOK_UPS),
+            waiting: Semaphore::new(turn::MAX_WAITING),
             attempts: 0.into(),
         }
     }
@@ -161,7 +166,7 @@ impl Gateway {
         }
         let _under_way = self.traffic.enter(request.urgent);
         let check = move || Write::check(request, &schema).map(|write| (write.name(), write));
-        let (name, write) = self.compute_in(room, bytes, check).await?;
+        let (name, write) = self.compute(room, bytes, deadline, check).await??;
         let mut losses = Losses::default();
         let carrying = self.carry(schema, write, (bytes, counted), &mut losses, deadline);
         let outcome = self.unless_committed(&name, carrying, deadline).await;
@@ -212,7 +217,8 @@ impl Gateway {
                 write.set_created(&resolved.created[..resolved.created.len() - resolved.zero_rows]);
                 (placing::place(&schema, &write, &resolved, sizes), write.name(), write, resolved)
             };
-            let (mut homes, name, placed, resolved) = self.compute_in(room, bytes, place).await;
+            let (mut homes, name, placed, resolved) =
+                self.compute(room, bytes, deadline, place).await?;
             let step = Step::split(&schema, &placed, &resolved, bytes);
             let room = self.room_for(step, deadline).await?;
             // Reserving the new nodes' partitions takes a call to the catalog, so it is done only for a
@@ -224,7 +230,7 @@ impl Gateway {
             }
             let work = move || (Split::new(&schema, &placed, resolved, &homes, settles), placed);
             let split;
-            (split, write) = self.compute_in(room, bytes + zeros, work).await;
+            (split, write) = self.compute(room, bytes + zeros, deadline, work).await?;
             if let Some(ack) = self.commit(schema.graph, &split, settles, name, deadline).await? {
                 return Ok(ack);
             }
@@ -275,22 +281,25 @@ impl Gateway {
         self.replicas.ports()
     }
 
+    /// Does the `work` for a write of this many `bytes`, or says at the deadline that it has not ended. The
+    /// work keeps its `room` until it does end.
     async fn compute<T: Send + 'static>(
-        &self,
-        bytes: usize,
-        work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        if bytes <= INLINE_BYTES { work() } else { self.ports().disk.run(work).await }
-    }
-
-    /// As [`Gateway::compute`]. The work keeps its `room` until it ends, even if the caller has given up.
-    async fn compute_in<T: Send + 'static>(
         &self,
         room: Promise,
         bytes: usize,
+        deadline: Instant,
         work: impl FnOnce() -> T + Send + 'static,
-    ) -> T {
-        self.compute(bytes, move || (work(), room)).await.0
+    ) -> Result<T, Error> {
+        if bytes <= INLINE_BYTES {
+            return Ok(work());
+        }
+        let done = timeout_at(deadline, self.ports().disk.run(move || (work(), room))).await;
+        done.map(|(result, _)| result).map_err(|_| {
+            Error::unavailable(
+                "nothing was written: the deadline passed while the write was being prepared: give it a \
+                 longer timeout or split it",
+            )
+        })
     }
 
     async fn schema(&self, deadline: Instant) -> Result<Schema, Error> {

@@ -210,7 +210,7 @@ impl Admission {
         let threads: Arc<dyn Disk> = Arc::new(Threads);
         match self.budget.promise(&threads, bytes as u64, until.into()).await {
             Ok(promise) => Ok(Reservation { promise: Some(promise), ..reservation }),
-            Err(Shortage::Busy | Shortage::Rows) => Err(Refusal::Overloaded),
+            Err(Shortage::Busy | Shortage::Queue | Shortage::Rows) => Err(Refusal::Overloaded),
             Err(Shortage::Full(_) | Shortage::Never { .. }) => Err(Refusal::NoRoom),
         }
     }

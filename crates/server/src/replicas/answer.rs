@@ -113,6 +113,9 @@ impl Replicas {
                 self.reply(&self.reserve_to_settle(question).await.map_err(|it| it.to_string())?)
             }
             Request::Capacity(_) => self.reply(&self.headroom.most_memory()),
+            Request::Turn(question) => {
+                self.reply(&self.budget.turns.lock().ask(graph, question, Instant::now()))
+            }
             Request::Fetch(question) => {
                 let _room = self.room_to_fetch(&question).await?;
                 self.reply(&self.fetch(question).await)

@@ -3,7 +3,8 @@
 //! gRPC's decoder gathers a whole message before anything sees it. But a message begins with its length.
 //! So the bodies of writes, and of the [lines](super::line) between servers, pass through a [`Reader`]
 //! first. A message that gets no promise of memory is read and thrown away piece by piece. It does not
-//! wait for room, because the connection would buffer megabytes of it meanwhile.
+//! wait for room, because the connection would buffer megabytes of it meanwhile. The exception is the few
+//! large writes that take [turns](super::turns).
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -83,9 +84,43 @@ pub(crate) enum Unread {
     Failed(Status),
 }
 
-impl From<Status> for Unread {
-    fn from(status: Status) -> Self {
-        Self::Failed(status)
+/// A write of which only the length has been read.
+pub(crate) struct Announced {
+    reader: Reader,
+    head: Bytes,
+}
+
+impl Announced {
+    /// `None` if the body has no message.
+    pub async fn read(body: Body) -> Result<Option<Self>, Status> {
+        let mut reader = Reader::new(body);
+        let Some((head, length)) = reader.head().await? else { return Ok(None) };
+        if length > MAX_WRITE_MESSAGE_BYTES {
+            reader.drain().await?;
+            let problem = format!(
+                "a write of {length} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
+            );
+            return Err(Error::InvalidArgument(problem).into());
+        }
+        Ok(Some(Self { reader, head }))
+    }
+
+    pub fn length(&self) -> usize {
+        self.reader.left
+    }
+
+    /// Reads the write to its end, and keeps only its key.
+    pub async fn refuse(mut self, shortage: Shortage) -> Unread {
+        let key = async {
+            let start = self.reader.skip_all_but(KEY_BYTES).await?;
+            self.reader.drain().await.map(|()| key_in(&start))
+        };
+        key.await.map_or_else(Unread::Failed, |key| Unread::Short(shortage, key))
+    }
+
+    /// Reads the write to its end, and keeps none of it.
+    pub async fn discard(mut self) {
+        self.reader.drain().await.ok();
     }
 }
 
@@ -96,25 +131,14 @@ impl Intake {
         Self { budget, disk, arriving: Arc::default() }
     }
 
-    /// Admits the one message of a write. The new body holds its room until it has been decoded.
-    pub async fn write(&self, body: Body) -> Result<Body, Unread> {
-        let mut reader = Reader::new(body);
-        let Some((head, length)) = reader.head().await? else { return Ok(Body::empty()) };
-        if length > MAX_WRITE_MESSAGE_BYTES {
-            reader.drain().await?;
-            let problem = format!(
-                "a write of {length} bytes is over the limit of {MAX_WRITE_BYTES}: split it"
-            );
-            return Err(Status::from(Error::InvalidArgument(problem)).into());
-        }
-        let room = match self.admit_write(length).await {
+    /// Admits the one message of a write, which may wait for room `until` then. The new body holds its room
+    /// until it has been decoded.
+    pub async fn write(&self, write: Announced, until: Instant) -> Result<Body, Unread> {
+        let room = match self.admit_write(write.length(), until).await {
             Ok(room) => room,
-            Err(shortage) => {
-                let start = reader.skip_all_but(KEY_BYTES).await?;
-                reader.drain().await?;
-                return Err(Unread::Short(shortage, key_in(&start)));
-            }
+            Err(shortage) => return Err(write.refuse(shortage).await),
         };
+        let Announced { reader, head } = write;
         let pass = |(mut reader, head, room): (Reader, Option<Bytes>, _)| async move {
             let piece = match head {
                 None if reader.left == 0 => return reader.drain().await.map(|()| None),
@@ -131,9 +155,9 @@ impl Intake {
         Reader::new(body).drain().await.ok();
     }
 
-    async fn admit_write(&self, length: usize) -> Result<Arrival, Shortage> {
+    async fn admit_write(&self, length: usize, until: Instant) -> Result<Arrival, Shortage> {
         // The decoder gathers the message, and copies its numbers to arrays that grow by doubling.
-        let _room = self.budget.promise(&self.disk, 3 * length as u64, Instant::now()).await?;
+        let _room = self.budget.promise(&self.disk, 3 * length as u64, until).await?;
         let bytes = if length > SMALL_BYTES { length } else { 0 };
         let others = self.arriving.fetch_add(bytes, SeqCst);
         let arrival = Arrival { _room, bytes, arriving: self.arriving.clone() };

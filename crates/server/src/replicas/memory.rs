@@ -20,6 +20,7 @@ use tokio::time::{Instant, sleep};
 
 use super::backlog::LogBytes;
 use super::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
+use super::turns::Turns;
 use super::{Disk, Replicas};
 use crate::allocator;
 
@@ -49,13 +50,16 @@ const SCRUB_BYTES_PER_S: u64 = 128 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
 
 /// How much memory is free for writes, and how much of it must stay free. `fixed_bytes` is the present
-/// size of the neighbor lists and the tables of ids.
-fn gauge(memory: Memory, free: u64, fixed_bytes: u64) -> Gauge {
+/// size of the neighbor lists and the tables of ids, which compaction may bring down to `settled_bytes`.
+fn gauge(memory: Memory, free: u64, fixed_bytes: u64, settled_bytes: u64) -> Gauge {
     let (free, reserve) = match GRANTED_BYTES.checked_sub(fixed_bytes) {
         Some(granted) => (free.saturating_sub(PROCESS_BYTES).max(granted), 0),
         None => (free, memory.write_reserve_bytes(fixed_bytes)),
     };
-    Gauge::new(memory.total_bytes, fixed_bytes + 2 * PROCESS_BYTES, free, reserve)
+    // A write is refused for good only if it would not fit after a compaction either.
+    let least_reserve = reserve.min(memory.write_reserve_bytes(settled_bytes));
+    let held = settled_bytes + 2 * PROCESS_BYTES;
+    Gauge { reserve, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
 }
 
 /// The most memory that this server's replicas can have.
@@ -82,6 +86,7 @@ pub struct Budget {
     unsaved_bytes: AtomicU64,
     pub(crate) headroom: Arc<Headroom>,
     pub(super) log_bytes: LogBytes,
+    pub(super) turns: Mutex<Turns>,
     /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
     measurements: AtomicU64,
     measuring: tokio::sync::Mutex<()>,
@@ -89,9 +94,9 @@ pub struct Budget {
 
 impl Default for Budget {
     fn default() -> Self {
-        let (replicas, headroom, log_bytes, measurements, measuring) = Default::default();
+        let (replicas, headroom, log_bytes, turns, measurements, measuring) = Default::default();
         let unsaved_bytes = UNSAVED_BYTES.start.into();
-        Self { replicas, unsaved_bytes, headroom, log_bytes, measurements, measuring }
+        Self { replicas, unsaved_bytes, headroom, log_bytes, turns, measurements, measuring }
     }
 }
 
@@ -232,7 +237,7 @@ impl Budget {
             true => available_bytes.saturating_sub(reserve / 3),
             false => u64::MAX,
         };
-        Some((gauge(memory, free, sum(Replica::fixed_bytes)), at_hand))
+        Some((gauge(memory, free, sum(Replica::fixed_bytes), sum(Replica::settled_bytes)), at_hand))
     }
 }
 
@@ -307,6 +312,14 @@ fn oldest_in_use(state: &State) -> Epoch {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_compaction_will_free_makes_no_write_too_large_for_good() {
+        let memory = Memory { total_bytes: 500 << 20, available_bytes: None };
+        let most = |fixed: u64, settled: u64| gauge(memory, 0, fixed << 20, settled << 20).most;
+        assert_eq!(most(90, 40), most(40, 40));
+        assert!(most(90, 90) < most(40, 40));
+    }
 
     #[test]
     fn a_shortage_is_shared_in_proportion_and_a_surplus_equally() {

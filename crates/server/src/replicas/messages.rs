@@ -4,6 +4,8 @@
 //! meant for, so another process that has taken over an address refuses it. Questions carry no format
 //! version, since the catalog starts only servers that support the version in use.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -53,6 +55,7 @@ questions! {
     Capacity on Writes gives u64;
     Reserve on Writes gives ();
     HoldLog on Repairs gives ();
+    Turn on Writes gives bool;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -125,6 +128,17 @@ pub(crate) struct Capacity;
 pub(crate) struct Reserve {
     pub write: WriteId,
     pub bytes: u64,
+}
+
+/// Asks whether a large write may [go ahead](super::turns), and keeps its place or its turn for a while.
+/// It needs no format version, since a write that gets no answer goes ahead.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Turn {
+    pub write: WriteId,
+    /// How much of a server's free memory the write needs.
+    pub share: f32,
+    /// The time until its deadline, or zero if it has ended.
+    pub left: Duration,
 }
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.

@@ -11,6 +11,7 @@
 //! [`upkeep`] compacts the files and verifies their checksums, [`space`] frees the disk, [`memory`]
 //! decides how many rows are in memory, and [`headroom`] refuses what would fill the disk or the
 //! memory. A message is charged to it by [`intake`], and a stored part has its room [`reserved`].
+//! Large writes for which there is no room together take [`turns`].
 //! [`backlog`] keeps the log of epochs within the memory too, but it waits for a copy that must [`chase`] it.
 //! [`answer`] serves other servers' [`messages`], [`holdings`] serves reads, and [`import`]
 //! takes uploads. For a restore, [`earlier`] keeps older checkpoints and [`inventory`] tells what the
@@ -48,6 +49,7 @@ mod staging;
 mod strays;
 mod tenancy;
 mod transfer;
+pub(crate) mod turns;
 mod upkeep;
 
 use std::collections::{BTreeMap, HashSet};

@@ -86,16 +86,24 @@ impl Server {
     }
 }
 
+/// The deadline of a call whose body may take long to arrive, as it was worked out when the call began.
+#[derive(Clone, Copy)]
+struct Deadline(Instant);
+
 /// When to give a call up: a little before its caller does, so that the reason still reaches it.
 pub(crate) fn deadline<T>(request: &tonic::Request<T>) -> Instant {
-    deadline_of(request.metadata().as_ref())
+    let known = request.extensions().get::<Deadline>();
+    known.map_or_else(|| deadline_of(request.metadata().as_ref()), |&Deadline(at)| at)
 }
 
 fn deadline_of(headers: &HeaderMap) -> Instant {
-    let names = [TIMEOUT_HEADER, shoal_protocol::PATIENCE_HEADER];
-    let given = names.into_iter().filter_map(|name| timeout_in(headers, name));
-    let patience = given.min().unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE);
+    let patience = given_patience(headers).unwrap_or(DEFAULT_PATIENCE).min(MAX_PATIENCE);
     Instant::now() + patience - (patience / 10).min(Duration::from_millis(200))
+}
+
+fn given_patience(headers: &HeaderMap) -> Option<Duration> {
+    let names = [TIMEOUT_HEADER, shoal_protocol::PATIENCE_HEADER];
+    names.into_iter().filter_map(|name| timeout_in(headers, name)).min()
 }
 
 fn timeout_in(headers: &HeaderMap, name: &str) -> Option<Duration> {

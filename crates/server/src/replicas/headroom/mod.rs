@@ -162,11 +162,14 @@ impl Headroom {
     /// Notes why a write was refused. A large one may need far more memory than the reserve, so the
     /// measurements alone do not show that its writer is stuck.
     pub fn note_refusal(&self, shortage: &Shortage) {
-        if let Shortage::Full(why) = shortage
-            && why.starts_with(MEMORY)
-        {
-            self.0.lock().refusal = Some((why.clone(), Instant::now()));
-        }
+        let why = match shortage {
+            Shortage::Full(why) if why.starts_with(MEMORY) => why.clone(),
+            Shortage::Queue => {
+                format!("{MEMORY} is too short for the large writes that are waiting")
+            }
+            _ => return,
+        };
+        self.0.lock().refusal = Some((why, Instant::now()));
     }
 
     /// Whether disk is so short that the server should delete the parts that it keeps only for a peer

@@ -48,6 +48,12 @@ pub(crate) enum Shortage {
     /// Other requests have the room for now.
     #[error("{BUSY} with writes: send this one again later, or to another")]
     Busy,
+    /// Other large writes have had it for as long as this one could wait.
+    #[error(
+        "{BUSY}: the write waited in vain for its turn among large ones, for which memory is short: send \
+         it again later, or split it"
+    )]
+    Queue,
     /// Feature rows have it, and must be evicted first.
     #[error("{BUSY}, and is freeing memory: send the write again later")]
     Rows,

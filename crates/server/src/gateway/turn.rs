@@ -1,0 +1,107 @@
+//! Has a large write wait for its [turn](crate::replicas::turns) while memory is short.
+//!
+//! It waits before its body is read, so it takes little from the write that is ahead of it. The turns
+//! are given by the first server that is running. If that one does not answer, the write goes ahead.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_catalog::WriteId;
+use shoal_protocol::ServerId;
+use shoal_types::GraphId;
+use tokio::sync::oneshot;
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Gateway;
+use crate::replicas::Replicas;
+use crate::replicas::headroom::Shortage;
+use crate::replicas::messages::Turn;
+use crate::replicas::turns::LEASE;
+
+/// A write takes about this many times its length on a server that is its gateway and holds its replicas.
+const GROWTH: f32 = 16.0;
+/// A write needs a turn if it is this long, and would take this share of the free memory.
+const LEAST_BYTES: usize = 4 << 20;
+const LEAST_SHARE: f32 = 0.25;
+/// The most writes that wait at one gateway. Each leaves up to 8 MiB unread in its connection, and four
+/// would stop the other calls on that connection.
+pub(super) const MAX_WAITING: usize = 2;
+/// A write stops waiting when its time divided by this is left, in which it can be told so.
+const LAST_SHARE: u32 = 6;
+/// That a write with no more time than this gets no turn says nothing about the server's memory.
+const HASTY: Duration = Duration::from_secs(2);
+const ASK_EVERY: Duration = Duration::from_millis(25);
+
+/// A write's place in the queue, and then its turn. Dropping this ends either.
+pub(crate) struct Place {
+    _end: oneshot::Sender<()>,
+}
+
+/// What is needed to ask about one write.
+struct Asker {
+    replicas: Arc<Replicas>,
+    graph: GraphId,
+    giver: ServerId,
+    write: WriteId,
+    share: f32,
+}
+
+impl Gateway {
+    /// Waits until a write of this length may go ahead. It gets no `Place` if it needs no turn.
+    pub(crate) async fn turn(
+        &self,
+        bytes: usize,
+        deadline: Instant,
+    ) -> Result<Option<Place>, Shortage> {
+        let Some(asker) = self.asker(bytes) else { return Ok(None) };
+        let _waiting = self.waiting.try_acquire().map_err(|_| Shortage::Busy)?;
+        let ((_end, ended), (give, given)) = (oneshot::channel(), oneshot::channel());
+        tokio::spawn(async move {
+            tokio::select! {
+                _ = ended => {}
+                () = asker.keep_asking(give, deadline) => {}
+            }
+            asker.ask(Duration::ZERO).await;
+        });
+        let left = deadline.saturating_duration_since(Instant::now());
+        match timeout(left - left / LAST_SHARE, given).await {
+            Ok(Ok(())) => Ok(Some(Place { _end })),
+            _ if left > HASTY => Err(Shortage::Queue),
+            _ => Err(Shortage::Busy),
+        }
+    }
+
+    /// Whether a write of this length is too small ever to need a turn.
+    pub(crate) fn is_small(bytes: usize) -> bool {
+        bytes < LEAST_BYTES
+    }
+
+    fn asker(&self, bytes: usize) -> Option<Asker> {
+        let free = self.replicas.budget().headroom.free_memory();
+        let (state, share) = (self.ports().state(), GROWTH * bytes as f32 / free.max(1) as f32);
+        let (giver, _) = state.layout.roster().find(|(_, server)| server.is_available())?;
+        let graph = state.schema().filter(|_| share >= LEAST_SHARE)?.graph;
+        let (replicas, write) = (self.replicas.clone(), self.name(&state));
+        Some(Asker { replicas, graph, giver, write, share })
+    }
+}
+
+impl Asker {
+    /// Says through `give` when the write may go ahead, and keeps its turn until the deadline.
+    async fn keep_asking(&self, give: oneshot::Sender<()>, deadline: Instant) {
+        let left = || deadline.saturating_duration_since(Instant::now());
+        while self.ask(left()).await == Some(false) {
+            sleep(ASK_EVERY).await;
+        }
+        give.send(()).ok();
+        while !left().is_zero() {
+            sleep(LEASE / 5).await;
+            self.ask(left()).await;
+        }
+    }
+
+    async fn ask(&self, left: Duration) -> Option<bool> {
+        let question = Turn { write: self.write, share: self.share, left };
+        timeout(LEASE, self.replicas.ask(self.graph, self.giver, question)).await.ok()?.ok()
+    }
+}
