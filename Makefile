@@ -12,7 +12,7 @@ OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-known-bugs test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-known-bugs test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit pressure planted soak lint format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -76,6 +76,10 @@ faults-quick: build ## Inflict eight faults, with no slack on any limit on time.
 
 audit: build .venv/.test ## Run the independent audit, which needs root for its network namespaces
 	$(BIN)/python tools/audit/run.py --seed 1
+
+PRESSURE_SEEDS ?= 1,2
+pressure: build .venv/.test ## Fill servers of 500 MiB, 1 GiB and 4 GiB with random writes and reads, under faults. Needs root and 40 GB of memory
+	PRESSURE_SEEDS=$(PRESSURE_SEEDS) $(BIN)/pytest python/tests/regressions/pressure.py -rPs
 
 planted: ## Plant ten bugs, one at a time, and demand that `shoal check` catches each
 	tools/check/planted/run

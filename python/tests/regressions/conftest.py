@@ -33,7 +33,7 @@ def pytest_pyfunc_call(pyfuncitem):
     if not can_isolate():
         pytest.skip("needs root, iproute2 and nftables")
     folder = pyfuncitem.config._tmp_path_factory.mktemp("isolated")
-    options = ["-q", "-rs", "--runxfail", "-p", "no:cacheprovider", f"--basetemp={folder}"]
+    options = ["-q", "-rsP", "--runxfail", "-p", "no:cacheprovider", f"--basetemp={folder}"]
     inner = subprocess.run(
         [*UNSHARE, sys.executable, "-m", "pytest", *options, pyfuncitem.nodeid],
         cwd=pyfuncitem.config.rootpath,
@@ -46,6 +46,7 @@ def pytest_pyfunc_call(pyfuncitem):
         pytest.skip(inner.stdout)
     if inner.returncode != 0:
         pytest.fail(inner.stdout + inner.stderr, pytrace=False)
+    print(inner.stdout)
     return True
 
 

@@ -92,19 +92,40 @@ def small_disks(servers, mebibytes):
         servers.cleanup.callback(run, "umount", "--lazy", disk)
 
 
+def loop_disks(servers, mebibytes):
+    """As `small_disks`, but with ext4, whose files do not count as their writer's memory."""
+    images = servers.folder / "images"
+    images.mkdir()
+    size = f"size={mebibytes * len(servers.all)}m"
+    run("mount", "-t", "tmpfs", "-o", size, "none", images)
+    servers.cleanup.callback(run, "umount", "--lazy", images)
+    for server in servers.all:
+        disk, image = servers.data(server), images / str(server)
+        disk.mkdir()
+        run("mkfs.ext4", "-q", "-m", 0, "-O", "^has_journal", image, f"{mebibytes}M")
+        run("mount", "-o", "loop,discard", image, disk)
+        servers.cleanup.callback(run, "umount", "--lazy", disk)
+        (disk / "lost+found").rmdir()
+        disk.chmod(0o700)
+
+
 def limit_memory(servers, mebibytes):
-    """Puts each server in a control group, so that the kernel kills it if it passes the limit."""
+    """Puts each server in a control group, so that the kernel kills it if it passes the limit.
+
+    Returns the groups' folders.
+    """
     lines = (line.split(":") for line in Path("/proc/self/cgroup").read_text().splitlines())
     own = next((path for _, kinds, path in lines if "memory" in kinds.split(",")), None)
     parent = Path(f"/sys/fs/cgroup/memory{own}")
     if not os.access(parent, os.W_OK):
         pytest.skip("needs root and version 1 control groups")
-    for wrapper, port in zip(servers.wrappers, servers.ports, strict=True):
-        group = parent / f"shoal-{os.getpid()}-{port}"
+    groups = [parent / f"shoal-{os.getpid()}-{port}" for port in servers.ports]
+    for wrapper, group in zip(servers.wrappers, groups, strict=True):
         group.mkdir()
         servers.cleanup.callback(group.rmdir)
         (group / "memory.limit_in_bytes").write_text(str(mebibytes << 20))
         wrapper += ["sh", "-c", f'echo $$ > {group}/cgroup.procs && exec "$@"', "sh"]
+    return groups
 
 
 class Links:
