@@ -4,12 +4,13 @@ import struct
 import time
 from contextlib import contextmanager, suppress
 
-import numpy as np
-
 import shoal
-from attacks import tcp, varints
+from attacks import frame, http2_gets, tcp, varints
 from cluster import eventually
 from test_budget import MIB, is_acknowledged, limited, rows
+
+# The kinds, flags and size of frames in HTTP/2.
+DATA, HEADERS, END_STREAM, END_HEADERS, FRAME_BYTES = 0, 1, 1, 4, 1 << 14
 
 
 def loops(count):
@@ -20,15 +21,24 @@ def loops(count):
 
 @contextmanager
 def begun(address, message, seconds):
-    """A connection on which a write's length has been sent, and none of its message."""
-    head = (
-        "POST /shoal.v1.Graph/Write HTTP/1.1\r\nhost: localhost\r\n"
-        f"content-type: application/grpc\r\ngrpc-timeout: {seconds}S\r\n"
-        f"content-length: {5 + len(message)}\r\n\r\n"
-    )
+    """Sends a write's length. Gives a function that sends the rest, and waits for the answer."""
+    headers = {":method": "POST", ":scheme": "http", ":path": "/shoal.v1.Graph/Write"}
+    headers |= {"content-type": "application/grpc", "shoal-patience": f"{seconds}S"}
+    # In HPACK, a zero begins a header whose name and value are spelled out.
+    block = "".join(f"\0{chr(len(name))}{name}{chr(len(it))}{it}" for name, it in headers.items())
+
+    def finish():
+        for at in range(0, len(message), FRAME_BYTES):
+            link.sendall(frame(DATA, 0, 1, message[at : at + FRAME_BYTES]))
+        link.sendall(frame(DATA, END_STREAM, 1))
+        with link.makefile("rb") as file:
+            while (head := file.read(9))[3] != HEADERS:
+                file.read(int.from_bytes(head[:3], "big"))
+
     with tcp(address) as link:
-        link.sendall(head.encode() + struct.pack(">BI", 0, len(message)))
-        yield link
+        link.sendall(http2_gets("", 0, MIB) + frame(HEADERS, END_HEADERS, 1, block.encode()))
+        link.sendall(frame(DATA, 0, 1, struct.pack(">BI", 0, len(message))))
+        yield finish
 
 
 def test_a_large_write_waits_while_one_at_another_server_has_the_turn(servers):
@@ -54,10 +64,13 @@ def test_the_time_that_a_write_takes_to_arrive_counts_towards_its_deadline(serve
     """A server that began to count afterwards answered when its caller had given up."""
     cluster = servers(1).up().load(1000, 1000, 1)
     graph, message = cluster.connect(), loops(100_000)
-    with begun(cluster.addresses[0], message, 2) as link:
-        time.sleep(4)
-        link.sendall(message)
-        answer = link.recv(1 << 16).decode("latin-1")
-    assert "grpc-status: 14" in answer
-    graph.write(src=[1], dst=[2])
-    assert np.size(graph.sample([0], [-1]).edge_index) < 1000
+
+    def count_edges_after(seconds, delay):
+        with begun(cluster.addresses[0], message, seconds) as finish:
+            time.sleep(delay)
+            finish()
+        graph.write(src=[1], dst=[2])
+        return graph.sample([0], [-1]).edge_index.shape[1]
+
+    assert count_edges_after(seconds=2, delay=4) < 1000
+    assert count_edges_after(seconds=30, delay=0) >= 100_000

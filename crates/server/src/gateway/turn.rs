@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use shoal_catalog::WriteId;
 use shoal_protocol::ServerId;
+use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_types::GraphId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
@@ -63,7 +64,7 @@ impl Gateway {
             }
             asker.ask(Duration::ZERO).await;
         });
-        let left = deadline.saturating_duration_since(Instant::now());
+        let left = deadline.saturating_duration_since(Instant::now()).min(LONGEST_WRITE);
         match timeout(left - left / LAST_SHARE, given).await {
             Ok(Ok(())) => Ok(Some(Place { _end })),
             _ if left > HASTY => Err(Shortage::Queue),
