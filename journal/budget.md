@@ -26,6 +26,11 @@ after 0.3 to 0.9 s, and a gateway with little memory admits fewer writes.
 No format changes. Three new questions between servers, `Release`, `Capacity` and `Reserve`, are hints that an earlier release answers with an error. The estimates err on the high side,
 so a server is full earlier than it was. While its memory is short, it compacts its lists about twice as often, and a small graph's far more often. A restart replays records of over 4 MiB on one thread at a time.
 
+## How it is checked
+
+`make pressure` runs `python/tests/regressions/pressure.py`. Three or five servers of 500 MiB, 1 GiB or 4 GiB, in control groups and with small disks, take random writes of up to 64 MiB and random reads, while one is killed and one is paused.
+No server may die, all must restart within their limits, writes must resume once there is room, and exactly the acknowledged writes and perhaps those in doubt may be there. It is not in CI, since a run takes two minutes and gigabytes.
+
 ## What is not charged
 
 HTTP/2's own buffers, and the memory in which the catalog's members hold the new nodes of a write that has no more than 131,072.

@@ -12,4 +12,5 @@
 
 **Cost.** Such a graph is refused writes before the doubling. The old arrays are still reused only by arrays of their size, so a version can take 100 bytes. memory.md now says so.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review filled servers of 400 to 700 MiB with seven kinds of write that make everything double at once: versions with and without times, eight versions of each node in a write, an edge for every node with and without
+attributes, and new nodes. Each was refused in time, and no server passed 75% of its limit, before or after a restart. It found nothing.
