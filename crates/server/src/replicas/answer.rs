@@ -18,8 +18,8 @@ use tokio::time::Instant;
 use super::Replicas;
 use super::headroom::Promise;
 use super::messages::{
-    Activity, Addressed, Fetch, Fetched, HoldLog, Lend, Locate, LocateActive, Located, Question,
-    ReadFile, Request, Store, Stored, Surveyed, Upload, decode, encode,
+    Activity, Addressed, EndLoans, Fetch, Fetched, HoldLog, Lend, Locate, LocateActive, Located,
+    Question, ReadFile, Request, Store, Stored, Surveyed, Upload, decode, encode,
 };
 use super::parts::{PartName, SealedPart};
 use super::slot::Slot;
@@ -123,6 +123,10 @@ impl Replicas {
             Request::Lend(question) => self.reply(&self.lend(&question)?),
             Request::HoldLog(HoldLog { partition }) => {
                 self.slot(partition).inspect(|slot| slot.hold_log());
+                self.reply(&())
+            }
+            Request::EndLoans(EndLoans { partition }) => {
+                self.slot(partition).inspect(|slot| slot.shorten_loans());
                 self.reply(&())
             }
             Request::ReadFile(question) => self.reply(&self.read_file(question).await?),

@@ -94,6 +94,8 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
             slot.chase.lock().end();
             slot.note(Some(format!("cannot copy the replica yet: {problem}")));
             sleep((began.elapsed() / 2).clamp(LEAST_REST, LONGEST_REST)).await;
+        } else {
+            slot.has_finished_copy.store(true, Ordering::Relaxed);
         }
     }
 }

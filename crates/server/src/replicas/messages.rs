@@ -56,6 +56,7 @@ questions! {
     Reserve on Writes gives ();
     HoldLog on Repairs gives ();
     Turn on Writes gives bool;
+    EndLoans on Repairs gives ();
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -165,6 +166,13 @@ pub(crate) struct Lend {
 /// needs no format version.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HoldLog {
+    pub partition: PartitionId,
+}
+
+/// Tells a replica that a peer has finished copying, so that the files which were lent need not be kept.
+/// Like [`Release`], it needs no format version.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct EndLoans {
     pub partition: PartitionId,
 }
 

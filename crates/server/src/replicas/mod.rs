@@ -213,6 +213,7 @@ impl Replicas {
         tasks.spawn(self.clone().reclaim());
         tasks.spawn(self.clone().scrub());
         tasks.spawn(self.clone().tend_space());
+        tasks.spawn(self.clone().return_loans());
         tasks.spawn(self.clone().retry_parts());
         tasks.spawn(self.clone().manage_memory());
         tasks.spawn(self.clone().scrub_memory());

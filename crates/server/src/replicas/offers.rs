@@ -1,16 +1,19 @@
-//! Asks a partition's other replicas which checkpoints and files they can lend.
+//! Asks a partition's other replicas which checkpoints and files they can lend, and tells them when those
+//! are no longer needed.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{EpochRecord, State};
 use shoal_graph::Manifest;
 use shoal_types::Epoch;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::messages::Lend;
+use super::messages::{EndLoans, Lend};
 use super::slot::Slot;
 use super::transfer::Source;
 use super::{PartName, PartStore, Replicas};
@@ -19,6 +22,7 @@ use super::{PartName, PartStore, Replicas};
 /// [`LEND_GRACE`] more.
 const LEND_TIMEOUT: Duration = Duration::from_secs(3);
 const LEND_GRACE: Duration = Duration::from_millis(200);
+const TICK: Duration = Duration::from_secs(1);
 
 impl Replicas {
     /// The checkpoints that the peers offer. Any of them may be old or damaged.
@@ -42,6 +46,23 @@ impl Replicas {
             }
         }
         offers
+    }
+
+    /// Tells the peers of each repair that has finished, for ever. A lent file takes room on a peer's disk
+    /// even after compaction has replaced it. A peer that is not reached waits for its loan to run out.
+    pub(super) async fn return_loans(self: Arc<Self>) {
+        loop {
+            sleep(TICK).await;
+            let (state, mut told) = (self.ports.state(), Vec::new());
+            for slot in self.slots() {
+                if slot.has_finished_copy.swap(false, Relaxed) {
+                    let (graph, partition) = (slot.graph, slot.partition);
+                    let tell = |peer| timeout(TICK, self.ask(graph, peer, EndLoans { partition }));
+                    told.extend(self.peers_of(&state, partition).into_iter().map(tell));
+                }
+            }
+            join_all(told).await;
+        }
     }
 }
 

@@ -20,6 +20,8 @@ use crate::monitoring::METERS;
 /// A checkpoint that a peer copies is *lent*: its files are kept this long after the peer last asked
 /// for them.
 const LOAN: Duration = Duration::from_secs(30);
+/// Once a peer has finished copying, any other has this long to show that it still needs the files.
+const LAST_CALL: Duration = Duration::from_secs(3);
 const MAX_LOANS: usize = 4;
 
 struct Tenant {
@@ -48,6 +50,10 @@ pub(super) struct Slot {
     /// Wakes the task that must find another replica.
     pub vacated: Notify,
     loans: Mutex<Vec<(Arc<Checkpoint>, Instant)>>,
+    /// When the latest loan began.
+    lent_at: Mutex<Option<Instant>>,
+    /// Set once a repair of this replica has finished, until the peers have been told to end their loans.
+    pub has_finished_copy: AtomicBool,
     /// While there is no replica, the checkpoint that is being repaired. Peers may need its sound files.
     pub in_repair: Mutex<Option<Checkpoint>>,
     trouble: Mutex<Option<String>>,
@@ -73,6 +79,8 @@ impl Slot {
             advanced,
             vacated,
             loans,
+            lent_at: Mutex::default(),
+            has_finished_copy: AtomicBool::new(false),
             in_repair,
             trouble,
             copied,
@@ -218,7 +226,19 @@ impl Slot {
             loans.remove(0);
         }
         loans.push((checkpoint.clone(), Instant::now() + LOAN));
+        *self.lent_at.lock() = Some(Instant::now());
         Some(checkpoint)
+    }
+
+    /// When the latest loan began, if any is still running.
+    pub fn lent_since(&self) -> Option<Instant> {
+        self.is_lending().then(|| *self.lent_at.lock())?
+    }
+
+    /// Lets the loans run out soon, unless a peer extends them.
+    pub fn shorten_loans(&self) {
+        let soon = Instant::now() + LAST_CALL;
+        self.loans.lock().iter_mut().for_each(|(_, until)| *until = soon.min(*until));
     }
 
     /// Holds the log for a peer, and extends the loans, since the peer may be checking a large file.

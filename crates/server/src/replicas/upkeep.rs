@@ -90,7 +90,7 @@ impl Replicas {
     /// While writes are refused for lack of disk or memory, gives back whatever has expired. Ordinary
     /// compaction would wait for more writes first.
     pub(super) async fn reclaim(self: Arc<Self>) {
-        let mut reclaimed = HashMap::new();
+        let (mut reclaimed, mut awaited) = (HashMap::new(), HashMap::new());
         loop {
             sleep(RECLAIM_REST).await;
             for slot in self.slots() {
@@ -109,6 +109,13 @@ impl Replicas {
                 let Some(replica) = slot.compactable().filter(|it| is_due && follows(it)) else {
                     continue;
                 };
+                // Lent files cannot be deleted, so rewriting them would only fill the disk further. This
+                // waits for one loan alone, since a peer whose copies keep failing borrows for ever.
+                let loan = slot.lent_since().filter(|_| self.headroom.is_disk_short());
+                if loan.is_some_and(|loan| *awaited.entry(slot.partition).or_insert(loan) == loan) {
+                    continue;
+                }
+                awaited.remove(&slot.partition);
                 // Wait until the replica has been told which epochs have expired.
                 sleep(TICK).await;
                 let (compacted, began) = (replica.clone(), Instant::now());

@@ -1,13 +1,16 @@
-//! How long stored parts and earlier checkpoints stay on the disk.
+//! How long stored parts, earlier checkpoints and lent files stay on the disk.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::fs;
-use std::path::Path;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
 
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
 
-use crate::repairs::{A, ONLY, SECOND};
+use crate::calls::Call;
+use crate::repairs::{A, C, ONLY, SECOND, holds_kind};
 use crate::world::{World, schema, simulate};
 
 /// The epochs of a server's earlier checkpoints.
@@ -56,4 +59,64 @@ fn parts_are_gone_within_90_seconds_and_a_restore_can_still_go_back_a_minute() {
             }
         });
     }
+}
+
+/// The files of the replica that a server has open, as of now.
+fn files_in_use(world: &World, id: usize) -> BTreeSet<PathBuf> {
+    let checkpoint = world.serving(id, ONLY).unwrap().checkpoint();
+    checkpoint.manifest().files.iter().map(|file| checkpoint.path(file)).collect()
+}
+
+/// Writes, waits until the writes are saved, and then starts C with an empty disk.
+async fn begin_repair(world: &Arc<World>, copy_delay: Duration) {
+    *world.consensus.retention.lock() = Some(SECOND);
+    world.import(None).await;
+    for _ in 0..2 {
+        world.write(A, &world.compose(&[(1, 2)], &[3])).await.unwrap();
+    }
+    world.settle().await;
+    world.wipe(C);
+    world.machines[C].drive.lock().copy_delay = copy_delay;
+    world.start(C);
+}
+
+#[test]
+fn files_that_were_lent_can_be_deleted_soon_after_the_copy_has_finished() {
+    simulate(0, 3, schema(1), async |world| {
+        begin_repair(world, Duration::ZERO).await;
+        world.until("it is repaired", || world.has_all(C)).await;
+        let lent = files_in_use(world, A);
+        world.serving(A, ONLY).unwrap().compact_fully(&mut |_| ()).unwrap();
+        let replaced = &lent - &files_in_use(world, A);
+        assert!(replaced.iter().any(|file| file.exists()), "no lent file was replaced");
+        sleep(10 * SECOND).await;
+        assert!(!replaced.iter().any(|file| file.exists()));
+    });
+}
+
+#[test]
+fn a_full_disk_is_not_filled_further_by_rewriting_files_that_are_lent() {
+    simulate(0, 3, schema(1), async |world| {
+        begin_repair(world, 3 * SECOND).await;
+        sleep(5 * SECOND).await;
+        let lent = files_in_use(world, A);
+        world.machines[A].drive.lock().free_mib = Some(70);
+        sleep(15 * SECOND).await;
+        assert!(!world.has_all(C), "the copy was too quick");
+        assert_eq!(files_in_use(world, A), lent);
+        world.until("it reclaims", || files_in_use(world, A) != lent).await;
+    });
+}
+
+#[test]
+fn a_peer_whose_copies_keep_failing_does_not_keep_a_full_disk_from_being_compacted() {
+    simulate(0, 3, schema(1), async |world| {
+        begin_repair(world, Duration::ZERO).await;
+        world.fail(C, |call, path| call == Call::Write && holds_kind(path, "ids"));
+        sleep(5 * SECOND).await;
+        let lent = files_in_use(world, A);
+        world.machines[A].drive.lock().free_mib = Some(70);
+        sleep(30 * SECOND).await;
+        assert!(!world.has_all(C) && files_in_use(world, A) != lent);
+    });
 }
