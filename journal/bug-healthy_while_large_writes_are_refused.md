@@ -12,8 +12,7 @@
 **Test.** `python/tests/regressions/test_reclaiming.py::test_the_status_shows_that_a_large_write_finds_no_memory`, in which the status had no problem to report. It replaces the script, which often failed to fill the memory at all.
 `headroom/promise.rs` has a unit test of the ten seconds.
 
-**Cost.** Behavior: after one such refusal the status is not `healthy`, and `shoal_memory_full` is 1, for ten seconds, even if smaller writes commit. A large write that a disk has no room for still shows only if the disk is near its reserve,
-since a full disk also makes a server unready.
+**Cost.** Behavior: after one such refusal the status is not `healthy`, and `shoal_memory_full` is 1, for ten seconds, even if smaller writes commit. [The disk has the same rule](bug-healthy_while_large_writes_find_no_disk.md).
 
 **Review.** An independent review filled servers with seven kinds of large write, and the status was healthy after none of 42 refusals. With five servers it found that a write could fail on
 [one gateway's word](bug-one_full_gateway_refuses_for_all.md), while the status was `DEGRADED`, which says that all writes work. And large writes that only kept each other out did not show, as [they now do](bug-large_writes_stay_in_doubt.md). A second reader saw the test fail without the fix, and found it stricter than the script that it replaces, though it has one server and not three.

@@ -24,6 +24,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Space;
 use crate::StartError;
+use crate::graph_folders::GraphFolders;
 
 const IDENTITY: &str = "identity";
 const VERSION: &str = "version";
@@ -248,12 +249,14 @@ impl DataFolder {
         write_sealed(&self.path.join(name), json)
     }
 
-    /// Finds out whether the disk takes a write, and leaves nothing behind.
+    /// Finds out whether the disk takes a write, and leaves nothing behind. The graphs' folder may be on a
+    /// disk of its own, so it is tried too.
     pub fn try_write(&self) -> io::Result<()> {
         let path = self.path.join("trial");
         let mut file = File::create(&path)?;
         let written = file.write_all(&[1; 4096]).and_then(|()| file.sync_data());
-        written.and(fs::remove_file(path))
+        written.and(fs::remove_file(path))?;
+        GraphFolders::new(&self.path).try_write()
     }
 
     /// What is left on the folder's disk, or zero if that cannot be told.

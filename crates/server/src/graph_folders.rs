@@ -7,6 +7,7 @@
 //!
 //! All methods that touch the disk block.
 
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::{fs, io};
 
@@ -42,6 +43,16 @@ impl GraphFolders {
             (self.of(graph) == entry.path()).then_some(graph)
         };
         Ok(entries.iter().filter_map(graph).collect())
+    }
+
+    /// Finds out whether the folder takes a write, if it exists. The file has no name, so it is never left
+    /// behind.
+    pub fn try_write(&self) -> io::Result<()> {
+        if !fs::exists(&self.0)? {
+            return Ok(());
+        }
+        let mut file = tempfile::tempfile_in(&self.0)?;
+        file.write_all(&[1; 4096]).and_then(|()| file.sync_data())
     }
 
     /// Makes a graph's folder if need be. `root` is a state of the root catalog that has the graph.

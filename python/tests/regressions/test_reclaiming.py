@@ -4,6 +4,7 @@ import itertools
 import resource
 import shutil
 import time
+import urllib.request
 from pathlib import Path
 
 import numpy as np
@@ -125,3 +126,21 @@ def test_the_status_shows_that_a_large_write_finds_no_memory(servers):
         eventually(lambda: "nearly full" in send(graph, 10, ends, 10))
         assert "refuses writes (the memory" in " ".join(cluster.status()["problems"])
     eventually(lambda: send(graph, 10, [1], 10) == "committed")
+
+
+@pytest.mark.isolated
+def test_the_status_shows_that_a_large_write_finds_no_disk_and_the_server_stays_ready(servers):
+    cluster = servers(1)
+    small_disks(cluster, 600)
+    graph, disk = cluster.up().load(100, 100, 1024).connect(), cluster.data(0)
+    (disk / "other").write_bytes(bytes(shutil.disk_usage(disk).free - 115 * MIB))
+    ids = np.arange(10_000)
+    # The server measures its disk twice a second.
+    eventually(lambda: cluster.status()["servers"][0]["free_bytes"] < 120 * MIB)
+    time.sleep(2)
+    with pytest.raises(shoal.Unavailable, match="the disk is nearly full"):
+        graph.write(ids=ids, x=np.zeros((len(ids), 1024), np.float32), timeout=10)
+    assert "lately refused a write" in " ".join(cluster.status()["problems"])
+    with urllib.request.urlopen(f"http://{cluster.address}/ready") as ready:
+        assert ready.status == 200
+    graph.write(src=[1], dst=[2])

@@ -10,7 +10,7 @@ from hazards import IoErrors, Links
 GRAPH = ["--generate", "payments", "--nodes", 1000, "--edges", 5000, "--dim", 4]
 
 
-@pytest.mark.parametrize("failing", ["*", "graphs/*", "catalog/*"])
+@pytest.mark.parametrize("failing", ["*", "graphs/*", "graphs/*/*", "catalog/*"])
 def test_a_dead_server_is_replaced_although_a_spare_cannot_write(servers, failing):
     cluster = servers(7, "--replace-after", "3s")
     errors = IoErrors(cluster)
@@ -25,6 +25,16 @@ def test_a_dead_server_is_replaced_although_a_spare_cannot_write(servers, failin
 
     eventually(is_replaced)
     eventually(lambda: errors.failed(5))
+
+
+def test_an_idle_cluster_shows_a_disk_that_fails_only_under_the_graphs(servers):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    cluster.up().load()
+    errors.fail(0, "sync", cluster.data(0) / "graphs/*")
+    eventually(lambda: "cannot write to its disk" in " ".join(cluster.status()["problems"]))
+    errors.clear()
+    eventually(cluster.is_healthy)
 
 
 def test_four_servers_survive_the_zone_that_has_two(servers):

@@ -127,6 +127,11 @@ impl ParityWriter {
 }
 
 impl FileEntry {
+    /// The size of the file's parity.
+    pub fn parity_bytes(&self) -> u64 {
+        length(self.bytes) + size_of::<u64>() as u64
+    }
+
     /// Whether `dir` has parity for this file, sound or not.
     pub fn has_parity(&self, dir: &Path) -> bool {
         path(dir, &self.name).is_file()

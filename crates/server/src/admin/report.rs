@@ -9,6 +9,7 @@ use tokio::time::{Instant, sleep};
 
 use super::survey::BEHIND;
 use crate::monitoring::{Vitals, resident_bytes};
+use crate::replicas::headroom::REFUSED_LATELY;
 use crate::replicas::{self, ReplicaReport};
 use crate::server::Server;
 
@@ -94,7 +95,9 @@ impl Server {
     /// `None`.
     pub(crate) fn unreadiness(&self) -> Option<String> {
         let (state, report) = (self.mirror.state(), self.report());
-        if let Some(trouble) = report.vitals.disk_trouble() {
+        // A writer whose writes are too large must not be able to take the server out of service.
+        let trouble = report.vitals.disk_trouble().filter(|it| !it.starts_with(REFUSED_LATELY));
+        if let Some(trouble) = trouble {
             return Some(format!("the disk takes no writes: {trouble}"));
         }
         let seated = self.mirror.seats().borrow().members.contains(&self.address);

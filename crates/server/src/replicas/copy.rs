@@ -122,8 +122,9 @@ impl Staged {
         self.staging.manifest.files.contains(file) && self.lacking.iter().all(|(it, _)| it != file)
     }
 
+    /// The disk that the lacking files and their parity have yet to take.
     fn lacking_bytes(&self) -> u64 {
-        self.lacking.iter().map(|(file, held)| file.bytes - held).sum()
+        self.lacking.iter().map(|(file, held)| file.bytes - held + file.parity_bytes()).sum()
     }
 
     /// The lacking files that none of these peers has.

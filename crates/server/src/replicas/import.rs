@@ -150,7 +150,9 @@ impl Replicas {
             }
         };
         let held: Option<Vec<u64>> = self.in_turn(partition, job).await?;
-        let missing = held.as_ref().map_or(0, |held| offered.bytes() - held.iter().sum::<u64>());
+        // Each file's parity is written when the upload is installed.
+        let whole: u64 = offered.files.iter().map(|file| file.bytes + file.parity_bytes()).sum();
+        let missing = held.as_ref().map_or(0, |held| whole - held.iter().sum::<u64>());
         self.claim_for_upload(&offered, missing).map_err(Error::unavailable)?;
         Ok(held)
     }

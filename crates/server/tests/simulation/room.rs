@@ -241,6 +241,20 @@ fn a_damaged_file_is_mended_on_a_disk_without_room_for_a_second_copy() {
 }
 
 #[test]
+fn a_copy_waits_until_the_disk_has_room_for_its_parity_too() {
+    scenario(3, async |world| {
+        let files = world.serving(A, ONLY).unwrap().checkpoint().manifest().bytes();
+        let with_parity = world.checkpoint_bytes(A);
+        world.wipe(C);
+        world.machines[C].drive.lock().room_for_checkpoints = Some(files * 3 / 2);
+        world.start(C);
+        sleep(30 * SECOND).await;
+        assert!(world.checkpoint_bytes(C) <= files * 3 / 2);
+        world.machines[C].drive.lock().room_for_checkpoints = Some(with_parity);
+    });
+}
+
+#[test]
 fn a_server_without_room_for_two_checkpoints_catches_up() {
     scenario(3, async |world| world.leave_behind_on_a_full_disk().await);
 }

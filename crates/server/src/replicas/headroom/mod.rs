@@ -35,7 +35,7 @@ pub(crate) use self::promise::{BUSY, Promise, Purpose, Shortage};
 pub(super) const AFTER_MISFIT: Duration = Duration::from_secs(300);
 /// The same after an error of the disk, which may well have passed.
 pub(super) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
-/// A write that found too little memory counts as a shortage for this long.
+/// A write that found too little room counts as a shortage for this long.
 const AFTER_REFUSAL: Duration = Duration::from_secs(10);
 /// What a write of ordinary size may need.
 const ORDINARY_BYTES: u64 = 64 << 20;
@@ -43,6 +43,8 @@ const ORDINARY_BYTES: u64 = 64 << 20;
 /// Messages about a shortage of memory begin with these words, and those about the disk do not.
 pub(crate) const MEMORY: &str = "the memory";
 const DISK: &str = "the disk";
+/// A message begins with these words if the disk has had no room for a write, but is above its reserve.
+pub(crate) const REFUSED_LATELY: &str = "it has lately refused a write";
 
 /// One measurement of a disk or of memory, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -119,7 +121,7 @@ struct Estimate {
     ledger: Ledger,
     /// When a replica that was being moved here last did not fit.
     misfit: Option<Instant>,
-    /// The last refusal of a write for lack of memory, and when it was.
+    /// The last refusal of a write for lack of room, and when it was.
     refusal: Option<(String, Instant)>,
 }
 
@@ -159,11 +161,12 @@ impl Headroom {
         measured.or_else(|| recent.map(|(why, _)| why.clone()))
     }
 
-    /// Notes why a write was refused. A large one may need far more memory than the reserve, so the
+    /// Notes why a write was refused. A large one may need far more room than the reserve, so the
     /// measurements alone do not show that its writer is stuck.
     pub fn note_refusal(&self, shortage: &Shortage) {
         let why = match shortage {
             Shortage::Full(why) if why.starts_with(MEMORY) => why.clone(),
+            Shortage::Full(why) => format!("{REFUSED_LATELY}, since {why}"),
             Shortage::Queue => {
                 format!("{MEMORY} is too short for the large writes that are waiting")
             }
