@@ -18,4 +18,4 @@ In the script the server now goes from 241 to 270 MiB.
 nearly full server, and more tries are thrown away.
 
 **Review.** An independent review read batches of 100,000 rows from three servers of 300 MiB, over TCP and in shared memory, while a writer replaced every row and servers were paused and squeezed. No row was wrong, and no server died.
-It read the joining of disk reads and found no fault. It did not repeat the script. [A large batch can still starve](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) beside other readers of a slow disk.
+It read the joining of disk reads and found no fault. It did not repeat the script. [A large batch could still starve](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) beside other readers of a slow disk.

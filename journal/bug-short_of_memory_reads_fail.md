@@ -15,4 +15,4 @@ a debug build and a load of 98 to 158 on 32 cores.
 **Cost.** A report is one byte longer, which earlier releases ignore. While any server is short of memory, clients sort the nodes of each batch, and a server may read up to 16 KiB that it does not need for each row.
 
 **Review.** An independent review read batches of 100,000 rows from three servers of 300 MiB, over TCP and in shared memory, while a writer replaced every row and servers were paused and squeezed. No row was wrong, and no server died.
-It read the joining of disk reads and found no fault. It did not repeat the script. [A large batch can still starve](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) beside other readers of a slow disk.
+It read the joining of disk reads and found no fault. It did not repeat the script. [A large batch could still starve](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) beside other readers of a slow disk.

@@ -82,6 +82,14 @@ class DirectReads:
         """Makes each read take 10 ms."""
         (self._folder / "slow").touch()
 
+    def serve_in_order(self):
+        """Gives each server a disk that serves 2,000 reads a second, in order."""
+        (self._folder / "queued").touch()
+
+    def queue_lengths(self):
+        """How many reads each submission has found ahead of it since then, up to 255."""
+        return list((self._folder / "queued").read_bytes())
+
 
 def small_disks(servers, mebibytes):
     """Gives each server a disk of its own. The test must be `isolated`."""

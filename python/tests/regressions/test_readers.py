@@ -167,6 +167,45 @@ def test_a_read_that_waits_too_long_for_disks_says_so(short_of_memory):
         graph.features(ids[:2000], timeout=1)
 
 
+def test_readers_of_scattered_rows_leave_a_slow_disk_a_short_queue(short_of_memory):
+    """A batch takes hundreds of turns at the disk, and waits for the whole queue in each."""
+    cluster, ids, x, disk = short_of_memory
+    disk.serve_in_order()
+
+    def read_scattered(reader):
+        graph, some = cluster.connect(cache_bytes=0), slice(reader, None, 100)
+        for _ in range(4):
+            np.testing.assert_array_equal(graph.features(ids[some]).x, x[some])
+
+    with ThreadPoolExecutor(6) as pool:
+        list(pool.map(read_scattered, range(6)))
+    assert np.median(disk.queue_lengths()) < 64
+
+
+def test_rewritten_rows_take_few_reads_of_a_slow_disk(servers):
+    cluster = servers(1)
+    disk, rng = DirectReads(cluster), np.random.default_rng(0)
+    graph = cluster.up().load(30_000, 1000, 256, "--partitions", 1).connect(cache_bytes=0)
+    x = rng.random((30_000, 256), np.float32)
+    for ids in rng.permutation(len(x)).reshape(150, -1):
+        graph.write(ids=ids, x=x[ids])
+    limit = (30 * MIB, resource.RLIM_INFINITY)
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, limit)
+
+    def reads_for(*pieces):
+        def read(ids):
+            np.testing.assert_array_equal(graph.features(ids).x, x[ids])
+
+        before = disk.count()
+        with ThreadPoolExecutor(len(pieces)) as pool:
+            list(pool.map(read, pieces))
+        return disk.count() - before
+
+    eventually(lambda: reads_for(rng.choice(len(x), 100, replace=False)) > 80)
+    disk.serve_in_order()
+    assert reads_for(*np.arange(len(x)).reshape(3, -1)) < len(x) / 3
+
+
 def star(cluster, degree, **columns):
     """Imports a graph in which node 0 has this many neighbors, and all edges have times."""
     edges = {"src": 1 + np.arange(degree) % 1000, "dst": np.zeros(degree, np.int64)}

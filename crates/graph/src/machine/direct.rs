@@ -5,6 +5,12 @@
 //! hundreds are submitted with one system call. This uses Linux's older interface for that,
 //! `io_submit`, since containers usually forbid `io_uring`. Wherever it fails, the caller makes
 //! ordinary reads.
+//!
+//! A caller submits a *wave* of reads, and waits for them all. A disk serves reads roughly in order, so
+//! whoever has the largest waves gets most of it. A caller that needs only a few reads at a time, but
+//! needs them hundreds of times, would wait behind the others' waves every time. So the size of a wave is
+//! [limited](Depth) to what keeps the disk's queue short. Within that, a caller with more rows to read has
+//! larger waves, since it has no more time than the others.
 
 use std::fs::File;
 use std::io;
@@ -12,6 +18,8 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use memmap2::{MmapMut, MmapRaw};
 use parking_lot::Mutex;
@@ -22,6 +30,57 @@ const DEPTH: usize = 256;
 const BUFFER_BYTES: usize = 512 << 10;
 /// No disk has larger sectors, or needs its buffers aligned to more.
 const PAGE_BYTES: usize = 4096;
+
+/// A wave is *late* if the disk has not served it after this long.
+const LATE_AFTER: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 5_000_000 };
+/// A caller has one *share* of the disk for each of this many rows that it needs, up to the second number.
+const ROWS_PER_SHARE: usize = 256;
+const MOST_SHARES: usize = 8;
+/// The depth grows by one for each of this many reads that are served in time. The growth is this slow
+/// because a disk with a quota of reads is fast at the start of each period.
+const READS_PER_STEP: usize = 256;
+
+/// The disk counts as slow while the depth is below this.
+const SLOW_DEPTH: usize = 16;
+
+/// How many reads a wave may have for each share. It is halved by each late wave that had others beside it.
+struct Depth {
+    /// The depth times [`READS_PER_STEP`].
+    credit: AtomicUsize,
+    /// How many waves are under way.
+    waves: AtomicUsize,
+}
+
+/// A server has one disk, so all its replicas share this.
+static DISK: Depth =
+    Depth { credit: AtomicUsize::new(DEPTH * READS_PER_STEP), waves: AtomicUsize::new(0) };
+
+/// Whether readers have lately had to wait for each other at the disk.
+pub(crate) fn is_slow() -> bool {
+    DISK.wave(0) < SLOW_DEPTH
+}
+
+impl Depth {
+    /// The size of a wave, for a caller that needs this many rows from the disk in all.
+    fn wave(&self, rows: usize) -> usize {
+        let shares = (rows / ROWS_PER_SHARE).clamp(1, MOST_SHARES);
+        (self.credit.load(Relaxed) / READS_PER_STEP * shares).min(DEPTH)
+    }
+
+    fn note_in_time(&self, reads: usize) {
+        self.change(|credit| (credit + reads).min(DEPTH * READS_PER_STEP));
+    }
+
+    fn note_late(&self) {
+        if self.waves.load(Relaxed) > 1 {
+            self.change(|credit| (credit / 2).max(READS_PER_STEP));
+        }
+    }
+
+    fn change(&self, new: impl Fn(usize) -> usize) {
+        let _ = self.credit.fetch_update(Relaxed, Relaxed, |credit| Some(new(credit)));
+    }
+}
 
 /// A file that is open for direct reads.
 pub(crate) struct DirectFile {
@@ -79,11 +138,16 @@ struct Queue {
 static IDLE_QUEUES: Mutex<Vec<Queue>> = Mutex::new(Vec::new());
 
 /// Reads a range of bytes from each file. It calls `each` with the number and the bytes of every read
-/// that succeeds, in no particular order.
-pub(crate) fn read_many(reads: &[(&DirectFile, Range<u64>)], each: impl FnMut(usize, &[u8])) {
+/// that succeeds, in no particular order. The caller needs so many `rows` from the disk, in this call
+/// and others.
+pub(crate) fn read_many(
+    reads: &[(&DirectFile, Range<u64>)],
+    rows: usize,
+    each: impl FnMut(usize, &[u8]),
+) {
     let idle = IDLE_QUEUES.lock().pop();
     if let Some(mut queue) = idle.or_else(Queue::new)
-        && queue.read(reads, each).is_ok()
+        && queue.read(reads, rows, each).is_ok()
     {
         IDLE_QUEUES.lock().push(queue);
     }
@@ -102,6 +166,7 @@ impl Queue {
     fn read(
         &mut self,
         reads: &[(&DirectFile, Range<u64>)],
+        rows: usize,
         mut each: impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
         let (mut requests, mut used) = (Vec::new(), 0usize);
@@ -112,7 +177,7 @@ impl Queue {
                 continue;
             }
             let mut place = used.next_multiple_of(file.sector_bytes);
-            if requests.len() == DEPTH || place + bytes > BUFFER_BYTES {
+            if requests.len() >= DISK.wave(rows) || place + bytes > BUFFER_BYTES {
                 self.complete(&mut requests, reads, &mut each)?;
                 place = 0;
             }
@@ -129,8 +194,20 @@ impl Queue {
         self.complete(&mut requests, reads, &mut each)
     }
 
-    /// Submits the requests, each of which has a part of the buffer to itself, and waits for them all.
+    /// Submits a wave of requests, each of which has a part of the buffer to itself, and waits for them all.
     fn complete(
+        &mut self,
+        requests: &mut Vec<Request>,
+        reads: &[(&DirectFile, Range<u64>)],
+        each: &mut impl FnMut(usize, &[u8]),
+    ) -> io::Result<()> {
+        DISK.waves.fetch_add(1, Relaxed);
+        let outcome = self.submit_and_wait(requests, reads, each);
+        DISK.waves.fetch_sub(1, Relaxed);
+        outcome
+    }
+
+    fn submit_and_wait(
         &mut self,
         requests: &mut Vec<Request>,
         reads: &[(&DirectFile, Range<u64>)],
@@ -147,14 +224,22 @@ impl Queue {
             left = &left[count_of(submit)?..];
         }
         let (mut under_way, mut events) = (requests.len(), [Event::default(); DEPTH]);
+        // Lateness is told by a timeout and not by a clock, so that a wait for the processor does not count.
+        let mut patience = Some(&LATE_AFTER);
         while under_way > 0 {
-            let (start, never) = (events.as_mut_ptr(), std::ptr::null::<libc::timespec>());
+            let (start, limit) =
+                (events.as_mut_ptr(), patience.map_or(std::ptr::null(), std::ptr::from_ref));
             // SAFETY: the call writes at most `DEPTH` events.
             let wait = || unsafe {
-                libc::syscall(libc::SYS_io_getevents, self.context, under_way, DEPTH, start, never)
+                libc::syscall(libc::SYS_io_getevents, self.context, under_way, DEPTH, start, limit)
             };
             let finished = count_of(wait)?;
             under_way -= finished;
+            match patience.take() {
+                Some(_) if under_way == 0 => DISK.note_in_time(finished),
+                Some(_) => DISK.note_late(),
+                None => {}
+            }
             for event in &events[..finished] {
                 let (read, request) = (event.data as usize / DEPTH, event.data as usize % DEPTH);
                 let (Range { start, end }, request) = (&reads[read].1, &requests[request]);
@@ -196,6 +281,18 @@ mod tests {
     use super::*;
 
     #[test]
+    fn waves_shrink_only_while_they_hold_others_up() {
+        let depth = Depth { credit: (DEPTH * READS_PER_STEP).into(), waves: 1.into() };
+        depth.note_late();
+        assert_eq!(depth.wave(1), DEPTH);
+        depth.waves.store(2, Relaxed);
+        (0..20).for_each(|_| depth.note_late());
+        assert_eq!([1, 1000, 1_000_000].map(|rows| depth.wave(rows)), [1, 3, MOST_SHARES]);
+        (0..2000).for_each(|_| depth.note_in_time(depth.wave(1)));
+        assert_eq!(depth.wave(1), DEPTH);
+    }
+
+    #[test]
     fn reads_of_any_size_and_alignment_give_the_files_bytes_or_are_left_out() {
         let file = tempfile::NamedTempFile::new().unwrap();
         let contents: Vec<u8> = (0..300_001).map(|at| crate::mix(at) as u8).collect();
@@ -206,7 +303,7 @@ mod tests {
             let offsets = (0..1000).map(|at| crate::mix(at) % last).chain([last, last + 1]);
             let (reads, mut done): (Vec<_>, _) =
                 (offsets.map(|at| (&direct, at..at + bytes as u64)).collect(), vec![]);
-            read_many(&reads, |read, got| {
+            read_many(&reads, reads.len(), |read, got| {
                 assert!(*got == contents[reads[read].1.start as usize..][..bytes]);
                 done.push(read);
             });

@@ -32,8 +32,10 @@ const MAX_BLOCK_CELLS: usize = 4096;
 /// A disk limits the number of its reads as well as their bytes.
 #[cfg(target_os = "linux")]
 const MAX_GAP_BYTES: u64 = 16 << 10;
-#[cfg(target_os = "linux")]
-const MAX_RUN_BYTES: u64 = 256 << 10;
+pub(super) const MAX_RUN_BYTES: u64 = 256 << 10;
+/// The largest gap on a disk that [is slow](is_disk_slow). Such a disk is usually one with a quota, to which
+/// one read costs about as much as this many bytes.
+pub(super) const SLOW_GAP_BYTES: u64 = 32 << 10;
 
 /// What a cell holds.
 #[derive(Clone, Copy)]
@@ -241,16 +243,26 @@ impl RowFile {
     }
 }
 
+/// Whether direct reads have lately had to wait for each other.
+pub(super) fn is_disk_slow() -> bool {
+    #[cfg(target_os = "linux")]
+    return direct::is_slow();
+    #[cfg(not(target_os = "linux"))]
+    false
+}
+
 /// Reads cells into their buffers, without checking them. All are requested before the first is
 /// waited for.
 ///
-/// With `is_direct` it bypasses the page cache where it can.
+/// With `is_direct` it bypasses the page cache where it can. Its share of a busy disk then depends on how
+/// many `rows` the reader needs from the disk, counting these.
 pub(super) fn read_cells(
     mut cells: Vec<(&RowFile, Location, &mut [u8])>,
     is_direct: bool,
+    rows: usize,
 ) -> Result<(), Damage> {
     if is_direct {
-        read_directly(&mut cells);
+        read_directly(&mut cells, rows);
     }
     cells.retain_mut(|(file, location, cell)| !file.read_or_request(*location, cell));
     cells.into_iter().try_for_each(|(file, location, cell)| file.read(location, cell))
@@ -258,8 +270,9 @@ pub(super) fn read_cells(
 
 /// Reads cells with direct I/O. Those that it could not read are left in `cells`.
 #[cfg(target_os = "linux")]
-fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>) {
+fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>, rows: usize) {
     cells.sort_unstable_by_key(|cell| cell.1);
+    let gap_bytes = if is_disk_slow() { SLOW_GAP_BYTES } else { MAX_GAP_BYTES };
     // Each read is for a run of cells, which begins at the index in `firsts`.
     let (mut reads, mut firsts) = (Vec::<(&_, Range<u64>)>::new(), Vec::new());
     for (at, (file, location, cell)) in cells.iter().enumerate() {
@@ -270,7 +283,7 @@ fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>) {
         match reads.last_mut() {
             Some((last, run))
                 if std::ptr::eq(*last, direct)
-                    && start <= run.end + MAX_GAP_BYTES
+                    && start <= run.end + gap_bytes
                     && end <= run.start + MAX_RUN_BYTES =>
             {
                 run.end = end;
@@ -282,7 +295,7 @@ fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>) {
         }
     }
     firsts.push(cells.len());
-    direct::read_many(&reads, |read, bytes| {
+    direct::read_many(&reads, rows, |read, bytes| {
         for (file, location, cell) in &mut cells[firsts[read]..firsts[read + 1]] {
             let (within, cell) =
                 (file.offset(*location) - reads[read].1.start, std::mem::take(cell));
@@ -293,7 +306,7 @@ fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>) {
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_directly(_: &mut Vec<(&RowFile, Location, &mut [u8])>) {}
+fn read_directly(_: &mut Vec<(&RowFile, Location, &mut [u8])>, _: usize) {}
 
 pub(super) struct RowFileWriter {
     file: FileWriter,

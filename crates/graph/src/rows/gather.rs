@@ -8,17 +8,19 @@
 //!
 //! Rows as of a time need a search, and rows that are only on disk are best read together. Those are
 //! all found first, and the pipeline then only prefetches them and passes them on. The rows on disk are
-//! read a few hundred at a time, as the reader reaches them, so that it needs little memory.
+//! read a few hundred at a time, as the reader reaches them, so that it needs little memory. On a slow
+//! disk a few readers at a time get more, for a [plan](super::plan) that needs fewer reads.
 //!
 //! A reader holds a [`Lease`], which fixes the epoch that it reads and keeps the rows that it finds
 //! from being freed.
 
 use std::ops::{Range, RangeInclusive};
 
-use super::file::{Shape, read_cells};
+use super::file::{SLOW_GAP_BYTES, Shape, is_disk_slow, read_cells};
 use super::files::file_at;
 use super::index::{History, TimeSearch};
 use super::lease::Lease;
+use super::plan::Plan;
 use super::version::{Location, Stamp, Step, Version};
 use crate::machine::{Frame, LINE_BYTES, Subset, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError};
@@ -42,7 +44,9 @@ pub(crate) fn gathering_bytes(rows: usize, row_bytes: usize) -> usize {
     let (rows, cell_bytes) = (rows.min(MAX_ROWS), Shape::new(row_bytes, false).cell_bytes);
     let fetched = (rows * cell_bytes).min(FETCH_BYTES.max(cell_bytes));
     // A direct read fetches whole sectors, and what lies between rows that are close together.
-    rows * FOUND_BYTES + fetched + (rows * (cell_bytes + (16 << 10))).min(2 * FETCH_BYTES)
+    rows * FOUND_BYTES
+        + fetched
+        + (rows * (cell_bytes + SLOW_GAP_BYTES as usize)).min(2 * FETCH_BYTES)
 }
 
 /// The rows of some slots, in the order in which they were asked for.
@@ -57,7 +61,10 @@ pub(crate) struct Gathered<'a> {
     misses: Vec<Miss>,
     /// How many of the misses have been read from disk.
     next_miss: usize,
-    /// The bytes of the rows that were last read from disk, end to end.
+    /// The misses that `fetched` has room for. Without a plan they are all read at once.
+    window: Range<usize>,
+    plan: Option<Plan>,
+    /// The bytes of those rows, end to end.
     fetched: Vec<u8>,
     next_fetched: usize,
 }
@@ -139,7 +146,7 @@ impl<'a> Gathered<'a> {
         self.found.clear();
         self.found.reserve(slots.len());
         self.misses.clear();
-        (self.prefetched, self.next, self.next_miss) = (0, 0, 0);
+        (self.prefetched, self.next, self.next_miss, self.window) = (0, 0, 0, 0..0);
     }
 
     /// Finds the rows of one more group, if that has not been done, and prefetches them.
@@ -192,30 +199,54 @@ impl<'a> Gathered<'a> {
         })
     }
 
-    /// Reads from disk the next of the rows that were not in memory, in place of the last ones.
+    /// Reads from disk the next of the rows that were not in memory.
     #[inline(never)]
     fn fetch(&mut self, lease: &Lease) -> Result<(), Damage> {
         let store = &*lease.store;
         let (files, cell_bytes) = (store.files.current(), store.shape.cell_bytes);
+        let is_direct = store.heat.is_crowded();
+        if self.next_miss == self.window.end {
+            self.move_window(cell_bytes, is_direct && is_disk_slow());
+        }
         let file_of = |miss: &Miss| file_at(&files, miss.location);
-        let misses = &self.misses[self.next_miss..];
-        let misses = &misses[..misses.len().min((FETCH_BYTES / cell_bytes).max(1))];
-        self.fetched.clear();
-        self.fetched.reserve_exact(misses.len() * cell_bytes);
-        self.fetched.resize(misses.len() * cell_bytes, 0);
-        let cells = misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes));
-        let cells = cells.map(|(miss, cell)| (file_of(miss), miss.location, cell)).collect();
-        read_cells(cells, store.heat.is_crowded())?;
+        let (misses, next) =
+            (&self.misses[self.window.clone()], self.next_miss - self.window.start);
+        let (is_due, end) = match &mut self.plan {
+            Some(plan) => plan.step(next),
+            None => (vec![true; misses.len()], misses.len()),
+        };
+        let cells = misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes)).zip(is_due);
+        let cells = cells.filter(|(_, is_due)| *is_due);
+        let cells = cells.map(|((miss, cell), _)| (file_of(miss), miss.location, cell)).collect();
+        read_cells(cells, is_direct, self.misses.len())?;
 
-        let mut rows = Vec::with_capacity(misses.len());
-        for (miss, bytes) in misses.iter().zip(self.fetched.chunks_exact(cell_bytes)) {
+        let mut rows = Vec::with_capacity(end - next);
+        let cells = self.fetched[next * cell_bytes..].chunks_exact(cell_bytes);
+        for (miss, bytes) in misses[next..end].iter().zip(cells) {
             let cell = file_of(miss).check(miss.location, bytes)?;
             self.found[miss.at].0 = cell.id;
             rows.push((miss.slot, miss.stamp, cell));
         }
         store.offer(rows);
-        (self.next_miss, self.next_fetched) = (self.next_miss + misses.len(), 0);
+        self.next_miss += end - next;
         Ok(())
+    }
+
+    /// Makes room for the next of the rows that were not in memory, in place of the last ones.
+    fn move_window(&mut self, cell_bytes: usize, is_disk_slow: bool) {
+        let left = &self.misses[self.next_miss..];
+        let few = left.len().min((FETCH_BYTES / cell_bytes).max(1));
+        if self.plan.take().is_some() {
+            self.fetched = Vec::new();
+        }
+        if is_disk_slow && few < left.len() {
+            self.plan = Plan::new(left.iter().map(|miss| miss.location), cell_bytes);
+        }
+        let count = if self.plan.is_some() { left.len() } else { few };
+        self.fetched.clear();
+        self.fetched.reserve_exact(count * cell_bytes);
+        self.fetched.resize(count * cell_bytes, 0);
+        (self.window, self.next_fetched) = (self.next_miss..self.next_miss + count, 0);
     }
 }
 

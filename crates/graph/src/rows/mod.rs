@@ -50,6 +50,7 @@ mod lease;
 mod ledger;
 mod output;
 mod packing;
+mod plan;
 mod residency;
 mod store;
 mod version;
