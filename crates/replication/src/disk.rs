@@ -42,6 +42,11 @@ pub trait Disk: Send + Sync + 'static {
     /// it. A copy may be out of date, so a member that knows it runs on one is not relied on until it
     /// has caught up.
     fn disk_id(&self) -> u64;
+
+    /// The present moment, in a form that only the group's user needs to understand.
+    fn now(&self) -> Bytes {
+        Bytes::new()
+    }
 }
 
 /// A folder of the file system, written from the runtime's blocking threads.
@@ -50,6 +55,7 @@ pub struct Folder {
     path: PathBuf,
     disk_id: u64,
     marker: Arc<Mutex<Marker>>,
+    clock: fn() -> Bytes,
 }
 
 impl Folder {
@@ -62,7 +68,12 @@ impl Folder {
         sync_parent(&path).map_err(|error| at(&path, error))?;
         let marker = Marker::open(&path).map_err(|error| at(&path, error))?;
         let disk_id = marker.disk_id().map_err(|error| at(&path, error))?;
-        Ok(Self { path, disk_id, marker: Arc::new(Mutex::new(marker)) })
+        Ok(Self { path, disk_id, marker: Arc::new(Mutex::new(marker)), clock: Bytes::new })
+    }
+
+    /// Takes [`Disk::now`] from this clock.
+    pub fn with_clock(self, clock: fn() -> Bytes) -> Self {
+        Self { clock, ..self }
     }
 
     fn on_file<T: Send + 'static>(
@@ -121,6 +132,10 @@ impl Disk for Folder {
 
     fn disk_id(&self) -> u64 {
         self.disk_id
+    }
+
+    fn now(&self) -> Bytes {
+        (self.clock)()
     }
 }
 

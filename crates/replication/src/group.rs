@@ -116,6 +116,12 @@ impl Group {
         self.member.store.was_damaged()
     }
 
+    /// The [`Disk::now`](crate::Disk::now) at which this member's log last grew, even in an earlier
+    /// process. It has acknowledged no entry that came later. It is empty if that is not known.
+    pub async fn last_growth(&self) -> std::io::Result<Bytes> {
+        self.member.store.last_growth().await
+    }
+
     /// Whether every member has started on a copy of its disk, and no command has been proposed since.
     /// The copies may lack committed commands, so the leader's next command should record that they may
     /// have been lost.

@@ -55,6 +55,7 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         // The member reads the files itself, and waits if it cannot.
         tracing::warn!(%error, "cannot search the catalog's files for flipped bits");
     }
+    let disk = disk.with_clock(restore::encoded_uptime);
     let hold = Hold::with_seal(once_disk_works(&catalog, || async { folder.seal() }).await?);
     let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
     let mut tasks = JoinSet::new();

@@ -1,6 +1,7 @@
 """A restore under writes is paused, killed or run twice, and loses none of them."""
 
 import itertools
+import json
 import re
 import subprocess
 import threading
@@ -13,7 +14,7 @@ import pytest
 
 import shoal
 from cluster import BIN, PATIENCE, eventually
-from hazards import IoErrors
+from hazards import IoErrors, Links
 from restores import holders, restore, write_nodes, written_nodes
 from servers import command as run_command
 
@@ -241,6 +242,31 @@ def test_writes_after_a_reported_restore_are_kept_by_servers_without_a_majority(
     assert_all_are_there(cluster, epochs)
 
 
+def test_a_write_after_a_restore_is_kept_by_servers_that_died_before_they_noted_it(servers):
+    cluster = servers(3)
+    errors = IoErrors(cluster)
+    history = cluster.up().load(100, 100, 4, "--partitions", 1).connect().history
+    # The servers are to have a note of an earlier write, so they get a moment to make it.
+    epochs = write_nodes(cluster.connect(), [FIRST])
+    time.sleep(1)
+    cluster.pause(1, 2)
+    restore_alone(cluster, 0)
+    cluster.kill(0)
+    # This leaves the note as a kill just after the acknowledgement does.
+    for server in (1, 2):
+        errors.fail(server, "write", "*/last-write")
+    cluster.resume(1, 2)
+    epochs |= write_nodes(cluster.connect(), [FIRST + 1])
+    cluster.kill(1, 2)
+    errors.clear()
+    cluster.start(0, 1)
+    eventually(lambda: "is given up" in cluster.log(0) or any(cluster.data(1).glob("lost-*")))
+    cluster.start(2)
+    eventually(cluster.is_healthy)
+    assert cluster.connect().history == history
+    assert_all_are_there(cluster, epochs)
+
+
 def test_a_majority_that_stopped_before_a_reported_restore_follows_it(servers):
     cluster = servers(3).up().load(100, 100, 4, "--partitions", 1)
     history = cluster.connect().history
@@ -274,6 +300,79 @@ def test_a_second_restore_loses_the_writes_of_neither_history(servers, old_write
     eventually(lambda: all("does not follow the restore" in cluster.log(it) for it in (1, 2)))
     assert connect(0).features(list(restored)).x.all()
     assert connect(1).features(list(old)).x.all()
+
+
+def restore_onto_new_servers(cluster, *new):
+    """Restores server 0 while 1 and 2 are paused, and puts new servers in their places."""
+    cluster.up(0, 1, 2).load(100, 100, 4, "--partitions", 1)
+    own = cluster.addresses[0]
+    cluster.pause(1, 2)
+    restore_alone(cluster, 0)
+    for old, server in enumerate(new, 1):
+        cluster.start(server, cluster=own)
+        replace = ["server", "replace", old, "--cluster", own]
+        eventually(lambda replace=replace: run_command(*replace).returncode == 0)
+
+    def is_whole():
+        status = json.loads(run_command("status", "--json", "--cluster", own).stdout or "{}")
+        replicas = [it for part in status.get("partitions", []) for it in part["replicas"]]
+        serving = {it["server"] for it in replicas if it["state"] == "serving"}
+        return serving == set(status.get("catalog", {}).get("members", [])) == {0, *new}
+
+    eventually(is_whole)
+
+
+def test_servers_that_are_slow_to_give_up_a_restore_take_no_write_meanwhile(servers):
+    cluster = servers(4, founders=3)
+    errors = IoErrors(cluster)
+    restore_onto_new_servers(cluster, 3)
+    hasty = shoal.connect(cluster.addresses[0], timeout=LAPSE + 2)
+    for server in (0, 3):
+        errors.fail(server, "rename", "*/identity*")
+    cluster.pause(0, 3)
+    cluster.resume(1, 2)
+    write_nodes(shoal.connect(cluster.addresses[1], timeout=PATIENCE), [2 * FIRST])
+    cluster.resume(0, 3)
+    eventually(lambda: errors.failed(0) and errors.failed(3))
+    # The old servers would otherwise ask again and again, which also keeps the two from writing.
+    cluster.pause(1, 2)
+    with pytest.raises(shoal.Error):
+        write_nodes(hasty, [FIRST])
+
+
+def test_an_unused_restore_is_given_up_by_members_that_the_old_servers_never_knew(servers):
+    cluster = servers(5, founders=3)
+    restore_onto_new_servers(cluster, 3, 4)
+    cluster.pause(0, 3, 4)
+    cluster.resume(1, 2)
+    write_nodes(shoal.connect(cluster.addresses[1], timeout=PATIENCE), [FIRST])
+    cluster.resume(0, 3, 4)
+    eventually(lambda: "is given up" in cluster.log(0))
+
+
+@pytest.mark.isolated
+def test_a_server_that_lags_does_not_give_up_a_restore_that_has_just_taken_a_write(servers):
+    cluster = servers(5, founders=3)
+    errors, links = IoErrors(cluster), Links(cluster)
+    restore_onto_new_servers(cluster, 3, 4)
+    cluster.pause(0, 3, 4)
+    cluster.resume(1, 2)
+    write_nodes(shoal.connect(cluster.addresses[1], timeout=PATIENCE), [2 * FIRST])
+    cluster.kill(2)
+    cluster.pause(1)
+    cluster.resume(0, 3, 4)
+    # By then all three have heard from a majority again.
+    time.sleep(2)
+    # Server 1 is paused after it has found the restore unused, and before it says so.
+    errors.pause_at(1, "rename", "*/rejected*")
+    cluster.resume(1)
+    eventually(lambda: is_paused(cluster, 1))
+    errors.clear()
+    links.cut([0], [3, 4])
+    write_nodes(shoal.connect(cluster.addresses[3], timeout=PATIENCE), [FIRST])
+    cluster.resume(1)
+    eventually(lambda: "does not follow" in cluster.log(1) or "is given up" in cluster.log(0))
+    assert "is given up" not in cluster.log(0)
 
 
 def test_two_restores_at_once(servers):

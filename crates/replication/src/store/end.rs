@@ -4,45 +4,87 @@
 //! power. Only a second file can tell them apart. It is written after each sync of the log, but is not
 //! synced itself, so that a commit waits for the disk only once. It may therefore lag behind the log or
 //! be missing, but it is never ahead.
+//!
+//! It also repeats the member's vote, which damage to the log could take without a trace, and says when
+//! the log last grew. Both are written before the member tells anyone of the vote or of the entries.
 
 use std::io;
 
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use super::contents::Contents;
 use super::format;
 use crate::Disk;
-use crate::types::LogId;
+use crate::types::{Ballot, LogId, Vote};
 
 const END: &str = "end";
 
-/// The entry that the file names. A file that is missing or garbled names none.
-pub async fn read(disk: &dyn Disk) -> io::Result<Option<LogId>> {
+/// What the file says.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct End {
+    pub reach: Reach,
+    /// The [`Disk::now`] at which the log last grew. It is empty if that is not known.
+    pub grown: Bytes,
+}
+
+/// A log's last entry, and the ballot of its vote.
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reach {
+    pub last: Option<LogId>,
+    ballot: Option<Ballot>,
+}
+
+impl Reach {
+    pub fn of(contents: &Contents) -> Self {
+        Self { last: contents.last_log_id(), ballot: contents.vote.map(|it| it.leader_id) }
+    }
+
+    /// The vote that was found in the log, unless this names a later one.
+    pub fn correct(&self, logged: Option<Vote>) -> Option<Vote> {
+        let later = self.ballot.filter(|it| logged.is_none_or(|vote| vote.leader_id < *it));
+        later.map(|leader_id| Vote { leader_id, committed: false }).or(logged)
+    }
+}
+
+/// A file that is missing or garbled says nothing.
+pub async fn read(disk: &dyn Disk) -> io::Result<End> {
     let file = disk.read(END).await?.unwrap_or_default();
-    Ok(format::split_frame(&file).and_then(|(payload, _)| postcard::from_bytes(payload).ok()?))
+    let Some((payload, _)) = format::split_frame(&file) else { return Ok(End::default()) };
+    // The file once named only the entry. Two zeros add that there is no vote and no time.
+    Ok(postcard::from_bytes(&[payload, &[0, 0]].concat()).unwrap_or_default())
 }
 
 /// Keeps the file in step with the log.
 #[derive(Default)]
 pub struct EndFile {
     /// What this process last tried to write to it.
-    noted: Option<LogId>,
+    noted: Option<End>,
 }
 
 impl EndFile {
-    /// Must succeed before the log is changed to end at `last`, since Raft may have taken entries back.
-    pub async fn before_write(&mut self, disk: &dyn Disk, last: Option<LogId>) -> io::Result<()> {
-        if last < self.noted {
-            disk.overwrite(END, format::frame(&None::<LogId>), true).await?;
-            self.noted = None;
+    /// Must succeed before the log is changed to this `reach`, since Raft may have taken entries back.
+    pub async fn before_write(&mut self, disk: &dyn Disk, reach: Reach) -> io::Result<()> {
+        if let Some(noted) = self.noted.as_mut().filter(|it| reach.last < it.reach.last) {
+            let blank = End { reach: Reach { last: None, ..noted.reach }, ..noted.clone() };
+            disk.overwrite(END, format::frame(&blank), true).await?;
+            *noted = blank;
         }
         Ok(())
     }
 
-    /// Notes that the log durably ends at `last`.
-    pub async fn after_write(&mut self, disk: &dyn Disk, last: Option<LogId>) {
-        if last > self.noted {
-            self.noted = last;
-            // After a failure the file merely lags behind.
-            disk.overwrite(END, format::frame(&last), false).await.ok();
-        }
+    /// Notes that the log durably has this `reach`.
+    pub async fn after_write(&mut self, disk: &dyn Disk, reach: Reach) {
+        let grown = match &self.noted {
+            // A process first writes back the entries that it has found.
+            None => read(disk).await.unwrap_or_default().grown,
+            Some(noted) if reach == noted.reach => return,
+            Some(noted) if reach.last == noted.reach.last => noted.grown.clone(),
+            Some(_) => disk.now(),
+        };
+        let end = self.noted.insert(End { reach, grown });
+        // After a failure the file merely lags behind.
+        disk.overwrite(END, format::frame(end), false).await.ok();
     }
 }
 
@@ -50,8 +92,8 @@ impl EndFile {
 mod tests {
     use super::*;
     use crate::Folder;
-    use crate::store::{Record, Store};
-    use crate::types::{Ballot, Entry, MemberId};
+    use crate::store::{Identity, Record, Store};
+    use crate::types::{Charter, Entry, GroupId, MemberId};
 
     #[tokio::test]
     async fn it_is_not_ahead_of_a_log_whose_entries_were_taken_back() {
@@ -62,9 +104,52 @@ mod tests {
         let store = Store::new(disk.clone());
         store.note((0..3).map(|at| Record::Entry(Entry { log_id: id(at), payload: payload() })));
         store.sync().await.unwrap();
-        assert_eq!(read(&disk).await.unwrap(), Some(id(2)));
+        assert_eq!(read(&disk).await.unwrap().reach.last, Some(id(2)));
         store.note([Record::Truncate(1)]);
         store.sync().await.unwrap();
-        assert_eq!(read(&disk).await.unwrap(), Some(id(0)));
+        assert_eq!(read(&disk).await.unwrap().reach.last, Some(id(0)));
+    }
+
+    /// A follower that is catching up has voted in term 5, and holds only entries of term 1.
+    #[tokio::test]
+    async fn a_vote_outlasts_the_loss_of_its_frame() {
+        for is_last_frame in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let (disk, path) = (Folder::open(folder.path()).unwrap(), folder.path().join("log"));
+            let (member, store) = (MemberId(1), Store::new(disk.clone()));
+            let entry = |index| {
+                let log_id = LogId::new(Ballot { term: 1, node_id: member }, index);
+                Record::Entry(Entry { log_id, payload: openraft::EntryPayload::Blank })
+            };
+            let write = async |records: Vec<Record>| {
+                store.note(records);
+                store.sync().await.unwrap();
+                std::fs::read(&path).unwrap().len()
+            };
+            let founders = [(member, openraft::BasicNode::new("one"))].into();
+            let charter = Charter { group: GroupId(1), founders };
+            let first = Record::Entry(charter.first_entry());
+            let identity = Identity { member, charter: Some(charter), disk_id: disk.disk_id() };
+            let vote =
+                Vote { leader_id: Ballot { term: 5, node_id: MemberId(2) }, committed: false };
+            let start = write(vec![Record::Identity(identity), first, entry(1)]).await;
+            let end = write(vec![Record::Vote(vote)]).await;
+            if !is_last_frame {
+                write(vec![entry(2)]).await;
+            }
+            store.close().await;
+            let mut log = std::fs::read(&path).unwrap();
+            log[start..end].fill(0);
+            std::fs::write(&path, log).unwrap();
+
+            let store = Store::new(disk.clone());
+            store.load().await.unwrap();
+            if store.was_damaged() {
+                let (remains, known_end) = store.remains().await.unwrap();
+                let completed = remains.complete(&[], "one", known_end, disk.disk_id());
+                store.replace_damaged(completed.unwrap());
+            }
+            assert_eq!(store.contents().vote, Some(vote));
+        }
     }
 }

@@ -46,7 +46,7 @@ pub trait Source {
 #[derive(Default)]
 pub struct Remains {
     identity: Option<Identity>,
-    vote: Option<Vote>,
+    pub(super) vote: Option<Vote>,
     /// Every entry that the log has ever held, and the id of the one before it if that is known.
     entries: BTreeMap<LogId, (Entry, Option<LogId>)>,
     snapshot: Option<SavedSnapshot>,
@@ -155,7 +155,7 @@ impl Remains {
         let trusted = self.identity.as_ref().filter(|_| is_whole);
         let disk_id = trusted.map_or(!disk_id, |it| it.disk_id);
         contents.identity = Some(Identity { member, charter: Some(charter), disk_id });
-        // A later vote may be lost, as on any old disk. The member learns of that as it rejoins.
+        // A later vote is lost only if the file `end` is lost too. The member learns of it as it rejoins.
         let implied = Vote { leader_id: last.leader_id, committed: false };
         contents.vote = self.vote.filter(|it| it.leader_id >= last.leader_id).or(Some(implied));
         contents.committed = contents.purged;

@@ -81,10 +81,10 @@ impl Store {
             Ok(parsed) => self.with_other_parts(parsed).await?,
             Err(unreadable) => Err(unreadable),
         };
-        let known_end = end::read(disk).await?;
+        let known = end::read(disk).await?.reach;
         match parsed {
             Ok(Parsed { contents, has_damaged_end: false, .. })
-                if contents.last_log_id() >= known_end =>
+                if contents.last_log_id() >= known.last =>
             {
                 *self.contents() = contents;
             }
@@ -109,6 +109,10 @@ impl Store {
                 self.0.state.lock().damaged = true;
             }
         }
+        let mut contents = self.contents();
+        if contents.charter().is_some() {
+            contents.vote = known.correct(contents.vote);
+        }
         Ok(())
     }
 
@@ -126,7 +130,14 @@ impl Store {
 
     /// What is sound in the files, and the last entry that the log is known to have held.
     pub async fn remains(&self) -> io::Result<(Remains, Option<LogId>)> {
-        Ok((Remains::read(self).await?, end::read(&*self.0.disk).await?))
+        let (mut remains, known) = (Remains::read(self).await?, end::read(&*self.0.disk).await?);
+        remains.vote = known.reach.correct(remains.vote);
+        Ok((remains, known.reach.last))
+    }
+
+    /// The [`Disk::now`] at which the log last grew, or nothing if that is not known.
+    pub async fn last_growth(&self) -> io::Result<Bytes> {
+        Ok(end::read(&*self.0.disk).await?.grown)
     }
 
     /// Takes these contents in place of the damaged files, which the next write replaces.

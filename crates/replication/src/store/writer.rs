@@ -6,13 +6,12 @@ use tokio::time::{Instant, sleep, timeout_at};
 use xxhash_rust::xxh3::Xxh3;
 
 use super::contents::Record;
-use super::end::EndFile;
+use super::end::{EndFile, Reach};
 use super::format::{self, LOG, SNAPSHOT};
 use super::shared::{Due, Store};
 use super::snapshot::is_intact;
 use crate::Disk;
 use crate::timing::SCRUB;
-use crate::types::LogId;
 
 struct Writer {
     store: Store,
@@ -69,16 +68,16 @@ impl Writer {
     /// Makes durable everything that was in memory when it was called.
     async fn write(&mut self) -> io::Result<()> {
         let shared = &self.store.0;
-        let (due, records, last) = {
+        let (due, records, reach) = {
             let mut state = shared.state.lock();
             if let Some(failure) = &state.failure {
                 return Err(io::Error::other(failure.clone()));
             }
             let due = mem::replace(&mut state.due, Due::Append);
-            (due, mem::take(&mut state.unwritten), state.contents.last_log_id())
+            (due, mem::take(&mut state.unwritten), Reach::of(&state.contents))
         };
         match due {
-            Due::Append => self.append(&records, last).await,
+            Due::Append => self.append(&records, reach).await,
             Due::Log => self.replace_log().await,
             Due::BothFiles => {
                 self.replace_snapshot().await?;
@@ -87,32 +86,32 @@ impl Writer {
         }
     }
 
-    async fn append(&mut self, records: &[Record], last: Option<LogId>) -> io::Result<()> {
+    async fn append(&mut self, records: &[Record], reach: Reach) -> io::Result<()> {
         if records.is_empty() {
             return Ok(());
         }
         let frame = format::frame(&records);
         self.log_checksum.update(&frame);
         let disk = &*self.store.0.disk;
-        self.end.before_write(disk, last).await?;
+        self.end.before_write(disk, reach).await?;
         disk.append(LOG, frame).await?;
-        self.end.after_write(disk, last).await;
+        self.end.after_write(disk, reach).await;
         Ok(())
     }
 
     async fn replace_log(&mut self) -> io::Result<()> {
-        let (records, last) = {
+        let (records, reach) = {
             let mut state = self.store.0.state.lock();
             state.unwritten.clear();
-            (state.contents.records(), state.contents.last_log_id())
+            (state.contents.records(), Reach::of(&state.contents))
         };
         let file = format::log(&records);
         self.log_checksum.reset();
         self.log_checksum.update(&file);
         let disk = &*self.store.0.disk;
-        self.end.before_write(disk, last).await?;
+        self.end.before_write(disk, reach).await?;
         disk.replace(LOG, file).await?;
-        self.end.after_write(disk, last).await;
+        self.end.after_write(disk, reach).await;
         Ok(())
     }
 

@@ -23,6 +23,8 @@ struct Holders {
     lease: Option<(u64, Instant)>,
     /// The restore that has sealed the hold, and the address of the server that makes it.
     seal: Option<(u64, String)>,
+    /// Whether the server is leaving its history, so that the hold lasts as long as the process.
+    is_closed: bool,
 }
 
 impl Holders {
@@ -37,7 +39,7 @@ impl Hold {
 
     /// A hold with the seal that the server's previous process left, if any.
     pub fn with_seal(seal: Option<(u64, String)>) -> Self {
-        Self(Arc::new(Mutex::new(Holders { lease: None, seal })))
+        Self(Arc::new(Mutex::new(Holders { lease: None, seal, is_closed: false })))
     }
 
     /// Begins a lease. It fails if another restore has one. A seal is no obstacle, so that the cluster
@@ -86,10 +88,15 @@ impl Hold {
         self.0.lock().seal.take_if(|(holder, _)| *holder == restore);
     }
 
+    /// Holds the member for the rest of this process, whose log is about to be set aside.
+    pub fn close(&self) {
+        self.0.lock().is_closed = true;
+    }
+
     /// Fails while the member is held.
     pub(super) fn check(&self) -> Result<(), Status> {
         let holders = self.0.lock();
-        match holders.lessee().is_some() || holders.seal.is_some() {
+        match holders.lessee().is_some() || holders.seal.is_some() || holders.is_closed {
             true => Err(Status::unavailable("a restore is under way")),
             false => Ok(()),
         }

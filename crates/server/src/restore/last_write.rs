@@ -4,12 +4,16 @@
 //! knows how long ago that was, and this one knows how long ago its last write was. Each measures on the
 //! clock that counts from its machine's start. So the measure outlasts a process, but not a reboot, and
 //! the file that holds it need not be synced.
+//!
+//! The note is made a moment after the write is acknowledged. For writes that a member's log has and its
+//! note lacks, the age is taken from when the log last grew, which the member records before it answers.
 
 use std::fs::{self, OpenOptions};
 use std::io::{self, Write};
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shoal_catalog::ClusterId;
@@ -18,6 +22,7 @@ use tokio::task::spawn_blocking;
 use tokio::time::sleep;
 
 use super::terms::Epochs;
+use crate::catalog::wire;
 use crate::folder::{DataFolder, read_sealed, with_checksum};
 use crate::server::Server;
 
@@ -35,8 +40,9 @@ pub(super) struct Uptime {
 
 impl Uptime {
     pub fn now() -> Self {
-        let boot = fs::read_to_string("/proc/sys/kernel/random/boot_id").ok();
-        Self { boot, elapsed: since_boot() }
+        static BOOT: LazyLock<Option<String>> =
+            LazyLock::new(|| fs::read_to_string("/proc/sys/kernel/random/boot_id").ok());
+        Self { boot: BOOT.clone(), elapsed: since_boot() }
     }
 
     /// The time since `earlier`, if both are on the same clock.
@@ -44,6 +50,11 @@ impl Uptime {
         let is_same_clock = self.boot.is_some() && self.boot == earlier.boot;
         is_same_clock.then(|| self.elapsed.saturating_sub(earlier.elapsed))
     }
+}
+
+/// The present moment, for the catalog's log to record when it grows.
+pub(crate) fn encoded_uptime() -> Bytes {
+    wire::encode(&Uptime::now())
 }
 
 /// The newest epochs that a server has seen in a cluster, and when it first saw them.

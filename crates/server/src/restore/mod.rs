@@ -37,6 +37,7 @@ use tokio::time::{sleep, timeout};
 pub(crate) use self::change::complete;
 use self::decide::Brief;
 use self::last_write::Uptime;
+pub(crate) use self::last_write::encoded_uptime;
 use self::terms::{Epochs, Terms};
 use crate::StartError;
 use crate::catalog::wire::{self, Request};
@@ -87,6 +88,9 @@ pub(crate) enum Step {
     /// Says that this cluster has rejected the restore, whose graphs went on from these epochs. The
     /// answer is `()`.
     GiveUp(ClusterId, Epochs, ClusterIdentity),
+    /// Holds the server for a while, and fails unless it is in this restore and has not gone beyond these
+    /// epochs. The answer is the members' addresses as its log has them, which are none if it has no log.
+    HoldIfUnused(ClusterId, Epochs),
 }
 
 impl Server {
@@ -124,6 +128,10 @@ impl Server {
                 wire::encode(&done)
             }
             Step::Stance => wire::encode(&self.stance().map_err(|error| error.to_string())),
+            Step::HoldIfUnused(restore, kept) => {
+                let members = self.hold_if_unused(restore, &kept).await;
+                wire::encode(&members.map_err(|error| error.to_string()))
+            }
             Step::GiveUp(restore, kept, old) => {
                 let given_up = self.give_up(restore, kept, old).await;
                 wire::encode(&given_up.map_err(|error| error.to_string()))
@@ -205,6 +213,8 @@ impl Server {
                 (self.peers.charter().cloned(), "the other members have lost entries that it holds")
             }
         };
+        // The disk may keep this process waiting for longer than a lease lasts.
+        self.member.hold().close();
         let former = self.peers.charter().or(charter.as_ref()).map(Former::of);
         let discard = async || match charter.as_ref().zip(former.as_ref()) {
             Some((charter, former)) => {

@@ -14,9 +14,11 @@
 //! had stopped by then. A rejection is durable, and the other servers adopt it.
 //!
 //! A rejected restore that has taken no write is *given up*: its servers set their files aside and
-//! return to the old cluster. If it has taken writes, neither side can do without its own. Both keep
+//! return to the old cluster. A majority of its members is first held and asked, since any one server may
+//! not have heard of a write yet. If it has taken writes, neither side can do without its own. Both keep
 //! what they hold and say so in their logs, and the operator chooses.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::time::Duration;
 
@@ -31,7 +33,7 @@ use super::choice::Replay;
 use super::conduct::READING;
 use super::last_write::Uptime;
 use super::terms::{Epochs, Rejection, Terms};
-use crate::catalog::wire::Request;
+use crate::catalog::wire::{self, Request};
 use crate::folder::ClusterIdentity;
 use crate::server::Server;
 
@@ -56,6 +58,8 @@ pub(super) struct Stance {
     working: Option<Epochs>,
     /// Whether its catalog has one member and several servers. It then takes no writes.
     is_alone: bool,
+    /// The members of its catalog.
+    members: Vec<String>,
 }
 
 /// The writes that the server which asks has seen in its own history.
@@ -142,16 +146,20 @@ impl Poll {
         let kept = &self.terms()?.kept;
         let restored = self.within(self.restore).filter_map(|(_, it)| it.working.as_ref());
         let are_used = Vec::from_iter(restored.map(|epochs| epochs.exceed(kept)));
-        let is_given_up = |it: Rejection| it.restore == self.restore && it.is_given_up;
-        let is_known = !are_used.is_empty() || self.rejections().any(is_given_up);
+        let is_known = !are_used.is_empty() || self.is_given_up();
         (is_known && !are_used.contains(&true)).then_some(kept)
+    }
+
+    /// Whether some server has given the restore up already.
+    fn is_given_up(&self) -> bool {
+        self.rejections().any(|it| it.restore == self.restore && it.is_given_up)
     }
 }
 
 impl Server {
     pub(super) fn stance(&self) -> io::Result<Stance> {
         let is_sealed = self.member.hold().sealed_by().is_some();
-        let members = self.mirror.seats().borrow().members.len();
+        let members = self.mirror.seats().borrow().members.clone();
         Ok(Stance {
             cluster: self.peers.charter().map(|charter| charter.cluster),
             terms: self.folder.terms()?,
@@ -159,7 +167,8 @@ impl Server {
             rejection: self.folder.rejection()?,
             log_end: self.log_end().filter(|_| !is_sealed),
             working: self.proposer.has_majority().then(|| self.mirrored_epochs()),
-            is_alone: members == 1 && self.mirror.map().servers.len() > 1,
+            is_alone: members.len() == 1 && self.mirror.map().servers.len() > 1,
+            members,
         })
     }
 
@@ -209,8 +218,10 @@ impl Server {
         poll.stances.push((self.address.clone(), self.stance()?));
         match poll.ruling() {
             Ruling::Follow => {
+                hold.take(restore.0);
                 self.folder.keep_terms(poll.all_terms().cloned())?;
-                return Ok(true);
+                // If the disk took so long that the lease has ended, the log may have grown.
+                return Ok(hold.renew(restore.0));
             }
             Ruling::Wait => return Ok(false),
             Ruling::Reject if has_rejected => {}
@@ -225,7 +236,11 @@ impl Server {
     async fn own_writes(&self, cluster: ClusterId, asked: &Uptime) -> io::Result<Writes> {
         let (logged, seats) = self.logged_epochs().await?;
         let noted = self.folder.last_write(cluster)?;
-        let age = noted.as_ref().and_then(|it| asked.since(&it.seen)).unwrap_or_default();
+        let mut age = noted.as_ref().and_then(|it| asked.since(&it.seen)).unwrap_or_default();
+        if noted.as_ref().is_some_and(|it| logged.exceed(&it.epochs)) {
+            let grown = wire::decode::<Uptime>(&self.member.group().last_growth().await?).ok();
+            age = age.min(grown.and_then(|it| asked.since(&it)).unwrap_or_default());
+        }
         let epochs = [logged].into_iter().chain(noted.map(|it| it.epochs)).collect();
         Ok(Writes { epochs, age, seats })
     }
@@ -240,10 +255,10 @@ impl Server {
         spawn_blocking(replay).await?.map_err(io::Error::other::<String>)
     }
 
+    /// Asks the servers that this one knows of, and then any further members that those name.
     async fn stances(&self, source: &str) -> Vec<(String, Stance)> {
-        let mut others = self.everyone();
-        others.insert(source.to_owned());
-        others.remove(&self.address);
+        let mut known = self.everyone();
+        known.insert(source.to_owned());
         let ask = async |address: String| {
             let request = Request::Restore(Step::Stance);
             let answer = self.peers.ask_anyone::<Result<Stance, String>>(&address, &request);
@@ -252,7 +267,12 @@ impl Server {
                 Err(error) => error.is_not_understood.then(|| (address, Stance::default())),
             }
         };
-        join_all(others.into_iter().map(ask)).await.into_iter().flatten().collect()
+        let others = known.iter().filter(|it| **it != self.address).cloned();
+        let mut stances = Vec::from_iter(join_all(others.map(ask)).await.into_iter().flatten());
+        let named = BTreeSet::from_iter(stances.iter().flat_map(|(_, it)| it.members.clone()));
+        stances
+            .extend(join_all((&named - &known).into_iter().map(ask)).await.into_iter().flatten());
+        stances
     }
 
     /// Has the servers of a rejected restore give it up, or tells the operator that they cannot.
@@ -270,9 +290,50 @@ impl Server {
             }
             return;
         };
+        if !poll.is_given_up() && !self.holds_majority(&restored, poll.restore, kept).await {
+            return;
+        }
         let request = Request::Restore(Step::GiveUp(poll.restore, kept.clone(), own.clone()));
         let tell = |address| self.peers.ask_anyone::<Result<(), String>>(address, &request);
         timeout(READING, join_all(restored.into_iter().map(tell))).await.ok();
+    }
+
+    /// Holds these servers of a restore. Returns whether they include a majority of its members, and none
+    /// has a write. Every acknowledged write is in the log of one of any majority.
+    async fn holds_majority(&self, servers: &[&str], restore: ClusterId, kept: &Epochs) -> bool {
+        let request = Request::Restore(Step::HoldIfUnused(restore, kept.clone()));
+        let ask = |address| self.peers.ask_anyone::<Result<Vec<String>, String>>(address, &request);
+        let answers = timeout(READING, join_all(servers.iter().copied().map(ask))).await;
+        let mut logs = BTreeMap::new();
+        for (&address, answer) in servers.iter().zip(answers.unwrap_or_default()) {
+            match answer {
+                Ok(Ok(members)) if members.is_empty() => {}
+                Ok(Ok(members)) => drop(logs.insert(address, members)),
+                _ => return false,
+            }
+        }
+        let is_stopped = |members: &Vec<String>| {
+            2 * members.iter().filter(|it| logs.contains_key(it.as_str())).count() > members.len()
+        };
+        !logs.is_empty() && logs.values().all(is_stopped)
+    }
+
+    /// Takes the step [`Step::HoldIfUnused`].
+    pub(super) async fn hold_if_unused(
+        &self,
+        restore: ClusterId,
+        kept: &Epochs,
+    ) -> io::Result<Vec<String>> {
+        let hold = self.member.hold();
+        if self.peers.charter().is_none_or(|own| own.cluster != restore) || !hold.take(restore.0) {
+            return Err(io::Error::other("it is taking part in another restore"));
+        }
+        let (epochs, members) = self.logged_epochs().await?;
+        if epochs.exceed(kept) || !hold.renew(restore.0) {
+            hold.end_lease(restore.0);
+            return Err(io::Error::other("it may have taken a write"));
+        }
+        Ok(if self.log_end().is_some() { members } else { Vec::new() })
     }
 
     /// Returns to the cluster `old`, if this server is in the history that `restore` began and that has
@@ -283,17 +344,15 @@ impl Server {
         kept: Epochs,
         old: ClusterIdentity,
     ) -> io::Result<()> {
-        let is_meant = |own: &ClusterIdentity| own.cluster == restore && own.succeeds(&old);
-        let hold = self.member.hold();
-        if !self.peers.charter().is_some_and(is_meant) || !hold.take(restore.0) {
+        if !self.peers.charter().is_some_and(|own| own.succeeds(&old)) {
             return Ok(());
         }
-        let (epochs, _) = self.logged_epochs().await?;
-        if epochs.exceed(&kept) || !hold.renew(restore.0) {
-            hold.end_lease(restore.0);
-            return Ok(());
-        }
+        self.hold_if_unused(restore, &kept).await?;
         self.folder.reject(Rejection { restore, is_given_up: true })?;
+        // If the disk took so long that the lease has ended, the log may have grown.
+        if !self.member.hold().renew(restore.0) {
+            return Ok(());
+        }
         tracing::warn!(
             "the restore is given up, since servers that it did not reach have gone on in the old \
              history; if the cluster still needs a restore, run `shoal restore` again"
