@@ -483,3 +483,8 @@ may still be on its way. Sent again, it is refused or acknowledged.
 - The limits on a batch's nodes, edges and bytes, and on partitions.
 - bfloat16, `shoal.torch`, bookmarks other than through ingest, and the alerts.
 - Clusters of one or two servers, and the combinations that [faults.md](../docs/faults.md) says lose data.
+
+## The number of workers for the Python tests
+
+`make test-python` once ran a worker for each core, and at most 8. It now runs one for every two cores, and at most 16. That came with no bug. An independent review found the tests as strict as before: none was
+dropped, no limit, load or seed changed, and ports and folders do not depend on the number. The machine is busier than before if it has more than 16 cores, and less busy if it has fewer than 15. No test relies on that load.

@@ -23,5 +23,8 @@ Two tests used damage that is now mended. `test_ruined_logs_stay_as_they_are` no
 (`damage_to_the_files_of_all_members_after_a_storm_loses_no_command_in_silence`). Of the first 400 seeds, 257 went on, 139 waited and 4 announced a new history, and none lost or changed a command in silence. Logs that 3343da7 had written
 were completed too, and a damaged member rejoined among members of that release. It found that a log was not used without another member's, even if the damage had spared every entry, and fixed that
 (`test_the_only_log_is_used_if_the_damage_has_spared_every_entry`). The two changed tests assert what they did, on damage that still cannot be mended. But the plan of a restore no longer named a log that was completed without its ruined end.
-It does again (`test_a_log_whose_end_is_ruined_is_named_by_a_restore`). A vote that lies in a damaged frame is forgotten, as on an old disk. The rule for
-rejoining covers one such member at a time. No run showed harm from several.
+It does again (`test_a_log_whose_end_is_ruined_is_named_by_a_restore`).
+
+A second review confirmed that a member forgot a vote whose frame was damaged or zeroed, and was still relied on, if its log held no entry of that term. The rule for rejoining covers only one such member at a time, and this fix is for
+several. The file `end` now repeats the vote, and a member takes the later of the two (`store/end.rs::a_vote_outlasts_the_loss_of_its_frame`). That file is not synced, so a loss of power together with the damage can still take the vote,
+as an old disk does. No run showed two votes in one term.

@@ -12,4 +12,5 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review looked at every other use of `imbl` that is decoded. Its vectors and its set also reserve what they are told, but `postcard` gives no length for a sequence that is longer than the bytes that are left, and does
+so only for maps. The test tries every place in a snapshot, and so covers those too. It found nothing.

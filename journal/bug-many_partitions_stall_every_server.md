@@ -16,4 +16,5 @@ measures memory over 256 times.
 
 **Cost.** A server opens or checks at most 32 replicas of a graph at a time.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the running sums, the shared measurement and the limit on jobs, and found no fault. It played the script again on a very busy machine: none of 390 writes failed, and the slowest took 0.3 s.
+It tried no other variants.

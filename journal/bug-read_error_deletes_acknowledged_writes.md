@@ -19,3 +19,7 @@ peers. A file that stays unreadable is deleted once the catalog's log has been c
 
 **Review.** An independent review read the part store for other errors that pass for an absence, checked that no commit can rely on a file that is deleted
 unread, and played the script again. It found nothing.
+
+Another checked a change to the simulation that came with this fix: a simulated server whose replicas fail to open with EIO tries again after a second, where the test used to panic (`simulation/world.rs`). The tests are as strict as before.
+No earlier test could inject EIO, every other error still panics, and the sweep still demands every acknowledged write on every replica. It hides no fault, since a real server does the same, in `once_disk_works` at its start and in
+`hosted.rs` later. The simulation has one graph, so it does not show that a graph whose folder keeps failing also keeps a starting server from serving the others.

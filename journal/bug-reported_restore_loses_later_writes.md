@@ -14,7 +14,15 @@ from the machine's start, so only ages are compared. A server rejects a restore 
 `test_a_majority_that_stopped_before_a_reported_restore_follows_it` guards the other side.
 
 **Cost.** One small write without a sync, at most five times a second, while graphs are written. After a reboot the age is unknown. So a server that returns with more writes than a restore of a minority had does not
-follow it, even if they were older: an unused restore is then given up, and otherwise the operator chooses. The note is made as the server learns of an epoch, so servers that are all killed within moments of their
-only later write may lack it.
+follow it, even if they were older: an unused restore is then given up, and otherwise the operator chooses. The catalog's file `end` has grown by a time, and a restore has one more step.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found three gaps on real servers, and fixed them. Each has a test in the same file that fails without its fix.
+
+- Members that died before they had noted their only later write followed the restore, since they took the age of an earlier write. A member now records in the file `end` when its log last grew, before it
+  acknowledges the entries, and writes that the note lacks get that age (`test_a_write_after_a_restore_is_kept_by_servers_that_died_before_they_noted_it`).
+- A server that had not yet heard of the restored cluster's first write gave the restore up as unused. A majority of the restored members is now held and asked first, including those that the old servers never knew
+  (`test_a_server_that_lags_does_not_give_up_a_restore_that_has_just_taken_a_write`). So a restore stays until such a majority answers.
+- Servers that had decided to give a restore up, and whose disks kept them from doing so for five seconds, acknowledged a write meanwhile. A server that leaves its history now holds its member until the process ends
+  (`test_servers_that_are_slow_to_give_up_a_restore_take_no_write_meanwhile`).
+
+One case was reasoned about and not shown: a write that a majority had logged before the restore, that is acknowledged after it, and whose servers all die before they note it, counts as earlier.

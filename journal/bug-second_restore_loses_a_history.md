@@ -14,4 +14,5 @@ So they are also known if the chosen server is lost.
 
 **Cost.** One more small file, which grows with each restore.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the choice of terms for two and more restores, and ran the test again. It found no fault in that. The gaps that it found in giving up a restore apply to a second one too, and are in
+[the first bug's entry](bug-reported_restore_loses_later_writes.md).
