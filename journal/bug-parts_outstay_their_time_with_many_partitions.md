@@ -1,17 +1,24 @@
-# With very many partitions, stored parts stay for longer than 90 s
+# With very many partitions, stored parts stayed for longer than 90 s
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** With 1,500 partitions on one server that were all written to, no file of parts had gone after 143 s, as at 3343da7. With 200 they stayed for
-111 s. The machine was overloaded.
+**How it showed.** On one server whose partitions were all written to, files of parts stayed for so many seconds. The machine was busy, and the builds were not optimized.
 
-**Cause.** Parts go only once [a checkpoint of each replica is a minute old](bug-stored_parts_outstay_their_time.md), and the promise leaves a few seconds for
-making them all.
+| partitions | disk | before | now |
+| --- | --- | --- | --- |
+| 300 | shared | 76 to 84 | not measured |
+| 1,500 | shared | 81 to 84, and 98 to 107 in another run | 66 to 79 |
+| 1,500 | 8 ms more for each sync | none had gone after 169 | 73 to 81 |
 
-**Fix.** None was tried.
+**Cause.** Parts go only once [a checkpoint of each replica is a minute old](bug-stored_parts_outstay_their_time.md), so every replica needs one about every 15 s. A checkpoint takes four syncs or more however little
+it saves, and keeping it takes six. Both were done for one replica after another, and one round of 1,500 took up to 80 s.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/parts_outstay_their_time_with_many_partitions.py`, which is expected to fail. It fails only on a busy machine.
+**Fix.** Checkpoints of up to 1 MiB have a loop of their own, which writes sixteen at a time and compacts nothing. Larger ones still go one at a time
+at a limited rate. Earlier checkpoints are kept and deleted sixteen at a time. A file of parts is closed after 5 s instead of 10, which widens the margin for every server.
 
-**Cost.** None.
+**Test.** crates/server/tests/simulation/space.rs::parts_are_gone_with_time_to_spare_although_hundreds_of_replicas_must_save_them allows 85 s, with 400 replicas whose checkpoints take a tenth of a second.
+It fails if they are written one at a time.
 
-**Review.** An independent review found it.
+**Cost.** Up to sixteen more threads for each graph wait for the disk. There are twice as many files of parts. The time still grows with the partitions: the slow disk above would pass 90 s at some 5,000 on one server, by estimate.
+
+**Review.** Not yet reviewed.

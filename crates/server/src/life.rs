@@ -70,7 +70,12 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         let (data, mirror, proposer) =
             (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
         let context = Context { me, data: data.clone(), mirror, proposer, keys };
-        let (serving, working) = once_disk_works(&data, || Serving::start(context.clone())).await?;
+        let open = || async {
+            let opened = Serving::start(context.clone()).await;
+            *server.opening_error.lock() = opened.as_ref().err().map(ToString::to_string);
+            opened
+        };
+        let (serving, working) = once_disk_works(&data, open).await?;
         server.serving.get_or_init(|| serving);
         tracing::info!(server = %me.server, incarnation = me.incarnation.0, "started");
         tokio::select! {
@@ -160,7 +165,7 @@ impl Server {
         tasks.spawn(steward.run());
 
         let proposer = Proposer::new(mirror.clone(), peers.clone(), member.clone(), &address);
-        let (vitals, restoring, deciding, serving) = Default::default();
+        let (vitals, restoring, deciding, opening_error, serving) = Default::default();
         let server = Arc::new(Self {
             address,
             zone: config.zone.clone(),
@@ -174,6 +179,7 @@ impl Server {
             founders,
             restoring,
             deciding,
+            opening_error,
             serving,
         });
         tasks.spawn(server.clone().call_the_roll());

@@ -30,6 +30,8 @@ pub(crate) struct Server {
     pub restoring: Notify,
     /// This is locked while this server is making a restore, from before it seals the others' holds.
     pub deciding: tokio::sync::Mutex<()>,
+    /// Why the last attempt to open the graphs' folders failed, if it did.
+    pub opening_error: Mutex<Option<String>>,
     /// This is set once the catalog has let this process start.
     pub serving: OnceLock<Serving>,
 }

@@ -398,3 +398,19 @@ def test_a_damaged_record_of_the_lineage_sets_no_replica_aside(servers):
         flip_bit(next(cluster.data(server).glob("graphs/*/lineage")))
     assert values(cluster.up(), ack) == {7}
     assert not any(cluster.folder.glob("data-*/graphs/*/replicas/*/*.lost-*"))
+
+
+@pytest.mark.parametrize("folder", ["parts", "earlier"])
+def test_a_server_that_cannot_list_a_folder_says_so_and_starts_once_it_can(servers, folder):
+    cluster = servers(3)
+    errors = IoErrors(cluster)
+    ack = write_rows(cluster.up().load(), 7)
+    cluster.kill(0)
+    errors.fail(0, "list", f"*/graphs/*/{folder}")
+    cluster.start(0)
+    why = f"/{folder}: Input/output error"
+    eventually(lambda: why in cluster.log(0) and why in cluster.command("status").stdout)
+    assert "waits for the catalog" not in cluster.command("status").stdout
+    errors.clear()
+    eventually(cluster.is_healthy)
+    assert values(cluster, ack) == {7}

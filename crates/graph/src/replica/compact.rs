@@ -89,6 +89,13 @@ impl Replica {
         self.compact_with(false, &mut Pacer::new(pace))
     }
 
+    /// Only makes all that has been applied durable, which takes as long as there is to save.
+    pub fn write_checkpoint(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+        let mut saver = self.saver.lock();
+        let saved = self.save(&mut saver, &mut Pacer::new(pace));
+        saved.and(self.sweep(&saver))
+    }
+
     /// Takes every step of compaction, due or not. Afterwards the only data of expired epochs on disk
     /// are rows in the imported file, which is never rewritten. It needs spare room for only one stripe,
     /// or one file of rows, at a time.

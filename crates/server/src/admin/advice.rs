@@ -10,6 +10,7 @@ use shoal_protocol::status::{
 use shoal_protocol::{ServerId, majority};
 use shoal_replication::needed_for_a_start;
 
+use super::report::UNOPENED;
 use super::survey::Survey;
 
 /// The status warns about a server that will be full within this many days.
@@ -33,7 +34,7 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
     problems.extend((!status.catalog.majority).then(|| of_catalog(status, survey)));
     problems.extend(of_partitions(&status.partitions));
-    problems.extend(status.servers.iter().filter_map(|server| of_server(server, status)));
+    problems.extend(status.servers.iter().filter_map(|server| of_server(server, status, survey)));
 
     problems.extend(of_zones(status, survey));
     problems.extend(of_growth(status, "memory", |days| days.memory));
@@ -51,7 +52,7 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     }
     let seats = survey.seats();
     for (id, report) in &survey.reports {
-        if let Some(trouble) = report.vitals.disk_trouble() {
+        if let Some(trouble) = report.vitals.disk_trouble().filter(|it| !it.starts_with(UNOPENED)) {
             let remedy = format!("free some space, add servers, or `shoal server drain {id}`");
             problems.push(format!("server {id} cannot write to its disk ({trouble}): {remedy}"));
         }
@@ -207,9 +208,15 @@ fn of_zones(status: &ClusterStatus, survey: &Survey) -> Option<String> {
     })
 }
 
-fn of_server(server: &ServerStatus, status: &ClusterStatus) -> Option<String> {
+fn of_server(server: &ServerStatus, status: &ClusterStatus, survey: &Survey) -> Option<String> {
     let ServerStatus { id, address, .. } = server;
     let empty = server.replicas == 0 && !status.catalog.members.contains(id);
+    let trouble = survey.reports.get(id).and_then(|report| report.vitals.disk_trouble());
+    if let Some(trouble) = trouble.filter(|it| it.starts_with(UNOPENED)) {
+        return Some(format!(
+            "server {id} ({address}) is starting, but {trouble}. It keeps trying: check its disk"
+        ));
+    }
     let advice = match (server.state, server.standing) {
         (_, Standing::Draining) if empty => {
             format!("is drained: `shoal server remove {id}` takes it off the roster")

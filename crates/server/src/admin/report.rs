@@ -17,6 +17,9 @@ use crate::server::Server;
 /// counts the nodes and edges of the last write.
 const SETTLE: Duration = Duration::from_millis(200);
 
+/// How the trouble of a server begins, if it cannot start because its disk fails.
+pub(super) const UNOPENED: &str = "it cannot open its graphs";
+
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Report {
     /// Whether the catalog has given it an incarnation.
@@ -49,7 +52,9 @@ impl Server {
         let (reserve_bytes, shortage) =
             self.serving.get().map(|serving| serving.headroom()).unwrap_or_default();
         let mut vitals = self.vitals.lock().clone();
-        vitals.write_trouble = vitals.write_trouble.or(shortage);
+        let unopened =
+            self.opening_error.lock().as_ref().map(|error| format!("{UNOPENED}: {error}"));
+        vitals.write_trouble = vitals.write_trouble.or(shortage).or(unopened);
         if let Some(trouble) = vitals.disk_trouble().filter(|_| self.folder.keeps_old_history()) {
             let hint = "its data folder keeps an old history in `lost-*`, which you may delete";
             vitals.write_trouble = Some(format!("{trouble}; {hint}"));

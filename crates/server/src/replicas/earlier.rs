@@ -20,6 +20,7 @@ use std::sync::Arc;
 use std::time::Duration;
 use std::{fs, io};
 
+use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use shoal_catalog::{Server, Standing, State};
 use shoal_graph::{Checkpoint, Manifest};
@@ -29,7 +30,7 @@ use tokio::time::sleep;
 
 use super::Replicas;
 use super::folder::{self, Home};
-use super::upkeep::CHECKPOINT_AGE;
+use super::upkeep::{CHECKPOINT_AGE, SMALL_JOBS};
 use crate::restore::REACH;
 
 const TICK: Duration = Duration::from_millis(250);
@@ -75,14 +76,20 @@ impl Kept {
     }
 }
 
+/// The names in the folder of a graph's earlier checkpoints. Blocks.
+fn names(dir: &Path) -> io::Result<Vec<String>> {
+    let entries = match fs::read_dir(dir) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
+        entries => entries.and_then(io::Result::<Vec<_>>::from_iter),
+    };
+    let entries = entries.map_err(folder::error_in(dir))?;
+    Ok(entries.iter().filter_map(|it| it.file_name().into_string().ok()).collect())
+}
+
 /// The earlier checkpoints in the folder `data` of a graph, oldest first. Blocks.
 pub(super) fn list(data: &Path) -> io::Result<Vec<Kept>> {
-    let entries = match fs::read_dir(data.join(FOLDER)) {
-        Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
-        entries => entries?.collect::<io::Result<Vec<_>>>()?,
-    };
     let mut kept =
-        Vec::from_iter(entries.iter().filter_map(|it| Kept::named(it.file_name().to_str()?)));
+        Vec::from_iter(names(&data.join(FOLDER))?.iter().filter_map(|it| Kept::named(it)));
     kept.sort_by_key(|kept| (kept.epoch, kept.serial));
     Ok(kept)
 }
@@ -92,8 +99,8 @@ pub(super) struct Earlier {
     dir: PathBuf,
     /// Those of each partition, oldest first.
     kept: Mutex<BTreeMap<PartitionId, Vec<Kept>>>,
-    /// Held while the folder `DRAFT` is in use.
-    drafting: Mutex<()>,
+    /// The folder in which each partition's checkpoints are made and deleted, locked while it is in use.
+    drafts: Mutex<BTreeMap<PartitionId, Arc<Mutex<PathBuf>>>>,
 }
 
 impl Earlier {
@@ -106,7 +113,10 @@ impl Earlier {
         home: impl Fn(PartitionId) -> Home,
     ) -> io::Result<Self> {
         let this =
-            Self { dir: data.join(FOLDER), kept: Mutex::default(), drafting: Mutex::default() };
+            Self { dir: data.join(FOLDER), kept: Mutex::default(), drafts: Mutex::default() };
+        for draft in names(&this.dir)?.iter().filter(|name| name.starts_with(DRAFT)) {
+            folder::remove(&this.dir.join(draft));
+        }
         for kept in list(data)?.into_iter().rev() {
             let (home, dir) = (home(kept.partition), this.dir.join(kept.name()));
             if kept.epoch > shared {
@@ -145,21 +155,6 @@ impl Earlier {
         }
     }
 
-    /// Those that have a later one which is settled, and those of partitions that are not `wanted`.
-    fn needless(
-        &self,
-        state: &State,
-        wait: bool,
-        wanted: impl Fn(PartitionId) -> bool,
-    ) -> Vec<Kept> {
-        let mut needless = Vec::new();
-        for (&partition, own) in self.kept.lock().iter() {
-            let settled = own.iter().rposition(|kept| kept.is_settled(state, wait)).unwrap_or(0);
-            needless.extend_from_slice(if wanted(partition) { &own[..settled] } else { own });
-        }
-        needless
-    }
-
     /// Whether a replica's checkpoint should be kept. One is added once the last has settled, or lacks a
     /// write that should have been saved by now. So at most two are added in each [`CHECKPOINT_AGE`].
     fn wants(&self, state: &State, wait: bool, manifest: &Manifest) -> bool {
@@ -174,10 +169,16 @@ impl Earlier {
         })
     }
 
+    fn draft(&self, partition: PartitionId) -> Arc<Mutex<PathBuf>> {
+        let new = || Arc::new(Mutex::new(self.dir.join(format!("{DRAFT}-{partition}"))));
+        self.drafts.lock().entry(partition).or_insert_with(new).clone()
+    }
+
     /// Blocks.
     fn add(&self, checkpoint: &Checkpoint) -> io::Result<()> {
-        let _drafting = self.drafting.lock();
-        let (manifest, draft) = (checkpoint.manifest(), self.dir.join(DRAFT));
+        let manifest = checkpoint.manifest();
+        let draft = self.draft(manifest.partition);
+        let draft = draft.lock();
         let serial =
             self.of(manifest.partition).iter().map(|kept| kept.serial + 1).max().unwrap_or(0);
         let (partition, epoch) = (manifest.partition, manifest.epoch);
@@ -185,7 +186,7 @@ impl Earlier {
         folder::create(&self.dir)?;
         folder::remove(&draft);
         let linked = checkpoint.link_into(&draft);
-        let named = linked.and_then(|()| fs::rename(&draft, self.dir.join(kept.name())));
+        let named = linked.and_then(|()| fs::rename(&*draft, self.dir.join(kept.name())));
         named.inspect_err(|_| folder::remove(&draft))?;
         let mut all = self.kept.lock();
         let own = all.entry(partition).or_default();
@@ -196,10 +197,11 @@ impl Earlier {
 
     /// The folder loses its name first, so that one with a name is always whole. Blocks.
     fn delete(&self, kept: &Kept) -> io::Result<()> {
-        let (_drafting, draft) = (self.drafting.lock(), self.dir.join(DRAFT));
+        let draft = self.draft(kept.partition);
+        let draft = draft.lock();
         self.kept.lock().entry(kept.partition).or_default().retain(|it| it.name() != kept.name());
         folder::remove(&draft);
-        fs::rename(self.dir.join(kept.name()), &draft)?;
+        fs::rename(self.dir.join(kept.name()), &*draft)?;
         sync_parent(&draft)?;
         folder::remove(&draft);
         Ok(())
@@ -213,24 +215,39 @@ impl Replicas {
         loop {
             // After a failure they are all given up, or an old one could keep the log from being cut.
             let has_room = !std::mem::take(&mut has_failed) && !self.headroom.is_disk_short();
-            let (state, wait) = (self.ports.state(), !self.must_shed_log());
-            let held = BTreeSet::from_iter(state.layout.held_by(self.ports.me.server));
-            let needless = self.earlier.needless(&state, wait, |it| has_room && held.contains(&it));
-            let replicas = self.slots().into_iter().filter_map(|slot| slot.replica());
-            let mut wanted = Vec::from_iter(replicas.map(|replica| replica.checkpoint()));
-            wanted.retain(|it| has_room && self.earlier.wants(&state, wait, it.manifest()));
-            if !needless.is_empty() || !wanted.is_empty() {
-                let earlier = self.earlier.clone();
-                let job = move || {
-                    needless.iter().try_for_each(|kept| earlier.delete(kept))?;
-                    wanted.iter().try_for_each(|checkpoint| earlier.add(checkpoint))
-                };
-                if let Err(error) = self.ports.disk.run(job).await {
-                    tracing::warn!(%error, "cannot keep an earlier checkpoint");
-                    has_failed = true;
-                }
+            let held = BTreeSet::from_iter(self.ports.state().layout.held_by(self.ports.me.server));
+            let mut partitions = held.clone();
+            partitions.extend(self.earlier.kept.lock().keys());
+            let renew = |it| self.renew_earlier(it, has_room && held.contains(&it));
+            let outcomes = stream::iter(partitions).map(renew).buffer_unordered(SMALL_JOBS);
+            let outcomes: Vec<_> = outcomes.collect().await;
+            if let Some(error) = outcomes.into_iter().find_map(Result::err) {
+                tracing::warn!(%error, "cannot keep an earlier checkpoint");
+                has_failed = true;
             }
             sleep(if has_failed { RETRY } else { TICK }).await;
         }
+    }
+
+    /// Deletes a partition's needless checkpoints, and keeps its present one if that is due. Unless the
+    /// partition `is_wanted`, all are needless.
+    async fn renew_earlier(&self, partition: PartitionId, is_wanted: bool) -> io::Result<()> {
+        let (state, wait) = (self.ports.state(), !self.must_shed_log());
+        let mut needless = self.earlier.of(partition);
+        if is_wanted {
+            needless
+                .truncate(needless.iter().rposition(|it| it.is_settled(&state, wait)).unwrap_or(0));
+        }
+        let present = self.slot(partition).and_then(|slot| Some(slot.replica()?.checkpoint()));
+        let due = present.filter(|it| is_wanted && self.earlier.wants(&state, wait, it.manifest()));
+        if needless.is_empty() && due.is_none() {
+            return Ok(());
+        }
+        let earlier = self.earlier.clone();
+        let job = move || {
+            needless.iter().try_for_each(|kept| earlier.delete(kept))?;
+            due.iter().try_for_each(|checkpoint| earlier.add(checkpoint))
+        };
+        self.ports.disk.run(job).await
     }
 }

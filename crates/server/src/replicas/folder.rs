@@ -166,6 +166,11 @@ pub(super) fn is_absence(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::NotADirectory)
 }
 
+/// Adds to an error the folder in which it was met.
+pub(super) fn error_in(dir: &Path) -> impl Fn(io::Error) -> io::Error {
+    move |error| io::Error::new(error.kind(), format!("{}: {error}", dir.display()))
+}
+
 /// The names in `dir` that are numbers, ascending.
 pub(super) fn numbered(dir: &Path) -> io::Result<Vec<u64>> {
     let mut numbers = Vec::new();

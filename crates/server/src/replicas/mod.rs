@@ -127,7 +127,13 @@ impl Replicas {
         budget: Arc<Budget>,
     ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + Send + use<>)> {
         let (root, parts) = (data.join("replicas"), data.join("parts"));
-        let job = move || folder::create(&root).and_then(|()| Ok((root, PartStore::open(parts)?)));
+        let job = move || {
+            folder::create(&root).map_err(folder::error_in(&root))?;
+            io::Result::Ok((
+                root,
+                PartStore::open(parts.clone()).map_err(folder::error_in(&parts))?,
+            ))
+        };
         let (root, (parts, appender)) = ports.disk.run(job).await?;
         let lineage = LineageFile::open(data.join("lineage"), &root, &ports).await?;
         let graph = ports.state().schema().map(|schema| schema.graph).unwrap_or_default();
@@ -208,6 +214,7 @@ impl Replicas {
         let mut tasks = JoinSet::new();
         tasks.spawn(appender.run(self.ports.disk.clone()));
         tasks.spawn(self.clone().compact());
+        tasks.spawn(self.clone().write_small_checkpoints());
         tasks.spawn(self.clone().keep_earlier());
         tasks.spawn(self.clone().merge());
         tasks.spawn(self.clone().reclaim());

@@ -1,13 +1,16 @@
 //! Background tasks that keep memory, disks and the log of epochs bounded.
 //!
 //! Each is a separate loop, which takes the replicas one at a time and at a limited rate, so that
-//! reads keep most of the machine. What may be deleted is decided by the catalog, never by this
-//! server's clock.
+//! reads keep most of the machine. Only small checkpoints are written several at a time. What may be
+//! deleted is decided by the catalog, never by this server's clock.
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
+use futures::{StreamExt, stream};
 use shoal_catalog::{Command, State};
 use shoal_graph::{Checkpoint, Replica, StoreError};
 use shoal_types::Epoch;
@@ -26,6 +29,10 @@ const BUSY_TICK: Duration = Duration::from_millis(100);
 /// Stored parts must be gone within 90 s. They wait for this, then for the minute that an
 /// [earlier](super::earlier) checkpoint is kept, for the rest of their file, and for the next sweep.
 pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
+/// A checkpoint is small if it has no more than this to save.
+const SMALL_BYTES: u64 = 1 << 20;
+/// So many small checkpoints of a graph are written at once, and so many earlier ones are kept at once.
+pub(super) const SMALL_JOBS: usize = 16;
 const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
 const SCRUB_BYTES_PER_S: u64 = 8 << 20;
@@ -42,12 +49,26 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 type Step = fn(&Replica, &mut dyn FnMut(u64)) -> Result<(), StoreError>;
 
 impl Replicas {
-    /// Writes checkpoints, and compacts the files of rows.
+    /// Writes the checkpoints that are not small, and compacts the files of rows.
     pub(super) async fn compact(self: Arc<Self>) {
         let is_due = |slot: &Slot, replica: &Replica| {
-            self.needs_compaction(&self.ports.state(), slot, replica)
+            // A replica that is still at the import's epoch is never compacted. Its manifest is checked
+            // against the digest that the catalog has, and so must not change.
+            replica.applied() > Epoch::IMPORT
+                && (replica.wants_compaction()
+                    || (replica.unsaved_bytes() > SMALL_BYTES
+                        && self.needs_checkpoint(slot, replica)))
         };
-        self.take_steps(is_due, Replica::compact).await;
+        self.take_steps(is_due, Replica::compact, 1).await;
+    }
+
+    /// Writes the small checkpoints. Such a one spends its time waiting for the disk to sync. So one after
+    /// another, those of a thousand replicas would take longer than stored parts may stay.
+    pub(super) async fn write_small_checkpoints(self: Arc<Self>) {
+        let is_due = |slot: &Slot, replica: &Replica| {
+            replica.unsaved_bytes() <= SMALL_BYTES && self.needs_checkpoint(slot, replica)
+        };
+        self.take_steps(is_due, Replica::write_checkpoint, SMALL_JOBS).await;
     }
 
     /// Merges the tails of the neighbor lists into new stripes. It is a loop of its own so that no
@@ -58,23 +79,29 @@ impl Replicas {
             let is_needed = || self.headroom.is_memory_short() && replica.wants_early_merge();
             replica.applied() > Epoch::IMPORT && (replica.wants_merge() || is_needed())
         };
-        self.take_steps(is_due, Replica::merge_early).await;
+        self.take_steps(is_due, Replica::merge_early, 1).await;
     }
 
-    async fn take_steps(&self, is_due: impl Fn(&Slot, &Replica) -> bool, step: Step) {
-        let mut rest = TICK;
+    /// Takes a step on each replica for which one is due, on so many `at_once`, for ever.
+    async fn take_steps(
+        &self,
+        is_due: impl Fn(&Slot, &Replica) -> bool,
+        step: Step,
+        at_once: usize,
+    ) {
+        let (is_due, wants_merge) = (&is_due, &AtomicBool::new(false));
         loop {
-            sleep(std::mem::replace(&mut rest, TICK)).await;
-            for slot in self.slots() {
+            sleep(if wants_merge.swap(false, Relaxed) { BUSY_TICK } else { TICK }).await;
+            let take = |slot: Arc<Slot>| async move {
                 let Some(replica) = slot.compactable().filter(|it| is_due(&slot, it)) else {
-                    continue;
+                    return;
                 };
                 let kept = replica.clone();
                 let job = move |pace: &mut dyn FnMut(u64)| step(&kept, pace);
                 match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {
                     Ok(()) => {
                         slot.note(None);
-                        rest = if replica.wants_merge() { BUSY_TICK } else { rest };
+                        wants_merge.fetch_or(replica.wants_merge(), Relaxed);
                     }
                     Err(StoreError::Damaged(damage)) => slot.condemn(&replica, &damage),
                     Err(error) => {
@@ -83,7 +110,8 @@ impl Replicas {
                         sleep(COMPACTION_RETRY).await;
                     }
                 }
-            }
+            };
+            stream::iter(self.slots()).for_each_concurrent(at_once, take).await;
         }
     }
 
@@ -134,7 +162,8 @@ impl Replicas {
         }
     }
 
-    fn needs_compaction(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
+    fn needs_checkpoint(&self, slot: &Slot, replica: &Replica) -> bool {
+        let state = &self.ports.state();
         let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
         let is_urgent = self.must_shed_log() || slot.is_lending();
         let age = if is_urgent { EARLY_CHECKPOINT_AGE } else { CHECKPOINT_AGE };
@@ -143,13 +172,10 @@ impl Replicas {
             .log
             .after(checkpointed)
             .take_while(|r| r.epoch <= applied && is_old(r.epoch, r.at));
-        // A replica that is still at the import's epoch is never compacted. Its manifest is checked
-        // against the digest that the catalog has, and so must not change.
         applied > Epoch::IMPORT
-            && (replica.wants_compaction()
+            && (old.any(|record| record.changes(slot.partition))
                 // Rows that are not saved cannot be evicted, and nor can the memory below them be freed.
                 || (self.headroom.wants_rows_gone() && replica.row_memory().unsaved_bytes > 0)
-                || old.any(|record| record.changes(slot.partition))
                 || (applied > checkpointed && !state.log.covers(slot.partition, checkpointed))
                 || self.moving_since(state, slot).is_some_and(|e| checkpointed < e && e <= applied))
     }

@@ -120,3 +120,26 @@ fn a_peer_whose_copies_keep_failing_does_not_keep_a_full_disk_from_being_compact
         assert!(!world.has_all(C) && files_in_use(world, A) != lent);
     });
 }
+
+#[test]
+fn parts_are_gone_with_time_to_spare_although_hundreds_of_replicas_must_save_them() {
+    // A simulated checkpoint takes a tenth of a second, as on a disk that is overloaded.
+    simulate(0, 1, schema(400), async |world| {
+        *world.consensus.retention.lock() = Some(600 * SECOND);
+        world.import(None).await;
+        // This spares the search of the disk at every commit.
+        world.machines[A].drive.lock().forgot_unnoticed = true;
+        let mut first_seen = HashMap::new();
+        for second in 0..120 {
+            if second % 2 == 0 {
+                let ids = Vec::from_iter(second * 1000..(second + 1) * 1000);
+                world.write(A, &world.compose(&[], &ids)).await.unwrap();
+            }
+            for file in world.machines[A].drive.lock().part_files() {
+                let age = first_seen.entry(file).or_insert_with(Instant::now).elapsed();
+                assert!(age <= 85 * SECOND, "a file of parts has stayed for {age:?}");
+            }
+            sleep(SECOND).await;
+        }
+    });
+}

@@ -265,7 +265,9 @@ impl Process {
         // A real server also waits for a failing disk.
         let (replicas, working) = loop {
             match Replicas::open(&data, start_epoch, ports.clone(), Arc::default()).await {
-                Err(error) if error.raw_os_error() == Some(libc::EIO) => {
+                Err(error)
+                    if error.kind() == std::io::Error::from_raw_os_error(libc::EIO).kind() =>
+                {
                     sleep(Duration::from_secs(1)).await
                 }
                 opened => break opened.unwrap(),

@@ -37,7 +37,7 @@ use super::ports::Disk;
 
 /// A file is closed at this size or age, so that it can be deleted in its turn.
 const FILE_BYTES: u64 = 64 << 20;
-const FILE_AGE: Duration = Duration::from_secs(10);
+const FILE_AGE: Duration = Duration::from_secs(5);
 /// The most bytes that may wait for the disk, with each call counted as at least [`CALL_BYTES`].
 const QUEUE_BYTES: usize = MAX_MESSAGE_BYTES;
 const CALL_BYTES: usize = 32 << 10;
