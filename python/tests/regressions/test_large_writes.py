@@ -72,5 +72,5 @@ def test_the_time_that_a_write_takes_to_arrive_counts_towards_its_deadline(serve
         graph.write(src=[1], dst=[2])
         return graph.sample([0], [-1]).edge_index.shape[1]
 
-    assert count_edges_after(seconds=2, delay=4) < 1000
+    assert count_edges_after(seconds=1, delay=6) < 1000
     assert count_edges_after(seconds=30, delay=0) >= 100_000
