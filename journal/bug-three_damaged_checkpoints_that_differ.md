@@ -11,7 +11,7 @@ of the import are of this kind. The same held for a file that only two replicas 
 **Fix.** Beside each file lies `parity.NAME` (`graph/src/disk/parity.rs`). For each 2 MiB it has a checksum of every KiB, and 32 KiB of XOR. A file that no peer can give is rebuilt
 from it, also in place on a full disk. That mends flipped bits, a run of up to 31 KiB in each 2 MiB that is overwritten, cut off or unreadable, and the loss of a whole file of up to
 32 KiB. It fails if two damaged blocks in the same 2 MiB are a multiple of 32 KiB apart, which is so for one in 32 pairs. A mended file is used only if it matches the manifest's 64-bit
-checksum, which is tested once for each attempt, so a wrong correction is no likelier than damage that goes unnoticed. [Wider damage](bug-three_destroyed_files_that_differ.md) is still open.
+checksum, which is tested once for each attempt, so a wrong correction is no likelier than damage that goes unnoticed. [Wider damage](bug-three_destroyed_files_that_differ.md) needs a salvage.
 
 **Test.** `crates/graph/tests/graph/parity.rs`. In `crates/server/tests/simulation/`, `repairs.rs::damaged_files_that_no_peer_has_are_mended_from_their_parity`, the three tests after it, and
 a sweep of failing calls. `python/tests/regressions/test_storage.py::test_written_files_that_are_damaged_on_every_server_are_mended_from_their_parity` has real servers, and without the fix no replica opens.

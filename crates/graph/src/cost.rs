@@ -80,10 +80,11 @@ impl Cost {
         Self { lasting_memory: 2 * Tails::entry_bytes(schema), ..Self::default() }
     }
 
-    /// A row cannot leave memory until it has been saved, and is in several queues until then.
+    /// A row cannot leave memory until it has been saved, and is in several queues until then. On disk
+    /// it also has a line in its file's table of contents.
     fn of_row(schema: &Schema) -> Self {
         let row = schema.row_bytes() as u64;
-        Self { lasting_memory: row + 96, passing_memory: 128, disk: row + 40 }
+        Self { lasting_memory: row + 96, passing_memory: 128, disk: row + 40 + 16 }
     }
 
     /// A row that is not its node's first joins an array of versions, which grows by doubling.

@@ -8,7 +8,7 @@
 //!
 //! | module | holds |
 //! | --- | --- |
-//! | `replica` | opening, applying, checkpoints and compaction: everything that makes a new state |
+//! | `replica` | opening, applying, checkpoints, compaction and salvage: everything that makes a new state |
 //! | `segment` | writing an imported partition |
 //! | `view` | sampling neighbors and reading rows at one epoch |
 //! | `state` | the lists and the nodes, as readers see them |
@@ -53,7 +53,7 @@ pub use error::{
 };
 pub use machine::Memory;
 pub use part::{Contingent, Part};
-pub use replica::{Checkpoint, Owed, Replica, Stats};
+pub use replica::{Checkpoint, Goal, Owed, Remains, Replica, Salvage, Stats};
 pub use rows::{Permit, RowMemory};
 pub use segment::SegmentWriter;
 pub use shoal_types::*;

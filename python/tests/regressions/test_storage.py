@@ -214,8 +214,11 @@ def test_written_files_that_are_damaged_on_every_server_are_mended_from_their_pa
     assert values(cluster.up(), ack) == {5}
 
 
-def test_one_replicas_lists_are_spliced_with_anothers_rows(servers):
-    cluster = servers(3, "--retention", "1s")
+def save_in_different_steps(cluster):
+    """Gives six ranges of nodes a value each, and stops the servers once their parts are gone.
+
+    Returns a function that starts the servers, and checks that they have every write.
+    """
     cluster.up().load(1000, 5000, 4, "--partitions", 1)
     for away in cluster.all:
         # A server that was away saves in one step what its peers saved in two.
@@ -232,12 +235,37 @@ def test_one_replicas_lists_are_spliced_with_anothers_rows(servers):
     # The parts are needless now, but a server that has restarted keeps them for another minute.
     for path in list(cluster.folder.glob("data-*/graphs/*/parts/*")):
         path.unlink()
+
+    def check():
+        cluster.up()
+        assert all(values(cluster, ack, NODES + 1000 * value) == {value} for value in range(6))
+        assert np.array_equal(cluster.connect().sample([1], [100], seed=0).n_id, before.n_id)
+
+    return check
+
+
+def test_one_replicas_lists_are_joined_with_anothers_rows(servers):
+    cluster = servers(3, "--retention", "1s")
+    check = save_in_different_steps(cluster)
     for server, kind in enumerate(["log", "log", "versions"]):
         for path in cluster.data(server).glob(f"graphs/**/*{kind}.*"):
             path.write_bytes(b"")
-    cluster.up()
-    assert all(values(cluster, ack, NODES + 1000 * value) == {value} for value in range(6))
-    assert np.array_equal(cluster.connect().sample([1], [100], seed=0).n_id, before.n_id)
+    check()
+
+
+def test_rows_are_salvaged_from_files_that_are_damaged_on_every_server(servers):
+    cluster = servers(3, "--retention", "1s")
+    check = save_in_different_steps(cluster)
+    for server in cluster.all:
+        for path in cluster.data(server).glob("graphs/**/parity.versions.*"):
+            path.unlink()
+        # Each value is lost on two servers, and is left on one.
+        for path in files(cluster, server, "versions"):
+            contents = path.read_bytes()
+            for value in (value for value in range(6) if value % 3 != server):
+                contents = contents.replace(np.full(4, value, np.float32).tobytes(), b"?" * 16)
+            path.write_bytes(contents)
+    check()
 
 
 @pytest.mark.isolated

@@ -7,6 +7,7 @@
 //! which covers the file's name. Epoch numbers are used again after a restore, so the name must tell
 //! the files of two histories apart. [`next_serial`] sees to that.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::{Path, PathBuf};
@@ -23,6 +24,12 @@ const PIECE_BYTES: usize = 256 << 10;
 
 /// A durable file is flushed this often, so that no other fsync on the disk waits behind all of it.
 const FLUSH_BYTES: u64 = 8 << 20;
+
+/// What the name of a file's table of contents has before the name of the file.
+pub(crate) const CONTENTS: &str = "contents.";
+
+/// The prefixes of a file's *companions*, which lie beside it only to repair it. No manifest names them.
+const COMPANIONS: [&str; 2] = [parity::PREFIX, CONTENTS];
 
 /// How many of a serial number's lowest bits are a hash. The others count.
 const SERIAL_HASH_BITS: u32 = 26;
@@ -109,6 +116,12 @@ impl FileSetName {
     }
 }
 
+/// The name of the file that a companion belongs to. Any other name is returned as it is.
+fn main_name(name: &OsStr) -> Option<&str> {
+    let name = name.to_str()?;
+    Some(COMPANIONS.iter().find_map(|prefix| name.strip_prefix(prefix)).unwrap_or(name))
+}
+
 fn parse(name: &str) -> Option<(Kind, FileSetName)> {
     let (word, numbers) = name.split_once('.')?;
     let (epoch, serial) = numbers.split_once('.')?;
@@ -151,6 +164,33 @@ impl FileEntry {
     /// The epoch in a file's name, if the name is one that a replica uses. The file holds no later write.
     pub fn epoch_in(name: &str) -> Option<Epoch> {
         parse(name).map(|(_, set)| set.epoch)
+    }
+
+    /// Whether a name in a folder is that of this file, of its parity or of its table of contents.
+    pub fn goes_by(&self, name: &OsStr) -> bool {
+        main_name(name) == Some(&self.name)
+    }
+
+    /// Links the file's parity and table of contents into another folder, as far as it has them.
+    pub fn link_companions(&self, from: &Path, to: &Path) {
+        for name in COMPANIONS.map(|prefix| format!("{prefix}{}", self.name)) {
+            let _ = fs::hard_link(from.join(&name), to.join(&name));
+        }
+    }
+
+    /// Whether it holds feature rows, and not lists or nodes.
+    pub fn has_rows(&self) -> bool {
+        self.is(Kind::Rows) || self.has_versions()
+    }
+
+    /// Whether it holds rows that were written, or older versions of imported ones.
+    pub fn has_versions(&self) -> bool {
+        self.is(Kind::Versions)
+    }
+
+    /// Whether it is a file of the replica's log.
+    pub fn is_log(&self) -> bool {
+        self.is(Kind::Log)
     }
 
     pub(crate) fn is(&self, kind: Kind) -> bool {
@@ -244,12 +284,12 @@ impl Folder {
         Salt(xxh3_64_with_seed(name.as_bytes(), self.identity) as u32)
     }
 
-    /// Removes the files that are named like a replica's and are not `needed`, with their parity.
+    /// Removes the files that are named like a replica's and are not `needed`, with their companions.
     pub fn sweep(&self, needed: impl Fn(&str, FileSetName) -> bool) -> Result<(), StoreError> {
         for file in fs::read_dir(&self.dir).map_err(StoreError::at(&self.dir))? {
             let file = file.map_err(StoreError::at(&self.dir))?;
             let name = file.file_name();
-            let name = name.to_str().map(|name| name.strip_prefix(parity::PREFIX).unwrap_or(name));
+            let name = main_name(&name);
             if name.is_some_and(|name| parse(name).is_some_and(|(_, set)| !needed(name, set))) {
                 fs::remove_file(file.path()).map_err(StoreError::at(&file.path()))?;
             }

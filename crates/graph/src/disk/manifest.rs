@@ -93,28 +93,6 @@ impl Manifest {
         Self::commit(dir)
     }
 
-    /// A checkpoint with the lists and nodes of this one, and the rows of `other`, which must hold exactly
-    /// the same writes. Each half is whole in itself, and they have only the nodes' slots in common.
-    ///
-    /// It returns `None` if the rows are in the same files anyway, or may not fit. Where idle nodes are
-    /// dropped, a new node's slot depends on when its replica last compacted.
-    pub fn with_rows_of(&self, other: &Self) -> Option<Self> {
-        let has_rows = |file: &&FileEntry| file.is(Kind::Rows) || file.is(Kind::Versions);
-        let rows = other.files.iter().filter(has_rows);
-        let is_new = !rows.clone().eq(self.files.iter().filter(has_rows));
-        let spliced = Self {
-            // The rows may answer only for epochs after this one's, which changed nothing here.
-            epoch: self.epoch.max(other.epoch),
-            files: self.files.iter().filter(|it| !has_rows(it)).chain(rows).cloned().collect(),
-            rows_kept: other.rows_kept.clone(),
-            serial: self.serial.max(other.serial),
-            ..self.clone()
-        };
-        let slots = |it: &Self| (it.schema, it.partition, it.lists.totals.slots);
-        let fits = slots(self) == slots(other) && !self.schema.drops_idle();
-        (is_new && fits && spliced.is_sound()).then_some(spliced)
-    }
-
     /// The length of all the files.
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).sum()

@@ -14,7 +14,6 @@
 //! manifest names a parity file, none is synced, and a failure to write one is not an error. One that is
 //! missing or damaged is [written again](FileEntry::renew_parity).
 
-use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::os::unix::fs::FileExt;
@@ -135,16 +134,6 @@ impl FileEntry {
     /// Whether `dir` has parity for this file, sound or not.
     pub fn has_parity(&self, dir: &Path) -> bool {
         path(dir, &self.name).is_file()
-    }
-
-    /// Whether a name in a folder is that of this file, or of its parity.
-    pub fn goes_by(&self, name: &OsStr) -> bool {
-        name.to_str().is_some_and(|name| name.strip_prefix(PREFIX).unwrap_or(name) == self.name)
-    }
-
-    /// Links the file's parity into another folder, if there is any.
-    pub fn link_parity(&self, from: &Path, to: &Path) {
-        let _ = fs::hard_link(path(from, &self.name), path(to, &self.name));
     }
 
     /// Like [`FileEntry::verify`], but also writes the file's parity. `goes_on` is as in

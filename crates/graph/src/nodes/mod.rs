@@ -34,7 +34,7 @@ use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
 use crate::disk::log::Record;
-use crate::{Epoch, Handle, Owners, PartitionId, Schema, Time};
+use crate::{Epoch, Handle, NodeId, Owners, PartitionId, Schema, Time};
 
 /// How many handles ahead the tables are prefetched.
 const AHEAD: usize = 16;
@@ -230,6 +230,12 @@ impl Nodes {
     pub fn births(&self) -> impl Iterator<Item = (u32, Epoch)> {
         let slots = 0..if self.drops_idle { self.slot_count } else { 0 };
         slots.map(|slot| (slot, self.slots.life(slot).born))
+    }
+
+    /// The id of the node that was in a slot at `epoch`, unless that node exists at no `readable` epoch.
+    pub fn readable_id(&self, slot: u32, epoch: Epoch, readable: &Readable) -> Option<NodeId> {
+        let is_needed = |life: Life| life.born <= epoch && readable.needs(&life);
+        (!self.drops_idle || is_needed(self.slots.life(slot))).then(|| self.slots.id(slot))
     }
 
     /// The slots whose nodes were created by `epoch`, and exist at no `readable` epoch.

@@ -17,6 +17,7 @@ mod merge;
 mod owed;
 mod parallel;
 mod rows;
+mod salvage;
 mod schedule;
 mod scrub;
 
@@ -30,6 +31,7 @@ use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
 pub use self::owed::Owed;
+pub use self::salvage::{Goal, Remains, Salvage};
 use crate::archive::Archive;
 use crate::disk::folder::Folder;
 use crate::disk::log::Record;
@@ -132,7 +134,7 @@ impl Checkpoint {
         std::fs::create_dir(dir)?;
         for file in &self.manifest.files {
             std::fs::hard_link(self.path(file), dir.join(&file.name))?;
-            file.link_parity(&self.dir, dir);
+            file.link_companions(&self.dir, dir);
         }
         self.manifest.draft(dir).and_then(|()| Manifest::commit(dir)).map_err(std::io::Error::other)
     }

@@ -7,9 +7,11 @@ use std::ops::Range;
 use std::path::Path;
 
 use super::{Checkpoint, Replica};
+use crate::disk::folder::Folder;
 use crate::lists::Lists;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
+use crate::rows::renew_contents;
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
 impl Checkpoint {
@@ -34,13 +36,21 @@ impl Checkpoint {
         }
     }
 
-    /// Writes the parity of each file whose parity is damaged or missing, as it is in a folder of an
+    /// Writes each file's parity and table of contents if they are damaged or missing, as in a folder of an
     /// earlier release. The arguments are those of [`Checkpoint::scrub`].
-    pub fn renew_parity(
+    pub fn renew_companions(
         current: &dyn Fn() -> Option<Self>,
         pace: &mut dyn FnMut(u64),
     ) -> Result<(), StoreError> {
-        Self::for_each_file(current, pace, FileEntry::renew_parity)
+        let Some((schema, partition)) =
+            current().map(|it| (it.manifest.schema, it.manifest.partition))
+        else {
+            return Ok(());
+        };
+        Self::for_each_file(current, pace, |file, dir, goes_on| {
+            file.renew_parity(dir, goes_on)?;
+            renew_contents(&Folder::new(dir, &schema, partition), &schema, file, goes_on)
+        })
     }
 
     /// Runs `job` on each file, and tells it whether to go on. A file that has been replaced cannot fail.

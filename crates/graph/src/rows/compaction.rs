@@ -55,7 +55,7 @@ impl RowStore {
     /// `next_set` gives the name of each file.
     pub fn save(
         self: &Arc<Self>,
-        next_set: &mut dyn FnMut() -> FileSet,
+        next_set: &mut (dyn FnMut() -> FileSet + Send),
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<NewFiles, StoreError> {
@@ -83,7 +83,7 @@ impl RowStore {
     pub fn rewrite(
         self: &Arc<Self>,
         is_thorough: bool,
-        next_set: &mut dyn FnMut() -> FileSet,
+        next_set: &mut (dyn FnMut() -> FileSet + Send),
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<Option<NewFiles>, StoreError> {

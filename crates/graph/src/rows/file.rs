@@ -50,6 +50,13 @@ impl<'a> Cell<'a> {
     pub fn new(id: NodeId, row: &'a [u8]) -> Self {
         Self { id, row, digest: xxh3_64(row) ^ mix(id.0 as u64) }
     }
+
+    /// The cell that these bytes hold, and the checksum that is stored with it.
+    fn decode(bytes: &'a [u8]) -> (Self, u64) {
+        let (id, rest) = bytes.split_first_chunk().expect("a cell has an id");
+        let (row, stored) = rest.split_last_chunk().expect("a cell has a checksum");
+        (Self::new(NodeId(i64::from_le_bytes(*id)), row), u64::from_le_bytes(*stored))
+    }
 }
 
 /// Which version a cell is.
@@ -100,6 +107,17 @@ impl Shape {
     /// The room that one version takes in a file.
     pub fn version_bytes(self) -> u64 {
         (self.cell_bytes + self.key_bytes) as u64
+    }
+
+    /// The size of each block of a file but the last.
+    pub fn block_bytes(self) -> usize {
+        self.block_cells as usize * self.version_bytes() as usize
+    }
+
+    /// What the cells in the bytes of a block seem to hold.
+    pub fn unchecked_cells(self, block: &[u8]) -> impl Iterator<Item = Cell<'_>> {
+        let count = block.len() / self.version_bytes() as usize;
+        block.chunks_exact(self.cell_bytes).take(count).map(|bytes| Cell::decode(bytes).0)
     }
 
     fn offset(self, index: u32) -> u64 {
@@ -213,11 +231,9 @@ impl RowFile {
 
     /// What the bytes of a cell hold, if they are the ones that were written at this location.
     pub fn check<'a>(&self, location: Location, bytes: &'a [u8]) -> Result<Cell<'a>, Damage> {
-        let (id, rest) = bytes.split_first_chunk().expect("a cell has an id");
-        let (row, stored) = rest.split_last_chunk().expect("a cell has a checksum");
-        let cell = Cell::new(NodeId(i64::from_le_bytes(*id)), row);
+        let (cell, stored) = Cell::decode(bytes);
         let expected = checksum(cell.digest, self.salt, location - self.locations.start);
-        if expected != u64::from_le_bytes(*stored) {
+        if expected != stored {
             return Err(
                 self.damage(format!("the checksum fails at byte {}", self.offset(location)))
             );

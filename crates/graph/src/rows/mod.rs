@@ -17,6 +17,7 @@
 //! | `heap` | the memory of the index, and when to give some of it back |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
+//! | `contents`, `salvage` | what each file holds, and finding those rows elsewhere if it is lost |
 //! | `descriptor` | how many of the files stay open |
 //! | `output` | the files that are being written, and how large they may be |
 //! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
@@ -37,6 +38,7 @@
 mod arena;
 mod cold;
 mod compaction;
+mod contents;
 mod descriptor;
 mod file;
 mod files;
@@ -52,13 +54,16 @@ mod output;
 mod packing;
 mod plan;
 mod residency;
+mod salvage;
 mod store;
 mod version;
 
+pub(crate) use contents::renew as renew_contents;
 pub(crate) use descriptor::Descriptor;
 pub use descriptor::Permit;
 pub(crate) use gather::{Gathered, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;
 pub use residency::RowMemory;
+pub(crate) use salvage::RowSalvage;
 pub(crate) use store::{NewRow, RowStore};

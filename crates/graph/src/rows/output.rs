@@ -6,6 +6,7 @@
 
 use std::ops::Range;
 
+use super::contents::ContentsWriter;
 use super::file::{Cell, Key, RowFileWriter, Shape};
 use crate::disk::folder::{FileEntry, FileSet, Kind};
 use crate::{Manifest, StoreError};
@@ -23,27 +24,49 @@ pub(super) struct Output<'a> {
     shape: Shape,
     file_bytes: u64,
     /// Gives the name of each file.
-    next_set: &'a mut dyn FnMut() -> FileSet,
+    next_set: Box<dyn FnMut() -> FileSet + Send + 'a>,
     open: Option<RowFileWriter>,
+    /// The table of contents of the open file, unless writing it has failed.
+    contents: Option<ContentsWriter>,
     full: Vec<FileEntry>,
 }
 
 impl<'a> Output<'a> {
-    pub fn new(shape: Shape, file_bytes: u64, next_set: &'a mut dyn FnMut() -> FileSet) -> Self {
-        Self { shape, file_bytes, next_set, open: None, full: Vec::new() }
+    pub fn new(
+        shape: Shape,
+        file_bytes: u64,
+        next_set: impl FnMut() -> FileSet + Send + 'a,
+    ) -> Self {
+        let next_set = Box::new(next_set);
+        Self { shape, file_bytes, next_set, open: None, contents: None, full: Vec::new() }
     }
 
     pub fn push(&mut self, key: Key, cell: Cell) -> Result<(), StoreError> {
-        if let Some(full) = self.open.take_if(|writer| writer.bytes() >= self.file_bytes) {
-            self.full.extend(full.finish()?);
+        if self.open.as_ref().is_some_and(|writer| writer.bytes() >= self.file_bytes) {
+            self.end_file()?;
         }
-        let begin = || RowFileWriter::new((self.next_set)().create(Kind::Versions), self.shape);
-        self.open.get_or_insert_with(begin).push(key, cell)
+        let begin = || {
+            let set = (self.next_set)();
+            let name = set.name().of(Kind::Versions);
+            self.contents = ContentsWriter::create(&set.folder.dir, &name).ok();
+            RowFileWriter::new(set.create(Kind::Versions), self.shape)
+        };
+        self.open.get_or_insert_with(begin).push(key, cell)?;
+        self.contents.take_if(|contents| contents.push(key, cell.digest).is_err());
+        Ok(())
+    }
+
+    fn end_file(&mut self) -> Result<(), StoreError> {
+        if let Some(file) = self.open.take().map(RowFileWriter::finish).transpose()?.flatten() {
+            let _ = self.contents.take().map(|contents| contents.finish(&file));
+            self.full.push(file);
+        }
+        Ok(())
     }
 
     /// Returns the files, which hold the versions in the order in which they were pushed.
     pub fn finish(mut self) -> Result<Vec<FileEntry>, StoreError> {
-        self.full.extend(self.open.map(RowFileWriter::finish).transpose()?.flatten());
+        self.end_file()?;
         Ok(self.full)
     }
 }

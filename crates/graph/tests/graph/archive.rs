@@ -7,6 +7,7 @@ use shoal_graph::*;
 use tempfile::TempDir;
 
 use crate::model::{Random, copy};
+use crate::salvage::{remains, salvage};
 
 const TABLE: NameTable = NameTable { digest: 0, width: 4096 };
 
@@ -181,5 +182,39 @@ fn damage_to_the_archive_is_never_taken_for_a_missing_string() {
             }
         }
         fs::write(&path, sound).unwrap();
+    }
+}
+
+#[test]
+fn a_salvage_keeps_the_archive_or_takes_that_of_a_replica_with_the_same_nodes_in_it() {
+    let table = |in_slots: usize, writes: usize| {
+        let mut table = Table::new(TABLE, 8 << 10, 1);
+        for write in 0..writes {
+            if write == in_slots {
+                table.replica.archive_names();
+            }
+            table.write(9);
+        }
+        table.compact();
+        table
+    };
+    let own = table(2, 4);
+    let goal = Goal { epoch: own.replica.applied(), horizon: Epoch::IMPORT, pins: Vec::new() };
+    let cases = [
+        ("log", table(2, 3), true),
+        ("strings", table(2, 4), true),
+        ("strings", table(2, 3), false),
+        ("strings", table(3, 4), false),
+        ("log", table(3, 4), false),
+    ];
+    for (lost, peer, is_salvaged) in cases {
+        let left = remains(&own.replica, &own.dir, |file| file.name.contains(lost));
+        assert!(left.lost().next().is_some());
+        let peers = [remains(&peer.replica, &peer.dir, |_| false)];
+        let salvaged = salvage(&left, &peers, &goal, |_| ());
+        assert_eq!(salvaged.is_ok(), is_salvaged, "{lost}");
+        if let Ok(dir) = salvaged {
+            own.check(&Replica::open(dir.path()).unwrap().view(goal.epoch).unwrap()).unwrap();
+        }
     }
 }

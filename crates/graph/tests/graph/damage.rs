@@ -34,10 +34,11 @@ pub fn with_every_file() -> Pair {
     pair
 }
 
-/// All but the parity files, which no read uses.
+/// All but the parity and the tables of contents, which no read uses.
 fn files(dir: &Path) -> Vec<PathBuf> {
     let all = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
-    all.filter(|path| !path.to_string_lossy().contains("/parity.")).collect()
+    let is_read = |path: &str| !path.contains("/parity.") && !path.contains("/contents.");
+    all.filter(|path| is_read(&path.to_string_lossy())).collect()
 }
 
 pub fn flip(path: &Path, bit: u64) {

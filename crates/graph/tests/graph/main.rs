@@ -15,5 +15,6 @@ mod random_histories;
 mod reclaiming;
 mod row_memory;
 mod row_times;
+mod salvage;
 mod upkeep;
 mod window;

@@ -24,7 +24,7 @@ fn parity_of(dir: &Path, file: &FileEntry) -> PathBuf {
 }
 
 fn renew(pair: &Pair) -> Result<(), StoreError> {
-    Checkpoint::renew_parity(&|| Some(pair.replica.checkpoint()), &mut |_| ())
+    Checkpoint::renew_companions(&|| Some(pair.replica.checkpoint()), &mut |_| ())
 }
 
 /// A replica, and its file of rows, which has two whole spans and some of a third.

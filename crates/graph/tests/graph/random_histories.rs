@@ -1,12 +1,13 @@
 //! Any order of writes, compactions, expiries, restarts and copies leaves every readable epoch exact.
 
-use std::fs;
 use std::path::Path;
 
 use proptest::prelude::*;
 use shoal_graph::*;
+use tempfile::TempDir;
 
 use crate::model::{Pair, copy, schema, timed_schema};
+use crate::salvage::{remains, salvage};
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -38,6 +39,17 @@ enum Step {
     DropViews,
     Restart,
     Copy,
+}
+
+/// Which files are lost before a salvage.
+#[derive(Clone, Copy, Debug)]
+enum Loss {
+    /// All of one replica's lists and nodes.
+    Lists,
+    /// All of its versions of rows.
+    Rows,
+    /// One in this many files of every replica.
+    OneIn(usize),
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -139,48 +151,84 @@ impl Run {
         self.pair.replica = replica;
     }
 
-    /// Has a second replica, which is still at the import, save all the writes in one step. Then it goes
-    /// on with the lists of one and the rows of the other. The two may have heard of different pins,
-    /// horizons and empty epochs.
-    fn splice(&mut self, other: &Path, has_own_lists: bool) {
-        let Pair { replica, model, dir, random } = &mut self.pair;
-        let other = Replica::open(other).unwrap();
-        for (epoch, parts) in &self.log {
-            other.apply_at(*epoch, model.clock(*epoch), parts).unwrap();
+    /// Makes a replica of the import that applies the first `count` epochs, and compacts at random.
+    fn peer(&mut self, import: &Path, count: usize) -> (Replica, TempDir) {
+        let Pair { model, random, .. } = &mut self.pair;
+        let dir = copy(&Checkpoint::read(import).unwrap());
+        let peer = Replica::open(dir.path()).unwrap();
+        for (at, (epoch, parts)) in self.log[..count].iter().enumerate() {
+            peer.apply_at(*epoch, model.clock(*epoch), parts).unwrap();
+            peer.retain(self.horizon.min(*epoch), &self.pins);
+            match random.below(if at + 1 == count { 4 } else { count.max(5) }) {
+                0 => peer.compact_fully(&mut |_| ()).unwrap(),
+                1..4 => peer.compact(&mut |_| ()).unwrap(),
+                4 => peer.merge(&mut |_| ()).unwrap(),
+                _ => (),
+            }
         }
-        if random.below(2) == 0 {
-            let empty = (other.applied().next(), Vec::new());
-            other.apply_at(empty.0, model.clock(empty.0), &empty.1).unwrap();
-            self.log.push(empty);
+        (peer, dir)
+    }
+
+    /// Loses files, and goes on with what is salvaged from two peers. One of those may be behind. The other
+    /// may be ahead, and may have heard of later horizons, fewer pins and more empty epochs.
+    fn salvage(&mut self, import: &Path, loss: Loss) {
+        self.take(Step::Checkpoint);
+        let Pair { replica, model, random, .. } = &mut self.pair;
+        // A copy gets its tables of contents from the scrub.
+        Checkpoint::renew_companions(&|| Some(replica.checkpoint()), &mut |_| ()).unwrap();
+        let (mut epoch, is_ahead) = (replica.applied(), random.below(3) == 0);
+        if is_ahead {
+            let part = model.part(random, 1, 4, 10);
+            model.apply(epoch.next(), &part);
+            self.log.push((epoch.next(), vec![part]));
+        } else if random.below(2) == 0 {
+            epoch = epoch.next();
+            self.log.push((epoch, Vec::new()));
         }
-        let newest = other.applied();
-        let horizon = newest.min(Epoch(1 + random.below(newest.0 as usize * 3 / 2) as u64));
+        let horizon = epoch.min(Epoch(1 + random.below(epoch.0 as usize * 3 / 2) as u64));
         self.horizon = self.horizon.max(horizon);
         self.pins.retain(|_| random.below(4) > 0);
-        other.retain(horizon, &self.pins);
-        other.compact_fully(&mut |_| ()).unwrap();
-        replica.compact(&mut |_| ()).unwrap();
-        let (lists, rows) = if has_own_lists { (&*replica, &other) } else { (&other, &*replica) };
-        let (lists, rows) = (lists.checkpoint(), rows.checkpoint());
-        let Some(spliced) = lists.manifest().with_rows_of(rows.manifest()) else {
-            let has_versions = |it: &FileEntry| it.name.starts_with("versions");
-            let [own, others] =
-                [&lists, &rows].map(|it| it.manifest().files.iter().filter(|it| has_versions(it)));
-            assert!(model.schema.drops_idle() || own.eq(others), "the halves were not spliced");
-            return self.take(Step::Restart);
+        let counts = [random.below(self.log.len() + 1), self.log.len()];
+        let peers = counts.map(|count| self.peer(import, count));
+
+        let Pair { replica, model, dir, random } = &mut self.pair;
+        let is_shared = |file: &FileEntry| {
+            ["rows.", "ids.", "directory."].iter().any(|kind| file.name.starts_with(kind))
         };
-        let new = tempfile::tempdir().unwrap();
-        for file in &spliced.files {
-            let from = if lists.manifest().files.contains(file) { &lists } else { &rows };
-            fs::copy(from.path(file), new.path().join(&file.name)).unwrap();
+        let mut is_lost = |file: &FileEntry, is_own| match loss {
+            _ if is_shared(file) => false,
+            Loss::Lists => is_own && !file.has_rows(),
+            Loss::Rows => is_own && file.has_rows(),
+            Loss::OneIn(files) => random.below(files) == 0,
+        };
+        let own = remains(replica, dir, |file| is_lost(file, true));
+        let left = peers.each_ref().map(|(peer, dir)| remains(peer, dir, |it| is_lost(it, false)));
+        let harm = |bytes: &mut [u8]| {
+            let start = random.below(bytes.len());
+            let end = start + 1 + random.below(bytes.len() - start);
+            bytes[start..end].fill(0);
+        };
+        let goal = Goal { epoch, horizon: self.horizon, pins: self.pins.clone() };
+        match salvage(&own, &left, &goal, harm) {
+            Ok(salvaged) => {
+                // An epoch that only some of the files have kept must count as expired, even before anyone says so.
+                *replica = Replica::open(salvaged.path()).unwrap();
+                assert_eq!(replica.applied(), epoch);
+                let views = (1..=epoch.0).filter_map(|epoch| replica.view(Epoch(epoch)).ok());
+                views.for_each(|view| model.check(&view).unwrap());
+                *dir = salvaged;
+            }
+            Err(error) => {
+                let may_fail = match loss {
+                    Loss::Lists => is_ahead || model.schema.drops_idle(),
+                    Loss::Rows => is_ahead && self.horizon > epoch,
+                    Loss::OneIn(_) => true,
+                };
+                assert!(may_fail, "{error}");
+            }
         }
-        spliced.install(new.path()).unwrap();
-        // An epoch that only one half has kept must count as expired, even before anyone says so.
-        *replica = Replica::open(new.path()).unwrap();
-        let views = (1..=replica.applied().0).filter_map(|epoch| replica.view(Epoch(epoch)).ok());
-        views.for_each(|view| model.check(&view).unwrap());
-        *dir = new;
         self.take(Step::Restart);
+        self.check();
     }
 
     fn check(&self) {
@@ -231,7 +279,9 @@ proptest! {
         run.check();
         run.pair.replica.scrub_memory(&mut |_| ()).unwrap();
         run.pair.replica.scrub(&mut |_| ()).unwrap();
-        run.splice(import.path(), seed.is_multiple_of(2));
+        for loss in [Loss::OneIn(4 + seed as usize % 40), [Loss::Lists, Loss::Rows][seed as usize % 2]] {
+            run.salvage(import.path(), loss);
+        }
         run.take(Step::Write { skipped: 0, parts: 1, created: 2, rows: 5, entries: 20 });
         run.take(Step::CompactFully);
         run.check();

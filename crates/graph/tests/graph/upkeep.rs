@@ -8,12 +8,15 @@ use shoal_graph::*;
 
 use crate::model::{Pair, check_all, copy, schema};
 
-/// The files in a folder. One of parity is listed only if it has outlived the file that it belongs to.
+/// The files in a folder. Parity or a table of contents is listed only if it has outlived its file.
 fn names(dir: &Path) -> BTreeSet<String> {
     fs::read_dir(dir)
         .unwrap()
         .map(|file| file.unwrap().file_name().into_string().unwrap())
-        .filter(|name| name.strip_prefix("parity.").is_none_or(|of| !dir.join(of).exists()))
+        .filter(|name| {
+            let of = name.strip_prefix("parity.").or(name.strip_prefix("contents."));
+            of.is_none_or(|of| !dir.join(of).exists())
+        })
         .collect()
 }
 

@@ -10,7 +10,7 @@
 //! cannot be read, or rebuilds them from their parity. If that fails, it copies a peer's checkpoint, but
 //! only one that holds every write that its own held. Failing that, it goes back to an
 //! [earlier](super::earlier) checkpoint of its own, if it still has the parts of all the writes since. The
-//! last resort is to *splice* its own lists with the rows of a peer whose own lists are beyond repair. Its
+//! last resort is to [salvage](super::salvage) what its lost files held from the peers' other files. Its
 //! own folders are deleted last, once the new replica is open. Until then it keeps trying every way, and
 //! lends its sound files to the peers.
 //! Only a disk that is too [cramped](super::cramped) for both gives the old folders up earlier.
@@ -33,7 +33,7 @@ use super::follow::Follower;
 use super::generation::Generation;
 use super::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
 use super::memory::WARM_UP;
-use super::offers::{Wanted, hold_the_same};
+use super::offers::Wanted;
 use super::slot::Slot;
 use super::staging::{Staging, distinct};
 use super::tenancy::{Tenancy, Turn};
@@ -43,6 +43,9 @@ use super::{Replicas, folder};
 /// After a failed attempt the server rests for half as long as the attempt took, within these bounds.
 const LEAST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(10);
+/// A salvage reads much, so the peers first get this long to save a checkpoint that can simply be copied.
+/// After one has failed, the next waits four times as long as it took, and at least this long.
+const SALVAGE_AFTER: Duration = Duration::from_secs(5);
 /// How long the memory of a closed replica may take to come back, since reads may still be using it.
 const LAST_READS: Duration = Duration::from_secs(5);
 
@@ -60,6 +63,7 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
         failed: Vec::new(),
         was_mended: false,
         unopened: None,
+        salvage_at: None,
     };
     // A sound folder can be opened where it lies, unless a replica that has moved away may still write to
     // it. If the folders cannot be listed, the first attempt to replace the replica reports that. A folder
@@ -109,10 +113,10 @@ fn is_committed(manifest: &Manifest, slot: &Slot, state: &State) -> bool {
 }
 
 /// A checkpoint that is being gathered.
-struct Staged {
-    staging: Arc<Staging>,
+pub(super) struct Staged {
+    pub staging: Arc<Staging>,
     /// The files that must be fetched, each with how much of it is here.
-    lacking: Vec<(FileEntry, u64)>,
+    pub lacking: Vec<(FileEntry, u64)>,
     /// Those of them that have parity in one of this server's folders, each with such a folder.
     mendable: Vec<(FileEntry, PathBuf)>,
 }
@@ -123,7 +127,7 @@ impl Staged {
     }
 
     /// The disk that the lacking files and their parity have yet to take.
-    fn lacking_bytes(&self) -> u64 {
+    pub fn lacking_bytes(&self) -> u64 {
         self.lacking.iter().map(|(file, held)| file.bytes - held + file.parity_bytes()).sum()
     }
 
@@ -134,11 +138,11 @@ impl Staged {
     }
 }
 
-struct Copier<'a> {
-    replicas: &'a Replicas,
-    slot: &'a Arc<Slot>,
+pub(super) struct Copier<'a> {
+    pub replicas: &'a Replicas,
+    pub slot: &'a Arc<Slot>,
     tenancy: &'a Arc<Tenancy>,
-    turn: Turn,
+    pub turn: Turn,
     /// The peers whose checkpoints could not be copied, latest last. They are tried in that order.
     failed: Vec<ServerId>,
     /// Whether the last replica was made by mending. If that one fails too, its fault may be one that
@@ -146,6 +150,8 @@ struct Copier<'a> {
     was_mended: bool,
     /// The last copy, if it was finished but could not be opened.
     unopened: Option<PathBuf>,
+    /// While attempts are failing, when a salvage may next be tried.
+    salvage_at: Option<Instant>,
 }
 
 impl Copier<'_> {
@@ -239,30 +245,19 @@ impl Copier<'_> {
                 return Ok(());
             }
         }
-        if let Some(own) = own
-            && self.splice(own.manifest(), &donors).await
-        {
-            self.was_mended = true;
-            self.failed.clear();
-            return Ok(());
+        let began = Instant::now();
+        let is_due = *self.salvage_at.get_or_insert(began + SALVAGE_AFTER) <= began;
+        // The import's manifest must stay as the catalog knows it.
+        if let Some(own) = own.filter(|own| is_due && own.manifest().epoch > Epoch::IMPORT) {
+            let Err(problem) = self.salvage(own.manifest(), &donors).await else {
+                self.was_mended = true;
+                self.failed.clear();
+                return Ok(());
+            };
+            tracing::warn!(partition = %self.slot.partition, "cannot salvage the replica: {problem}");
+            self.salvage_at = Some(Instant::now() + SALVAGE_AFTER.max(began.elapsed() * 4));
         }
         Err(problems.join(", and "))
-    }
-
-    /// Puts this server's lists into service with the rows of a peer that has saved the same writes, and
-    /// returns whether it did.
-    async fn splice(&mut self, own: &Manifest, donors: &[PathBuf]) -> bool {
-        let sources = self.replicas.offers(self.slot, |_| false).await;
-        let state = self.replicas.ports.state();
-        let peers = sources.iter().filter(|peer| hold_the_same(own, &peer.manifest, &state));
-        for spliced in Vec::from_iter(peers.filter_map(|peer| own.with_rows_of(&peer.manifest))) {
-            if let Ok(staged) = self.stage(self.slot.home.splice(), spliced, donors).await
-                && self.complete(staged, &sources, donors).await.is_ok()
-            {
-                return true;
-            }
-        }
-        false
     }
 
     /// Puts an earlier checkpoint into service, unless a write would be lost, and returns whether it did.
@@ -355,7 +350,7 @@ impl Copier<'_> {
         shortage.filter(|shortage| !shortage.starts_with(MEMORY))
     }
 
-    fn transfer<'a>(
+    pub(super) fn transfer<'a>(
         &'a self,
         Staged { staging, mendable, .. }: &'a Staged,
         sources: &'a [Source],
@@ -364,7 +359,7 @@ impl Copier<'_> {
         Transfer { replicas: self.replicas, slot: self.slot, staging, sources, donors, mendable }
     }
 
-    async fn stage(
+    pub(super) async fn stage(
         &self,
         dir: PathBuf,
         manifest: Manifest,
@@ -386,7 +381,7 @@ impl Copier<'_> {
     }
 
     /// Fetches what a staged checkpoint lacks, and puts it into service.
-    async fn complete(
+    pub(super) async fn complete(
         &mut self,
         staged: Staged,
         sources: &[Source],
@@ -454,7 +449,7 @@ impl Copier<'_> {
             self.make_way(memory).await;
         }
         self.open(dir, memory).await.map_err(|error| self.disk_failed(error))?;
-        self.unopened = None;
+        (self.unopened, self.salvage_at) = (None, None);
         Ok(())
     }
 

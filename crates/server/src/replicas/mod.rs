@@ -43,6 +43,7 @@ mod parts;
 mod ports;
 mod report;
 mod reserved;
+mod salvage;
 mod slot;
 mod space;
 mod staging;

@@ -10,6 +10,7 @@ use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{EpochRecord, State};
 use shoal_graph::Manifest;
+use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -31,12 +32,8 @@ impl Replicas {
         slot: &Slot,
         are_enough: impl Fn(&[Source]) -> bool,
     ) -> Vec<Source> {
-        let (graph, partition) = (slot.graph, slot.partition);
-        let ask = |peer| async move {
-            let manifest = self.ask(graph, peer, Lend { partition }).await.ok()?;
-            Some(Source::new(peer, Manifest::decode(&manifest).ok()?))
-        };
-        let peers = self.peers_of(&self.ports.state(), partition);
+        let ask = |peer| self.offer_of(slot, peer);
+        let peers = self.peers_of(&self.ports.state(), slot.partition);
         let mut answers: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
         let (mut offers, mut deadline) = (Vec::new(), Instant::now() + LEND_TIMEOUT);
         while let Ok(Some(answer)) = timeout_at(deadline, answers.next()).await {
@@ -46,6 +43,13 @@ impl Replicas {
             }
         }
         offers
+    }
+
+    /// The checkpoint that one server offers, which may be this one.
+    pub(super) async fn offer_of(&self, slot: &Slot, server: ServerId) -> Option<Source> {
+        let asked = self.ask(slot.graph, server, Lend { partition: slot.partition });
+        let manifest = timeout(LEND_TIMEOUT, asked).await.ok()?.ok()?;
+        Some(Source::new(server, Manifest::decode(&manifest).ok()?))
     }
 
     /// Tells the peers of each repair that has finished, for ever. A lent file takes room on a peer's disk

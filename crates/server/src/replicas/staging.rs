@@ -62,7 +62,7 @@ impl Staging {
                 this.discard(&file)?;
                 // If the link fails, the file is lacking like any other, until the next attempt.
                 let _ = fs::hard_link(donor.join(&file.name), this.dir.join(&file.name));
-                file.link_parity(donor, &this.dir);
+                file.link_companions(donor, &this.dir);
             }
         }
         Ok(this)

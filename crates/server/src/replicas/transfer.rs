@@ -214,7 +214,13 @@ impl Transfer<'_> {
         self.replicas.ports.disk.behind_reads(PIECE_BYTES, job).await
     }
 
-    async fn piece(&self, source: &Source, file: &FileEntry, offset: u64) -> Result<Bytes, String> {
+    /// Asks one server for a piece, which is not checked.
+    pub async fn piece(
+        &self,
+        source: &Source,
+        file: &FileEntry,
+        offset: u64,
+    ) -> Result<Bytes, String> {
         self.ask(source, file, offset).await.inspect_err(|_| source.has_failed.store(true, Relaxed))
     }
 

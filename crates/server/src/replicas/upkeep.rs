@@ -208,7 +208,7 @@ impl Replicas {
                 let has_room = !self.headroom.is_disk_short();
                 let job = move |pace: &mut dyn FnMut(u64)| {
                     Checkpoint::scrub(&current, pace)?;
-                    if has_room { Checkpoint::renew_parity(&current, pace) } else { Ok(()) }
+                    if has_room { Checkpoint::renew_companions(&current, pace) } else { Ok(()) }
                 };
                 match self.ports.disk.paced(Some(SCRUB_BYTES_PER_S), job).await {
                     Ok(()) => {}

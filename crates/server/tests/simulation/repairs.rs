@@ -8,12 +8,17 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+use shoal_graph::FileEntry;
 use shoal_types::PartitionId;
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::calls::Call;
 use crate::disk::files_under;
+use crate::seeds::for_each_seed;
 use crate::world::{World, schema, simulate};
 
 pub const A: usize = 0;
@@ -85,6 +90,10 @@ impl World {
     pub fn flip(&self, id: usize, kind: &str, offset: usize) {
         let [path] = &self.files(id, kind)[..] else { panic!("{id} must have one file of {kind}") };
         self.flip_in(id, path, offset);
+        self.remove_parity(id, path);
+    }
+
+    fn remove_parity(&self, id: usize, path: &Path) {
         let parity = format!("parity.{}", path.file_name().unwrap().display());
         let all = files_under(&self.machines[id].drive.lock().data());
         all.iter().filter(|it| it.ends_with(&parity)).try_for_each(fs::remove_file).unwrap();
@@ -302,10 +311,17 @@ pub async fn save_scarce_files(world: &Arc<World>) {
 }
 
 impl World {
-    /// Empties a server's files of a kind, and their parity.
+    /// Empties a server's files of a kind, with their parity and tables of contents.
     fn destroy(&self, id: usize, kind: &str) {
         let all = files_under(&self.machines[id].drive.lock().data());
         all.iter().filter(|it| holds_kind(it, kind)).for_each(|it| fs::write(it, []).unwrap());
+        self.machines[id].drive.lock().has_flipped_bits = true;
+    }
+
+    /// Fills a file with zeros, and deletes its parity, which would mend so small a file.
+    fn overwrite(&self, id: usize, path: &Path) {
+        fs::write(path, vec![0; fs::metadata(path).unwrap().len() as usize]).unwrap();
+        self.remove_parity(id, path);
         self.machines[id].drive.lock().has_flipped_bits = true;
     }
 
@@ -335,7 +351,7 @@ fn damaged_files_that_no_peer_has_are_mended_from_their_parity() {
 }
 
 #[test]
-fn one_replicas_lists_are_spliced_with_anothers_rows() {
+fn one_replicas_lists_are_joined_with_anothers_rows() {
     for kinds in [["log", "log", "versions"], ["versions", "log", "versions"]] {
         scenario(3, async |world| {
             save_scarce_files(world).await;
@@ -346,8 +362,64 @@ fn one_replicas_lists_are_spliced_with_anothers_rows() {
     }
 }
 
+/// Has each server save six writes in steps that no other takes. Then it destroys the first of A's files of
+/// these kinds, the second of B's and the last of C's, so that every write is left on some server.
+async fn destroy_a_different_file_on_each(world: &Arc<World>, kinds: &[&str]) {
+    for write in 0..6 {
+        // Each write is much smaller than the last, so that a checkpoint does not absorb an earlier log.
+        let edges = Vec::from_iter((0..4096 >> (2 * write)).map(|at| (at % 16, at / 16 % 16)));
+        world.write(A, &world.compose(&edges, &[5, 6 + write as i64])).await.unwrap();
+        world.catch_up().await;
+        world.serving(write % 3, ONLY).unwrap().compact(&mut |_| ()).unwrap();
+    }
+    world.settle().await;
+    world.ids().for_each(|id| world.cut_power(id));
+    for (id, kind) in world.ids().flat_map(|id| kinds.iter().map(move |kind| (id, kind))) {
+        let mut files = world.files(id, kind);
+        files.sort_by_key(|it| FileEntry::epoch_in(&it.file_name().unwrap().to_string_lossy()));
+        world.overwrite(id, &files[id.min(files.len() - 1)]);
+    }
+}
+
 #[test]
-fn lists_are_not_spliced_with_rows_that_lack_a_write() {
+fn replicas_that_have_all_lost_rows_or_lists_are_salvaged() {
+    for kinds in [&["versions"][..], &["log"], &["versions", "log"]] {
+        scenario(3, async |world| {
+            destroy_a_different_file_on_each(world, kinds).await;
+            world.restart_all();
+            world.mended().await;
+        });
+    }
+}
+
+#[test]
+fn calls_may_fail_and_power_may_be_lost_during_a_salvage() {
+    for_each_seed(|seed| {
+        simulate(seed, 3, schema(1), async |world| {
+            world.import(None).await;
+            destroy_a_different_file_on_each(world, &["versions", "log"]).await;
+            for id in world.ids() {
+                let dice = Mutex::new(StdRng::seed_from_u64(seed << 8 | id as u64));
+                let one_in = [30, 200, 1000][world.roll(0..3)];
+                world.fail(id, move |_, _| dice.lock().random_ratio(1, one_in));
+            }
+            world.restart_all();
+            for _ in 0..4 {
+                sleep(world.millis(5000..7000)).await;
+                let id = world.roll(world.ids());
+                world.cut_power(id);
+                world.start(id);
+            }
+            world.stop_failing();
+            world.heal().await;
+            world.ids().for_each(|id| world.cut_power(id));
+            world.heal().await;
+        });
+    });
+}
+
+#[test]
+fn lists_are_not_joined_with_rows_that_lack_a_write() {
     scenario(3, async |world| {
         save_scarce_files(world).await;
         world.heal().await;

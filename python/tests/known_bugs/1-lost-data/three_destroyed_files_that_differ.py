@@ -1,24 +1,38 @@
-"""faults.md: "Data is lost only if several disks are destroyed". Three replicas have saved the same writes in different steps, so their files of written rows
-differ. Once the stored parts are gone, each disk has a whole file of rows overwritten with zeros, which is more than its parity can mend. Every row is still intact on some
-server, but no server has them all, and the partition stays down. With the argument `control`, only two disks are damaged."""
+"""faults.md: "Data is lost only if several disks are destroyed". Three replicas of a graph with `--drop-idle` have given new nodes the slots of dropped ones, and have saved the same writes
+in different steps. Once the stored parts are gone, each disk has a file of its log overwritten with zeros, and the file's parity too. Every edge is still intact on some server, but the
+replicas cannot use each other's lists, and the partition stays down. With the argument `control` the graph keeps its idle nodes, and is salvaged. With `overlap` it keeps them too, but the
+three files all hold one same epoch, and each has a bit flipped in another place. The partition then stays down as well, since a damaged file of the log is not used at all."""
 import sys; sys.dont_write_bytecode = True
 from _storage import *
-import itertools, numpy as np, shoal
+import itertools, numpy as np, pyarrow as pa, pyarrow.parquet as pq, shoal
 from _common import verdict
-c = Cluster(22050, 3, "--retention", "1s"); c.generate(1000, 5000, 4, "--partitions", 1); ids = np.arange(1000)
-def write(value): return shoal.connect(c.address, timeout=20).write(ids=ids + 1000 * value, x=np.full((1000, 4), value + 0.1, "f4"))
+overlap = "overlap" in sys.argv; drops = [] if overlap or "control" in sys.argv else ["--drop-idle"]
+c = Cluster(22050, 3, "--retention", "1s"); ids = np.arange(1000)
+pq.write_table(pa.table({"id": ids, "x": pa.FixedSizeListArray.from_arrays(np.zeros(4000, "f4"), 4)}), f"{c.dir}/n.parquet")
+pq.write_table(pa.table({"src": ids, "dst": ids[::-1], "t": ids * 0}), f"{c.dir}/e.parquet")
+r = cli("import", "--cluster", c.address, "--nodes", f"{c.dir}/n.parquet", "--edges", f"{c.dir}/e.parquet", "--scratch", c.dir, "--partitions", 1, "--time", "t", "--window", 10, *drops)
+assert r.returncode == 0 and c.healthy(), r.stderr
+def write(nodes, edges):
+    return shoal.connect(c.address, timeout=20).write(ids=nodes, x=np.ones((len(nodes), 4), "f4"), src=np.resize(nodes, edges), dst=np.resize(nodes[::-1], edges), time=100).epoch
+for node in (5000, 5001): write(np.array([node]), 1); time.sleep(8)   # The imported nodes leave the window.
+epochs = []
 for i in range(3):   # A server that was away saves in one step what its peers saved in two.
     c.kill(i)
-    for value in (2 * i, 2 * i + 1): write(value); ack = write(value); time.sleep(4)   # An epoch is saved soon once a later one has replaced it.
+    for value in (2 * i, 2 * i + 1):   # Each write is much smaller than the last, so that a checkpoint does not absorb an earlier log.
+        nodes = 10_000 + 100 * value + np.arange(10); epochs += [write(nodes, 131072 >> 2 * value), write(nodes, 1)]; time.sleep(4)
     c.start(i); assert c.healthy(); time.sleep(4)
 assert until(lambda: not glob.glob(f"{c.dir}/d?/graphs/*/parts/*"), 100); c.kill(0, 1, 2)
-names = [{os.path.basename(it) for it in files(c, i)} for i in range(3)]
-held = {it: {value for value in range(6) if np.full(4, value + 0.1, "f4").tobytes() in open(it, "rb").read()} for i in range(3) for it in files(c, i, "versions")}
-scarce = [[it for it in files(c, i, "versions") if os.path.getsize(it) > 32 << 10 and sum(os.path.basename(it) in own for own in names) == 1] for i in range(3)]
-chosen = next(three for three in itertools.product(*scarce) if len(set().union(*(held[it] for it in held if it not in three))) == 6)
-for path in chosen[:2 if "control" in sys.argv else 3]:
+name, last = os.path.basename, lambda path: int(path.split(".")[-2])
+logs = [sorted(files(c, i, "log"), key=last) for i in range(3)]
+held = {it: {epoch for epoch in epochs if before < epoch <= last(it)} for own in logs for before, it in zip([0, *map(last, own)], own)}
+scarce = [[it for it in own if held[it] and sum(name(it) == name(other) for other in held) == 1] for own in logs]
+chosen = next(three for three in itertools.product(*scarce) if bool(set.intersection(*map(held.get, three))) == overlap)
+def destroy(path):
     with open(path, "r+b") as file: file.write(bytes(os.path.getsize(path)))
+for i, path in enumerate(chosen):
+    flip(path, (i + 1) / 4) if overlap else destroy(path)
+    destroy(f"{os.path.dirname(path)}/parity.{name(path)}")
 c.start(0, 1, 2)
-read = lambda: error_of(lambda: shoal.connect(c.address, cache_bytes=0, min_epoch=ack.epoch).features(ids, timeout=2))
+read = lambda: error_of(lambda: shoal.connect(c.address, cache_bytes=0, min_epoch=epochs[-1]).features(nodes, timeout=2))
 if until(lambda: not read(), 45): verdict(False, "the replicas were pieced together")
-verdict(True, f"after 45 s: {advice(c)[:420]}")
+verdict(True, "after 45 s: " + next((line for line in open(f"{c.dir}/log0") if "cannot salvage" in line), advice(c))[-300:].strip())

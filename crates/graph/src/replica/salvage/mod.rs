@@ -1,0 +1,210 @@
+//! Makes a whole checkpoint out of one that has lost files of which no peer has a copy.
+//!
+//! Replicas hold the same writes, but divide them into files in different ways. So what a lost file held is
+//! looked for in the other replicas' files: the [lists and nodes](lists) first, and then the rows. The result
+//! holds exactly the writes that the damaged checkpoint held. Only what that checkpoint says of itself can
+//! prove the result complete, and without that proof there is no result.
+
+mod lists;
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::load::load;
+use crate::disk::folder::{FileSet, Folder, Kind, next_serial};
+use crate::nodes::life::Readable;
+use crate::retention::Retention;
+use crate::rows::RowSalvage;
+use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
+
+/// How a salvage makes up for a file that is lost.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Role {
+    /// It cannot. Every replica has this same file, so it is mended like any other.
+    Imported,
+    /// Row by row.
+    Versions,
+    /// See [`lists`].
+    Lists,
+    /// With the whole archive of a replica that has the same writes.
+    Archive,
+}
+
+fn role(file: &FileEntry) -> Role {
+    use Kind::*;
+    match Kind::of(&file.name) {
+        None | Some(Rows | Ids | Directory) => Role::Imported,
+        Some(Versions) => Role::Versions,
+        Some(Slots | Names | Timeline | Log) => Role::Lists,
+        Some(Starts | Neighbors | EdgeTimes | EdgeData | Members | PastStarts | PastDegrees) => {
+            Role::Lists
+        }
+        Some(Strings | NewStrings) => Role::Archive,
+    }
+}
+
+/// What is left of one replica's checkpoint.
+#[derive(Clone)]
+pub struct Remains {
+    /// The checkpoint's manifest.
+    pub manifest: Manifest,
+    /// The folder that has the sound files.
+    pub dir: PathBuf,
+    /// The files that have been verified there.
+    pub sound: Vec<FileEntry>,
+}
+
+impl Remains {
+    /// The files that are not sound.
+    pub fn lost(&self) -> impl Iterator<Item = &FileEntry> {
+        self.manifest.files.iter().filter(|file| !self.sound.contains(file))
+    }
+
+    /// Whether a salvage of this checkpoint has a use for a peer's files other than those of rows.
+    ///
+    /// Two replicas may keep their nodes in different places. Where idle nodes are dropped, a new node's slot
+    /// depends on when its replica last compacted. And each replica of a table of string ids begins its
+    /// archive in its own time. Such replicas must have the same totals. They have then archived the same
+    /// nodes, and either both have reused a slot or neither has, which [`Salvage::begin`] finds out.
+    pub fn wants_lists_of(&self, peer: &Manifest) -> bool {
+        let own = &self.manifest;
+        let has_archive = own.files.iter().chain(&peer.files).any(|it| role(it) == Role::Archive);
+        let may_differ = own.schema.drops_idle() || has_archive;
+        self.lost().any(|file| !file.has_rows())
+            && (!may_differ || own.lists.totals == peer.lists.totals)
+    }
+
+    /// The most memory that a salvage of this checkpoint takes.
+    pub fn salvage_memory_bytes(&self) -> u64 {
+        let rows = self.lost().filter(|file| file.has_versions());
+        let rows = rows.map(|file| RowSalvage::memory_bytes(&self.manifest, file));
+        self.manifest.fixed_bytes() + rows.sum::<u64>()
+    }
+
+    /// Links a sound file into another folder.
+    fn lend(&self, file: &FileEntry, to: &Path) -> Result<FileEntry, StoreError> {
+        let path = to.join(&file.name);
+        fs::hard_link(self.dir.join(&file.name), &path).map_err(StoreError::at(&path))?;
+        file.link_companions(&self.dir, to);
+        Ok(file.clone())
+    }
+}
+
+/// What a salvage must give.
+pub struct Goal {
+    /// The epoch of the result. If it is later than the damaged checkpoint's, the epochs between must have
+    /// changed nothing in the partition.
+    pub epoch: Epoch,
+    /// The oldest epoch that is still retained, as in [`Replica::retain`](super::Replica::retain).
+    pub horizon: Epoch,
+    /// The epochs that are pinned.
+    pub pins: Vec<Epoch>,
+}
+
+/// A salvage that has its lists and nodes, and is looking for rows. All its methods block.
+pub struct Salvage {
+    manifest: Manifest,
+    rows: RowSalvage,
+    dir: PathBuf,
+}
+
+impl Salvage {
+    /// Begins to make a checkpoint in the new folder `dir`, and changes no other. `peers` must be of the
+    /// same partition and history. The tables of contents of lost files are looked for in the folders `tables`.
+    pub fn begin(
+        dir: &Path,
+        (own, tables): (&Remains, &[PathBuf]),
+        peers: &[Remains],
+        goal: &Goal,
+    ) -> Result<Self, StoreError> {
+        if let Some(file) = own.lost().find(|file| role(file) == Role::Imported) {
+            return Err(Damage::new(
+                dir,
+                format!("no other file has the contents of {}", file.name),
+            )
+            .into());
+        }
+        fs::create_dir(dir).map_err(StoreError::at(dir))?;
+        let peers = peers.iter().filter(|peer| own.wants_lists_of(&peer.manifest));
+        let all = Vec::from_iter([own].into_iter().chain(peers));
+        let (schema, epoch) = (own.manifest.schema, goal.epoch.max(own.manifest.epoch));
+        let folder = Folder::new(dir, &schema, own.manifest.partition);
+        let mut serial = all.iter().map(|it| it.manifest.serial).fold(0, u64::max);
+        let (home, origin) = (folder.clone(), xxh3_64(&own.manifest.encode()));
+        let mut next_set = move || {
+            serial = next_serial(serial, epoch, origin);
+            FileSet { folder: home.clone(), epoch, serial, durable: true }
+        };
+
+        let set = next_set();
+        let mut manifest =
+            Manifest { epoch, files: Vec::new(), serial: set.serial, ..own.manifest.clone() };
+        lists::gather(&all, &set, &mut manifest)?;
+        let has_archive = |it: &&&Remains| {
+            (own.manifest.epoch..=epoch).contains(&it.manifest.epoch)
+                && it.lost().all(|file| role(file) != Role::Archive)
+        };
+        let problem = || Damage::new(dir, "no replica has all of its archived string ids");
+        let archive = *all.iter().find(has_archive).ok_or_else(problem)?;
+        for (from, taken) in
+            [(own, Role::Imported), (own, Role::Versions), (archive, Role::Archive)]
+        {
+            for file in from.sound.iter().filter(|file| role(file) == taken) {
+                manifest.files.push(from.lend(file, dir)?);
+            }
+        }
+        let wanted = Retention::new(goal.horizon, goal.pins.iter().copied());
+        let kept =
+            manifest.lists.kept.narrowed(&manifest.rows_kept, epoch).narrowed(&wanted, epoch);
+        (manifest.lists.kept, manifest.rows_kept) = (kept.clone(), kept.clone());
+        if !manifest.is_sound() {
+            return Err(Damage::new(dir, "the replicas' files do not fit together").into());
+        }
+        let (nodes, appender) = load(dir, &manifest)?;
+        if all.len() > 1 && nodes.timeline.last().nodes != u64::from(nodes.slot_count) {
+            return Err(Damage::new(dir, "the peers may keep its nodes in other slots").into());
+        }
+        lists::recount(dir, &appender.lists, &nodes, &mut manifest)?;
+        drop(appender);
+
+        let readable = Readable::new(kept, &nodes.timeline, &schema);
+        let lost = Vec::from_iter(own.lost().filter(|file| file.has_versions()).cloned());
+        let rows = RowSalvage::begin(
+            (&folder, &manifest),
+            (&lost, tables),
+            |slot, epoch| nodes.readable_id(slot, epoch, &readable),
+            &|epoch| schema.horizon(nodes.timeline.clock_by(epoch)),
+            next_set,
+        )?;
+        Ok(Self { manifest, rows, dir: dir.to_owned() })
+    }
+
+    /// Whether every row has been found.
+    pub fn is_complete(&self) -> bool {
+        self.rows.missing() == 0
+    }
+
+    /// Looks for the missing rows in a piece of any replica's [file of versions](FileEntry::has_versions),
+    /// which may be damaged. A file's pieces must come in order, from its start.
+    pub fn search(
+        &mut self,
+        file: &FileEntry,
+        offset: u64,
+        piece: &[u8],
+    ) -> Result<(), StoreError> {
+        self.rows.search(file, offset, piece)
+    }
+
+    /// Completes the files. They become a replica by [`Manifest::install`].
+    pub fn finish(self) -> Result<Manifest, StoreError> {
+        let Self { mut manifest, rows, dir } = self;
+        let problem = format!("{} of its rows are in no file that can be read", rows.missing());
+        for file in rows.finish().ok_or_else(|| Damage::new(&dir, problem))?? {
+            manifest.serial = manifest.serial.max(file.set().serial);
+            manifest.files.push(file);
+        }
+        Ok(manifest)
+    }
+}

@@ -1,0 +1,143 @@
+//! Fetches what is left of a partition's checkpoints, so that this server's own can be
+//! [salvaged](shoal_graph::Salvage) although it has lost files that no peer has.
+//!
+//! All its work is in one folder, which is deleted after each attempt. The peers' files of lists are
+//! stored there. Their files of rows are only searched as they arrive.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use shoal_graph::{FileEntry, Goal, Manifest, Remains, Salvage, StoreError};
+use shoal_protocol::ServerId;
+
+use super::copy::{Copier, Staged};
+use super::folder;
+use super::headroom::{Claim, Margin, Need};
+use super::offers::hold_the_same;
+use super::staging::PIECE_BYTES;
+
+impl Copier<'_> {
+    /// Puts a checkpoint into service that has exactly the writes of `own`.
+    pub(super) async fn salvage(
+        &mut self,
+        own: &Manifest,
+        donors: &[PathBuf],
+    ) -> Result<(), String> {
+        let dir = self.slot.home.salvage();
+        let remove = || {
+            let dir = dir.clone();
+            move || folder::remove(&dir)
+        };
+        self.replicas.ports.disk.run(self.turn.admit(remove()).await).await;
+        let result = self.try_salvage(own, donors).await;
+        self.replicas.ports.disk.run(self.turn.admit(remove()).await).await;
+        result
+    }
+
+    async fn try_salvage(&mut self, own: &Manifest, donors: &[PathBuf]) -> Result<(), String> {
+        let (replicas, home) = (self.replicas, self.slot.home.salvage());
+        let staged = self.stage(home.join("own"), own.clone(), donors).await?;
+        let own = self.remains(&staged, home.join("own"), donors).await?;
+        let (sources, state) =
+            (replicas.offers(self.slot, |_| false).await, replicas.ports.state());
+        let mut goal =
+            Goal { epoch: own.manifest.epoch, horizon: state.horizon, pins: state.pinned() };
+        let mut peers = Vec::new();
+        // A peer's history is known to match only up to this server's newest epoch.
+        for peer in sources.iter().filter(|peer| peer.manifest.epoch <= state.newest()) {
+            if hold_the_same(&own.manifest, &peer.manifest, &state) {
+                goal.epoch = goal.epoch.max(peer.manifest.epoch);
+            }
+            if own.wants_lists_of(&peer.manifest) {
+                let (mut lists, dir) = (peer.manifest.clone(), home.join(peer.server.to_string()));
+                lists.files.retain(|file| !file.has_rows());
+                let staged = self.stage(dir.clone(), lists, std::slice::from_ref(&own.dir)).await?;
+                peers.push(self.remains(&staged, dir, &[]).await?);
+            }
+        }
+
+        // The log is written afresh, and so is what the lost files held.
+        let is_written = |file: &&FileEntry| file.is_log() || !own.sound.contains(file);
+        let disk = own.manifest.files.iter().filter(is_written).map(|file| file.bytes).sum();
+        let need = Need { disk, memory: own.salvage_memory_bytes() };
+        let claim = replicas.headroom.claim(need, Margin::Narrow)?;
+        let (draft, tables, remains) = (home.join("draft"), donors.to_vec(), own.clone());
+        let begin = move || Salvage::begin(&draft, (&remains, &tables), &peers, &goal);
+        let mut salvage = self.on_disk(&claim, own.manifest.bytes(), begin).await?;
+        for server in sources.iter().map(|peer| peer.server).chain([replicas.ports.me.server]) {
+            salvage = self.search(salvage, server, &own, (&staged, &claim)).await?;
+        }
+        let manifest = self.on_disk(&claim, PIECE_BYTES, move || salvage.finish()).await?;
+        drop(claim);
+        let staged = self.stage(home.join("whole"), manifest, &[home.join("draft")]).await?;
+        self.complete(staged, &[], &[]).await
+    }
+
+    /// Fetches as much of a checkpoint that is staged in `dir` as can be had.
+    async fn remains(
+        &self,
+        staged: &Staged,
+        dir: PathBuf,
+        donors: &[PathBuf],
+    ) -> Result<Remains, String> {
+        let need = Need { disk: staged.lacking_bytes(), memory: 0 };
+        let claim = self.replicas.headroom.claim(need, Margin::Narrow)?;
+        // The peers are asked afresh for each step, since their loans run out.
+        let sources = self.replicas.offers(self.slot, |_| false).await;
+        let (transfer, manifest) =
+            (self.transfer(staged, &sources, donors), &staged.staging.manifest);
+        let mut sound = manifest.files.clone();
+        for (file, _) in &staged.lacking {
+            if transfer.run(file, &claim).await.is_err() {
+                sound.retain(|it| it != file);
+            }
+        }
+        Ok(Remains { manifest: manifest.clone(), dir, sound })
+    }
+
+    /// Looks for the missing rows in one server's files. This server's own lost files may have some too.
+    async fn search(
+        &self,
+        mut salvage: Salvage,
+        server: ServerId,
+        own: &Remains,
+        (staged, claim): (&Staged, &Arc<Claim>),
+    ) -> Result<Salvage, String> {
+        let offer = || self.replicas.offer_of(self.slot, server);
+        let Some(source) = offer().await else { return Ok(salvage) };
+        let transfer = self.transfer(staged, &[], &[]);
+        let files = source.manifest.files.iter().filter(|it| it.has_versions());
+        for file in files.filter(|file| !own.sound.contains(file)) {
+            for offset in (0..file.bytes).step_by(PIECE_BYTES as usize) {
+                if salvage.is_complete() {
+                    return Ok(salvage);
+                }
+                let piece = match transfer.piece(&source, file, offset).await {
+                    Ok(piece) => piece,
+                    Err(_) if offer().await.is_none() => return Ok(salvage),
+                    // The rest of the file may be readable.
+                    Err(_) => vec![0; (file.bytes - offset).min(PIECE_BYTES) as usize].into(),
+                };
+                let file = file.clone();
+                let job = move || salvage.search(&file, offset, &piece).map(|()| salvage);
+                salvage = self.on_disk(claim, PIECE_BYTES, job).await?;
+            }
+        }
+        Ok(salvage)
+    }
+
+    /// Runs a step of the salvage that handles about this many `bytes`. The step holds `claim` to its end.
+    async fn on_disk<T: Send + 'static>(
+        &self,
+        claim: &Arc<Claim>,
+        bytes: u64,
+        step: impl FnOnce() -> Result<T, StoreError> + Send + 'static,
+    ) -> Result<T, String> {
+        let claim = claim.clone();
+        let job = self.turn.admit(move || (step(), claim).0).await;
+        self.replicas.ports.disk.behind_reads(bytes, job).await.map_err(|error| match error {
+            StoreError::Damaged(damage) => damage.problem,
+            error => error.to_string(),
+        })
+    }
+}
