@@ -25,4 +25,4 @@ follow it, even if they were older: an unused restore is then given up, and othe
 - Servers that had decided to give a restore up, and whose disks kept them from doing so for five seconds, acknowledged a write meanwhile. A server that leaves its history now holds its member until the process ends
   (`test_servers_that_are_slow_to_give_up_a_restore_take_no_write_meanwhile`).
 
-One case was reasoned about and not shown: a write that a majority had logged before the restore, that is acknowledged after it, and whose servers all die before they note it, counts as earlier.
+The first gap is [still open](bug-holders_without_a_seat_follow_a_restore.md) for servers that are not members. One case was reasoned about and not shown: a write that a majority had logged before the restore, that is acknowledged after it, and whose servers all die before they note it, counts as earlier.
