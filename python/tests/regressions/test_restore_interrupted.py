@@ -10,12 +10,13 @@ from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 import shoal
 from cluster import BIN, PATIENCE, eventually
 from hazards import IoErrors, Links
-from restores import holders, restore, write_nodes, written_nodes
+from restores import holders, members, restore, write_nodes, written_nodes
 from servers import command as run_command
 
 FIRST = 5000
@@ -240,6 +241,40 @@ def test_writes_after_a_reported_restore_are_kept_by_servers_without_a_majority(
     eventually(cluster.is_healthy)
     assert cluster.connect().history == history
     assert_all_are_there(cluster, epochs)
+
+
+def test_a_write_after_a_restore_is_kept_by_servers_without_a_seat_that_followed_it(servers):
+    cluster = servers(7)
+    errors = IoErrors(cluster)
+    unseated = set(cluster.all) - set(members(cluster.up().load(1000, 1000, 4, "--partitions", 42)))
+    (chosen,) = next(it for it in holders(cluster) if unseated < it) - unseated
+    others = set(cluster.all) - {chosen}
+    cluster.pause(*others)
+    restore_alone(cluster, chosen)
+    cluster.kill(chosen)
+    # This leaves the note as a kill just after the acknowledgement does.
+    for server in unseated:
+        errors.fail(server, "write", "*/last-write")
+    cluster.resume(*others)
+    ids = np.arange(FIRST, FIRST + 500)
+    cluster.connect().write(ids=ids, x=np.ones((len(ids), 4), np.float32))
+    cluster.kill(*others)
+
+    cluster.start(chosen, *unseated)
+    eventually(lambda: all(any(cluster.data(it).glob("lost-*/identity")) for it in unseated))
+    eventually(
+        lambda: all(
+            'pending":null' in (cluster.data(it) / "identity").read_text() for it in unseated
+        )
+    )
+    cluster.kill(*unseated)
+    # Nothing in the restored history names the write's parts, so they would be deleted in a minute.
+    for server in unseated:
+        for file in cluster.data(server).glob("graphs/*/parts/*"):
+            file.unlink()
+    cluster.start(*others)
+    eventually(cluster.is_healthy)
+    assert cluster.connect().features(ids).x.all()
 
 
 def test_a_write_after_a_restore_is_kept_by_servers_that_died_before_they_noted_it(servers):

@@ -5,18 +5,25 @@
 //! parts and the catalog's files are never changed by a later process, but only replaced or deleted.
 //! Unfinished work is the exception, so the new history starts without it. Whatever that history does,
 //! the old one can therefore be brought back. Only an operator deletes that folder.
+//!
+//! A server returns to an old history if a restore is given up. It then takes up that history's replicas
+//! and stored parts again, since it may have deleted some that only the old history needs.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
 use std::path::Path;
 
+use serde_json::json;
 use shoal_replication::durable::sync_parent;
 
-use crate::folder::{ClusterIdentity, DataFolder, Former, Pending};
+use crate::folder::{ClusterIdentity, DataFolder, Former, Pending, read_sealed, write_sealed};
 use crate::graph_folders::GraphFolders;
 use crate::replicas::folder::UNFINISHED;
 
 const KEPT_PREFIX: &str = "lost-";
+/// The file that says, for each cluster that the server has left, in which folder it last kept its files.
+const LEFT: &str = "left";
 
 impl DataFolder {
     /// Whether the files of an old history are seen to be kept here.
@@ -60,7 +67,14 @@ pub(crate) fn complete(
     if !charter.is_related_to(&former.charter) {
         folder.forget_version()?;
     }
+    let left_at = folder.path().join(LEFT);
+    let mut left: BTreeMap<String, String> = read_sealed(&left_at)?.unwrap_or_default();
     let graphs = GraphFolders::new(folder.path());
+    if let Some(kept_in) = left.get(&charter.cluster.to_string()) {
+        link_graphs(&GraphFolders::new(&folder.path().join(kept_in)), &graphs)?;
+    }
+    left.insert(former.charter.cluster.to_string(), former.kept_in);
+    write_sealed(&left_at, json!(left))?;
     graphs.list()?.into_iter().try_for_each(|graph| unlink_unfinished(&graphs.of(graph)))?;
     match pending {
         Pending::Discard => remove(&folder.catalog())?,
@@ -95,13 +109,7 @@ fn set_aside(
     let draft = kept.with_extension("draft");
     remove(&draft)?;
     fs::create_dir(&draft)?;
-    let (graphs, kept_graphs) = (GraphFolders::new(folder.path()), GraphFolders::new(&draft));
-    for graph in graphs.list()? {
-        let to = kept_graphs.of(graph);
-        to.parent().map_or(Ok(()), fs::create_dir_all)?;
-        link_all(&graphs.of(graph), true, &to)?;
-        sync_parent(&to)?;
-    }
+    link_graphs(&GraphFolders::new(folder.path()), &GraphFolders::new(&draft))?;
     for name in ["catalog", "roster", "version"] {
         let from = folder.path().join(name);
         match fs::metadata(&from) {
@@ -113,6 +121,18 @@ fn set_aside(
     DataFolder::claim_at(&draft, address, charter, None)?;
     fs::rename(&draft, kept)?;
     tracing::warn!(folder = %kept.display(), "the files of the old history are kept until you delete them");
+    Ok(())
+}
+
+/// Makes the folder of each graph in `from` that graph's folder in `to`, in place of any that is there.
+fn link_graphs(from: &GraphFolders, to: &GraphFolders) -> io::Result<()> {
+    for graph in from.list()? {
+        let to = to.of(graph);
+        remove(&to)?;
+        to.parent().map_or(Ok(()), fs::create_dir_all)?;
+        link_all(&from.of(graph), true, &to)?;
+        sync_parent(&to)?;
+    }
     Ok(())
 }
 
@@ -219,6 +239,25 @@ mod tests {
         write("new");
         for file in &files {
             assert_eq!(fs::read(dir.path().join(&former.kept_in).join(file)).unwrap(), b"old");
+        }
+    }
+
+    #[test]
+    fn a_server_that_returns_to_a_history_has_the_files_with_which_it_last_left_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, new, Former { charter: old, .. }) = changing(dir.path(), Pending::Discard);
+        let parts = dir.path().join("graphs/0000000000000001/parts");
+        let change = |from, to| {
+            folder.claim(ADDRESS, to, Some((Pending::Discard, &Former::of(from)))).unwrap();
+            complete(&folder, ADDRESS, to).unwrap();
+        };
+        fs::create_dir_all(&parts).unwrap();
+        for part in ["1", "2"].map(|name| parts.join(name)) {
+            fs::write(&part, "old").unwrap();
+            change(&old, &new);
+            remove(&parts).unwrap();
+            change(&new, &old);
+            assert_eq!(fs::read(part).unwrap(), b"old");
         }
     }
 
