@@ -5,6 +5,7 @@
 
 use std::path::Path;
 
+use shoal_graph::names::NameTable;
 use shoal_graph::*;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -59,6 +60,31 @@ pub fn replica(dir: &Path, schema: &Schema) -> Replica {
     };
     replica.apply(Epoch(2), [&part]).unwrap();
     replica.compact(&mut |_| ()).unwrap();
+    replica
+}
+
+/// Makes in `dir` a replica of a table of string ids, whose archive has stripes and a run.
+pub fn table_of_names(dir: &Path) -> Replica {
+    let table = NameTable { digest: 0, width: 64 };
+    let schema = Schema { names: Some(table), ..Schema::plain(GraphId(0), 1, 16, Dtype::Float32) };
+    let mut writer = SegmentWriter::with_stripes_of(4 << 10, dir, &schema, PARTITION).unwrap();
+    writer.write_directory(&[]).unwrap();
+    writer.finish().unwrap().install(dir).unwrap();
+
+    let replica = Replica::open(dir).unwrap();
+    replica.archive_names();
+    for rows in [0..100, 100..103] {
+        let mut part = Part::default();
+        for row in rows {
+            let (id, node) = (NodeId(row as i64), Handle(row));
+            part.created.push(id);
+            part.named.push((id, node));
+            part.nodes.push(node);
+            table.push_row(&format!("{row:040}"), &mut part.rows);
+        }
+        replica.apply(replica.applied().next(), [&part]).unwrap();
+        replica.compact(&mut |_| ()).unwrap();
+    }
     replica
 }
 

@@ -39,9 +39,12 @@ impl Replica {
 
         let entries: u64 = state.filled.iter().map(|filled| filled.entries).sum();
         let saved_nodes: u64 = sizes(Kind::Slots).chain(sizes(Kind::Names)).sum();
+        // A run of string ids is deleted only once all of it has been merged into the archive's stripes.
+        let runs: u64 = sizes(Kind::NewStrings).sum();
         Owed {
             memory: unsaved + reopening + merging + doubling,
             disk: unsaved
+                + runs
                 + entries * entry_bytes(&self.schema, 4)
                 + state.nodes.saved_bytes().saturating_sub(saved_nodes),
         }

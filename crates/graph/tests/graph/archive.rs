@@ -157,6 +157,24 @@ fn an_archived_string_takes_almost_no_memory_and_little_more_disk_than_its_lengt
 }
 
 #[test]
+fn the_disk_that_merging_a_backlog_takes_is_owed() {
+    let mut table = Table::new(NameTable { width: 64, ..TABLE }, 64 << 10, 0);
+    table.replica.archive_names();
+    for _ in 0..30 {
+        table.write(1000);
+        table.compact();
+    }
+    // A run is deleted only once every stripe has its share, so until then its strings are there twice.
+    table.write(30_000);
+    table.compact();
+    let allowed = table.replica.stats().disk_bytes + table.replica.owed().disk;
+    while table.replica.wants_compaction() {
+        table.compact();
+        assert!(table.replica.stats().disk_bytes <= allowed);
+    }
+}
+
+#[test]
 fn damage_to_the_archive_is_never_taken_for_a_missing_string() {
     let mut table = Table::new(NameTable { width: 64, ..TABLE }, 64 << 10, 0);
     table.replica.archive_names();
