@@ -19,7 +19,15 @@ What still grows, for each string on each replica, is its length plus 15 to 20 b
 through a rolling upgrade from the last release, kills, wiped disks and damaged files, and every string kept its integer.
 
 **Cost.** Format: two new kinds of file, from version 10 on. Speed, only with both string ids and `--drop-idle`, in a debug build on a busy machine: `names` and `ids_of` took 5 microseconds a string instead of 1,
-and writes in which every string was new took twice as long. A look-up reads the disk if the kernel has not cached the block, which was not measured. Behavior: the hidden graph refuses a write that does anything but add strings,
+and writes in which every string was new took twice as long. A look-up reads the disk if the kernel has not cached the block. Behavior: the hidden graph refuses a write that does anything but add strings,
 and an archived string has no neighbor list there, so sampling the hidden graph itself fails.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found no wrong name, lost string, shared integer or halted replica. On real servers it tried failing calls on the archive's files at a start, a look-up, a checkpoint and a merge, kills in the middle of saving,
+flipped bits in every such file of all three replicas, restores to an earlier checkpoint, a rolling upgrade that went back once, an old client, moved replicas, a pin, a renewal with colliding strings, and six racing writers on servers
+that had few descriptors and were killed and wiped. Loss of power was checked only by reading. The fuzz target `replica_files` now has an archive too, and 113,000 random edits of it caused no panic.
+
+It found two faults, and fixed them. Memory still grew by 30 bytes a string until the kernel killed the server, [in the catalog's log](bug-catalog_log_outgrows_memory.md). And the disk that merging a backlog of runs takes was not counted as
+owed, so that 39 MiB were left of a reserve of 187. Now 96 are (`the_disk_that_merging_a_backlog_takes_is_owed`).
+
+**The disk still grows without bound,** and only a renewal frees it. Strings of about 16 bytes took 31 bytes each on each of three servers, and strings of 116 bytes from `shoal ingest` took 135. The catalog refuses a partition's
+4.3 billionth string. With nothing cached, each string takes about one read of the disk: at 3,000 reads a second, 5,000 strings took 1.9 s, and 20,000 missed the default deadline.

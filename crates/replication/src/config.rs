@@ -13,7 +13,8 @@ pub struct Config {
     pub founders: Vec<String>,
     /// Other servers that may be members. They are asked if this member's files are too damaged to say.
     pub peers: Vec<String>,
-    /// A snapshot is taken, and most of the log before it dropped, after this many entries.
+    /// A snapshot is taken, and most of the log before it dropped, after this many entries, or sooner if
+    /// they are large.
     pub snapshot_every_entries: u64,
     /// A snapshot replaces the log only this long after it was taken. So the commands of at least that
     /// time are in the [`SavedLog`](crate::SavedLog), where a restore can undo them.

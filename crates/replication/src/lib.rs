@@ -14,6 +14,7 @@
 //! | `rejoin`, [`quorum`], [`token`] | make a starting member ask the others what it may have forgotten |
 //! | `seats`, `handover` | add and remove members, and pass on the lead before a planned stop |
 //! | `rival` | repeats an election at once if its winner is deposed in vain |
+//! | `trimming` | shortens a log whose entries are few but large |
 //! | `salvage` | completes a member's damaged files from those of the others |
 //! | `restore` | goes on after a majority of the disks has been lost |
 //! | `network`, `handler`, `wire` | send Raft's messages, answer them, and encode them |
@@ -51,6 +52,7 @@ mod status;
 mod store;
 mod timing;
 pub mod token;
+mod trimming;
 mod types;
 mod wire;
 

@@ -304,3 +304,48 @@ async fn a_new_group_can_be_founded_without_the_commands_of_the_snapshot_delay()
     log.refound(Folder::open(new.path()).unwrap(), "one", vec![vec![40].into()]).await.unwrap();
     assert_eq!(replay(new.path()).await, Some((0..=40).collect()));
 }
+
+/// Replies with the length of all commands so far.
+#[derive(Default)]
+struct Length(u64);
+
+impl StateMachine for Length {
+    fn apply(&mut self, _: LogIndex, command: &[u8]) -> io::Result<Bytes> {
+        self.0 += command.len() as u64;
+        Ok(self.0.to_string().into())
+    }
+
+    fn snapshot(&mut self) -> Vec<Bytes> {
+        vec![self.0.to_le_bytes().to_vec().into()]
+    }
+
+    fn restore(&mut self, snapshot: &[Bytes]) -> io::Result<()> {
+        self.0 = u64::from_le_bytes(snapshot[0][..].try_into().unwrap());
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn a_log_of_few_large_commands_is_shortened_too() {
+    let (folder, command) = (TempDir::new().unwrap(), Bytes::from(vec![7; 500_000]));
+    let start = async || {
+        let (config, disk) = (Config::new("one", vec!["one".into()]), Folder::open(folder.path()));
+        let group = Group::start(config, disk.unwrap(), Alone, Length::default());
+        group.watch().wait_for(|status| status.role == Role::Leader).await.unwrap();
+        group
+    };
+    let group = start().await;
+    for _ in 0..60 {
+        group.propose(command.clone()).await.unwrap();
+    }
+    let shortened = async {
+        while fs::metadata(folder.path().join("log")).unwrap().len() > 20_000_000 {
+            // The file is shortened by the first write after a snapshot.
+            group.propose(Bytes::new()).await.unwrap();
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), shortened).await.unwrap();
+    group.shutdown().await;
+    assert_eq!(start().await.propose(Bytes::new()).await.unwrap().reply, "30000000");
+}

@@ -1,0 +1,55 @@
+//! Bounds the log in bytes.
+//!
+//! A member holds its whole log in memory, and Raft shortens it by counting entries alone. But a command
+//! can be a megabyte long, so a few thousand of them could fill the server, and then keep it from starting.
+
+use std::time::Duration;
+
+use openraft::async_runtime::WatchReceiver;
+use openraft::{EntryPayload, LogIdOptionExt};
+use tokio::time::sleep;
+
+use crate::member::{Member, Raft};
+use crate::types::Entry;
+
+const TICK: Duration = Duration::from_millis(500);
+
+/// A snapshot is taken once the applied commands after the last one are larger than this, and than that
+/// snapshot itself.
+const SNAPSHOT_EVERY_BYTES: usize = 16 << 20;
+
+/// Of the commands that a snapshot holds, at most this much is kept for members that are a little behind.
+const KEPT_BYTES: usize = SNAPSHOT_EVERY_BYTES / 4;
+
+/// Has Raft take snapshots and drop entries whenever their size calls for it. It never returns.
+pub async fn trim(member: &Member, raft: &Raft) {
+    loop {
+        sleep(TICK).await;
+        let unapplied = raft.metrics().borrow_watched().last_applied.next_index();
+        let (is_snapshot_due, last_needless) = {
+            let contents = member.store.contents();
+            let unsaved = contents.snapshot_end().next_index();
+            let saved_bytes = contents.snapshot.iter().flat_map(|it| &it.state).map(|it| it.len());
+            let newer = contents.entries.range(unsaved..unapplied.max(unsaved));
+            let newer_bytes: usize = newer.map(|(_, entry)| bytes(entry)).sum();
+            let mut kept_bytes = 0;
+            let last_needless = contents.entries.range(..unsaved).rev().find(|(_, entry)| {
+                kept_bytes += bytes(entry);
+                kept_bytes > KEPT_BYTES
+            });
+            let is_due = newer_bytes > SNAPSHOT_EVERY_BYTES.max(saved_bytes.sum());
+            (is_due, last_needless.map(|(&index, _)| index))
+        };
+        // These fail only if Raft has stopped. It ignores the first while a snapshot is under way.
+        if is_snapshot_due {
+            raft.trigger().snapshot().await.ok();
+        }
+        if let Some(index) = last_needless {
+            raft.trigger().purge_log(index).await.ok();
+        }
+    }
+}
+
+fn bytes(entry: &Entry) -> usize {
+    if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
+}
