@@ -1,17 +1,20 @@
-# Every neighbor of a very large hub cannot be read while memory is full
+# Every neighbor of a very large hub could not be read while memory was full
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** Five servers of 520 MiB were written to until their memory was full. 39 reads of all the neighbors of a hub with an estimated three to four million raised `InvalidArgument` ("no replica has the memory"), and the same read
-worked before and after. No other read got a false error, and nothing was lost.
+**How it showed.** Five servers of 520 MiB were written to until their memory was full. 39 reads of all the neighbors of a hub with three to four million raised
+`InvalidArgument` ("no replica has the memory"), and the same read worked before and after.
 
-**Cause.** One node's sample is made whole, and is promised 32 bytes a neighbor, rounded up to a power of two or to a quarter of the limit. That promise must leave half of the reserve, and a full server has only the reserve.
-`reads/admission.rs` then gives the same refusal as for a sample that could never fit, so the error is final although the shortage may pass.
+**Cause.** One node's sample is made whole, and since [reads are charged to the budget](budget.md) it needs a promise of 32 bytes a neighbor. A full server has
+only its reserve.
 
-**Fix.** None has been tried. Charging less, or letting reads take the whole reserve, would eat the margin that keeps servers alive. The cure is to send one node's neighbors in pieces. Until then the error should be `Unavailable`, which needs a new kind of refusal.
+**Fix.** A sample with room for all of a node's neighbors is just its list. So if no replica can make it, the client reads the list in pages, as an export does,
+and keeps the entries in the seed's range of times (`crates/client/src/read/hubs.rs`). A page fits in any call's own share of memory.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/hub_is_unreadable_while_memory_is_full.py`, which is expected to fail.
+**Test.** `python/tests/regressions/test_readers.py::test_a_list_that_no_replica_has_room_for_is_read_in_pages` compares such batches with those of a large
+server. Without the fix the small one refuses. The script that filled a server's memory now passes too.
+`test_a_list_that_one_replica_has_no_room_for_comes_from_another` now leaves one neighbor out, so that paging cannot hide what it tests.
 
-**Cost.** None.
+**Cost.** None for other reads. A fanout of over a hundred thousand that takes only a part of a list still needs room on one replica.
 
 **Review.** Not yet reviewed.

@@ -240,8 +240,30 @@ def test_a_small_server_gives_a_large_batch_in_slices(servers):
 def test_a_list_that_one_replica_has_no_room_for_comes_from_another(servers):
     cluster = limited(servers(3), 400, 400, 4000)
     star(cluster, 1_200_000)
+    # One neighbor is left out, since a whole list could also be read in pages.
     for _ in range(6):
-        assert cluster.connect().sample([0], [-1]).edge_index.shape[1] == 1_200_000
+        assert cluster.connect().sample([0], [1_199_999]).edge_index.shape[1] == 1_199_999
     cluster.kill(2)
     with pytest.raises(shoal.InvalidArgument, match="no replica has the memory"):
-        cluster.connect().sample([0], [-1])
+        cluster.connect().sample([0], [1_199_999])
+
+
+def test_a_list_that_no_replica_has_room_for_is_read_in_pages(servers):
+    count, graphs = 700_000, []
+    random, place = np.random.default_rng(0), np.arange(count)
+    edges = {"src": random.integers(1000, size=count), "dst": place % 100 == 0, "t": place // 7}
+    edges |= {"dst": edges["dst"].astype(int), "a": random.random((count, 4), "f4"), "e": place}
+    rules = {"time": "t", "edge_attr": "a", "edge_id": "e", "directed": True, "partitions": 3}
+    for cluster in servers(1).up(), limited(servers(1), 300):
+        graphs.append(shoal.import_graph(cluster.address, edges=edges, **rules))
+        graphs[-1].write(src=[5], dst=[0], time=[count], edge_attr=[[1, 2, 3, 4]], e_id=[count])
+    for fanout, options in [
+        (-1, {}),
+        (count, {"disjoint": True}),
+        (-1, {"input_time": [90_000, 50, 95_000], "time_window": 85_000}),
+        (count, {"input_time": 90_000, "temporal_strategy": "last"}),
+    ]:
+        whole, paged = (it.sample([0, 1, 2], [fanout], seed=1, **options) for it in graphs)
+        assert whole.edge_index.shape[1] > 500_000
+        for field in ["n_id", "edge_index", "time", "edge_attr", "e_id"]:
+            np.testing.assert_array_equal(getattr(whole, field), getattr(paged, field))

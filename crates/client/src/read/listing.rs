@@ -105,7 +105,7 @@ impl Reader<'_> {
     }
 }
 
-fn entries(
+pub fn entries(
     session: &mut Session,
     partition: PartitionId,
     nodes: &[Handle],

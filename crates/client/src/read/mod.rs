@@ -22,6 +22,7 @@ mod draws;
 mod edge_values;
 mod edges;
 mod fetch;
+mod hubs;
 mod invalidations;
 mod labels;
 mod listing;

@@ -21,6 +21,7 @@ pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
 
+use super::hubs::run_or_page;
 use super::task::{Chunk, Sink, Task};
 use crate::batch::Stats;
 use crate::caching::Caching;
@@ -168,8 +169,10 @@ impl<'a> Session<'a> {
     pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
         self.taken_bytes = 0;
         task.in_slices(sink, |slice, sink| {
-            self.read.begin(slice.step(&self.schema), Instant::now());
-            self.run(slice, sink)
+            run_or_page(self, slice, sink, |session, sink| {
+                session.read.begin(slice.step(&session.schema), Instant::now());
+                session.run(slice, sink)
+            })
         })
     }
 

@@ -1,0 +1,91 @@
+//! Takes every neighbor of a hub, when no replica has the memory to send them all at once.
+//!
+//! A sample that has room for all of a node's neighbors is just its list, in order. So the client can read
+//! that list a page at a time, which needs no more of a server's memory than any other call.
+
+use shoal_protocol::limits::MAX_BATCH_EDGES;
+use shoal_protocol::reads::{self, Work};
+use shoal_protocol::{Error, edge_data};
+use shoal_types::{Fanout, PartitionId, Time};
+
+use super::edge_values::EdgeCollector;
+use super::listing::{Entries, entries};
+use super::session::{Session, Stop};
+use super::task::{Chunk, Sink, Task};
+
+/// The neighbors in a page, if edges have no data. A server takes this much memory for any call.
+const PAGE_ENTRIES: usize = 1 << 16;
+
+/// Has `run` do a task. If that samples at most one node of each partition, and the servers lack the memory
+/// for it, the answers that are missing are made from the nodes' lists.
+pub fn run_or_page(
+    session: &mut Session,
+    task: &Task,
+    sink: &mut Sink,
+    run: impl FnOnce(&mut Session, &mut Sink) -> Result<(), Stop>,
+) -> Result<(), Stop> {
+    let is_narrow = task.pieces.iter().all(|piece| piece.len() <= 1);
+    let (Work::Draw { fanout, .. }, true) = (task.work, is_narrow) else {
+        return run(session, sink);
+    };
+    let mut is_missing = Vec::from_iter(task.pieces.iter().map(|piece| !piece.is_empty()));
+    let outcome = run(session, &mut |chunk| {
+        let partition = chunk.partition.index();
+        sink(chunk).map(|()| is_missing[partition] = false)
+    });
+    if !matches!(&outcome, Err(Stop::Failed(error)) if *error == Error::no_room()) {
+        return outcome;
+    }
+    for partition in (0..task.pieces.len() as u32).map(PartitionId) {
+        if is_missing[partition.index()] {
+            let Entries { neighbors, columns, .. } = whole_list(session, task, partition, fanout)?;
+            let mut body = Vec::new();
+            reads::put_drawn(&mut body, fanout, &[neighbors.len() as u32], &neighbors);
+            columns.into_iter().for_each(|column| body.extend(column));
+            sink(Chunk { partition, nodes: 0..1, work: task.work, body: &body })
+                .expect("the body was made here");
+        }
+    }
+    Ok(())
+}
+
+/// The entries that the task may draw for its node in a partition. It fails if they are more than `fanout`,
+/// since only a server can then choose among them.
+fn whole_list(
+    session: &mut Session,
+    task: &Task,
+    partition: PartitionId,
+    fanout: Fanout,
+) -> Result<Entries, Stop> {
+    let widths = edge_data::widths(&session.cluster.schema);
+    let page = PAGE_ENTRIES.div_ceil(1 + widths.iter().sum::<usize>().div_ceil(6));
+    let range = task.times.map(|times| {
+        let until = times[partition.index()][0];
+        task.time_rules.window.map_or(Time::MIN, |window| until.saturating_sub(window))..=until
+    });
+    let (node, mut all) = (&task.pieces[partition.index()], Entries::default());
+    for from in (0..).step_by(page) {
+        let work = Work::Lists { from, limit: page as u32 };
+        let Entries { neighbors, columns, .. } =
+            entries(session, partition, node, work, page as u32)?;
+        let time_at = |at: usize| Time::from_le_bytes(columns[0].as_chunks().0[at]);
+        for (at, &neighbor) in neighbors.iter().enumerate() {
+            if range.as_ref().is_none_or(|range| range.contains(&time_at(at))) {
+                all.neighbors.push(neighbor);
+                for ((kept, column), width) in all.columns.iter_mut().zip(&columns).zip(widths) {
+                    kept.extend_from_slice(&column[at * width..][..width]);
+                }
+            }
+        }
+        if all.neighbors.len() > fanout.0 as usize {
+            return Err(Error::no_room().into());
+        }
+        if all.neighbors.len() > MAX_BATCH_EDGES.min(EdgeCollector::max_edges(&session.schema)) {
+            return Err(Error::too_large().into());
+        }
+        if neighbors.len() < page {
+            break;
+        }
+    }
+    Ok(all)
+}
