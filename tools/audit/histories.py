@@ -28,11 +28,17 @@ def era_of(folder):
 
 class EraClient(Client):
     def __init__(self, folder, name, settings="bare", era=0):
-        self.era, self.doubt, self.relics = era, None, []
+        self.era, self.doubt, self.relics, self.seen = era, None, [], 0
         super().__init__(folder, f"{name}-era{era}" if era else name, settings)
 
     def log(self, **event):
         super().log(**{"era": self.era, **event})
+        # An unpickled snapshot has a connection of its own, so only the newest epoch counts here.
+        answered = event["op"] in ("write", "sample") and "error" not in event and "at" not in event
+        if answered and event["epoch"] > self.seen:
+            self.seen = event["epoch"]
+            (self.folder / f"{self.name}.seeing").write_text(str(self.seen))
+            (self.folder / f"{self.name}.seeing").rename(self.folder / f"{self.name}.seen")
 
     def describe(self, result):
         return {**super().describe(result), "history": result.history}
@@ -125,17 +131,36 @@ class Histories(Scenario):
         self.cluster.start(*self.cluster.ids)
         self.heal()
         time.sleep(3)
+        self.pass_the_backup()
         # Force elections, so that the history to be lost has higher Raft terms than the next one.
         for _ in range(int(elections)):
             self.stop("leader")
             self.heal()
         return taken
 
+    def pass_the_backup(self):
+        """Waits until every client has seen an epoch that the backup cannot hold.
+
+        A client that has not is in both histories, and may rightly go on when the images are back.
+        """
+        me, deadline = self.me, time.monotonic() + 60
+        write, era = me.compose(me.ids[:1]), f"-era{me.era}" * bool(me.era)
+        while "error" in (ack := me.send(write)):
+            if time.monotonic() > deadline:
+                return self.problem("no write was taken for a minute after a backup", ack)
+        for name, *_ in self.plan["cast"]:
+            seen = self.folder / f"{name}{era}.seen"
+            while not seen.exists() or int(seen.read_text()) < ack["epoch"]:
+                if time.monotonic() > deadline:
+                    return self.problem("a client saw no new epoch for a minute", name)
+                time.sleep(0.1)
+
     def begin(self, ended, kept, healthy=True, **facts):
         """Records that a new era has begun, and moves the clients to it.
 
         `ended` is when the old history was gone. Writes that were acknowledged before the time
-        `kept` must have survived.
+        `kept` must have survived. After images go back the history keeps its name: for good with
+        `same_name`, or else at most until the time `renamed`.
         """
         if healthy:
             self.heal()
@@ -217,6 +242,8 @@ class Histories(Scenario):
         late, taken, ended = self.put_back_all_but_one(how, elections)
         time.sleep(3)
         facts = self.restore()
+        if how == "image":
+            facts["renamed"] = time.monotonic()
         threading.Timer(self.rng.choice([0, 5]), self.cluster.start, [late]).start()
         self.begin(ended, taken, healthy=False, lost=taken, **facts)
 
@@ -332,10 +359,17 @@ class HistoryChecker:
         self.eras = {e["era"]: e for e in events if e["op"] == "era"}
         self.intents = {e["key"]: e for e in events if e["op"] == "intent"}
         acks = [e for e in events if e["op"] == "write" and "error" not in e]
-        self.acked = [
-            Highest((e["t1"], e["epoch"]) for e in acks if e["era"] == number)
+        self.last_shared = [
+            self.last_kept([e for e in acks if e["era"] == number], self.eras[number + 1])
             for number in range(len(self.eras))
         ]
+
+    def last_kept(self, acks, after):
+        """The last epoch of an era that the next one holds too, as the marks of its writes show."""
+        marks = set(after["marks"])
+        lost = [e["epoch"] for e in acks if self.intents[e["key"]]["mark"] not in marks]
+        first_lost = min(lost, default=2**63)
+        return max((e["epoch"] for e in acks if e["epoch"] < first_lost), default=0)
 
     def note(self, what, event, detail=""):
         brief = {k: v for k, v in event.items() if k not in ("ids", "marks", "stats")}
@@ -412,11 +446,12 @@ class HistoryChecker:
             self.note("9 a false OtherHistory", call)
         if not after or call["t0"] < after["ended"]:
             return True
-        # A snapshot that is unpickled makes a new connection, and knows only its epoch. If the
-        # history kept its name and that epoch is from before the backup, both histories hold it. An
-        # answer is then allowed, and is compared with the model as usual.
-        fresh = after.get("same_name") and call.get("unpickled") and "error" not in call
-        if fresh and call["epoch"] <= self.acked[call["era"]].before(after["kept"]):
+        # A snapshot that is unpickled makes a new connection, and knows only its epoch. While
+        # the history keeps its name, an answer at an epoch that the backup holds is allowed, and is
+        # compared with the model as usual.
+        same_name = after.get("same_name") or call["t0"] < after.get("renamed", 0)
+        fresh = same_name and call.get("unpickled") and "error" not in call
+        if fresh and call["epoch"] <= self.last_shared[call["era"]]:
             self.counts["answers at an epoch of both histories"] += 1
             return True
         self.counts[f"calls from an old history: {call.get('error')}"] += 1
@@ -440,6 +475,14 @@ def corruptions(config, events):
     image = next(e for e in events if e["op"] == "era" and e.get("same_name"))
     lost_pickle = {**read, "era": image["era"] - 1, "epoch": 2**40, "unpickled": True}
     lost_pickle.update(t0=image["ended"] + 1, t1=image["ended"] + 2)
+    # An answer that is allowed after the images went back. Each change below makes it wrong.
+    before = [e for e in events if e["era"] == image["era"] - 1 and "error" not in e]
+    shared = [e for e in before if "got" in e and e["t1"] < image["kept"]][-1]
+    shared = {**shared, "at": shared["epoch"], "unpickled": True}
+    shared.update(t0=image["ended"] + 1, t1=image["ended"] + 2)
+    marks = {e["key"]: e["mark"] for e in events if e["op"] == "intent"}
+    writes = [e for e in before if e["op"] == "write"]
+    first_lost = min(e["epoch"] for e in writes if marks[e["key"]] not in image["marks"])
     events = [e for e in events if "got" not in e or e is new]
 
     def change(target, **fields):
@@ -448,6 +491,14 @@ def corruptions(config, events):
     return {
         "9 a client of an old": [*events, {**read, "t0": new["t0"], "t1": new["t1"]}],
         "9 a client of an": [*events, lost_pickle],
+        "9 a client of": [*events, {**shared, "epoch": first_lost, "at": first_lost}],
+        "9 a client": [*events, {**shared, "unpickled": False}],
+        "9 a client of an old history": [*change(image, same_name=False), shared],
+        "9 a client of an old history was": [
+            *change(image, same_name=False, renamed=shared["t0"] - 0.01),
+            shared,
+        ],
+        "2 an": [*events, {**shared, "got": {**shared["got"], "x": 0}}],
         "9 a false": [*events, {**read, "error": "OtherHistory", "t0": 0, "t1": 1}],
         "9 histories and": change(new, history=read["history"] + "?"),
         "9 a write of another": change(era, marks=[*era["marks"], ghost["mark"]]),
