@@ -107,3 +107,20 @@ def test_l16_local_servers_end_when_python_is_killed():
 
     assert len(addresses) == 3
     eventually(lambda: not any(map(listens, addresses)))
+
+
+@pytest.mark.parametrize("same_host", [True, False])
+def test_l5_a_view_keeps_its_memory_and_a_change_stays_in_its_batch(servers, same_host):
+    graph = servers(3).up().load(20_000, 200_000, 64).connect(same_host=same_host)
+    expected, views = graph.sample(np.arange(500), [10, 5], seed=1), []
+    for turn in range(60):
+        batch = graph.sample(np.arange(500), [10, 5], seed=1)
+        for name in "x", "n_id", "edge_index":
+            array = getattr(batch, name)
+            assert (array == getattr(expected, name)).all()
+            array[:] = turn
+            view = [array[1:], torch.from_numpy(array)[1:], memoryview(array)][turn % 3]
+            views.append((turn, view))
+        del batch, array
+    del graph
+    assert all((np.asarray(view) == turn).all() for turn, view in views)
