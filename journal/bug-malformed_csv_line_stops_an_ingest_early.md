@@ -16,4 +16,7 @@ nothing is written.
 
 **Cost.** A column of text whose values are all plain integers is now accepted as integers.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review imported and ingested over 500 random files of CSV and TSV with damaged bytes, compared them with Python's `csv` module, and ingested them
+again after mending. No row was lost, doubled or changed, and no refused import left a graph. It found that a word still stopped an ingest at row 0 in a column of booleans,
+or of integer times for a graph of timestamps. The scan now remembers such a column's type before the word (`test_a_word_does_not_spoil_the_times_or_booleans_before_it`).
+A column that mixes two notations, such as integers and timestamps, is still refused from its start. It also found [a changed value](bug-csv_value_loses_a_byte_order_mark.md).

@@ -168,6 +168,34 @@ def test_every_line_of_csv_before_a_malformed_one_is_written(servers, tmp_path, 
     assert graph.num_edges == 1513
 
 
+@pytest.mark.parametrize(
+    ("bad", "written"),
+    [
+        ("soon,true", 1500),
+        ("NaN,true", 1500),
+        ("7,maybe", 1500),
+        # Nothing says which of two notations is the mistake.
+        ("1970-01-01T00:00:01Z,true", 0),
+        ("7,0.5", 0),
+    ],
+)
+def test_a_word_does_not_spoil_the_times_or_booleans_before_it(servers, tmp_path, bad, written):
+    cluster, path = servers(1).up(), tmp_path / "edges.csv"
+    edges = {"src": [1], "dst": [2], "t": np.array([7], "datetime64[ms]"), "w": np.float32([1])}
+    shoal.import_graph(cluster.address, edges=edges, time="t", edge_attr="w")
+    path.write_text("src,dst,time,w\n" + "1,2,7,True\n" * 1500 + f"1,2,{bad}\n")
+    stopped = cluster.command("ingest", "--name", "edges", "--edges", path, "--edge-attr", "w")
+    assert (stopped.returncode, f"row {written}:" in stopped.stderr) == (1, True), stopped.stderr
+    assert cluster.must("ingest", "--name", "edges", "--count") == f"{written}\n"
+
+
+def test_a_byte_order_mark_after_the_header_is_part_of_its_value(servers, tmp_path):
+    cluster, path = servers(1).up(), tmp_path / "edges.csv"
+    path.write_text("\ufeffsrc,dst\n\ufeffa,b\na,b\n")
+    cluster.must("import", "--edges", path)
+    assert cluster.connect().num_nodes == 3
+
+
 def test_timestamps_are_not_ingested_into_a_graph_whose_times_are_integers(servers, tmp_path):
     cluster, path = servers(1).up(), tmp_path / "edges.csv"
     shoal.import_graph(cluster.address, edges={"src": [1], "dst": [2], "t": [7]}, time="t")

@@ -8,16 +8,20 @@
 //! read, so an ingest can write all the rows before it.
 
 use std::fmt::Display;
-use std::io::Cursor;
+use std::io::{Cursor, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
+use arrow_array::ArrayRef;
+use arrow_array::cast::AsArray;
 use arrow_schema::{DataType, Field, Schema, SchemaRef};
 use parquet::file::reader::{ChunkReader, Length};
+use shoal_types::TimeUnit;
 
 use super::files::Reader;
 use super::format::{Batches, Format};
 use super::quotes::{Flaw, QuoteCheck};
+use super::times::parse_timestamp;
 use crate::{Error, Result};
 
 const CHUNK_BYTES: u64 = 4 << 20;
@@ -27,6 +31,8 @@ pub(super) struct Csv {
     /// A column is of integers or of booleans if all of its values are, and otherwise of text. One
     /// without any value has the type `Null`.
     schema: SchemaRef,
+    /// The columns of integers or booleans that a word has made text of, each with its type until then.
+    spoiled: Vec<(String, DataType)>,
     /// A column cannot be read from its flaw on. The row with a flaw begins a chunk.
     flaws: Vec<Flaw>,
     /// Why the scan ended early, if it did. The last chunk then stands for the line at which it did.
@@ -57,7 +63,7 @@ impl Csv {
         let reader = QuoteCheck::new(reader, delimiter);
         let mut reader = csv::ReaderBuilder::new().delimiter(delimiter).from_reader(reader);
         let names = reader.headers()?.clone();
-        let (mut integers, mut booleans) = (vec![true; names.len()], vec![true; names.len()]);
+        let (mut kinds, mut spoiled) = (vec![DataType::Null; names.len()], Vec::new());
         let (mut chunks, mut record) = (Vec::new(), csv::ByteRecord::new());
         let (mut start, mut rows) = (reader.position().byte(), 0);
         let bad_line = loop {
@@ -76,23 +82,27 @@ impl Csv {
                 Err(error) => break Some(error.to_string()),
             }
             for (at, field) in record.iter().enumerate().filter(|(_, field)| !field.is_empty()) {
-                integers[at] = integers[at] && is_plain_integer(field);
-                booleans[at] = booleans[at] && is_boolean(field);
+                match &mut kinds[at] {
+                    DataType::Utf8 => {}
+                    kind if fits(kind, field) => {}
+                    kind @ DataType::Null => {
+                        let mut narrow = [DataType::Int64, DataType::Boolean].into_iter();
+                        *kind = narrow.find(|it| fits(it, field)).unwrap_or(DataType::Utf8);
+                    }
+                    kind => {
+                        let before = std::mem::replace(kind, DataType::Utf8);
+                        if !is_other_notation(&before, field) {
+                            spoiled.push((names[at].to_owned(), before));
+                        }
+                    }
+                }
             }
         };
         chunks.extend(bad_line.is_some().then_some((start..start, 1)));
-        let fields = names.iter().enumerate().map(|(at, name)| {
-            let kind = match (integers[at], booleans[at]) {
-                (true, true) => DataType::Null,
-                (true, _) => DataType::Int64,
-                (_, true) => DataType::Boolean,
-                _ => DataType::Utf8,
-            };
-            Field::new(name, kind, true)
-        });
+        let fields = names.iter().zip(kinds).map(|(name, kind)| Field::new(name, kind, true));
         let schema = Arc::new(Schema::new(fields.collect::<Vec<_>>()));
         let flaws = reader.into_inner().flaws;
-        Ok(Self { delimiter, schema, flaws, bad_line, ends_in_mid_line, chunks })
+        Ok(Self { delimiter, schema, spoiled, flaws, bad_line, ends_in_mid_line, chunks })
     }
 }
 
@@ -113,6 +123,12 @@ impl Format for Csv {
         self.bad_line.as_deref()
     }
 
+    fn unspoiled(&self, name: &str, kind: &DataType, column: &ArrayRef) -> Option<ArrayRef> {
+        self.spoiled.iter().find(|it| it.0 == name && it.1 == *kind)?;
+        let mut texts = column.as_string_opt::<i32>()?.iter().flatten();
+        texts.all(|it| fits(kind, it.as_bytes())).then(|| arrow_cast::cast(column, kind).ok())?
+    }
+
     fn batches(
         &self,
         reader: Reader,
@@ -131,11 +147,13 @@ impl Format for Csv {
         // The decoder allocates space for every field of a batch, even in columns that are not read. So
         // a file with many columns is read in smaller batches.
         let rows = rows.min(CHUNK_BYTES as usize / 16 / self.schema.fields().len().max(1)).max(1);
+        // The decoder drops a byte order mark at its start, where here it would be part of a value. So it
+        // is first given a blank line, which it skips.
         let batches = arrow_csv::ReaderBuilder::new(Arc::clone(&self.schema))
             .with_delimiter(self.delimiter)
             .with_projection(columns)
             .with_batch_size(rows)
-            .build_buffered(Cursor::new(bytes));
+            .build_buffered(b"\n".chain(Cursor::new(bytes)));
         Ok(Box::new(batches.map_err(|cause| cause.to_string())?))
     }
 
@@ -151,8 +169,25 @@ pub(super) fn is_plain_integer(field: &[u8]) -> bool {
     is_plain && str::from_utf8(field).is_ok_and(|text| text.parse::<i64>().is_ok())
 }
 
-fn is_boolean(field: &[u8]) -> bool {
-    field.eq_ignore_ascii_case(b"true") || field.eq_ignore_ascii_case(b"false")
+/// Whether a column of integers or of booleans can hold the field.
+fn fits(kind: &DataType, field: &[u8]) -> bool {
+    match kind {
+        DataType::Int64 => is_plain_integer(field),
+        DataType::Boolean => {
+            field.eq_ignore_ascii_case(b"true") || field.eq_ignore_ascii_case(b"false")
+        }
+        _ => false,
+    }
+}
+
+/// Whether the field is a timestamp after integers, or a number after booleans. The mistake may then as
+/// well be in the values before it.
+fn is_other_notation(kind: &DataType, field: &[u8]) -> bool {
+    let text = String::from_utf8_lossy(field);
+    match kind {
+        DataType::Int64 => parse_timestamp(&text, TimeUnit::Millis).is_ok(),
+        _ => text.trim().parse::<f64>().is_ok(),
+    }
 }
 
 fn malformed(place: &dyn Display, cause: &str) -> Error {

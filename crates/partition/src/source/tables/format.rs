@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use arrow_array::RecordBatch;
+use arrow_array::{ArrayRef, RecordBatch};
 use arrow_schema::{ArrowError, DataType, SchemaRef};
 
 use super::files::Reader;
@@ -25,6 +25,11 @@ pub(super) trait Format: Send + Sync {
     }
     /// What is wrong with the file's last row, if opening the file got no further than that.
     fn bad_line(&self) -> Option<&str> {
+        None
+    }
+    /// Some rows of the column `name` as values of type `kind`, if that would be the column's type but
+    /// for a word in a later row.
+    fn unspoiled(&self, _name: &str, _kind: &DataType, _column: &ArrayRef) -> Option<ArrayRef> {
         None
     }
     /// Decodes some columns of a chunk, in batches of `rows` rows.

@@ -123,6 +123,7 @@ impl Tables {
             if rows_have_times {
                 nodes.require(time, "Give all of the nodes' files that column, or none")?;
             }
+            [&mut nodes, &mut edges].iter_mut().for_each(|it| it.expect(time, DataType::Int64));
             let is_boolean = |kind: &DataType| *kind == DataType::Boolean;
             marks_first_rows = rows_have_times && nodes.types_of(FIRST_ROW).any(is_boolean);
             if marks_first_rows {
@@ -144,6 +145,7 @@ impl Tables {
         let numbers = |table: &mut Table, names, dtype, remedy| -> Result<_> {
             let names = columns::expand(names, table.unread());
             names.iter().try_for_each(|name| table.require(name, remedy))?;
+            names.iter().for_each(|name| table.expect(name, DataType::Boolean));
             let first = if names.is_empty() { Vec::new() } else { table.first_row()? };
             let first = &first[first.len().saturating_sub(names.len())..];
             Ok(Numbers::new(&names, first, dtype, columns.casts))

@@ -1,5 +1,6 @@
 //! Some columns of a set of files, read as one table.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, FixedSizeListArray, new_null_array};
@@ -20,6 +21,8 @@ use crate::{Error, Result};
 pub(crate) struct Table {
     /// The columns that are read.
     names: Vec<String>,
+    /// See [`expect`](Self::expect).
+    expected: HashMap<String, DataType>,
     files: Vec<TableFile>,
     chunks: Vec<Chunk>,
     /// Whether a read that fails at some row must first hand over all the rows before it.
@@ -86,6 +89,14 @@ impl Table {
         }
         self.names.push(name.to_owned());
         Ok(())
+    }
+
+    /// Says that the values of a column make sense as `kind`, and not as the text of that. If a word has
+    /// made text of such a column, the rows before the word are still handed over as `kind`.
+    pub fn expect(&mut self, name: &str, kind: DataType) {
+        if self.keeps_rows_before_an_error {
+            self.expected.insert(name.to_owned(), kind);
+        }
     }
 
     /// The type of a column in each file that has it.
@@ -237,7 +248,12 @@ impl Table {
                 reader.decode(|cause| format.damaged(&first, cause), || batches.next().transpose());
             Some(batch.transpose()?.map(|batch| {
                 place = first.after(batch.num_rows());
-                (first, self.names.iter().map(|name| Arc::clone(&batch[name.as_str()])).collect())
+                let column = |name: &String| {
+                    let (read, kind) = (&batch[name.as_str()], self.expected.get(name));
+                    let unspoiled = kind.and_then(|kind| format.unspoiled(name, kind, read));
+                    unspoiled.unwrap_or_else(|| Arc::clone(read))
+                };
+                (first, self.names.iter().map(column).collect())
             }))
         }))
     }

@@ -1,0 +1,15 @@
+# A value of a CSV file could lose a leading byte order mark
+
+**Status:** fixed
+
+**How it showed.** An independent review imported a file whose first row began with the string id U+FEFF `a`. It became the same node as `a`. In most other rows the two stayed apart.
+
+**Cause.** Each chunk of a file has a decoder of its own, which drops a byte order mark at the start of its input.
+
+**Fix.** The decoder is given a blank line before the chunk.
+
+**Test.** `python/tests/regressions/test_ingests.py::test_a_byte_order_mark_after_the_header_is_part_of_its_value`. Without the fix the graph has a node too few.
+
+**Cost.** None. A mark before the header is dropped as before.
+
+**Review.** Not yet reviewed.
