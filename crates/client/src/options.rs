@@ -92,7 +92,8 @@ impl<'a> Deadline<'a> {
     pub const TICK: Duration = Duration::from_millis(50);
     const LONGEST: Duration = Duration::from_secs(365 * 24 * 3600);
     const MARGIN: Duration = Duration::from_millis(100);
-    const STEPS: usize = 2048;
+    /// How many short steps of a loop may pass between two looks at the clock.
+    pub const STEPS: usize = 2048;
 
     pub fn new(call: &Call<'a>, options: &Options) -> Self {
         let timeout = call.timeout.unwrap_or(options.timeout).min(Self::LONGEST);

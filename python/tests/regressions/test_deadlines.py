@@ -61,6 +61,27 @@ def test_preparing_shared_memory_does_not_outlast_the_deadline(servers):
     assert sum(size for file, size in shared_bytes().items() if file not in before) < 3e9
 
 
+def computed_after_deadlines(read):
+    """The most processor time that `read(timeout)` uses after any of several timeouts."""
+    # A busy machine cannot stretch the time for which this thread computes.
+    clock = time.pthread_getcpuclockid(threading.get_ident())
+
+    def computed_after(timeout):
+        marks = []
+        timer = threading.Timer(timeout, lambda: marks.append(time.clock_gettime(clock)))
+        timer.start()
+        with suppress(shoal.Unavailable):
+            read(timeout)
+        timer.cancel()
+        timer.join()
+        return time.clock_gettime(clock) - marks[0] if marks else 0
+
+    began = time.monotonic()
+    computed_after(PATIENCE)
+    whole = time.monotonic() - began
+    return max(computed_after(whole * share / 8) for share in range(2, 8))
+
+
 def test_putting_a_large_batch_together_does_not_outlast_the_deadline(servers):
     cluster, random, nodes = servers(1).up(), np.random.default_rng(0), 200_000
     src, dst, times = random.integers([[nodes], [nodes], [1000]], size=(3, 2_000_000))
@@ -71,24 +92,24 @@ def test_putting_a_large_batch_together_does_not_outlast_the_deadline(servers):
         time="t",
     )
     graph, seeds = cluster.connect(same_host=False), np.arange(16_384)
-    # A busy machine cannot stretch the time for which this thread computes.
-    clock = time.pthread_getcpuclockid(threading.get_ident())
+    times = np.full(len(seeds), 990)
 
-    def computed_after(timeout):
-        marks = []
-        timer = threading.Timer(timeout, lambda: marks.append(time.clock_gettime(clock)))
-        timer.start()
-        with suppress(shoal.Unavailable):
-            graph.sample(
-                seeds, [15, 10, 5], 1, input_time=np.full(len(seeds), 990), timeout=timeout
-            )
-        timer.cancel()
-        return time.clock_gettime(clock) - marks[0] if marks else 0
+    def read(timeout):
+        graph.sample(seeds, [15, 10, 5], 1, input_time=times, timeout=timeout)
 
-    began = time.monotonic()
-    computed_after(PATIENCE)
-    whole = time.monotonic() - began
-    assert max(computed_after(whole * share / 8) for share in range(2, 8)) < 0.4
+    assert computed_after_deadlines(read) < 0.4
+
+
+def test_putting_one_large_subgraph_together_does_not_outlast_the_deadline(servers):
+    cluster, random, edges = servers(1).up(), np.random.default_rng(0), 4_300_000
+    src, zeros = random.integers(100_000, size=edges), np.zeros(edges, int)
+    hub = {"src": src, "dst": zeros, "t": zeros}
+    graph = shoal.import_graph(cluster.address, edges=hub, time="t", directed=True)
+
+    def read(timeout):
+        graph.sample([0], [-1], 1, input_time=[0], timeout=timeout)
+
+    assert computed_after_deadlines(read) < 0.4
 
 
 FORKS = """

@@ -80,7 +80,7 @@ impl Fetcher {
             let (reading, options) = ((&map.lineage, session.epoch), &session.cluster.options);
             let open = || session.caching().for_past_rows(&session.schema, options, reading);
             let cache = if remote.is_empty() { None } else { open() };
-            pieces.fill_beside(&mut past.times, time_at);
+            pieces.fill_beside(&mut past.times, time_at, &session.deadline)?;
             past.reduce(session, pieces, remote, cache.as_deref(), (ids, x))?;
             filling.ask_servers(Some(&past.times))?;
             Ok(past.complete(
@@ -123,7 +123,11 @@ impl Filling<'_, '_> {
         if nodes.len().saturating_mul(row_bytes) > MAX_BATCH_ROW_BYTES {
             return Err(Error::too_large().into());
         }
-        pieces.deal(session.schema.partitions, (0..).zip(fetched_ahead(nodes)));
+        pieces.deal(
+            session.schema.partitions,
+            (0..).zip(fetched_ahead(nodes)),
+            &session.deadline,
+        )?;
         // A server reads its disk for only a few hundred rows at a time. In this order, rows that lie
         // close together are among the same few hundred, and one read fetches them all.
         if features && session.is_any_server_short_of_memory() {

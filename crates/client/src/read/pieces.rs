@@ -18,13 +18,19 @@ pub struct Pieces {
 impl Pieces {
     /// Groups these nodes by partition, in place of whatever it held. Each comes with its position in
     /// the input.
-    pub fn deal(&mut self, partitions: u32, nodes: impl IntoIterator<Item = (u32, Handle)>) {
+    pub fn deal(
+        &mut self,
+        partitions: u32,
+        nodes: impl IntoIterator<Item = (u32, Handle)>,
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
         self.nodes.resize_with(partitions as usize, Vec::new);
         self.places.resize_with(partitions as usize, Vec::new);
         self.nodes.iter_mut().for_each(Vec::clear);
         self.places.iter_mut().for_each(Vec::clear);
         let owners = Owners::new(partitions);
-        for (place, node) in nodes {
+        for (step, (place, node)) in (1..).zip(nodes) {
+            deadline.check_at(step)?;
             let partition = owners.of(node).index();
             let (nodes, places) = (&mut self.nodes[partition], &mut self.places[partition]);
             fetch_ahead(nodes, nodes.len());
@@ -32,6 +38,7 @@ impl Pieces {
             nodes.push(node);
             places.push(place);
         }
+        Ok(())
     }
 
     /// Puts each partition's nodes in the order of their row numbers, which is mostly that of their rows
@@ -56,12 +63,17 @@ impl Pieces {
         &self,
         column: &'c mut Vec<Vec<T>>,
         value_at: impl Fn(usize) -> T,
-    ) -> &'c [Vec<T>] {
+        deadline: &Deadline,
+    ) -> Result<&'c [Vec<T>], Error> {
         column.resize_with(self.places.len(), Vec::new);
         for (values, places) in column.iter_mut().zip(&self.places) {
             values.clear();
-            values.extend(fetched_ahead(places).map(|place| value_at(place as usize)));
+            values.reserve(places.len());
+            for some in places.chunks(Deadline::STEPS) {
+                deadline.check()?;
+                values.extend(fetched_ahead(some).map(|place| value_at(place as usize)));
+            }
         }
-        column
+        Ok(column)
     }
 }

@@ -132,21 +132,29 @@ impl Steps<'_> {
             ..
         } = &mut *self.scratch;
         let frontier = &if disjoint.is_some() { forest.nodes() } else { labels.nodes() }[first..];
-        pieces.deal(self.session.schema.partitions, (0..).zip(fetched_ahead(frontier)));
+        let deadline = self.session.deadline;
+        pieces.deal(
+            self.session.schema.partitions,
+            (0..).zip(fetched_ahead(frontier)),
+            &deadline,
+        )?;
         let work = Work::Draw { seed, fanout };
         let mut task = Task { invalidations, ..Task::new(work, &pieces.nodes) };
         if let Some(disjoint) = disjoint {
             let subgraph = |at: usize| forest.subgraph_of()[first + at] as usize;
-            task.seeds = Some(pieces.fill_beside(seeds, |at| disjoint.seeds[subgraph(at)]));
-            let until = disjoint.until.as_ref();
-            task.times = until.map(|until| pieces.fill_beside(times, |at| until[subgraph(at)]));
+            task.seeds =
+                Some(pieces.fill_beside(seeds, |at| disjoint.seeds[subgraph(at)], &deadline)?);
+            if let Some(until) = &disjoint.until {
+                task.times =
+                    Some(pieces.fill_beside(times, |at| until[subgraph(at)], &deadline)?);
+            }
             task.time_rules = disjoint.time_rules;
         }
         draws.fetch(&mut self.session, task, fanout, edges.neighbors.len(), edge_values)?;
-        let (buffers, deadline) = (&self.session.process.buffers, &self.session.deadline);
+        let buffers = &self.session.process.buffers;
         match disjoint {
-            Some(_) => forest.grow(draws, edges, handles, deadline)?,
-            None => labels.grow(draws, edges, handles, buffers, deadline)?,
+            Some(_) => forest.grow(draws, edges, handles, &deadline)?,
+            None => labels.grow(draws, edges, handles, buffers, &deadline)?,
         }
         match self.nodes(disjoint).len() {
             ..=MAX_BATCH_NODES => Ok(()),

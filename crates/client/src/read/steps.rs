@@ -55,7 +55,11 @@ impl Steps<'_> {
 
     pub fn degrees(&mut self) -> Result<Vec<u64>, Stop> {
         let Scratch { given, pieces, .. } = &mut *self.scratch;
-        pieces.deal(self.session.cluster.schema.partitions, (0..).zip(given.iter().copied()));
+        pieces.deal(
+            self.session.cluster.schema.partitions,
+            (0..).zip(given.iter().copied()),
+            &self.session.deadline,
+        )?;
         let mut degrees = vec![0; given.len()];
         let task = Task { confirm: true, ..Task::new(Work::Degrees, &pieces.nodes) };
         self.session.round(task, &mut |Chunk { partition, nodes, mut body, .. }| {
@@ -111,7 +115,7 @@ impl Steps<'_> {
     fn look_up(&mut self, work: Work) -> Result<(), Stop> {
         let Scratch { given, unlocated, pieces, handles: located, .. } = &mut *self.scratch;
         let nodes = unlocated.iter().map(|&(place, id)| (place, Handle::unlocated(id)));
-        pieces.deal(self.session.cluster.schema.partitions, nodes);
+        pieces.deal(self.session.cluster.schema.partitions, nodes, &self.session.deadline)?;
         self.session.round(
             Task::new(work, &pieces.nodes),
             &mut |Chunk { partition, nodes, mut body, .. }| {

@@ -58,20 +58,25 @@ impl Forest {
         let Self { nodes, subgraph_of, gained, subgraphs, table } = self;
         let (mut merged, last_hop) = (draws.merged(), gained.len() - *subgraphs);
         for subgraph in 0..*subgraphs {
-            deadline.check()?;
+            deadline.check_at(subgraph)?;
             neighbors.clear();
             merged.take(&nodes[gained[last_hop + subgraph].clone()], &mut edges.counts, neighbors);
             let known = || gained[subgraph..].iter().step_by(*subgraphs).cloned().flatten();
-            table.clear(known().count() + neighbors.len());
-            for label in known() {
+            table.clear(known().count() + neighbors.len(), deadline)?;
+            // One subgraph may be most of the batch, since it may hold every neighbor of a hub.
+            for (step, label) in (1..).zip(known()) {
+                deadline.check_at(step)?;
                 table.find_or_put(nodes[label], label as u32);
             }
             let first_new = nodes.len();
-            edges.neighbors.extend(neighbors.iter().map(|&neighbor| {
-                let label = table.find_or_put(neighbor, nodes.len() as u32);
-                nodes.extend((label as usize == nodes.len()).then_some(neighbor));
-                label
-            }));
+            for some in neighbors.chunks(Deadline::STEPS) {
+                deadline.check()?;
+                edges.neighbors.extend(some.iter().map(|&neighbor| {
+                    let label = table.find_or_put(neighbor, nodes.len() as u32);
+                    nodes.extend((label as usize == nodes.len()).then_some(neighbor));
+                    label
+                }));
+            }
             subgraph_of.resize(nodes.len(), subgraph as u32);
             gained.push(first_new..nodes.len());
         }
@@ -91,13 +96,18 @@ struct Table {
 }
 
 impl Table {
-    fn clear(&mut self, nodes: usize) {
+    fn clear(&mut self, nodes: usize, deadline: &Deadline) -> Result<(), Error> {
         let slots = (4 * nodes).max(2).next_power_of_two();
         if self.generation == u32::MAX {
             *self = Self::default();
         }
-        self.slots.resize(self.slots.len().max(slots), Default::default());
+        self.slots.reserve(slots.saturating_sub(self.slots.len()));
+        while self.slots.len() < slots {
+            deadline.check()?;
+            self.slots.resize(slots.min(self.slots.len() + Deadline::STEPS), Default::default());
+        }
         (self.bits, self.generation) = (slots.ilog2(), self.generation + 1);
+        Ok(())
     }
 
     #[inline]

@@ -121,13 +121,19 @@ impl Steps<'_> {
         confirm: bool,
     ) -> Result<(Time, Vec<Time>), Stop> {
         let Scratch { given, pieces, .. } = &mut *self.scratch;
-        pieces.deal(self.session.cluster.schema.partitions, (0..).zip(given.iter().copied()));
+        pieces.deal(
+            self.session.cluster.schema.partitions,
+            (0..).zip(given.iter().copied()),
+            &self.session.deadline,
+        )?;
         let (mut dealt_times, mut dealt_starts) = (Vec::new(), Vec::new());
-        pieces.fill_beside(&mut dealt_times, |at| times[at]);
+        pieces.fill_beside(&mut dealt_times, |at| times[at], &self.session.deadline)?;
         let task = Task { confirm, ..Task::new(Work::RowStarts, &pieces.nodes) };
         let clock = row_starts(&mut self.session, task, &dealt_times, &mut dealt_starts)?;
         let mut starts = vec![Time::MIN; given.len()];
-        for (&at, &start) in pieces.places.iter().flatten().zip(dealt_starts.iter().flatten()) {
+        let dealt = pieces.places.iter().flatten().zip(dealt_starts.iter().flatten());
+        for (step, (&at, &start)) in (1..).zip(dealt) {
+            self.session.deadline.check_at(step)?;
             starts[at as usize] = start;
         }
         Ok((clock, starts))
