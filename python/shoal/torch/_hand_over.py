@@ -10,9 +10,11 @@ The wrapper leaves every loader alone but one whose workers sample a live graph 
 
 import copy
 import functools
+import gc
 import threading
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
+from types import FrameType, FunctionType, ModuleType
 from typing import Any
 
 from torch.utils.data import DataLoader
@@ -49,20 +51,29 @@ class LiveSampler(BaseSampler):  # type: ignore[misc]
     _reading: Reading
 
 
+def _parts(held: Any) -> Iterable[Any]:
+    """What an object holds. Classes, modules and frames would lead on to the whole program."""
+    kind = type(held)
+    if kind is FunctionType:
+        return held.__closure__ or ()
+    return () if issubclass(kind, type | ModuleType | FrameType) else gc.get_referents(held)
+
+
 def _live_samplers(loader: Any) -> list[Any]:
     """Those of a loader's samplers that read a live graph."""
     if isinstance(loader, ZipLoader):
         return [sampler for part in loader.loaders for sampler in _live_samplers(part)]
-    # A sampler of the user's may hold Shoal's, by itself or in a collection.
+    # A sampler of the user's may hold Shoal's.
     left = [getattr(loader, name, None) for name in ("node_sampler", "link_sampler")]
-    met = {}
+    met: dict[int, Any] = {}
     while left:
         held = left.pop()
-        if isinstance(held, BaseSampler | list | tuple | dict) and id(held) not in met:
+        if id(held) not in met:
             met[id(held)] = held
-            parts = vars(held) if isinstance(held, BaseSampler) else held
-            left += parts.values() if isinstance(parts, dict) else parts
-    samplers = (it for it in met.values() if isinstance(it, LiveSampler))
+            # Numbers, strings and arrays hold nothing, and a sampler may have millions of them.
+            left += filter(gc.is_tracked, _parts(held))
+    # Unlike `isinstance`, this asks the object nothing, which a proxy might fail to answer.
+    samplers = (it for it in met.values() if issubclass(type(it), LiveSampler))
     return [it for it in samplers if isinstance(it.graph, Graph)]
 
 
@@ -107,8 +118,7 @@ def _wrap(loader_type: Any) -> None:
 
     @functools.wraps(get_plain_iterator)
     def get_iterator(loader: Any) -> Any:
-        samplers = _live_samplers(loader)
-        if loader.num_workers == 0 or not samplers:
+        if loader.num_workers == 0 or not (samplers := _live_samplers(loader)):
             return get_plain_iterator(loader)
         for_workers = copy.copy(loader)
         for_workers.collate_fn = functools.partial(_make_in_worker, loader.collate_fn, samplers)

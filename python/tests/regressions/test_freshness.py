@@ -11,6 +11,7 @@ import threading
 import time
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 
 import numpy as np
 import pytest
@@ -232,6 +233,27 @@ def test_a_sampler_that_holds_shoals_hands_over_nothing_older_than_the_trainer_h
 
     graph, seen = servers(1).up().load().connect(), 0
     sampler = Alternating(NeighborSampler(graph, [2]), NeighborSampler(graph, [3]))
+    for data in pygs_loader(graph, sampler):
+        assert data.epoch >= seen
+        seen = graph.write(src=[1], dst=[2]).epoch
+
+
+@pytest.mark.parametrize("through", ["an object", "a method"])
+def test_a_sampler_of_any_class_may_hold_shoals(servers, through):
+    graph, seen = servers(1).up().load().connect(), 0
+    inner = NeighborSampler(graph, [2])
+
+    class Holder:
+        edge_permutation = None
+
+        def sample_from_nodes(self, index):
+            return self.parts.inner.sample_from_nodes(index)
+
+    sampler = Holder()
+    if through == "an object":
+        sampler.parts = SimpleNamespace(inner=inner)
+    else:
+        sampler.sample_from_nodes = inner.sample_from_nodes
     for data in pygs_loader(graph, sampler):
         assert data.epoch >= seen
         seen = graph.write(src=[1], dst=[2]).epoch
