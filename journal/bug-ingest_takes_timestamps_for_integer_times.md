@@ -14,4 +14,4 @@ succeeds.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran the test, and read the paths for files of nodes and of edges, and for exports. It found no fault.

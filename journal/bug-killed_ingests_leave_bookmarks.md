@@ -15,4 +15,5 @@ run can still switch to them, since its write expects the earlier progress.
 
 **Cost.** One listing of the bookmarks for each run that finds new files.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review ran four racing copies on three servers for 90 s, while 2,238 files arrived in random order, and killed 148 of 251 runs. Every record was written
+once. Afterwards the graph had 75 bookmarks, where the order and the progress need 74, and `--forget` left none.

@@ -18,4 +18,7 @@ cases. The test of replacing an exported graph with other data asserted the seco
 does a sound renewal from bare data frames after an older export, unless it gives `bookmarks=`. Data that was read from the cluster without a pin, and then
 parted from its `export.json`, looks like any other data: only refusing every replacement could guard it.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried a restart of three servers, string ids, dictionaries for frames, an older epoch that was exported last, a second import and a detour
+through a third name. Each swap was refused, in both directions. The changed test is stricter than before, since what it allowed was the bug. A forced swap also makes
+`shoal drop` need `--force` if writes went on to both graphs, which graphs.md now says. From reading, bare frames are still unguarded if the catalog never heard of their
+export: one made before the upgrade, or one that could not pin its epoch.

@@ -17,4 +17,6 @@ token without the fix. `a_reader_on_the_same_host_needs_the_same_token` in `crat
 **Cost.** A report is about 20 bytes longer, in a last field that older clients ignore. Those still send their token. A process of the server's own user could
 still answer in its place, as it could also change the server's files.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review kept a client of 3343da7 and a new one reading with keys, from six threads each, while their server was killed and replaced by either release.
+Every read was right. It read who is told a pass and where one is accepted, and found no fault. The new offsets in the test of `urgency.rs` are right: an absent pass
+takes one byte, so the test cuts a report at the same fields as before.
