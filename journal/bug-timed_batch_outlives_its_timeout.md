@@ -19,5 +19,5 @@ returned late.
 **Review.** An independent review timed out ten kinds of read, up to the limit of 2²⁴ ids, at five points each, over the network and on one host. The next read always had the right
 bytes. But one seed with all of a hub's four million neighbors, as of a time, still computed for 1.9 s after its deadline, since a subgraph was one step
 (`test_putting_one_large_subgraph_together_does_not_outlast_the_deadline`). Grouping 2²⁴ ids by partition took up to 0.9 s. Both loops now look at the clock.
-On an overloaded machine, reads of 2²⁴ ids still used up to 0.5 s after the deadline, and their rows as of a time up to 0.75 s. Batches of the size in the test used
-at most 0.1 s, where it allows 0.4 s.
+On an overloaded machine, reads of 2²⁴ ids still used up to 0.5 s after the deadline, and their rows as of a time up to 0.75 s. In 22 rounds on that machine, the
+batches of the two tests used at most 0.28 s, where 0.4 s is allowed.
