@@ -14,4 +14,13 @@ During the fault, a build that logged the figure had 11.7 to 15.5, 11.0 to 15.9 
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review agrees that the old test was wrong, and finds the new one as strict. It ran `churn-three` on real servers, once in each way:
+
+| | 3343da7 | 72a6646 |
+| --- | --- | --- |
+| the old fault, seed 1 | passed, with 6 refusals | **no refusal** |
+| the new fault, seed 1 | passed, with 5 | passed, with 5 |
+| the old fault alone (`--faults squeeze`, seed 4031) | **no refusal** | not run |
+
+So the old test did pass before this round's fixes, but only when the earlier faults had left enough writes in memory. Both releases have the same floor of 16 MiB, in the code and in the documents, and 3343da7 refuses nothing below it either.
+Why the servers now hold a little less at that moment was not found out. The checker, its limits and the two shortages are unchanged, and the import and the drop excuse no call. A shortage below the floor is no longer played, and the old test demanded the wrong thing of it.
