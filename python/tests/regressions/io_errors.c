@@ -2,7 +2,8 @@
  *
  * The file $IO_ERRORS/CALL holds "always PATTERN" or "once PATTERN". A rule that holds once deletes its
  * file when it is used. Each call that fails is added to the file $IO_ERRORS/failed. "pause PATTERN" holds
- * once too, but stops the process, and lets the call succeed when the process is continued. */
+ * once too, but stops the process, and lets the call succeed when the process is continued. "slow PATTERN"
+ * always holds, and lets the call succeed after a fifth of a second. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -37,7 +38,7 @@ static int fails(const char *call, const char *path, int fd) {
             path = readlink(link, opened, sizeof opened - 1) > 0 ? opened : "";
         }
         is_hit = fscanf(rule, "%15s %1023s", how, pattern) == 2 && fnmatch(pattern, path, 0) == 0
-            && (strcmp(how, "always") == 0 || unlink(rule_path) == 0);
+            && (strcmp(how, "always") == 0 || strcmp(how, "slow") == 0 || unlink(rule_path) == 0);
         fclose(rule);
     }
     FILE *record = is_hit ? open_in_rules("failed", "ae", rule_path) : NULL;
@@ -47,6 +48,10 @@ static int fails(const char *call, const char *path, int fd) {
     }
     if (is_hit && strcmp(how, "pause") == 0) {
         raise(SIGSTOP);
+        is_hit = 0;
+    }
+    if (is_hit && strcmp(how, "slow") == 0) {
+        usleep(200000);
         is_hit = 0;
     }
     errno = is_hit ? EIO : errno_before;

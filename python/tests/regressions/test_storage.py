@@ -7,6 +7,7 @@ here is coarser, but has real processes.
 import json
 import mmap
 import os
+import resource
 import shutil
 import subprocess
 import time
@@ -184,6 +185,22 @@ def test_more_files_of_rows_than_descriptors_stop_no_checkpoint(servers):
     cluster.kill(0)
     assert values(cluster.up(), ack, new) == {2}
     assert values(cluster, write_rows(cluster, 7)) == {7}
+    assert "Too many open files" not in cluster.log(0)
+
+
+def test_the_checkpoints_of_many_graphs_do_not_use_up_the_descriptors(servers):
+    cluster = servers(1, "--retention", "1s")
+    errors, edges = IoErrors(cluster), {"src": NODES, "dst": (NODES + 1) % 1000}
+    how = {"edges": edges, "partitions": 16, "partitioner": "hash", "scratch": cluster.folder}
+    cluster.up()
+    graphs = [shoal.import_graph(cluster.address, name=f"g{it}", **how) for it in range(8)]
+    errors.slow_down(0, "sync", "*/replicas/*")
+    server = cluster.processes[0].pid
+    most = len(os.listdir(f"/proc/{server}/fd")) + 120
+    resource.prlimit(server, resource.RLIMIT_NOFILE, (most, most))
+    for graph in graphs:
+        graph.write(**edges)
+    eventually(lambda: len({file.parent for file in files(cluster, 0, "log")}) == 8 * 16)
     assert "Too many open files" not in cluster.log(0)
 
 

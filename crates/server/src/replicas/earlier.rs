@@ -243,7 +243,8 @@ impl Replicas {
         if needless.is_empty() && due.is_none() {
             return Ok(());
         }
-        let earlier = self.earlier.clone();
+        let (earlier, _place) =
+            (self.earlier.clone(), self.budget.earlier_checkpoints.place().await);
         let job = move || {
             needless.iter().try_for_each(|kept| earlier.delete(kept))?;
             due.iter().try_for_each(|checkpoint| earlier.add(checkpoint))

@@ -21,6 +21,7 @@ use tokio::time::{Instant, sleep};
 use super::backlog::LogBytes;
 use super::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
 use super::turns::Turns;
+use super::upkeep::SmallJobs;
 use super::{Disk, Replicas};
 use crate::allocator;
 
@@ -87,6 +88,8 @@ pub struct Budget {
     pub(crate) headroom: Arc<Headroom>,
     pub(super) log_bytes: LogBytes,
     pub(super) turns: Mutex<Turns>,
+    pub(super) small_checkpoints: SmallJobs,
+    pub(super) earlier_checkpoints: SmallJobs,
     /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
     measurements: AtomicU64,
     measuring: tokio::sync::Mutex<()>,
@@ -95,8 +98,19 @@ pub struct Budget {
 impl Default for Budget {
     fn default() -> Self {
         let (replicas, headroom, log_bytes, turns, measurements, measuring) = Default::default();
+        let (small_checkpoints, earlier_checkpoints) = Default::default();
         let unsaved_bytes = UNSAVED_BYTES.start.into();
-        Self { replicas, unsaved_bytes, headroom, log_bytes, turns, measurements, measuring }
+        Self {
+            replicas,
+            unsaved_bytes,
+            headroom,
+            log_bytes,
+            turns,
+            small_checkpoints,
+            earlier_checkpoints,
+            measurements,
+            measuring,
+        }
     }
 }
 

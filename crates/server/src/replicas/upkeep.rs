@@ -14,6 +14,7 @@ use futures::{StreamExt, stream};
 use shoal_catalog::{Command, State};
 use shoal_graph::{Checkpoint, Replica, StoreError};
 use shoal_types::Epoch;
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use super::Replicas;
@@ -31,7 +32,7 @@ const BUSY_TICK: Duration = Duration::from_millis(100);
 pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
 /// A checkpoint is small if it has no more than this to save.
 const SMALL_BYTES: u64 = 1 << 20;
-/// So many small checkpoints of a graph are written at once, and so many earlier ones are kept at once.
+/// A server writes so many small checkpoints at once, and keeps so many earlier ones at once.
 pub(super) const SMALL_JOBS: usize = 16;
 const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
@@ -48,6 +49,22 @@ const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Step = fn(&Replica, &mut dyn FnMut(u64)) -> Result<(), StoreError>;
 
+/// The places for one kind of small job. All graphs share them, since each job takes a thread, buffers and
+/// file descriptors.
+pub(super) struct SmallJobs(Semaphore);
+
+impl Default for SmallJobs {
+    fn default() -> Self {
+        Self(Semaphore::new(SMALL_JOBS))
+    }
+}
+
+impl SmallJobs {
+    pub async fn place(&self) -> SemaphorePermit<'_> {
+        self.0.acquire().await.expect("the semaphore is never closed")
+    }
+}
+
 impl Replicas {
     /// Writes the checkpoints that are not small, and compacts the files of rows.
     pub(super) async fn compact(self: Arc<Self>) {
@@ -59,7 +76,7 @@ impl Replicas {
                     || (replica.unsaved_bytes() > SMALL_BYTES
                         && self.needs_checkpoint(slot, replica)))
         };
-        self.take_steps(is_due, Replica::compact, 1).await;
+        self.take_steps(is_due, Replica::compact, None).await;
     }
 
     /// Writes the small checkpoints. Such a one spends its time waiting for the disk to sync. So one after
@@ -68,7 +85,8 @@ impl Replicas {
         let is_due = |slot: &Slot, replica: &Replica| {
             replica.unsaved_bytes() <= SMALL_BYTES && self.needs_checkpoint(slot, replica)
         };
-        self.take_steps(is_due, Replica::write_checkpoint, SMALL_JOBS).await;
+        self.take_steps(is_due, Replica::write_checkpoint, Some(&self.budget.small_checkpoints))
+            .await;
     }
 
     /// Merges the tails of the neighbor lists into new stripes. It is a loop of its own so that no
@@ -79,26 +97,34 @@ impl Replicas {
             let is_needed = || self.headroom.is_memory_short() && replica.wants_early_merge();
             replica.applied() > Epoch::IMPORT && (replica.wants_merge() || is_needed())
         };
-        self.take_steps(is_due, Replica::merge_early, 1).await;
+        self.take_steps(is_due, Replica::merge_early, None).await;
     }
 
-    /// Takes a step on each replica for which one is due, on so many `at_once`, for ever.
+    /// Takes a step on each replica for which one is due, for ever. Steps that are `small` are taken several
+    /// at a time.
     async fn take_steps(
         &self,
         is_due: impl Fn(&Slot, &Replica) -> bool,
         step: Step,
-        at_once: usize,
+        small: Option<&SmallJobs>,
     ) {
+        let at_once = if small.is_some() { SMALL_JOBS } else { 1 };
         let (is_due, wants_merge) = (&is_due, &AtomicBool::new(false));
         loop {
             sleep(if wants_merge.swap(false, Relaxed) { BUSY_TICK } else { TICK }).await;
             let take = |slot: Arc<Slot>| async move {
-                let Some(replica) = slot.compactable().filter(|it| is_due(&slot, it)) else {
-                    return;
+                let due = || slot.compactable().filter(|it| is_due(&slot, it));
+                let place = match small {
+                    Some(_) if due().is_none() => return,
+                    Some(jobs) => Some(jobs.place().await),
+                    None => None,
                 };
+                let Some(replica) = due() else { return };
                 let kept = replica.clone();
                 let job = move |pace: &mut dyn FnMut(u64)| step(&kept, pace);
-                match self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await {
+                let outcome = self.ports.disk.paced(Some(COMPACTION_BYTES_PER_S), job).await;
+                drop(place);
+                match outcome {
                     Ok(()) => {
                         slot.note(None);
                         wants_merge.fetch_or(replica.wants_merge(), Relaxed);

@@ -65,7 +65,74 @@ fn replicas_that_return_to_a_thinned_log_are_as_the_model_has_them() {
     assert!(thinned.into_inner() > 0, "no log was thinned");
 }
 
+#[test]
+fn so_are_they_if_partitions_lose_and_regain_their_majorities_in_turn() {
+    let thinned = AtomicUsize::new(0);
+    for_each_seed(|seed| {
+        let mut dice = Dice(StdRng::seed_from_u64(seed));
+        let graph = std::iter::repeat_with(|| dice.import()).find(|it| it.schema.partitions == 5);
+        let (graph, draw) = (graph.unwrap(), dice.pick(&[Dice::write, Dice::write_with_order]));
+        simulate(seed, 5, graph.schema, async |world| {
+            let mut run = Run::import(world, graph, dice, draw).await;
+            let mut may_wipe = true;
+            for _ in 0..4 {
+                let replicas = world.replicas_of(PartitionId(run.dice.below(5) as u32));
+                for _ in 0..8 {
+                    run.try_write(replicas[0]).await;
+                }
+                let left = Vec::from_iter(world.ids().filter(|id| !replicas[1..].contains(id)));
+                replicas[1..].iter().for_each(|&id| world.cut_power(id));
+                if run.dice.chance(30) && std::mem::take(&mut may_wipe) {
+                    world.wipe(replicas[1]);
+                }
+                left.iter().for_each(|&id| world.start(id));
+                for _ in 0..60 {
+                    run.step_without_some(&left).await;
+                    run.check_any_epoch();
+                }
+                let log = world.state().log;
+                thinned.fetch_add(usize::from(log.thinned() > log.base()), Relaxed);
+            }
+            world.ids().for_each(|id| world.start(id));
+            run.check().await;
+            world.settle().await;
+            run.check().await;
+        });
+    });
+    assert!(thinned.into_inner() > 0, "no log was thinned");
+}
+
 impl Run {
+    /// Takes a step that needs only the servers that are `left`.
+    async fn step_without_some(&mut self, left: &[usize]) {
+        let (server, world) = (self.dice.pick(left), self.world.clone());
+        match self.dice.below(100) {
+            0..55 => self.try_write(server).await,
+            55..67 => self.move_clock().await,
+            67..72 => self.pin_or_unpin().await,
+            72..75 => world.restart(server).await,
+            75..79 => self.tidy(server),
+            79..88 => sleep(Duration::from_secs(30)).await,
+            _ => drop(world.decide(Command::CutLog { through: world.state().newest() }).await),
+        }
+    }
+
+    /// Reads any replicas that will answer for each epoch, even if that has expired.
+    fn check_any_epoch(&mut self) {
+        let world = &self.world;
+        for (&epoch, graph) in &self.epochs {
+            let replicas = world.partitions().map(|partition| {
+                let serving = world.ids().filter_map(|id| world.serving(id, partition));
+                let mut able = Vec::from_iter(serving.filter(|it| it.view(epoch).is_ok()));
+                (!able.is_empty()).then(|| able.swap_remove(self.dice.below(able.len())))
+            });
+            if let Some(replicas) = replicas.collect::<Option<Vec<_>>>() {
+                let views = Vec::from_iter(replicas.iter().map(|it| it.view(epoch).unwrap()));
+                super::read::assert_holds(&views, graph);
+            }
+        }
+    }
+
     /// Sends a write, which fails if it touches a partition without a majority.
     async fn try_write(&mut self, server: usize) {
         let (graph, key) = (self.graph().clone(), self.world.model.lock().sent.len());
