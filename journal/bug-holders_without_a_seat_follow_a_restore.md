@@ -19,4 +19,7 @@ cluster never becomes healthy without the fix, and a unit test in `change.rs`. T
 
 **Cost.** One more small file. If the operator has deleted `lost-*` by then, the parts are gone.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that this fix could lose writes, and fixed that. A member whose log has diverged sets it aside and stays in its cluster. That counted as a return, so the second time, or
+after a restore had been given up, its replicas and parts were replaced by those of an old `lost-*`. Only a server that changes its cluster now takes up kept files
+(`change.rs::a_server_that_stays_in_its_cluster_keeps_its_latest_files`, which loses a part without that). This was shown on a folder, and not on running servers. By reading, a crash at any step and a deleted
+`lost-*` do no harm. A `lost-*` that is half deleted is taken up as it is, like a damaged disk.

@@ -11,6 +11,7 @@ import resource
 import shutil
 import subprocess
 import time
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -196,7 +197,7 @@ def test_the_checkpoints_of_many_graphs_do_not_use_up_the_descriptors(servers):
     graphs = [shoal.import_graph(cluster.address, name=f"g{it}", **how) for it in range(8)]
     errors.slow_down(0, "sync", "*/replicas/*")
     server = cluster.processes[0].pid
-    most = len(os.listdir(f"/proc/{server}/fd")) + 120
+    most = len(list(Path(f"/proc/{server}/fd").iterdir())) + 120
     resource.prlimit(server, resource.RLIMIT_NOFILE, (most, most))
     for graph in graphs:
         graph.write(**edges)

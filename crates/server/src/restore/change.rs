@@ -70,7 +70,9 @@ pub(crate) fn complete(
     let left_at = folder.path().join(LEFT);
     let mut left: BTreeMap<String, String> = read_sealed(&left_at)?.unwrap_or_default();
     let graphs = GraphFolders::new(folder.path());
-    if let Some(kept_in) = left.get(&charter.cluster.to_string()) {
+    // A member that only sets its log aside stays in its cluster, whose latest files are those in use.
+    let is_moving = charter.cluster != former.charter.cluster;
+    if let Some(kept_in) = left.get(&charter.cluster.to_string()).filter(|_| is_moving) {
         link_graphs(&GraphFolders::new(&folder.path().join(kept_in)), &graphs)?;
     }
     left.insert(former.charter.cluster.to_string(), former.kept_in);
@@ -258,6 +260,22 @@ mod tests {
             remove(&parts).unwrap();
             change(&new, &old);
             assert_eq!(fs::read(part).unwrap(), b"old");
+        }
+    }
+
+    /// A member whose log has diverged sets it aside, and stays in its cluster.
+    #[test]
+    fn a_server_that_stays_in_its_cluster_keeps_its_latest_files() {
+        let dir = tempfile::tempdir().unwrap();
+        let (folder, own, _) = changing(dir.path(), Pending::Discard);
+        complete(&folder, ADDRESS, &own).unwrap();
+        let parts = dir.path().join("graphs/0000000000000001/parts");
+        fs::create_dir_all(&parts).unwrap();
+        for part in ["1", "2"].map(|name| parts.join(name)) {
+            fs::write(&part, "acknowledged").unwrap();
+            folder.claim(ADDRESS, &own, Some((Pending::Discard, &Former::of(&own)))).unwrap();
+            complete(&folder, ADDRESS, &own).unwrap();
+            assert!(part.exists(), "{part:?} is gone");
         }
     }
 

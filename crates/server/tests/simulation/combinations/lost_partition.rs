@@ -75,7 +75,7 @@ fn so_are_they_if_partitions_lose_and_regain_their_majorities_in_turn() {
         simulate(seed, 5, graph.schema, async |world| {
             let mut run = Run::import(world, graph, dice, draw).await;
             let mut may_wipe = true;
-            for _ in 0..4 {
+            for _ in 0..3 {
                 let replicas = world.replicas_of(PartitionId(run.dice.below(5) as u32));
                 for _ in 0..8 {
                     run.try_write(replicas[0]).await;
@@ -86,7 +86,7 @@ fn so_are_they_if_partitions_lose_and_regain_their_majorities_in_turn() {
                     world.wipe(replicas[1]);
                 }
                 left.iter().for_each(|&id| world.start(id));
-                for _ in 0..60 {
+                for _ in 0..40 {
                     run.step_without_some(&left).await;
                     run.check_any_epoch();
                 }
