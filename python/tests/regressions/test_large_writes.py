@@ -2,12 +2,15 @@
 
 import struct
 import time
-from contextlib import contextmanager, suppress
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import grpc
 
 import shoal
 from attacks import frame, http2_gets, tcp, varints
 from cluster import eventually
-from test_budget import MIB, is_acknowledged, limited, rows
+from test_budget import MIB, is_acknowledged, limited, peak_mib, rows
 
 # The kinds, flags and size of frames in HTTP/2.
 DATA, HEADERS, END_STREAM, END_HEADERS, FRAME_BYTES = 0, 1, 1, 4, 1 << 14
@@ -27,8 +30,10 @@ def begun(address, message, seconds):
     # In HPACK, a zero begins a header whose name and value are spelled out.
     block = "".join(f"\0{chr(len(name))}{name}{chr(len(it))}{it}" for name, it in headers.items())
 
-    def finish():
+    def finish(bytes_per_s=float("inf")):
+        began = time.monotonic()
         for at in range(0, len(message), FRAME_BYTES):
+            time.sleep(max(0, began + at / bytes_per_s - time.monotonic()))
             link.sendall(frame(DATA, 0, 1, message[at : at + FRAME_BYTES]))
         link.sendall(frame(DATA, END_STREAM, 1))
         with link.makefile("rb") as file:
@@ -43,21 +48,52 @@ def begun(address, message, seconds):
 
 def test_a_large_write_waits_while_one_at_another_server_has_the_turn(servers):
     cluster = limited(servers(3), 500, 500, 500).load(1000, 1000, 1022)
-    graph, large, ahead = cluster.connect(), rows(0, 3000, 1022), loops(2 * MIB)
+    graph, large, ahead = cluster.connect(), rows(0, 3000, 1022), loops(3_900_000)
 
     def is_held_back():
         """A turn is only a hint, which a busy machine can make a server miss."""
-        with begun(cluster.addresses[1], ahead, 30), suppress(shoal.WriteInDoubt):
-            graph.write(src=[1], dst=[2])
+        with ThreadPoolExecutor(1) as pool, begun(cluster.addresses[1], ahead, 4) as finish:
+            pool.submit(finish, bytes_per_s=14 * MIB)
+            time.sleep(0.2)
             try:
-                graph.write(**large, timeout=4)
-            except shoal.Unavailable as error:
+                graph.write(**large, timeout=3)
+            except (shoal.Unavailable, shoal.WriteInDoubt) as error:
                 return "waited in vain for its turn" in str(error)
         return False
 
     eventually(is_held_back)
     eventually(lambda: is_acknowledged(graph, **large, key="next"))
     assert (graph.features([2999]).x == 1).all()
+
+
+def test_frozen_senders_do_not_hold_up_the_large_writes_of_others(servers):
+    cluster = limited(servers(3), 500, 500, 500).load(1000, 1000, 1022)
+    graph, large, frozen = cluster.connect(), rows(0, 3000, 1022), loops(2 * MIB)
+
+    def commits_beside_them():
+        with ExitStack() as senders:
+            for address in 2 * cluster.addresses[1:]:
+                senders.enter_context(begun(address, frozen, 60))
+            time.sleep(1)
+            return is_acknowledged(graph, **large, timeout=8)
+
+    eventually(commits_beside_them)
+
+
+def test_large_writes_that_wait_for_the_catalog_stay_within_the_memory(servers):
+    cluster = limited(servers(3), 500, 500, 500).load(1000, 1000, 1)
+    cluster.pause(1, 2)
+    # This server must ask the catalog which graph a write means, once it has lost touch with it.
+    time.sleep(3)
+    options = [("grpc.enable_http_proxy", 0), ("grpc.use_local_subchannel_pool", 1)]
+    message, calls = loops(500_000), []
+    with ExitStack() as channels:
+        for _ in range(30):
+            channel = channels.enter_context(grpc.insecure_channel(cluster.addresses[0], options))
+            write = channel.unary_unary("/shoal.v1.Graph/Write")
+            calls += [write.future(message, timeout=6) for _ in range(3)]
+        assert all(call.exception() for call in calls)
+    assert peak_mib(cluster, 0) <= 500
 
 
 def test_the_time_that_a_write_takes_to_arrive_counts_towards_its_deadline(servers):

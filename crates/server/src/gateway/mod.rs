@@ -113,7 +113,6 @@ pub struct Gateway {
     stall: Arc<Mutex<Stall>>,
     room: Semaphore,
     look_ups: Semaphore,
-    waiting: Semaphore,
     attempts: AtomicU32,
 }
 
@@ -132,7 +131,6 @@ impl Gateway {
             replicas,
             room: Semaphore::new(IN_FLIGHT_BYTES),
             look_ups: Semaphore::new(repeats::MAX_LOOK_UPS),
-            waiting: Semaphore::new(turn::MAX_WAITING),
             attempts: 0.into(),
         }
     }

@@ -19,14 +19,6 @@ use crate::replicas::headroom::Shortage;
 use crate::replicas::messages::Turn;
 use crate::replicas::turns::LEASE;
 
-/// A write takes about this many times its length on a server that is its gateway and holds its replicas.
-const GROWTH: f32 = 16.0;
-/// A write needs a turn if it is this long, and would take this share of the free memory.
-const LEAST_BYTES: usize = 4 << 20;
-const LEAST_SHARE: f32 = 0.25;
-/// The most writes that wait at one gateway. Each leaves up to 8 MiB unread in its connection, and four
-/// would stop the other calls on that connection.
-pub(super) const MAX_WAITING: usize = 2;
 /// A write stops waiting when its time divided by this is left, in which it can be told so.
 const LAST_SHARE: u32 = 6;
 /// That a write with no more time than this gets no turn says nothing about the server's memory.
@@ -48,14 +40,14 @@ struct Asker {
 }
 
 impl Gateway {
-    /// Waits until a write of this length may go ahead. It gets no `Place` if it needs no turn.
+    /// Waits until a write that needs this `share` of the free memory may go ahead. It gets no `Place` if
+    /// there is no server to ask.
     pub(crate) async fn turn(
         &self,
-        bytes: usize,
+        share: f32,
         deadline: Instant,
     ) -> Result<Option<Place>, Shortage> {
-        let Some(asker) = self.asker(bytes) else { return Ok(None) };
-        let _waiting = self.waiting.try_acquire().map_err(|_| Shortage::Busy)?;
+        let Some(asker) = self.asker(share) else { return Ok(None) };
         let ((_end, ended), (give, given)) = (oneshot::channel(), oneshot::channel());
         tokio::spawn(async move {
             tokio::select! {
@@ -72,16 +64,10 @@ impl Gateway {
         }
     }
 
-    /// Whether a write of this length is too small ever to need a turn.
-    pub(crate) fn is_small(bytes: usize) -> bool {
-        bytes < LEAST_BYTES
-    }
-
-    fn asker(&self, bytes: usize) -> Option<Asker> {
-        let free = self.replicas.budget().headroom.free_memory();
-        let (state, share) = (self.ports().state(), GROWTH * bytes as f32 / free.max(1) as f32);
+    fn asker(&self, share: f32) -> Option<Asker> {
+        let state = self.ports().state();
         let (giver, _) = state.layout.roster().find(|(_, server)| server.is_available())?;
-        let graph = state.schema().filter(|_| share >= LEAST_SHARE)?.graph;
+        let graph = state.schema()?.graph;
         let (replicas, write) = (self.replicas.clone(), self.name(&state));
         Some(Asker { replicas, graph, giver, write, share })
     }

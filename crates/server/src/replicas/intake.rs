@@ -20,6 +20,7 @@ use shoal_protocol::Error;
 use shoal_protocol::limits::{
     MAX_MESSAGE_BYTES, MAX_NAME_BYTES, MAX_WRITE_BYTES, MAX_WRITE_MESSAGE_BYTES,
 };
+use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, timeout};
 use tonic::Status;
 use tonic::body::Body;
@@ -41,6 +42,14 @@ const STALL: Duration = Duration::from_secs(10);
 /// The large writes that are arriving at one moment may have the free memory divided by this. The rest
 /// is for the writes that have arrived, which would otherwise never finish in a crowd.
 const ARRIVING_SHARE: u64 = 16;
+/// A write takes about this many times its length on a server that is its gateway and holds its replicas.
+const GROWTH: f32 = 16.0;
+/// A write needs a turn if it is this long, and would take this share of the free memory.
+const LEAST_BYTES: usize = 4 << 20;
+const LEAST_SHARE: f32 = 0.25;
+/// The most writes that wait unread at one server. Each leaves up to 8 MiB in its connection, which nothing
+/// is charged for, and four would stop the other calls on that connection.
+const MAX_WAITING: usize = 2;
 
 /// Admits the messages that reach a server.
 #[derive(Clone)]
@@ -49,10 +58,11 @@ pub(crate) struct Intake {
     disk: Arc<dyn Disk>,
     /// The bytes of the large writes that are arriving.
     arriving: Arc<AtomicUsize>,
+    waiting: Arc<Semaphore>,
 }
 
 /// The room of a write that is arriving.
-struct Arrival {
+pub(crate) struct Arrival {
     _room: Promise,
     bytes: usize,
     arriving: Arc<AtomicUsize>,
@@ -75,13 +85,6 @@ impl Admissions {
     pub fn take(&self) -> Admission {
         self.0.lock().take().unwrap_or(Ok(None))
     }
-}
-
-/// Why the body of a write was not read.
-pub(crate) enum Unread {
-    /// With the write's key, if its message began with that.
-    Short(Shortage, Option<String>),
-    Failed(Status),
 }
 
 /// A write of which only the length has been read.
@@ -109,36 +112,9 @@ impl Announced {
         self.reader.left
     }
 
-    /// Reads the write to its end, and keeps only its key.
-    pub async fn refuse(mut self, shortage: Shortage) -> Unread {
-        let key = async {
-            let start = self.reader.skip_all_but(KEY_BYTES).await?;
-            self.reader.drain().await.map(|()| key_in(&start))
-        };
-        key.await.map_or_else(Unread::Failed, |key| Unread::Short(shortage, key))
-    }
-
-    /// Reads the write to its end, and keeps none of it.
-    pub async fn discard(mut self) {
-        self.reader.drain().await.ok();
-    }
-}
-
-impl Intake {
-    pub fn new(budget: Arc<Budget>) -> Self {
-        let disk: Arc<dyn Disk> = Arc::new(Threads);
-        budget.divide(&*disk);
-        Self { budget, disk, arriving: Arc::default() }
-    }
-
-    /// Admits the one message of a write, which may wait for room `until` then. The new body holds its room
-    /// until it has been decoded.
-    pub async fn write(&self, write: Announced, until: Instant) -> Result<Body, Unread> {
-        let room = match self.admit_write(write.length(), until).await {
-            Ok(room) => room,
-            Err(shortage) => return Err(write.refuse(shortage).await),
-        };
-        let Announced { reader, head } = write;
+    /// The body of the write, which holds its `room` until it has been decoded.
+    pub fn accept(self, room: Arrival) -> Body {
+        let Self { reader, head } = self;
         let pass = |(mut reader, head, room): (Reader, Option<Bytes>, _)| async move {
             let piece = match head {
                 None if reader.left == 0 => return reader.drain().await.map(|()| None),
@@ -147,7 +123,33 @@ impl Intake {
             };
             Ok(Some((Frame::data(piece), (reader, None, room))))
         };
-        Ok(Body::new(StreamBody::new(try_unfold((reader, Some(head), room), pass))))
+        Body::new(StreamBody::new(try_unfold((reader, Some(head), room), pass)))
+    }
+
+    /// Reads the write to its end, and keeps only its key, if its message began with that.
+    pub async fn refuse(mut self) -> Result<Option<String>, Status> {
+        let start = self.reader.skip_all_but(KEY_BYTES).await?;
+        self.reader.drain().await.map(|()| key_in(&start))
+    }
+}
+
+impl Intake {
+    pub fn new(budget: Arc<Budget>) -> Self {
+        let disk: Arc<dyn Disk> = Arc::new(Threads);
+        budget.divide(&*disk);
+        Self { budget, disk, arriving: Arc::default(), waiting: Semaphore::new(MAX_WAITING).into() }
+    }
+
+    /// The share of the free memory that a write of this length would take, if it needs a turn.
+    pub fn share_of(&self, length: usize) -> Option<f32> {
+        let free = self.budget.headroom.free_memory().max(1);
+        let share = GROWTH * length as f32 / free as f32;
+        (length >= LEAST_BYTES && share >= LEAST_SHARE).then_some(share)
+    }
+
+    /// Lets a write wait unread for as long as the permit is kept.
+    pub fn let_wait(&self) -> Result<SemaphorePermit<'_>, Shortage> {
+        self.waiting.try_acquire().map_err(|_| Shortage::Busy)
     }
 
     /// Reads a body to its end and keeps none of it, so that the sender gets the answer and no reset.
@@ -155,7 +157,8 @@ impl Intake {
         Reader::new(body).drain().await.ok();
     }
 
-    async fn admit_write(&self, length: usize, until: Instant) -> Result<Arrival, Shortage> {
+    /// Promises the room to read a write of this length, which may wait for it `until` then.
+    pub async fn admit_write(&self, length: usize, until: Instant) -> Result<Arrival, Shortage> {
         // The decoder gathers the message, and copies its numbers to arrays that grow by doubling.
         let _room = self.budget.promise(&self.disk, 3 * length as u64, until).await?;
         let bytes = if length > SMALL_BYTES { length } else { 0 };

@@ -8,6 +8,7 @@
 use std::time::Duration;
 
 use shoal_catalog::WriteId;
+use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_types::GraphId;
 use tokio::time::Instant;
 
@@ -40,14 +41,14 @@ impl Turns {
     /// Whether the write may go ahead.
     pub fn ask(&mut self, graph: GraphId, Turn { write, share, left }: Turn, now: Instant) -> bool {
         self.writes.retain(|it| now < it.heard + LEASE);
-        let name = (graph, write);
+        let (name, left) = ((graph, write), left.min(LONGEST_WRITE));
         let at = self.writes.iter().position(|it| it.name == name).unwrap_or_else(|| {
             self.writes.push(Entry { name, share, deadline: now + left, heard: now, began: None });
             self.writes.len() - 1
         });
         if left.is_zero() {
             if let Some(began) = self.writes.remove(at).began {
-                self.usual = (now - began).max(self.usual * 3 / 4);
+                self.usual = (now - began).min(LONGEST_TURN).max(self.usual * 3 / 4);
             }
             return false;
         }
@@ -116,6 +117,13 @@ mod tests {
         assert!(!queue.ask(3, 1.0, 600));
         queue.ask(1, 1.0, 0);
         assert!(!queue.ask(2, 1.0, 300) && queue.ask(3, 1.0, 600));
+    }
+
+    #[test]
+    fn any_time_may_be_given() {
+        let question =
+            Turn { write: WriteId { begun: Time(0), nonce: 1 }, share: 1.0, left: Duration::MAX };
+        assert!(Turns::default().ask(GraphId::default(), question, Instant::now()));
     }
 
     #[test]

@@ -1,24 +1,49 @@
 //! Lets the body of a write be read only if it is its turn, and the server has the memory for it.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::extract::{Request, State};
 use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
-use tokio::time::Instant;
+use http_body_util::BodyExt;
+use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 
 use super::{Deadline, deadline_of, given_patience};
-use crate::gateway::{Gateway, Place};
-use crate::replicas::intake::{Announced, Intake, Unread};
+use crate::gateway::Place;
+use crate::replicas::intake::{Announced, Intake};
 use crate::server::Server;
 
-/// How long a write that has its turn waits for the memory to be read.
+/// How long a large write waits to find its graph, and then, when it has its turn, for the memory to be read.
 const PATIENCE: Duration = Duration::from_secs(1);
+/// A write keeps its turn only while this many of its bytes arrive in each such time.
+const LEAST_PACE: (usize, Duration) = (4 << 20, Duration::from_millis(500));
+
+/// The turn of a write of this length.
+struct Turn {
+    place: Place,
+    length: usize,
+}
+
+impl Turn {
+    /// Keeps the turn for ever, unless the write's sender is slow or frozen. That one would hold up the
+    /// large writes of the whole cluster, so its write goes on without a turn.
+    async fn keep(self, arrived: &AtomicUsize) -> std::convert::Infallible {
+        let (mut place, mut due) = (Some(self.place), 0);
+        while place.is_some() && due < self.length {
+            due = self.length.min(arrived.load(Relaxed) + LEAST_PACE.0);
+            sleep(LEAST_PACE.1).await;
+            place.take_if(|_| arrived.load(Relaxed) < due);
+        }
+        std::future::pending().await
+    }
+}
 
 pub(super) async fn admit(
     State(server): State<Arc<Server>>,
@@ -34,9 +59,21 @@ pub(super) async fn admit(
     if given_patience(&head.headers).is_some() {
         head.extensions.insert(Deadline(deadline));
     }
-    match admitted(&server, &head.headers, Body::new(body), deadline).await {
-        Ok((body, _turn)) => next.run(Request::from_parts(head, axum::body::Body::new(body))).await,
-        Err(refusal) => refusal.into_http(),
+    let (body, turn) = match admitted(&server, &head.headers, Body::new(body), deadline).await {
+        Ok(admitted) => admitted,
+        Err(refusal) => return refusal.into_http(),
+    };
+    let run = |body| next.run(Request::from_parts(head, body));
+    let Some(turn) = turn else { return run(axum::body::Body::new(body)).await };
+    let arrived = Arc::new(AtomicUsize::new(0));
+    let counter = arrived.clone();
+    let body = body.map_frame(move |frame| {
+        counter.fetch_add(frame.data_ref().map_or(0, |data| data.len()), Relaxed);
+        frame
+    });
+    tokio::select! {
+        answer = run(axum::body::Body::new(body)) => answer,
+        never = turn.keep(&arrived) => match never {},
     }
 }
 
@@ -45,7 +82,7 @@ async fn admitted(
     headers: &HeaderMap,
     body: Body,
     deadline: Instant,
-) -> Result<(Body, Option<Place>), Status> {
+) -> Result<(Body, Option<Turn>), Status> {
     let serving = match server.started() {
         Ok(serving) => serving,
         Err(starting) => {
@@ -58,29 +95,24 @@ async fn admitted(
         serving.graphs.wait_for(server.meant_graph(&headers, deadline).await?, deadline).await
     };
     let Some(write) = Announced::read(body).await? else { return Ok((Body::empty(), None)) };
-    let turn = match Gateway::is_small(write.length()) {
-        true => Ok(None),
-        false => match hosted().await {
-            Ok(hosted) => hosted.gateway.turn(write.length(), deadline).await,
-            Err(error) => {
-                write.discard().await;
-                return Err(error.into());
-            }
-        },
+    let (intake, length) = (&serving.intake, write.length());
+    let room = async {
+        let Some(share) = intake.share_of(length) else {
+            return Ok((intake.admit_write(length, Instant::now()).await?, None));
+        };
+        let _waiting = intake.let_wait()?;
+        let place = match timeout(PATIENCE, hosted()).await {
+            Ok(Ok(hosted)) => hosted.gateway.turn(share, deadline).await?,
+            // The write is read and charged like any other, and is then told what is wrong.
+            _ => None,
+        };
+        // The write that had the turn before may not have been applied yet.
+        let room = intake.admit_write(length, deadline.min(Instant::now() + PATIENCE)).await?;
+        Ok((room, place.map(|place| Turn { place, length })))
     };
-    let admission = match turn {
-        Ok(turn) => {
-            // The write that had the turn before may not have been applied yet.
-            let patience = if turn.is_some() { PATIENCE } else { Duration::ZERO };
-            let until = deadline.min(Instant::now() + patience);
-            serving.intake.write(write, until).await.map(|body| (body, turn))
-        }
-        Err(shortage) => Err(write.refuse(shortage).await),
-    };
-    let (shortage, key) = match admission {
-        Ok(admitted) => return Ok(admitted),
-        Err(Unread::Failed(status)) => return Err(status),
-        Err(Unread::Short(shortage, key)) => (shortage, key),
+    let (shortage, key) = match room.await {
+        Ok((room, turn)) => return Ok((write.accept(room), turn)),
+        Err(shortage) => (shortage, write.refuse().await?),
     };
     let gateway = &hosted().await?.gateway;
     let refusal = gateway.explain(shortage).await;
