@@ -18,8 +18,9 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::time::{Duration, Instant};
 
 use memmap2::{MmapMut, MmapRaw};
 use parking_lot::Mutex;
@@ -31,8 +32,10 @@ const BUFFER_BYTES: usize = 512 << 10;
 /// No disk has larger sectors, or needs its buffers aligned to more.
 const PAGE_BYTES: usize = 4096;
 
-/// A wave is *late* if the disk has not served it after this long.
-const LATE_AFTER: libc::timespec = libc::timespec { tv_sec: 0, tv_nsec: 5_000_000 };
+/// A wave is *late* if the disk has not served half of it within a *patience*, which lies in this range.
+const PATIENCE_US: Range<u64> = 5_000..500_000;
+/// The patience is at most this many times as long as the latest wave took.
+const MOST_DELAY: u32 = 3;
 /// A caller has one *share* of the disk for each of this many rows that it needs, up to the second number.
 const ROWS_PER_SHARE: usize = 256;
 const MOST_SHARES: usize = 8;
@@ -44,16 +47,19 @@ const READS_PER_STEP: usize = 256;
 const SLOW_DEPTH: usize = 16;
 
 /// How many reads a wave may have for each share. It is halved by each late wave that had others beside it.
+///
+/// Some disks take long over any read, and serve hundreds in the same time. Smaller waves would only waste
+/// such a disk. So if even the smallest waves are late, the patience grows, and with it the depth again.
 struct Depth {
     /// The depth times [`READS_PER_STEP`].
     credit: AtomicUsize,
     /// How many waves are under way.
     waves: AtomicUsize,
+    patience_us: AtomicU64,
 }
 
 /// A server has one disk, so all its replicas share this.
-static DISK: Depth =
-    Depth { credit: AtomicUsize::new(DEPTH * READS_PER_STEP), waves: AtomicUsize::new(0) };
+static DISK: Depth = Depth::new();
 
 /// Whether readers have lately had to wait for each other at the disk.
 pub(crate) fn is_slow() -> bool {
@@ -61,6 +67,14 @@ pub(crate) fn is_slow() -> bool {
 }
 
 impl Depth {
+    const fn new() -> Self {
+        Self {
+            credit: AtomicUsize::new(DEPTH * READS_PER_STEP),
+            waves: AtomicUsize::new(0),
+            patience_us: AtomicU64::new(PATIENCE_US.start),
+        }
+    }
+
     /// The size of a wave, for a caller that needs this many rows from the disk in all.
     fn wave(&self, rows: usize) -> usize {
         let shares = (rows / ROWS_PER_SHARE).clamp(1, MOST_SHARES);
@@ -72,9 +86,18 @@ impl Depth {
     }
 
     fn note_late(&self) {
+        if self.wave(0) == 1 {
+            let longer = |patience: u64| Some((patience + patience / 4).min(PATIENCE_US.end));
+            let _ = self.patience_us.fetch_update(Relaxed, Relaxed, longer);
+        }
         if self.waves.load(Relaxed) > 1 {
             self.change(|credit| (credit / 2).max(READS_PER_STEP));
         }
+    }
+
+    fn note_served(&self, took: Duration) {
+        let most = (took * MOST_DELAY).as_micros() as u64;
+        self.patience_us.fetch_min(most.max(PATIENCE_US.start), Relaxed);
     }
 
     fn change(&self, new: impl Fn(usize) -> usize) {
@@ -201,9 +224,13 @@ impl Queue {
         reads: &[(&DirectFile, Range<u64>)],
         each: &mut impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
+        let (began, is_empty) = (Instant::now(), requests.is_empty());
         DISK.waves.fetch_add(1, Relaxed);
         let outcome = self.submit_and_wait(requests, reads, each);
         DISK.waves.fetch_sub(1, Relaxed);
+        if !is_empty {
+            DISK.note_served(began.elapsed());
+        }
         outcome
     }
 
@@ -225,7 +252,9 @@ impl Queue {
         }
         let (mut under_way, mut events) = (requests.len(), [Event::default(); DEPTH]);
         // Lateness is told by a timeout and not by a clock, so that a wait for the processor does not count.
-        let mut patience = Some(&LATE_AFTER);
+        let tv_nsec = 1000 * DISK.patience_us.load(Relaxed) as libc::c_long;
+        let late_after = libc::timespec { tv_sec: 0, tv_nsec };
+        let mut patience = Some(&late_after);
         while under_way > 0 {
             let (start, limit) =
                 (events.as_mut_ptr(), patience.map_or(std::ptr::null(), std::ptr::from_ref));
@@ -236,7 +265,7 @@ impl Queue {
             let finished = count_of(wait)?;
             under_way -= finished;
             match patience.take() {
-                Some(_) if under_way == 0 => DISK.note_in_time(finished),
+                Some(_) if under_way <= finished => DISK.note_in_time(finished),
                 Some(_) => DISK.note_late(),
                 None => {}
             }
@@ -282,7 +311,7 @@ mod tests {
 
     #[test]
     fn waves_shrink_only_while_they_hold_others_up() {
-        let depth = Depth { credit: (DEPTH * READS_PER_STEP).into(), waves: 1.into() };
+        let depth = Depth { waves: 1.into(), ..Depth::new() };
         depth.note_late();
         assert_eq!(depth.wave(1), DEPTH);
         depth.waves.store(2, Relaxed);
@@ -290,6 +319,26 @@ mod tests {
         assert_eq!([1, 1000, 1_000_000].map(|rows| depth.wave(rows)), [1, 3, MOST_SHARES]);
         (0..2000).for_each(|_| depth.note_in_time(depth.wave(1)));
         assert_eq!(depth.wave(1), DEPTH);
+    }
+
+    /// The depth that four readers end up with, if a wave of so many reads takes `time_us`.
+    fn settled_depth(time_us: impl Fn(usize) -> u64) -> usize {
+        let depth = Depth { waves: 4.into(), ..Depth::new() };
+        for _ in 0..5000 {
+            let (reads, took) = (depth.wave(1), time_us(depth.wave(1)));
+            match took <= depth.patience_us.load(Relaxed) {
+                true => depth.note_in_time(reads),
+                false => depth.note_late(),
+            }
+            depth.note_served(Duration::from_micros(took));
+        }
+        depth.wave(1)
+    }
+
+    #[test]
+    fn waves_stay_small_only_on_a_disk_that_serves_small_ones_sooner() {
+        assert_eq!(settled_depth(|_| 8000), DEPTH);
+        assert!(settled_depth(|reads| 8000 * reads as u64) <= 4);
     }
 
     #[test]
