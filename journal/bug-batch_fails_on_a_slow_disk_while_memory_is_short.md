@@ -24,6 +24,8 @@ Each line is one run of a debug build, at a load of 50 to 140 on 32 cores.
 counted 21,400 reads in 3343da7, against 2,500 now. They count reads, where the script that they replace timed a batch. That script passed too, with batches of 1.2 to 3.8 s.
 
 **Cost.** On a disk that keeps up, only a timeout on each wait. On one that does not, small reads may take longer beside large ones, a server may read up to 32 KiB that it does not need for each row, and it takes up to 16 MiB of its
-reserve of memory. That suits a disk with a quota of reads. One that is short of bandwidth instead, or that takes over 5 ms for any read, may serve fewer rows than before, which has not been measured.
+reserve of memory. That suits a disk with a quota of reads. One that is short of bandwidth instead may serve fewer rows than before, which has not been measured.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that [disks with a long delay had become up to 160 times slower](bug-reads_crawl_on_a_disk_with_a_long_delay.md), and fixed that. Four readers of scattered rows got right answers
+from a fast disk at about the old speed. By reading, a frozen reader keeps neither a turn nor a plan. The removed script, with more batches and at a load of 80 to 130, still lost 1 batch of 28 with this fix, and 1 of 31 with both.
+A batch took 0.4 to 0.9 s alone, and about 2.6 s beside four readers that keep the disks saturated, so it gets its share, but such disks leave it little margin.

@@ -13,4 +13,4 @@ has a new case, `graphs/*/*`, so that it still meets a failure which the trial d
 
 **Cost.** One more small sync every two seconds.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and found nothing. The test passed four times of four on a busy machine, and the test of the spare has lost no case.

@@ -12,4 +12,4 @@
 
 **Cost.** Behavior: for ten seconds after such a refusal the status is not `healthy`, and `shoal_disk_failing` is 1, even if smaller writes commit.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review followed every use of the new shortage. It reaches the status, the metric and the thorough compaction, and moves no replica. The test passed four times of four on a busy machine.

@@ -18,7 +18,10 @@ A write waits before its body is read. In a strict order of arrival every turn w
 They replace the script, which needed a busy machine. No test shows the client's late start, which is as long as one copy of the write takes.
 
 **Cost.** `Turn` is a new question between servers. An earlier release answers it with an error, and the write then goes ahead as before. Servers with under 4 GiB free take fewer large writes at once, even where a cluster of many would have room for more.
-A gateway that dies holds the others' large writes up for a second, and a writer that freezes while it sends for its timeout, or ten seconds at most.
+A gateway that dies holds the others' large writes up for a second, and so does each write whose sender freezes.
 A write that needs longer than its timeout even when it is alone still never commits, and the client cannot stop in the middle of encoding one.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found two new bugs, and fixed them: [frozen senders held up every large write](bug-frozen_sender_holds_up_large_writes.md), and
+[writes that waited for the catalog were not charged](bug-waiting_large_writes_pass_memory_limit.md). A `Turn` with an absurd time also made its task panic. The removed script passes. Writes of 6 MB committed
+with one server upgraded from 3343da7, whichever that was. With the giver of turns paused, each large write took a second longer until that server was known to be silent. Beside four writers of 40 MB, writes of 0.8 MB
+took 0.5 s at most, and writes of 9 MB up to 4.1 s of their 5, and none failed. By reading, only servers may ask for a turn, and no new `Unavailable` can follow a commit that is in doubt.

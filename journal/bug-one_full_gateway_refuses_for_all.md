@@ -12,4 +12,4 @@
 
 **Cost.** If every gateway lacks the memory, a large write is refused after up to three tries and not one, within its timeout.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review saw the test fail with the old rule, and read the new one with copies that fail in other ways. It found nothing, and did not reproduce the bug on real servers.

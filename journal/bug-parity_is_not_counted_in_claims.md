@@ -13,4 +13,4 @@ the last byte of the disk.
 
 **Cost.** A copy or an import needs a fiftieth more free disk before it begins.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read both claims and ran the test, and found nothing.

@@ -17,4 +17,5 @@ It waits for that one alone, so a peer whose copies keep failing cannot keep a d
 **Cost.** One new question between servers, a hint that an earlier release answers with an error. If two servers copy one partition at once, and the second spends over three seconds checking a file just as the first ends,
 the second must ask again, and keeps what it has of the files that are still the same. For as long as a copy really lasts, its peers still keep what ordinary compaction replaces.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its tests, but no real servers. A loan that ends frees only what the lender's own checkpoint has replaced, so no only copy is lost, and every piece
+that another server fetches extends the loan again. It found nothing beyond the cost above.

@@ -13,4 +13,4 @@ The same write committed ten seconds later. A feed that believes the refusal sto
 
 **Cost.** The index of the rows is not counted either, so a write that only just can never fit is told that the memory is full, and how much it needs.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review saw the test fail once recent writes were counted again. It sent twelve writes of 47 MB to three servers of 500 MiB: three committed, nine got `Unavailable`, and none was refused for good.

@@ -55,6 +55,7 @@ def test_a_large_write_waits_while_one_at_another_server_has_the_turn(servers):
         with ThreadPoolExecutor(1) as pool, begun(cluster.addresses[1], ahead, 4) as finish:
             pool.submit(finish, bytes_per_s=14 * MIB)
             time.sleep(0.2)
+            graph.write(src=[1], dst=[2])
             try:
                 graph.write(**large, timeout=3)
             except (shoal.Unavailable, shoal.WriteInDoubt) as error:
