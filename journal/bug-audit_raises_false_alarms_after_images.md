@@ -19,4 +19,4 @@ All twelve are noticed in `--only restores`. The second and third alarms were ma
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change, and found the checker as strict for every true violation. Each wider exception is for an epoch that both histories hold, and the answer is still compared with the model. The wait adds one write, and excuses no call.

@@ -43,9 +43,9 @@ class IoErrors:
         """Pauses the server just before its next such call, which is listed among the `failed`."""
         self._add(server, call, f"pause {pattern}\n")
 
-    def slow_down(self, server, call, pattern):
-        """Makes each such call take a fifth of a second. They are listed among the `failed`."""
-        self._add(server, call, f"slow {pattern}\n")
+    def slow_down(self, server, call, pattern, milliseconds=200):
+        """Makes each such call take this long. They are listed among the `failed`."""
+        self._add(server, call, f"slow:{milliseconds} {pattern}\n")
 
     def _add(self, server, call, rule):
         assert call in self.CALLS

@@ -2,8 +2,8 @@
  *
  * The file $IO_ERRORS/CALL holds "always PATTERN" or "once PATTERN". A rule that holds once deletes its
  * file when it is used. Each call that fails is added to the file $IO_ERRORS/failed. "pause PATTERN" holds
- * once too, but stops the process, and lets the call succeed when the process is continued. "slow PATTERN"
- * always holds, and lets the call succeed after a fifth of a second. */
+ * once too, but stops the process, and lets the call succeed when the process is continued. "slow:MILLISECONDS PATTERN"
+ * always holds, and lets the call succeed after that time. */
 #define _GNU_SOURCE
 #include <dirent.h>
 #include <dlfcn.h>
@@ -30,7 +30,7 @@ static FILE *open_in_rules(const char *name, const char *mode, char *path) {
 /* Whether a call must fail. Its file is `path`, or the one that is open as `fd` if there is no path. */
 static int fails(const char *call, const char *path, int fd) {
     char rule_path[PATH_MAX], opened[PATH_MAX] = "", link[32], how[16], pattern[1024];
-    int errno_before = errno, is_hit = 0;
+    int errno_before = errno, is_hit = 0, delay_ms = 0;
     FILE *rule = open_in_rules(call, "re", rule_path);
     if (rule) {
         if (!path || !*path) {
@@ -38,7 +38,7 @@ static int fails(const char *call, const char *path, int fd) {
             path = readlink(link, opened, sizeof opened - 1) > 0 ? opened : "";
         }
         is_hit = fscanf(rule, "%15s %1023s", how, pattern) == 2 && fnmatch(pattern, path, 0) == 0
-            && (strcmp(how, "always") == 0 || strcmp(how, "slow") == 0 || unlink(rule_path) == 0);
+            && (strcmp(how, "always") == 0 || sscanf(how, "slow:%d", &delay_ms) == 1 || unlink(rule_path) == 0);
         fclose(rule);
     }
     FILE *record = is_hit ? open_in_rules("failed", "ae", rule_path) : NULL;
@@ -50,8 +50,8 @@ static int fails(const char *call, const char *path, int fd) {
         raise(SIGSTOP);
         is_hit = 0;
     }
-    if (is_hit && strcmp(how, "slow") == 0) {
-        usleep(200000);
+    if (is_hit && delay_ms > 0) {
+        usleep(1000 * delay_ms);
         is_hit = 0;
     }
     errno = is_hit ? EIO : errno_before;

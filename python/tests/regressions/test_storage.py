@@ -205,6 +205,20 @@ def test_the_checkpoints_of_many_graphs_do_not_use_up_the_descriptors(servers):
     assert "Too many open files" not in cluster.log(0)
 
 
+def test_a_replica_serves_while_a_slow_disk_loads_its_rows(servers):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    graph = cluster.up().load(30_000, 1000, 1024, "--partitions", 1).connect(cache_bytes=0)
+    row = graph.features([29_999]).x
+    cluster.kill(0)
+    # The rows are loaded in about sixty reads, so that takes a minute.
+    errors.slow_down(0, "read", "*/rows.*", milliseconds=1000)
+    began = time.monotonic()
+    cluster.start(0)
+    assert (graph.features([29_999], timeout=120).x == row).all()
+    assert 11 < time.monotonic() - began < 40
+
+
 def test_replicas_whose_manifests_are_all_damaged_are_built_again(servers):
     cluster = servers(3)
     cluster.up().load(1000, 5000, 4, "--partitions", 1)

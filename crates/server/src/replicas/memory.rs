@@ -36,10 +36,12 @@ pub(super) const WARM_UP: Duration = Duration::from_secs(11);
 /// before the free memory is measured again.
 const WARMING_THREADS: u64 = 8;
 const WARMING_BYTES: u64 = 128 << 20;
+/// A thread looks at the time after reading this much, since the disk may be slow.
+const WARMING_STEP_BYTES: u64 = 1 << 20;
 /// The bounds on [`Budget::unsaved_bytes`], which is otherwise a share of the reserve.
 const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
 /// Writes are not refused for lack of memory while the neighbor lists and the tables of ids are smaller
-/// than this. If memory is full even then, something else has filled it.
+/// than this, with what their recent writes take and have yet to take. If memory is full even then, something else has filled it.
 const GRANTED_BYTES: u64 = 16 << 20;
 /// About what a server holds with no graph, and what its smallest requests need.
 const PROCESS_BYTES: u64 = 32 << 20;
@@ -52,8 +54,16 @@ const SCRUB_REST: Duration = Duration::from_secs(30);
 
 /// How much memory is free for writes, and how much of it must stay free. `fixed_bytes` is the present
 /// size of the neighbor lists and the tables of ids, which compaction may bring down to `settled_bytes`.
-fn gauge(memory: Memory, free: u64, fixed_bytes: u64, settled_bytes: u64) -> Gauge {
-    let (free, reserve) = match GRANTED_BYTES.checked_sub(fixed_bytes) {
+/// Saving, compacting and reloading them will take `owed_bytes` of the `spare` memory.
+fn gauge(
+    memory: Memory,
+    spare: u64,
+    owed_bytes: u64,
+    fixed_bytes: u64,
+    settled_bytes: u64,
+) -> Gauge {
+    let free = spare.saturating_sub(owed_bytes);
+    let (free, reserve) = match GRANTED_BYTES.checked_sub(fixed_bytes + owed_bytes) {
         Some(granted) => (free.saturating_sub(PROCESS_BYTES).max(granted), 0),
         None => (free, memory.write_reserve_bytes(fixed_bytes)),
     };
@@ -244,14 +254,15 @@ impl Budget {
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
-        let free = spare.saturating_sub(sum(|replica| replica.owed().memory));
+        let owed = sum(|replica| replica.owed().memory);
         // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
         // for, such as the buffers of connections.
         let at_hand = match used > LEAST_EVICTION_BYTES {
             true => available_bytes.saturating_sub(reserve / 3),
             false => u64::MAX,
         };
-        Some((gauge(memory, free, sum(Replica::fixed_bytes), sum(Replica::settled_bytes)), at_hand))
+        let (fixed, settled) = (sum(Replica::fixed_bytes), sum(Replica::settled_bytes));
+        Some((gauge(memory, spare, owed, fixed, settled), at_hand))
     }
 }
 
@@ -295,7 +306,11 @@ impl Replicas {
                 (replica.row_memory().wanted_bytes / WARMING_BYTES).clamp(1, WARMING_THREADS);
             let load = |_| {
                 let replica = replica.clone();
-                self.ports.disk.run(move || replica.warm(WARMING_BYTES))
+                self.ports.disk.run(move || {
+                    let steps = 0..WARMING_BYTES / WARMING_STEP_BYTES;
+                    let mut steps = steps.take_while(|_| Instant::now() < until);
+                    steps.try_for_each(|_| replica.warm(WARMING_STEP_BYTES))
+                })
             };
             try_join_all((0..threads).map(load)).await?;
         }
@@ -330,7 +345,7 @@ mod tests {
     #[test]
     fn what_compaction_will_free_makes_no_write_too_large_for_good() {
         let memory = Memory { total_bytes: 500 << 20, available_bytes: None };
-        let most = |fixed: u64, settled: u64| gauge(memory, 0, fixed << 20, settled << 20).most;
+        let most = |fixed: u64, settled: u64| gauge(memory, 0, 0, fixed << 20, settled << 20).most;
         assert_eq!(most(90, 40), most(40, 40));
         assert!(most(90, 90) < most(40, 40));
     }
