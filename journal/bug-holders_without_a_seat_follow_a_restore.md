@@ -23,3 +23,4 @@ cluster never becomes healthy without the fix, and a unit test in `change.rs`. T
 after a restore had been given up, its replicas and parts were replaced by those of an old `lost-*`. Only a server that changes its cluster now takes up kept files
 (`change.rs::a_server_that_stays_in_its_cluster_keeps_its_latest_files`, which loses a part without that). This was shown on a folder, and not on running servers. By reading, a crash at any step and a deleted
 `lost-*` do no harm. A `lost-*` that is half deleted is taken up as it is, like a damaged disk.
+A second, brief one missed that case and found no other. It noted that if the file `left` is damaged, the server takes nothing up and does not say so. The parts then stay in `lost-*`.

@@ -5,12 +5,13 @@
 //! one more stripe. A run is deleted when every stripe has passed it.
 
 use std::ops::RangeInclusive;
+use std::path::Path;
 use std::sync::Arc;
 
 use super::file::{BLOCK_BYTES, Entry, SortedFile, SortedWriter};
 use super::{Archive, Files};
 use crate::disk::folder::{FileSet, Folder, Kind};
-use crate::{Damage, Epoch, Manifest, StoreError};
+use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
 /// A stripe is due once the runs after it are the size of all stripes divided by this, and at least the
 /// target size of one divided by the second.
@@ -125,6 +126,25 @@ impl Archive {
     fn runs_after(&self, epoch: Epoch) -> impl Iterator<Item = &Arc<SortedFile>> {
         self.files.runs.iter().filter(move |run| run.epoch() > epoch)
     }
+}
+
+/// Adds to `manifest` one run with the entries after the epoch `after` and up to that of `set`. They are taken
+/// from files of any replicas of the partition, each of which is given with its folder.
+pub(crate) fn write_run<'a>(
+    sources: impl Iterator<Item = (&'a Path, &'a FileEntry)>,
+    after: Epoch,
+    set: &FileSet,
+    manifest: &mut Manifest,
+) -> Result<(), StoreError> {
+    let folder = |dir| Folder::new(dir, &manifest.schema, manifest.partition);
+    let files = sources.map(|(dir, entry)| SortedFile::open(&folder(dir), entry));
+    let files = files.collect::<Result<Vec<_>, _>>()?;
+    let inputs = files.iter().map(|file| entries(file, ALL_KEYS)).collect::<Result<_, _>>()?;
+    let mut writer = SortedWriter::new(set.create(Kind::NewStrings));
+    merge(inputs, &mut |_| (), |entry| {
+        if (after.next()..=set.epoch).contains(&entry.born) { writer.push(entry) } else { Ok(()) }
+    })?;
+    writer.finish(&mut manifest.files)
 }
 
 /// A file's entries in a range of keys. Its index is checked first, since damage there could hide some.

@@ -21,7 +21,7 @@ pub(crate) struct Totals {
     /// The entries that were imported or written, including those that have left the window.
     pub entries: EntryCount,
     /// The cost of replaying every record that the log has ever had, counted in neighbor entries. It
-    /// only grows, so it serves as a position in the log.
+    /// only grows, so it serves as a position in the log. In a graph with times, replicas may differ in it.
     pub logged: u64,
 }
 

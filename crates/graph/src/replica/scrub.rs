@@ -53,6 +53,14 @@ impl Checkpoint {
         })
     }
 
+    /// Writes the tables of contents that its files lack, as they do in a copy, for as long as `goes_on` says.
+    pub fn write_contents(&self, goes_on: &dyn Fn() -> bool) -> Result<(), StoreError> {
+        let Manifest { schema, partition, files, .. } = &*self.manifest;
+        let folder = Folder::new(&self.dir, schema, *partition);
+        let mut files = files.iter().take_while(|_| goes_on());
+        files.try_for_each(|file| renew_contents(&folder, schema, file, &mut |_| goes_on()))
+    }
+
     /// Runs `job` on each file, and tells it whether to go on. A file that has been replaced cannot fail.
     fn for_each_file(
         current: &dyn Fn() -> Option<Self>,

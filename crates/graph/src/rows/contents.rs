@@ -118,11 +118,15 @@ pub(crate) fn renew(
     goes_on: &mut dyn FnMut(u64) -> bool,
 ) -> Result<(), StoreError> {
     let dir = &folder.dir;
-    if !entry.is(Kind::Versions) || is_sound(dir, entry, goes_on).is_ok_and(|is_sound| is_sound) {
+    if !entry.is(Kind::Versions) {
         return Ok(());
     }
-    // A table that could not be read just now may be the last record of a damaged file.
-    entry.verify_on_disk(dir, goes_on)?;
+    match is_sound(dir, entry, goes_on) {
+        Ok(true) => return Ok(()),
+        Err(error) if error.kind() == io::ErrorKind::NotFound => {}
+        // A table that could not be read just now may be the last record of a damaged file.
+        _ => entry.verify_on_disk(dir, goes_on)?,
+    }
     let file = Files::new(folder.clone()).open(entry, Shape::new(schema.row_bytes(), true), &[])?;
     let Ok(mut writer) = ContentsWriter::create(dir, &entry.name) else { return Ok(()) };
     let mut buffer = Vec::new();

@@ -236,3 +236,43 @@ fn a_salvage_keeps_the_archive_or_takes_that_of_a_replica_with_the_same_nodes_in
         }
     }
 }
+
+#[test]
+fn an_archive_is_salvaged_only_if_each_of_its_epochs_is_in_sound_files() {
+    // Each write is much smaller than the last, so that a checkpoint does not absorb an earlier run.
+    let table = |saved_after: &[usize]| {
+        let mut table = Table::new(TABLE, 1 << 20, 1);
+        table.replica.archive_names();
+        for (at, count) in [8000, 1024, 256, 64, 16, 4].into_iter().enumerate() {
+            table.write(count);
+            if saved_after.contains(&(at + 2)) {
+                table.compact();
+            }
+        }
+        assert_eq!(table.files("strings.").len(), 1);
+        table
+    };
+    let (own, peer) = (table(&[2, 3, 5, 7]), table(&[2, 4, 7]));
+    let cases = [
+        (["new-strings.3.", "new-strings.7."], true),
+        (["new-strings.7.", "new-strings.4."], true),
+        (["new-strings.5.", "strings."], true),
+        (["strings.", "new-strings.7."], true),
+        (["new-strings.5.", "new-strings.7."], false),
+        (["new-strings.3.", "new-strings.4."], false),
+        (["strings.", "strings."], false),
+    ];
+    let goal = Goal { epoch: Epoch(7), horizon: Epoch::IMPORT, pins: Vec::new() };
+    for (lost, is_salvaged) in cases {
+        let [left, lent] = [(&own, lost[0]), (&peer, lost[1])].map(|(table, lost)| {
+            assert_eq!(table.files(lost).len(), 1, "{lost}");
+            remains(&table.replica, &table.dir, |file| file.name.starts_with(lost))
+        });
+        let salvaged = salvage(&left, &[lent], &goal, |_| ());
+        assert_eq!(salvaged.is_ok(), is_salvaged, "{lost:?}");
+        if let Ok(dir) = salvaged {
+            let replica = Replica::open(dir.path()).unwrap();
+            (1..=7).for_each(|epoch| own.check(&replica.view(Epoch(epoch)).unwrap()).unwrap());
+        }
+    }
+}

@@ -157,6 +157,16 @@ impl Run {
         let dir = copy(&Checkpoint::read(import).unwrap());
         let peer = Replica::open(dir.path()).unwrap();
         for (at, (epoch, parts)) in self.log[..count].iter().enumerate() {
+            // The catalog's log may lose an expired epoch that only moves the clock, if the next does so too.
+            let is_passed = |(next, parts): &(Epoch, Vec<Part>)| {
+                parts.is_empty()
+                    && model.clock(*next) > model.clock(*epoch)
+                    && *next <= self.horizon
+                    && !self.pins.iter().any(|pin| (epoch..next).contains(&pin))
+            };
+            if parts.is_empty() && self.log[..count].get(at + 1).is_some_and(is_passed) {
+                continue;
+            }
             peer.apply_at(*epoch, model.clock(*epoch), parts).unwrap();
             peer.retain(self.horizon.min(*epoch), &self.pins);
             match random.below(if at + 1 == count { 4 } else { count.max(5) }) {

@@ -149,3 +149,41 @@ fn a_table_of_contents_is_used_only_if_it_is_sound_and_the_scrub_renews_it() {
         assert_eq!(fs::read(&tables[0]).unwrap(), sound);
     }
 }
+
+/// A replica of a graph with a window that has saved sixteen new entries, and a peer that had compacted
+/// just before them. The first passed over two epochs that only moved the clock, as a replica does when it
+/// follows a log that has been thinned.
+fn after_a_thinned_log(peer_has_entries: bool) -> Two {
+    let mut pair = Pair::with_stripes_of(600, timed_schema(Some(1 << 40), false), &[20; 40], 1);
+    let peer_dir = copy(&pair.replica.checkpoint());
+    let peer = Replica::open(peer_dir.path()).unwrap();
+    for epoch in (2..=4).map(Epoch) {
+        pair.model.move_clock(epoch, pair.model.clock(epoch) + 1);
+        peer.apply_at(epoch, pair.model.clock(epoch), []).unwrap();
+    }
+    pair.replica.apply_at(Epoch(4), pair.model.clock(Epoch(4)), []).unwrap();
+    peer.compact_fully(&mut |_| ()).unwrap();
+    let part = pair.write(0, 0, 16);
+    pair.replica.compact(&mut |_| ()).unwrap();
+    if peer_has_entries {
+        peer.apply_at(Epoch(5), pair.model.clock(Epoch(5)), [&part]).unwrap();
+        peer.compact(&mut |_| ()).unwrap();
+    }
+    Two { pair, peer, peer_dir }
+}
+
+#[test]
+fn epochs_that_a_replica_passed_over_neither_hide_a_lost_write_nor_stop_a_salvage() {
+    for peer_has_entries in [false, true] {
+        let Two { pair, peer, peer_dir } = after_a_thinned_log(peer_has_entries);
+        let own = remains(&pair.replica, &pair.dir, FileEntry::is_log);
+        let goal = Goal { epoch: Epoch(5), horizon: Epoch(4), pins: Vec::new() };
+        let salvaged = salvage(&own, &[remains(&peer, &peer_dir, |_| false)], &goal, destroy);
+        if let Ok(dir) = &salvaged {
+            let replica = Replica::open(dir.path()).unwrap();
+            pair.model.check(&replica.view(goal.epoch).unwrap()).unwrap();
+            replica.compact_fully(&mut |_| ()).unwrap();
+        }
+        assert_eq!(salvaged.is_ok(), peer_has_entries);
+    }
+}

@@ -433,7 +433,15 @@ impl Copier<'_> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
         let (bytes, memory) = (staging.manifest.bytes(), staging.manifest.fixed_bytes());
-        let job = self.turn.admit(move || staging.install(&dir).map(|()| dir)).await;
+        let headroom = self.replicas.headroom.clone();
+        let job = move || {
+            staging.install(&dir)?;
+            // Whatever tables this leaves out are written by the scrub, which may take hours to get to them.
+            let has_room = || !headroom.is_disk_short();
+            let _ = Checkpoint::read(&dir).and_then(|it| it.write_contents(&has_room));
+            io::Result::Ok(dir)
+        };
+        let job = self.turn.admit(job).await;
         let dir = self
             .replicas
             .ports

@@ -15,6 +15,7 @@ use super::folder;
 use super::headroom::{Claim, Margin, Need};
 use super::offers::hold_the_same;
 use super::staging::PIECE_BYTES;
+use super::transfer::Source;
 
 impl Copier<'_> {
     /// Puts a checkpoint into service that has exactly the writes of `own`.
@@ -42,28 +43,21 @@ impl Copier<'_> {
             (replicas.offers(self.slot, |_| false).await, replicas.ports.state());
         let mut goal =
             Goal { epoch: own.manifest.epoch, horizon: state.horizon, pins: state.pinned() };
-        let mut peers = Vec::new();
         // A peer's history is known to match only up to this server's newest epoch.
-        for peer in sources.iter().filter(|peer| peer.manifest.epoch <= state.newest()) {
-            if hold_the_same(&own.manifest, &peer.manifest, &state) {
-                goal.epoch = goal.epoch.max(peer.manifest.epoch);
-            }
-            if own.wants_lists_of(&peer.manifest) {
-                let (mut lists, dir) = (peer.manifest.clone(), home.join(peer.server.to_string()));
-                lists.files.retain(|file| !file.has_rows());
-                let staged = self.stage(dir.clone(), lists, std::slice::from_ref(&own.dir)).await?;
-                peers.push(self.remains(&staged, dir, &[]).await?);
-            }
+        let peers = Vec::from_iter(sources.iter().filter(|it| it.manifest.epoch <= state.newest()));
+        for peer in peers.iter().filter(|it| hold_the_same(&own.manifest, &it.manifest, &state)) {
+            goal.epoch = goal.epoch.max(peer.manifest.epoch);
         }
-
-        // The log is written afresh, and so is what the lost files held.
-        let is_written = |file: &&FileEntry| file.is_log() || !own.sound.contains(file);
-        let disk = own.manifest.files.iter().filter(is_written).map(|file| file.bytes).sum();
-        let need = Need { disk, memory: own.salvage_memory_bytes() };
-        let claim = replicas.headroom.claim(need, Margin::Narrow)?;
-        let (draft, tables, remains) = (home.join("draft"), donors.to_vec(), own.clone());
-        let begin = move || Salvage::begin(&draft, (&remains, &tables), &peers, &goal);
-        let mut salvage = self.on_disk(&claim, own.manifest.bytes(), begin).await?;
+        // The peers' logs take little room, and are usually enough to make up for a lost file of the log.
+        let lost_lists = Vec::from_iter(own.lost().filter(|file| !file.has_rows()));
+        let mut begun = None;
+        if !lost_lists.is_empty() && lost_lists.iter().all(|file| file.is_log()) {
+            begun = self.begin((&own, donors), &peers, FileEntry::is_log, &goal).await.ok();
+        }
+        let (mut salvage, claim) = match begun {
+            Some(begun) => begun,
+            None => self.begin((&own, donors), &peers, |file| !file.has_rows(), &goal).await?,
+        };
         for server in sources.iter().map(|peer| peer.server).chain([replicas.ports.me.server]) {
             salvage = self.search(salvage, server, &own, (&staged, &claim)).await?;
         }
@@ -71,6 +65,33 @@ impl Copier<'_> {
         drop(claim);
         let staged = self.stage(home.join("whole"), manifest, &[home.join("draft")]).await?;
         self.complete(staged, &[], &[]).await
+    }
+
+    /// Fetches those of the peers' files that are `wanted`, and begins a salvage with them.
+    async fn begin(
+        &self,
+        (own, donors): (&Remains, &[PathBuf]),
+        sources: &[&Source],
+        wanted: fn(&FileEntry) -> bool,
+        goal: &Goal,
+    ) -> Result<(Salvage, Arc<Claim>), String> {
+        let (home, mut peers) = (self.slot.home.salvage(), Vec::new());
+        for peer in sources.iter().filter(|peer| own.wants_lists_of(&peer.manifest)) {
+            let (mut lists, dir) = (peer.manifest.clone(), home.join(peer.server.to_string()));
+            lists.files.retain(wanted);
+            let staged = self.stage(dir.clone(), lists, std::slice::from_ref(&own.dir)).await?;
+            let fetched = self.remains(&staged, dir, &[]).await?;
+            peers.push(Remains { manifest: peer.manifest.clone(), ..fetched });
+        }
+        let need = Need { disk: own.salvage_disk_bytes(), memory: own.salvage_memory_bytes() };
+        let claim = self.replicas.headroom.claim(need, Margin::Narrow)?;
+        let (draft, tables, remains, goal) =
+            (home.join("draft"), donors.to_vec(), own.clone(), goal.clone());
+        let begin = move || {
+            folder::remove(&draft);
+            Salvage::begin(&draft, (&remains, &tables), &peers, &goal)
+        };
+        Ok((self.on_disk(&claim, own.manifest.bytes(), begin).await?, claim))
     }
 
     /// Fetches as much of a checkpoint that is staged in `dir` as can be had.

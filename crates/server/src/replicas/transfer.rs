@@ -8,7 +8,8 @@
 //!
 //! Any peer's copy of a file may be damaged, so each file is checked as soon as it is complete. If it is
 //! wrong, it is fetched from each peer alone. If all three replicas have it damaged, each bit is taken
-//! from the two that agree, which gives the right file unless two are damaged in the same place. The
+//! from the two that agree, which gives the right file unless two are damaged in the same place. A
+//! file of the log can be put to that vote even if the peers have divided their logs in other places. The
 //! last resort, which needs no peer, is to mend this server's own copy with the parity that lies beside it.
 
 use std::fs::File;
@@ -111,7 +112,9 @@ impl Transfer<'_> {
             Vec::from_iter(holders.iter().copied().filter(|it| !it.has_failed.load(Relaxed)));
         let mut plans = Vec::from_iter((working.len() > 1).then_some(Plan::Turns(working)));
         plans.extend(holders.iter().map(|&source| Plan::Turns(vec![source])));
-        if let (Some(&pair), Some(donor)) = (holders.first_chunk(), self.donors.first()) {
+        let voters = if file.is_log() { Vec::from_iter(self.sources) } else { Vec::new() };
+        let pair = holders.first_chunk().or(voters.first_chunk());
+        if let (Some(&pair), Some(donor)) = (pair, self.donors.first()) {
             plans.push(Plan::Vote(pair, donor.join(&file.name)));
         }
         let own = self.mendable.iter().filter(|(mendable, _)| mendable == file);
@@ -185,8 +188,11 @@ impl Transfer<'_> {
         file: &FileEntry,
         offset: u64,
     ) -> Result<Bytes, String> {
-        let (first, second) =
-            futures::try_join!(self.piece(first, file, offset), self.piece(second, file, offset))?;
+        let ballot = async |peer: &Source| match peer.has(file) {
+            true => self.piece(peer, file, offset).await,
+            false => self.piece_of_log(peer, file, offset).await,
+        };
+        let (first, second) = futures::try_join!(ballot(first), ballot(second))?;
         let job = move || {
             let mut piece = vec![0; first.len()];
             File::open(own)?.read_exact_at(&mut piece, offset)?;
@@ -198,6 +204,30 @@ impl Transfer<'_> {
         let voted = self.replicas.ports.disk.behind_reads(PIECE_BYTES, job).await;
         voted
             .map_err(|error| format!("no peer sent a sound {}, nor is it here: {error}", file.name))
+    }
+
+    /// The bytes of a peer's log that are as far from its end as a piece of `file` is from the end of its own
+    /// log. Logs that hold the same writes nearly always end in the same bytes, however they are divided.
+    async fn piece_of_log(
+        &self,
+        source: &Source,
+        file: &FileEntry,
+        offset: u64,
+    ) -> Result<Bytes, String> {
+        let own = self.staging.manifest.files.iter().filter(|it| it.is_log());
+        let from_end = own.skip_while(|&it| it != file).map(|it| it.bytes).sum::<u64>() - offset;
+        let theirs = source.manifest.files.iter().filter(|it| it.is_log());
+        let start = theirs.clone().map(|it| it.bytes).sum::<u64>().checked_sub(from_end);
+        let mut start = start.ok_or_else(|| format!("no peer has {}", file.name))?;
+        let (mut piece, length) = (Vec::new(), (file.bytes - offset).min(PIECE_BYTES) as usize);
+        for log in theirs {
+            if start < log.bytes && piece.len() < length {
+                piece.extend_from_slice(&self.piece(source, log, start).await?);
+            }
+            start = start.saturating_sub(log.bytes);
+        }
+        piece.truncate(length);
+        Ok(piece.into())
     }
 
     /// The piece as this server's own copy has it, once that is mended with its parity.

@@ -231,10 +231,12 @@ impl Replicas {
                 let Some(replica) = slot.replica().map(|it| Arc::downgrade(&it)) else { continue };
                 let scrubbed = replica.clone();
                 let current = move || Some(scrubbed.upgrade()?.checkpoint());
-                let has_room = !self.headroom.is_disk_short();
+                let headroom = self.headroom.clone();
                 let job = move |pace: &mut dyn FnMut(u64)| {
                     Checkpoint::scrub(&current, pace)?;
-                    if has_room { Checkpoint::renew_companions(&current, pace) } else { Ok(()) }
+                    // No room is reserved for these files, which a folder of an earlier release lacks altogether.
+                    let with_room = || current().filter(|_| !headroom.is_disk_short());
+                    Checkpoint::renew_companions(&with_room, pace)
                 };
                 match self.ports.disk.paced(Some(SCRUB_BYTES_PER_S), job).await {
                     Ok(()) => {}

@@ -362,9 +362,8 @@ fn one_replicas_lists_are_joined_with_anothers_rows() {
     }
 }
 
-/// Has each server save six writes in steps that no other takes. Then it destroys the first of A's files of
-/// these kinds, the second of B's and the last of C's, so that every write is left on some server.
-async fn destroy_a_different_file_on_each(world: &Arc<World>, kinds: &[&str]) {
+/// Has each server save six writes in steps that no other takes, and stops them.
+async fn save_in_different_steps(world: &Arc<World>) {
     for write in 0..6 {
         // Each write is much smaller than the last, so that a checkpoint does not absorb an earlier log.
         let edges = Vec::from_iter((0..4096 >> (2 * write)).map(|at| (at % 16, at / 16 % 16)));
@@ -374,6 +373,12 @@ async fn destroy_a_different_file_on_each(world: &Arc<World>, kinds: &[&str]) {
     }
     world.settle().await;
     world.ids().for_each(|id| world.cut_power(id));
+}
+
+/// Destroys the first of A's files of these kinds, the second of B's and the last of C's, so that every write
+/// is left on some server.
+async fn destroy_a_different_file_on_each(world: &Arc<World>, kinds: &[&str]) {
+    save_in_different_steps(world).await;
     for (id, kind) in world.ids().flat_map(|id| kinds.iter().map(move |kind| (id, kind))) {
         let mut files = world.files(id, kind);
         files.sort_by_key(|it| FileEntry::epoch_in(&it.file_name().unwrap().to_string_lossy()));
@@ -390,6 +395,50 @@ fn replicas_that_have_all_lost_rows_or_lists_are_salvaged() {
             world.mended().await;
         });
     }
+}
+
+#[test]
+fn logs_that_are_divided_differently_and_all_damaged_in_one_epoch_are_mended_by_a_vote() {
+    scenario(3, async |world| {
+        save_in_different_steps(world).await;
+        for id in world.ids() {
+            for path in world.files(id, "log") {
+                world.flip_in(id, &path, 10 + id);
+                world.remove_parity(id, &path);
+            }
+        }
+        world.restart_all();
+        world.mended().await;
+    });
+}
+
+#[test]
+fn a_salvage_of_the_log_takes_no_room_for_the_peers_stripes() {
+    scenario(3, async |world| {
+        save_scarce_files(world).await;
+        world.ids().for_each(|id| world.destroy(id, ["log", "log", "versions"][id]));
+        let is_of_peer = |path: &Path| {
+            let mut folders = path.iter().skip_while(|&name| name != "salvage").skip(1);
+            folders.next().is_some_and(|it| !["own", "draft", "whole"].iter().any(|own| it == *own))
+        };
+        for id in world.ids() {
+            world.fail(id, move |_, path| is_of_peer(path) && holds_kind(path, "neighbors"));
+        }
+        world.restart_all();
+        world.mended().await;
+    });
+}
+
+#[test]
+fn a_copy_has_its_tables_of_contents_before_any_scrub() {
+    scenario(3, async |world| {
+        save_scarce_files(world).await;
+        world.wipe(C);
+        world.restart_all();
+        world.until("C has a copy", || world.has_all(C)).await;
+        let [tables, files] = ["contents", "versions"].map(|kind| world.files(C, kind).len());
+        assert!(files > 0 && tables == files, "{tables} tables for {files} files");
+    });
 }
 
 #[test]

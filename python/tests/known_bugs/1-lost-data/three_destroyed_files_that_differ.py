@@ -1,7 +1,7 @@
 """faults.md: "Data is lost only if several disks are destroyed". Three replicas of a graph with `--drop-idle` have given new nodes the slots of dropped ones, and have saved the same writes
-in different steps. Once the stored parts are gone, each disk has a file of its log overwritten with zeros, and the file's parity too. Every edge is still intact on some server, but the
-replicas cannot use each other's lists, and the partition stays down. With the argument `control` the graph keeps its idle nodes, and is salvaged. With `overlap` it keeps them too, but the
-three files all hold one same epoch, and each has a bit flipped in another place. The partition then stays down as well, since a damaged file of the log is not used at all."""
+in different steps. Once the stored parts are gone, one has its whole log overwritten with zeros, and each of the others a different file of it, with their parity. Every edge is still
+intact on some server, but the replicas cannot use each other's lists, and the partition stays down. With the argument `control` the graph keeps its idle nodes, and is salvaged. With `overlap`
+it keeps them too, but the two files hold one same epoch, and each has lost a hundred other bytes. The partition then stays down as well, since two copies cannot outvote each other."""
 import sys; sys.dont_write_bytecode = True
 from _storage import *
 import itertools, numpy as np, pyarrow as pa, pyarrow.parquet as pq, shoal
@@ -26,11 +26,11 @@ name, last = os.path.basename, lambda path: int(path.split(".")[-2])
 logs = [sorted(files(c, i, "log"), key=last) for i in range(3)]
 held = {it: {epoch for epoch in epochs if before < epoch <= last(it)} for own in logs for before, it in zip([0, *map(last, own)], own)}
 scarce = [[it for it in own if held[it] and sum(name(it) == name(other) for other in held) == 1] for own in logs]
-chosen = next(three for three in itertools.product(*scarce) if bool(set.intersection(*map(held.get, three))) == overlap)
-def destroy(path):
-    with open(path, "r+b") as file: file.write(bytes(os.path.getsize(path)))
-for i, path in enumerate(chosen):
-    flip(path, (i + 1) / 4) if overlap else destroy(path)
+chosen = next(two for two in itertools.product(*scarce[1:]) if bool(set.intersection(*map(held.get, two))) == overlap)
+def destroy(path, offset=0, size=None):
+    with open(path, "r+b") as file: file.seek(offset); file.write(bytes(size or os.path.getsize(path)))
+for i, path in enumerate([*chosen, *logs[0]]):
+    destroy(path, os.path.getsize(path) * (i + 1) // 4, 100) if overlap and i < 2 else destroy(path)
     destroy(f"{os.path.dirname(path)}/parity.{name(path)}")
 c.start(0, 1, 2)
 read = lambda: error_of(lambda: shoal.connect(c.address, cache_bytes=0, min_epoch=epochs[-1]).features(nodes, timeout=2))

@@ -1,9 +1,14 @@
 //! Puts a partition's lists and nodes together from the sound files of several replicas.
 //!
 //! Each stripe, and the files of nodes, can come from any replica, if the log that follows them is whole.
-//! Every replica logs the same record for an epoch, so the log is the union of all sound files of it. A
+//! Replicas log the same record for an epoch, so the log is the union of all sound files of it. It is whole
+//! for the epochs that those files [span](super::spans).
+//!
+//! In a graph without times there is a second proof, which also knows of epochs that changed nothing. A
 //! [position](crate::disk::layout::Totals::logged) in the log is the sum of the weights of the records before
 //! it. So no record is missing between two positions if the weights of those at hand add up to the distance.
+//! With times, replicas' positions differ, since one that was away may have passed over expired epochs that
+//! only moved the clock.
 
 use std::collections::BTreeMap;
 use std::path::Path;
@@ -12,6 +17,7 @@ use parking_lot::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Remains;
+use super::spans::Spans;
 use crate::disk::folder::{FileEntry, FileSet, Kind};
 use crate::disk::layout::Progress;
 use crate::disk::log::{LogFile, Record};
@@ -24,8 +30,8 @@ use crate::{Damage, Epoch, Manifest, StoreError};
 /// A stripe, and the replica that has it.
 type Lent<'a> = (&'a Remains, &'a (StripeLayout, Progress));
 
-/// Gives `manifest` stripes, files of nodes and a log, all in the folder of `set`. Where there is a choice,
-/// the earlier of the `replicas` are preferred.
+/// Gives `manifest` stripes, files of nodes and a log, all in the folder of `set`. The first of the
+/// `replicas` is the one being salvaged. Where there is a choice, the earlier are preferred.
 pub(super) fn gather(
     replicas: &[&Remains],
     set: &FileSet,
@@ -33,10 +39,14 @@ pub(super) fn gather(
 ) -> Result<(), StoreError> {
     let (dir, epoch, end) = (&set.folder.dir, manifest.epoch, manifest.lists.totals.logged);
     let log = Log::survey(replicas, epoch)?;
+    let adds_up = |since: &Progress| {
+        manifest.schema.timed.is_none()
+            && end.checked_sub(since.logged) == Some(log.weight_after(since.epoch))
+    };
     let is_usable = |from: &Remains, progress: &Progress, files: Vec<&FileEntry>| {
         progress.epoch <= epoch
             && files.iter().all(|file| from.sound.contains(file))
-            && end.checked_sub(progress.logged) == Some(log.weight_after(progress.epoch))
+            && (log.spans.cover(progress.epoch, replicas[0].manifest.epoch) || adds_up(progress))
     };
     let lacking = |what| Damage::new(dir, format!("no replica has {what} with all the log since"));
     let nodes = replicas.iter().find(|it| is_usable(it, &it.manifest.lists.nodes, node_files(it)));
@@ -45,12 +55,17 @@ pub(super) fn gather(
     let stripes = stripes.ok_or_else(|| lacking("some of its lists"))?;
 
     let (layout, theirs) = (&mut manifest.lists, &nodes.manifest.lists);
-    (layout.nodes, layout.dropped_before) = (theirs.nodes, theirs.dropped_before);
-    layout.stripes = stripes.iter().map(|&(_, stripe)| stripe.clone()).collect();
-    let parts = stripes.iter().map(|&lent| (lent.0, lent.1.1, stripe_files(lent)));
-    for (from, progress, files) in parts.chain([(nodes, theirs.nodes, node_files(nodes))]) {
-        // Compaction never drops an epoch that is later than the one that it reads.
-        layout.kept = layout.kept.narrowed(&from.manifest.lists.kept.up_to(progress.epoch), epoch);
+    let placed =
+        |it: Progress| Progress { logged: end.saturating_sub(log.weight_after(it.epoch)), ..it };
+    (layout.nodes, layout.dropped_before) = (placed(theirs.nodes), theirs.dropped_before);
+    layout.stripes =
+        stripes.iter().map(|(_, (it, progress))| (it.clone(), placed(*progress))).collect();
+    // A replica's files may lack any epoch that had expired there.
+    for from in replicas {
+        layout.kept = layout.kept.narrowed(&from.manifest.lists.kept, epoch);
+    }
+    let parts = stripes.iter().map(|&lent| (lent.0, stripe_files(lent)));
+    for (from, files) in parts.chain([(nodes, node_files(nodes))]) {
         for file in files {
             manifest.files.push(from.lend(file, dir)?);
         }
@@ -115,8 +130,11 @@ pub(super) fn recount(
     }
 }
 
-/// The records of the log that are in some sound file, by epoch.
-struct Log<'a>(BTreeMap<Epoch, Found<'a>>);
+/// The records of the log that are in some sound file.
+struct Log<'a> {
+    records: BTreeMap<Epoch, Found<'a>>,
+    spans: Spans,
+}
 
 struct Found<'a> {
     weight: u64,
@@ -128,23 +146,27 @@ struct Found<'a> {
 impl<'a> Log<'a> {
     /// Finds the records up to the epoch `last`.
     fn survey(replicas: &[&'a Remains], last: Epoch) -> Result<Self, StoreError> {
-        let mut records = BTreeMap::new();
+        let (mut records, mut spans) = (BTreeMap::new(), Spans::default());
         for from in replicas {
+            spans.add_files(from, Kind::Log, from.manifest.lists.oldest().epoch);
             for file in from.sound.iter().filter(|file| file.is(Kind::Log)) {
-                let place = (&*from.dir, file);
+                let (place, mut first) = ((&*from.dir, file), file.set().epoch);
                 Self::replay(place, |record| {
+                    first = first.min(record.epoch);
                     let (weight, digest) = (record.weight(), xxh3_64(&record.encode()));
                     let found = Found { weight, digest, place };
                     record.epoch > last
                         || records.entry(record.epoch).or_insert(found).digest == digest
                 })?;
+                // The first file may also have records that the replica itself no longer needs.
+                spans.add(Epoch(first.0.saturating_sub(1)), file.set().epoch);
             }
         }
-        Ok(Self(records))
+        Ok(Self { records, spans })
     }
 
     fn after(&self, epoch: Epoch) -> impl Iterator<Item = (&Epoch, &Found<'a>)> {
-        self.0.range(epoch.next()..)
+        self.records.range(epoch.next()..)
     }
 
     fn weight_after(&self, epoch: Epoch) -> u64 {

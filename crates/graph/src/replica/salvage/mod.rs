@@ -1,11 +1,13 @@
 //! Makes a whole checkpoint out of one that has lost files of which no peer has a copy.
 //!
 //! Replicas hold the same writes, but divide them into files in different ways. So what a lost file held is
-//! looked for in the other replicas' files: the [lists and nodes](lists) first, and then the rows. The result
-//! holds exactly the writes that the damaged checkpoint held. Only what that checkpoint says of itself can
-//! prove the result complete, and without that proof there is no result.
+//! looked for in the other replicas' files: the [lists and nodes](lists) and the [archive] first, and then the
+//! rows. The result holds exactly the writes that the damaged checkpoint held. Without a proof that it is
+//! complete, there is no result.
 
+mod archive;
 mod lists;
+mod spans;
 
 use std::fs;
 use std::path::{Path, PathBuf};
@@ -28,7 +30,7 @@ enum Role {
     Versions,
     /// See [`lists`].
     Lists,
-    /// With the whole archive of a replica that has the same writes.
+    /// See [`archive`].
     Archive,
 }
 
@@ -76,6 +78,16 @@ impl Remains {
             && (!may_differ || own.lists.totals == peer.lists.totals)
     }
 
+    /// About how much a salvage of this checkpoint writes. That is what the lost files held, the log and the
+    /// archive's runs.
+    pub fn salvage_disk_bytes(&self) -> u64 {
+        let is_written = |file: &&FileEntry| {
+            file.is(Kind::Log) || file.is(Kind::NewStrings) || !self.sound.contains(file)
+        };
+        let written = self.manifest.files.iter().filter(is_written);
+        written.map(|file| file.bytes + file.parity_bytes()).sum()
+    }
+
     /// The most memory that a salvage of this checkpoint takes.
     pub fn salvage_memory_bytes(&self) -> u64 {
         let rows = self.lost().filter(|file| file.has_versions());
@@ -93,6 +105,7 @@ impl Remains {
 }
 
 /// What a salvage must give.
+#[derive(Clone)]
 pub struct Goal {
     /// The epoch of the result. If it is later than the damaged checkpoint's, the epochs between must have
     /// changed nothing in the partition.
@@ -142,18 +155,11 @@ impl Salvage {
         let mut manifest =
             Manifest { epoch, files: Vec::new(), serial: set.serial, ..own.manifest.clone() };
         lists::gather(&all, &set, &mut manifest)?;
-        let has_archive = |it: &&&Remains| {
-            (own.manifest.epoch..=epoch).contains(&it.manifest.epoch)
-                && it.lost().all(|file| role(file) != Role::Archive)
-        };
-        let problem = || Damage::new(dir, "no replica has all of its archived string ids");
-        let archive = *all.iter().find(has_archive).ok_or_else(problem)?;
-        for (from, taken) in
-            [(own, Role::Imported), (own, Role::Versions), (archive, Role::Archive)]
+        archive::gather(&all, &set, &mut manifest)?;
+        for file in
+            own.sound.iter().filter(|it| [Role::Imported, Role::Versions].contains(&role(it)))
         {
-            for file in from.sound.iter().filter(|file| role(file) == taken) {
-                manifest.files.push(from.lend(file, dir)?);
-            }
+            manifest.files.push(own.lend(file, dir)?);
         }
         let wanted = Retention::new(goal.horizon, goal.pins.iter().copied());
         let kept =
