@@ -469,8 +469,13 @@ def test_a_server_that_cannot_list_a_folder_says_so_and_starts_once_it_can(serve
     errors.fail(0, "list", f"*/graphs/*/{folder}")
     cluster.start(0)
     why = f"/{folder}: Input/output error"
-    eventually(lambda: why in cluster.log(0) and why in cluster.command("status").stdout)
-    assert "waits for the catalog" not in cluster.command("status").stdout
+
+    def status():
+        # Where its lines are wrapped depends on the length of the folder's path.
+        return " ".join(cluster.command("status").stdout.split())
+
+    eventually(lambda: why in cluster.log(0) and why in status())
+    assert "waits for the catalog" not in status()
     errors.clear()
     eventually(cluster.is_healthy)
     assert values(cluster, ack) == {7}
