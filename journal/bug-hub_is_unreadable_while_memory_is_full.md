@@ -17,4 +17,9 @@ server. Without the fix the small one refuses. The script that filled a server's
 
 **Cost.** None for other reads. A fanout of over a hundred thousand that takes only a part of a list still needs room on one replica.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review compared paged batches with those of a large server on undirected graphs with a window, with `--drop-idle` and with `--repeats merge`:
+two hops, disjoint subgraphs, times, an older snapshot, changed rows, and a replica killed between pages. All were equal, and short deadlines held. It did not try a server of 3343da7 or an epoch that
+expires between pages. The changed test is as strict as before: it still needs the one large replica, which it would not with a fanout of -1.
+
+It found that paging never began while one replica was silent, since the read waited for that one's answer until its deadline. With a fanout of -1, a majority's refusal is now enough
+(`test_a_list_is_read_in_pages_while_a_replica_is_silent`, which raised `Unavailable` without that). Any other fanout still waits, since the silent replica may be the only one that can serve it.

@@ -267,3 +267,11 @@ def test_a_list_that_no_replica_has_room_for_is_read_in_pages(servers):
         assert whole.edge_index.shape[1] > 500_000
         for field in ["n_id", "edge_index", "time", "edge_attr", "e_id"]:
             np.testing.assert_array_equal(getattr(whole, field), getattr(paged, field))
+
+
+def test_a_list_is_read_in_pages_while_a_replica_is_silent(servers):
+    cluster = limited(servers(3), 400, 400, 400)
+    star(cluster, 1_200_000)
+    graph = cluster.connect()
+    cluster.pause(1)
+    assert graph.sample([0], [-1], timeout=30).edge_index.shape[1] == 1_200_000

@@ -16,6 +16,11 @@ use super::task::{Chunk, Sink, Task};
 /// The neighbors in a page, if edges have no data. A server takes this much memory for any call.
 const PAGE_ENTRIES: usize = 1 << 16;
 
+/// Whether a task is certain to want all of a node's neighbors, however many they are.
+pub fn takes_whole_lists(task: &Task) -> bool {
+    matches!(task.work, Work::Draw { fanout, .. } if fanout.0 as usize >= MAX_BATCH_EDGES)
+}
+
 /// Has `run` do a task. If that samples at most one node of each partition, and the servers lack the memory
 /// for it, the answers that are missing are made from the nodes' lists.
 pub fn run_or_page(

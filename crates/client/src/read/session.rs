@@ -21,7 +21,7 @@ pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
 
-use super::hubs::run_or_page;
+use super::hubs::{run_or_page, takes_whole_lists};
 use super::task::{Chunk, Sink, Task};
 use crate::batch::Stats;
 use crate::caching::Caching;
@@ -171,6 +171,9 @@ impl<'a> Session<'a> {
         task.in_slices(sink, |slice, sink| {
             run_or_page(self, slice, sink, |session, sink| {
                 session.read.begin(slice.step(&session.schema), Instant::now());
+                if takes_whole_lists(slice) {
+                    session.read.round().allow_paging();
+                }
                 session.run(slice, sink)
             })
         })

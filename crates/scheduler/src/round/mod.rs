@@ -190,6 +190,8 @@ pub struct Round {
     /// Whether the round is small enough to try servers whose location is unknown, in order to find
     /// those on this host.
     explores: bool,
+    /// Whether the caller can get one node's answer in pages, if it is too large.
+    can_page: bool,
     /// Whether it shares the window with other reads. A read's last step does, if it has more to fetch
     /// than the window holds.
     is_large: bool,
@@ -232,6 +234,7 @@ impl Round {
             step: Step::empty(0),
             goal: Goal::Answers,
             explores: false,
+            can_page: false,
             is_large: false,
             is_yielding: false,
             began: now,
@@ -259,6 +262,7 @@ impl Round {
         self.unassigned = sizes.filter_map(|(at, &size)| (size > 0).then_some(at)).collect();
         self.unassigned.iter().for_each(|&partition| self.terms.evidence.touch(partition));
         self.pieces_left = self.unassigned.len();
+        self.can_page = false;
         (self.done, self.was_sent) = (vec![0; step.sizes.len()], vec![false; step.sizes.len()]);
         let bytes = step.sizes.iter().sum::<usize>() * step.node_bytes;
         (self.is_large, self.waited_before) =

@@ -121,9 +121,15 @@ impl Round {
         Ok(())
     }
 
+    /// Notes that the caller can get a node's answer in pages. The round that has just begun then waits
+    /// for no further replica, once a majority lacks the memory for it.
+    pub fn allow_paging(&mut self) {
+        self.can_page = true;
+    }
+
     /// Whether to stop looking for a replica with the memory for what is left of a piece. After a
     /// majority has refused, the caller does better to ask for fewer nodes at a time. For a single node
-    /// it cannot, so then the other replicas must have failed too.
+    /// it cannot, so then the other replicas must have failed too, unless it can read pages.
     fn lacks_room(&self, partition: PartitionId, cx: &Context) -> bool {
         let replicas = cx.map.replicas(partition);
         let setbacks = replicas.iter().filter_map(|&it| self.setbacks.get(&(partition, it)));
@@ -131,7 +137,7 @@ impl Round {
         refusals.count() >= majority(replicas.len())
             && match self.left(partition).len() {
                 0 => false,
-                1 => setbacks.count() == replicas.len(),
+                1 => self.can_page || setbacks.count() == replicas.len(),
                 _ => true,
             }
     }
