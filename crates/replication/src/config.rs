@@ -19,6 +19,9 @@ pub struct Config {
     /// A snapshot replaces the log only this long after it was taken. So the commands of at least that
     /// time are in the [`SavedLog`](crate::SavedLog), where a restore can undo them.
     pub snapshot_delay: Duration,
+    /// Measures the bytes of memory that are free. If it is given, a member that is short of them falls
+    /// behind while the others go on committing commands without it.
+    pub free_memory: Option<fn() -> u64>,
     /// Seeds the random member ids and election timeouts. It must differ at every start.
     pub seed: u64,
 }
@@ -32,6 +35,7 @@ impl Config {
             peers: Vec::new(),
             snapshot_every_entries: 4096,
             snapshot_delay: Duration::ZERO,
+            free_memory: None,
             seed: rand::random(),
         }
     }

@@ -4,13 +4,14 @@
 //! supply its own disk.
 
 use std::fs::{self, OpenOptions};
-use std::io::{self, Write};
+use std::io::{self, BufRead, BufReader, Write};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
+use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
 use crate::copies::Marker;
 use crate::durable::{is_folder, replace_file, sync_parent};
@@ -20,6 +21,12 @@ use crate::durable::{is_folder, replace_file, sync_parent};
 pub trait Disk: Send + Sync + 'static {
     /// A file's contents, or `None` if there is no such file.
     fn read(&self, name: &str) -> BoxFuture<'static, io::Result<Option<Bytes>>>;
+
+    /// The XXH3 checksum of a file's contents. A disk should work it out without holding them all.
+    fn checksum(&self, name: &str) -> BoxFuture<'static, io::Result<u64>> {
+        let read = self.read(name);
+        Box::pin(async { Ok(xxh3_64(&read.await?.ok_or(io::ErrorKind::NotFound)?)) })
+    }
 
     /// Creates or replaces a file, atomically and durably.
     fn replace(&self, name: &str, contents: Bytes) -> BoxFuture<'static, io::Result<()>>;
@@ -95,6 +102,19 @@ impl Disk for Folder {
             Ok(contents) => Ok(Some(contents.into())),
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
             Err(error) => Err(error),
+        })
+    }
+
+    fn checksum(&self, name: &str) -> BoxFuture<'static, io::Result<u64>> {
+        self.on_file(name, |path| {
+            let (mut file, mut hasher) =
+                (BufReader::with_capacity(64 << 10, fs::File::open(path)?), Xxh3::new());
+            while let piece @ [_, ..] = file.fill_buf()? {
+                let bytes = piece.len();
+                hasher.update(piece);
+                file.consume(bytes);
+            }
+            Ok(hasher.digest())
         })
     }
 

@@ -14,7 +14,7 @@ use crate::types::{Command, Runtime};
 use crate::wire::{self, Response};
 use crate::{
     Config, Disk, Error, LogIndex, MAX_COMMAND_BYTES, Role, SavedLog, StateMachine, Status,
-    Transport, Waiting, founding, handler, handover, lifecycle,
+    Transport, Waiting, abstaining, founding, handler, handover, lifecycle,
 };
 
 /// A command that was committed and applied.
@@ -109,6 +109,11 @@ impl Group {
             Role::Waiting(why) => Err(why),
             _ => Err(Waiting::Stopped),
         }
+    }
+
+    /// The memory that this member takes now and then for copies of its log and its snapshot.
+    pub fn copy_bytes(&self) -> u64 {
+        abstaining::copy_bytes(&self.member)
     }
 
     /// Whether this server found its files damaged when it started, and may still lack entries for that.

@@ -14,7 +14,7 @@ use crate::network::Peers;
 use crate::token::Token;
 use crate::types::{Snapshot, Types};
 use crate::wire::{Admission, Call, Envelope, Reply, Request, Response, SnapshotPiece};
-use crate::{founding, handover, lifecycle, salvage};
+use crate::{abstaining, founding, handover, lifecycle, salvage};
 
 const MAX_SNAPSHOT_BYTES: usize = 16 << 30;
 
@@ -64,6 +64,9 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
     if *raft.node_id() != envelope.to {
         return Ok(Response::NotMember);
     }
+    if matches!(&call, Call::Append(request) if !request.entries.is_empty()) {
+        abstaining::check_entries(member)?;
+    }
     let reply = match call {
         Call::PreVote(request) => {
             check_required_log(member, &request)?;
@@ -112,6 +115,10 @@ fn check_required_log(member: &Member, request: &VoteRequest<Types>) -> Result<(
 
 async fn take_piece(member: &Member, raft: &Raft, piece: SnapshotPiece) -> Result<Reply, String> {
     let of = (piece.vote, piece.meta.last_log_id);
+    if piece.part == 0 {
+        let has_room = abstaining::check_snapshot(member, piece.offset.min(MAX_SNAPSHOT_BYTES));
+        has_room.inspect_err(|_| member.memory.lock().partial_snapshot = None)?;
+    }
     let parts = {
         let mut memory = member.memory.lock();
         let same = memory.partial_snapshot.take().filter(|partial| partial.of == of);

@@ -15,6 +15,7 @@
 //! | `seats`, `handover` | add and remove members, and pass on the lead before a planned stop |
 //! | `rival` | repeats an election at once if its winner is deposed in vain |
 //! | `trimming` | shortens a log whose entries are few but large |
+//! | `abstaining` | lets a member that is short of memory fall behind |
 //! | `salvage` | completes a member's damaged files from those of the others |
 //! | `restore` | goes on after a majority of the disks has been lost |
 //! | `network`, `handler`, `wire` | send Raft's messages, answer them, and encode them |
@@ -26,6 +27,7 @@
 //! The user supplies a [`StateMachine`], a [`Transport`] and a [`Disk`], and holds a [`Group`]. Time comes
 //! from tokio and random numbers from [`Config::seed`], so a simulation can run all of it.
 
+mod abstaining;
 mod config;
 mod copies;
 mod disk;

@@ -20,7 +20,7 @@ use crate::timing::{
 };
 use crate::types::{MemberId, Metrics};
 use crate::wire::{Admission, Response};
-use crate::{Waiting, founding, rejoin, rival, salvage, seats, trimming};
+use crate::{Waiting, abstaining, founding, rejoin, rival, salvage, seats, trimming};
 
 /// Runs until `stop` completes.
 pub async fn run(
@@ -94,6 +94,7 @@ async fn take_part(member: &Arc<Member>) -> std::convert::Infallible {
                 () = rival::watch(member, &raft) => {}
                 () = seats::tend(member, &raft) => {}
                 () = trimming::trim(member, &raft) => {}
+                () = abstaining::watch(member) => {}
             },
             Err(error) => {
                 wait_because(member, Waiting::Disk(error));

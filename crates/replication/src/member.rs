@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
+use crate::abstaining::Abstention;
 use crate::store::{Applier, Machine, Store};
 use crate::timing::QUESTION_CALL;
 use crate::token::{FirstSeen, Token};
@@ -70,6 +71,7 @@ pub struct Memory {
     /// way to find the present members.
     pub caller: Option<String>,
     pub partial_snapshot: Option<PartialSnapshot>,
+    pub abstention: Abstention,
 }
 
 /// The pieces of a snapshot received so far.

@@ -50,6 +50,6 @@ pub async fn trim(member: &Member, raft: &Raft) {
     }
 }
 
-fn bytes(entry: &Entry) -> usize {
+pub fn bytes(entry: &Entry) -> usize {
     if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
 }

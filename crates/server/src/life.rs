@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::repair::SEATS;
+use shoal_graph::Memory;
 use shoal_replication::Folder;
 use tokio::task::JoinSet;
 
@@ -69,7 +70,8 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         let me = server.join(&server.founders, &config.cluster).await?;
         let (data, mirror, proposer) =
             (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
-        let context = Context { me, data: data.clone(), mirror, proposer, keys };
+        let group = server.member.group().clone();
+        let context = Context { me, data: data.clone(), mirror, proposer, keys, group };
         let open = || async {
             let opened = Serving::start(context.clone()).await;
             *server.opening_error.lock() = opened.as_ref().err().map(ToString::to_string);
@@ -142,6 +144,7 @@ impl Server {
         let first_members = if is_founded { Vec::new() } else { seats.clone() };
         let mut group = shoal_replication::Config::new(&address, first_members);
         group.snapshot_delay = restore::REACH.min(config.retention);
+        group.free_memory = Some(|| Memory::now().available_bytes.unwrap_or(u64::MAX));
         group.peers = [&seats[..], &roster].concat();
         let (member, working) = Member::start(group, disk, config.retention, &peers, hold);
         tasks.spawn(working);

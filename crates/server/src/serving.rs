@@ -6,6 +6,7 @@ use std::sync::Arc;
 
 use shoal_catalog::Receipt;
 use shoal_graph::Memory;
+use shoal_replication::Group;
 
 use crate::catalog::{Mirror, Proposer};
 use crate::hosted::Graphs;
@@ -26,6 +27,8 @@ pub(crate) struct Context {
     pub mirror: Mirror,
     pub proposer: Proposer,
     pub keys: Keys,
+    /// The server's end of the catalog's Raft group.
+    pub group: Group,
 }
 
 pub(crate) struct Serving {
@@ -39,8 +42,8 @@ impl Serving {
     /// Starts the components, and returns them with a future that does their work until it is
     /// dropped.
     pub async fn start(context: Context) -> io::Result<(Self, impl Future<Output = ()>)> {
-        let Context { me, data, mirror, proposer, keys } = context;
-        let budget = Arc::<Budget>::default();
+        let Context { me, data, mirror, proposer, keys, group } = context;
+        let budget = Arc::new(Budget::beside(group));
         let intake = Intake::new(budget.clone());
         let peers = Arc::new(Lines::new(mirror.clone(), keys.dialer(), intake.clone()));
         let (graphs, working) =

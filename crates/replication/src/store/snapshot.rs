@@ -115,5 +115,5 @@ impl SnapshotFiles {
 
 /// Whether a file can be read and has this checksum.
 pub async fn is_intact(disk: &dyn Disk, name: &str, checksum: u64) -> bool {
-    disk.read(name).await.ok().flatten().is_some_and(|file| xxh3_64(&file) == checksum)
+    disk.checksum(name).await.is_ok_and(|found| found == checksum)
 }

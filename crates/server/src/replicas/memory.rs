@@ -16,6 +16,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_catalog::State;
 use shoal_graph::{Damage, Epoch, Memory, Replica};
+use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
 
 use super::backlog::LogBytes;
@@ -103,6 +104,8 @@ pub struct Budget {
     /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
     measurements: AtomicU64,
     measuring: tokio::sync::Mutex<()>,
+    /// Rows and writes leave room for the copies that this member of the catalog makes.
+    group: Option<Group>,
 }
 
 impl Default for Budget {
@@ -120,11 +123,17 @@ impl Default for Budget {
             earlier_checkpoints,
             measurements,
             measuring,
+            group: None,
         }
     }
 }
 
 impl Budget {
+    /// The budget of a server that has this end of the catalog's group.
+    pub(crate) fn beside(group: Group) -> Self {
+        Self { group: Some(group), ..Self::default() }
+    }
+
     pub(super) fn add(&self, replica: &Arc<Replica>) {
         self.replicas.lock().push(Arc::downgrade(replica));
     }
@@ -247,14 +256,16 @@ impl Budget {
         let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
         let spare = available_bytes.saturating_add(used);
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
-        let budget = spare.saturating_sub(reserve + promised);
+        let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
+        let budget = spare.saturating_sub(reserve + promised + copies);
         let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
         for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
             replica.limit_row_memory(bytes);
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
-        let owed = sum(|replica| replica.owed().memory);
+        // A large snapshot of the catalog is replaced only as writes go on, so it must not stop them all.
+        let owed = sum(|replica| replica.owed().memory) + copies.min(memory.total_bytes / 16);
         // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
         // for, such as the buffers of connections.
         let at_hand = match used > LEAST_EVICTION_BYTES {

@@ -90,6 +90,8 @@ pub(super) struct Ledger {
     steps: u64,
     allowed: u64,
     stored: Need,
+    /// The memory that committed parts have had from the allowance since half of the reserve was last free.
+    overdrawn: u64,
     /// The memory of all the steps that have ever ended, and of those that the last measurement saw.
     ended: u64,
     measured: u64,
@@ -106,6 +108,7 @@ impl Default for Ledger {
             steps: 0,
             allowed: 0,
             stored,
+            overdrawn: 0,
             ended: 0,
             measured: 0,
             at_hand: u64::MAX,
@@ -124,6 +127,14 @@ impl Ledger {
         self.steps + (self.ended - self.measured)
     }
 
+    /// Counts a committed part that does not fit, if it may be applied all the same. Unlike a request, it
+    /// keeps its memory. So all such parts share one allowance, besides what stored parts were promised.
+    fn overdraw(&mut self, bytes: u64) -> bool {
+        let may = bytes == 0 || self.overdrawn + bytes <= ALLOWANCE_BYTES + self.stored.memory;
+        self.overdrawn += if may { bytes } else { 0 };
+        may
+    }
+
     fn wanted(&self) -> u64 {
         self.wanted.filter(|(_, when)| when.elapsed() < WANTED_FOR).map_or(0, |(bytes, _)| bytes)
     }
@@ -140,6 +151,9 @@ impl Headroom {
         let Some((gauge, at_hand)) = measure() else { return };
         let Estimate { memory, ledger, .. } = &mut *self.0.lock();
         (*memory, ledger.at_hand, ledger.measured) = (gauge, at_hand, ended);
+        if gauge.free >= gauge.reserve / 2 {
+            ledger.overdrawn = 0;
+        }
     }
 
     /// The memory that feature rows must leave free for requests and writes.
@@ -195,7 +209,11 @@ impl Headroom {
         let estimate = &mut *self.0.lock();
         estimate.check_disk(need.disk)?;
         let allowance = estimate.allowance(need.memory).filter(|_| purpose != Purpose::Stored);
-        let account = estimate.check_memory(need.memory, purpose).or_else(|it| allowance.ok_or(it));
+        let account = estimate.check_memory(need.memory, purpose).or_else(|shortage| {
+            let is_allowed =
+                |_: &_| purpose != Purpose::Committed || estimate.ledger.overdraw(need.memory);
+            allowance.filter(is_allowed).ok_or(shortage)
+        });
         if matches!(account, Err(Shortage::Rows)) && need.memory >= estimate.ledger.wanted() {
             estimate.ledger.wanted = Some((need.memory, Instant::now()));
         }
@@ -370,6 +388,18 @@ mod tests {
         assert!(headroom.shortage().is_some_and(|why| why.starts_with(MEMORY)));
         tokio::time::advance(super::super::AFTER_REFUSAL).await;
         assert_eq!(headroom.shortage(), None);
+    }
+
+    #[test]
+    fn a_full_server_does_not_apply_small_parts_for_ever() {
+        let headroom = Arc::default();
+        let apply = |free_mib| {
+            measure(&headroom, free_mib, free_mib);
+            ask(&headroom, 1, Purpose::Committed).is_ok()
+        };
+        assert_eq!((0..100).filter(|_| apply(40)).count() as u64, ALLOWANCE_BYTES / MIB);
+        assert!(ask(&headroom, 0, Purpose::Committed).is_ok());
+        assert!(apply(60) && apply(40));
     }
 
     #[test]

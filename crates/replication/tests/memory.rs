@@ -1,0 +1,83 @@
+//! A member that is short of memory, in a group of three on real folders.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use shoal_replication::*;
+use tempfile::TempDir;
+use tokio::time::{sleep, timeout};
+
+struct Nothing;
+
+impl StateMachine for Nothing {
+    fn apply(&mut self, _: LogIndex, _: &[u8]) -> io::Result<Bytes> {
+        Ok(Bytes::new())
+    }
+
+    fn snapshot(&mut self) -> Vec<Bytes> {
+        vec![Bytes::new()]
+    }
+
+    fn restore(&mut self, _: &[Bytes]) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+/// The members that are running, by address.
+#[derive(Clone, Default)]
+struct Members(Arc<Mutex<BTreeMap<String, Group>>>);
+
+impl Transport for Members {
+    fn call(&self, address: &str, request: Bytes) -> BoxFuture<'static, io::Result<Bytes>> {
+        let group = self.0.lock().get(address).cloned();
+        Box::pin(async { Ok(group.ok_or(io::ErrorKind::ConnectionRefused)?.handle(request).await) })
+    }
+}
+
+impl Members {
+    /// Has whichever member leads commit a command.
+    async fn commit(&self, bytes: usize) -> LogIndex {
+        loop {
+            let groups = Vec::from_iter(self.0.lock().values().cloned());
+            for group in groups {
+                if let Ok(applied) = group.propose(vec![7; bytes].into()).await {
+                    return applied.index;
+                }
+            }
+            sleep(Duration::from_millis(50)).await;
+        }
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_is_short_of_memory_falls_behind_until_it_is_needed() {
+    let (members, folder) = (Members::default(), TempDir::new().unwrap());
+    let names = ["small", "second", "third"].map(String::from);
+    let [small, _, third] = names.clone().map(|name| {
+        let mut config = Config::new(&name, names.to_vec());
+        config.snapshot_delay = Duration::from_secs(3600);
+        config.free_memory = Some(if name == "small" { || 0 } else { || u64::MAX });
+        let disk = Folder::open(folder.path().join(&name)).unwrap();
+        let group = Group::start(config, disk, members.clone(), Nothing);
+        members.0.lock().insert(name, group.clone());
+        group
+    });
+    let story = async {
+        for _ in 0..12 {
+            members.commit(500_000).await;
+        }
+        while members.commit(0).await.0 < small.last_entry().map_or(0, |it| it.1.0) + 50 {
+            sleep(Duration::from_millis(20)).await;
+        }
+        members.0.lock().remove("third");
+        third.shutdown().await;
+        let index = members.commit(500_000).await;
+        assert!(small.last_entry().unwrap().1 >= index);
+    };
+    timeout(Duration::from_secs(60), story).await.unwrap();
+}
