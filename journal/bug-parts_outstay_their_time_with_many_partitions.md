@@ -19,8 +19,11 @@ at a limited rate. Earlier checkpoints are kept and deleted sixteen at a time. A
 **Test.** crates/server/tests/simulation/space.rs::parts_are_gone_with_time_to_spare_although_hundreds_of_replicas_must_save_them allows 85 s, with 400 replicas whose checkpoints take a tenth of a second.
 It fails if they are written one at a time.
 
-**Cost.** Up to 32 more threads wait for the disk. There are twice as many files of parts. The time still grows with the partitions: the slow disk above would pass 90 s at some 5,000 on one server, by estimate.
+**Cost.** Up to 40 more threads wait for the disk. There are twice as many files of parts. The time still grows with the partitions: the slow disk above would pass 90 s at some 5,000 on one server, by estimate.
 
 **Review.** An independent review found that the sixteen were counted for each graph. With 24 graphs on a slow disk, checkpoints took 260 descriptors and 120 threads at once. With 12 graphs and 120 descriptors to spare,
 the server ran out of them, checkpoints failed, and the catalog's member stood down. All graphs now share the places
 (python/tests/regressions/test_storage.py::test_the_checkpoints_of_many_graphs_do_not_use_up_the_descriptors). With one graph they took under 50 descriptors and 25 MB. It did not try sixteen at once on a full disk.
+
+A second review found that one graph of sixteen or more replicas whose files hang then took every place, so that no other graph's small checkpoint was written. There are now twenty places, of which a graph takes at most sixteen
+(`test_a_graph_whose_files_hang_holds_up_no_checkpoint_of_another`, which waited in vain). Two graphs that hang can still take them all.

@@ -205,6 +205,24 @@ def test_the_checkpoints_of_many_graphs_do_not_use_up_the_descriptors(servers):
     assert "Too many open files" not in cluster.log(0)
 
 
+def test_a_graph_whose_files_hang_holds_up_no_checkpoint_of_another(servers):
+    cluster = servers(1, "--retention", "1s")
+    errors, edges = IoErrors(cluster), {"src": NODES, "dst": (NODES + 1) % 1000}
+    how = {"edges": edges, "partitioner": "hash", "scratch": cluster.folder}
+    shoal.import_graph(cluster.up().address, name="stuck", partitions=24, **how)
+    (folder,) = cluster.data(0).glob("graphs/*/replicas")
+    shoal.import_graph(cluster.address, name="other", partitions=1, **how)
+    stuck, other = cluster.connect(graph="stuck"), cluster.connect(graph="other")
+    errors.slow_down(0, "sync", f"{folder}/*/log.*", milliseconds=1_000_000)
+
+    def is_other_saved():
+        return any(folder not in file.parents for file in files(cluster, 0, "log"))
+
+    # An epoch is saved as soon as later ones have made it expire.
+    eventually(lambda: stuck.write(src=NODES[:99], dst=NODES[1:100]) and len(errors.failed(0)) > 15)
+    eventually(lambda: other.write(src=[1], dst=[2]) and is_other_saved())
+
+
 def test_a_replica_serves_while_a_slow_disk_loads_its_rows(servers):
     cluster = servers(1)
     errors = IoErrors(cluster)

@@ -32,8 +32,10 @@ const BUSY_TICK: Duration = Duration::from_millis(100);
 pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
 /// A checkpoint is small if it has no more than this to save.
 const SMALL_BYTES: u64 = 1 << 20;
-/// A server writes so many small checkpoints at once, and keeps so many earlier ones at once.
+/// So many small checkpoints of a graph are written at once, and so many earlier ones are kept at once.
 pub(super) const SMALL_JOBS: usize = 16;
+/// The same for all graphs together. It is more, so that a graph whose files hang leaves places for others.
+const ALL_SMALL_JOBS: usize = SMALL_JOBS + 4;
 const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
 const SCRUB_BYTES_PER_S: u64 = 8 << 20;
@@ -55,7 +57,7 @@ pub(super) struct SmallJobs(Semaphore);
 
 impl Default for SmallJobs {
     fn default() -> Self {
-        Self(Semaphore::new(SMALL_JOBS))
+        Self(Semaphore::new(ALL_SMALL_JOBS))
     }
 }
 
