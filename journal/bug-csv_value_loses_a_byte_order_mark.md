@@ -12,4 +12,4 @@
 
 **Cost.** None. A mark before the header is dropped as before.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review tried lines that end in CR or CRLF, a blank line or an empty field before the mark, quotes, and 10 MB in which each line but the last begins with one. Every graph had the right nodes and edges.

@@ -13,4 +13,5 @@ The test there of a write that waits had used a frozen sender to hold the turn, 
 
 **Cost.** Large writes that arrive at under 8 MiB a second may take each other's memory, as they did before there were turns.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review saw a write of 12 MB commit whole although it arrived at 2 MiB a second. It found that the changed test was less strict in one way: it had come to accept `WriteInDoubt` from the write that waited.
+It demands `Unavailable` again, which that write got eight times of eight. Otherwise the test is as strict, since a steady sender holds the turn as the frozen one did.

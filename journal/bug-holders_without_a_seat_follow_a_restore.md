@@ -24,3 +24,6 @@ after a restore had been given up, its replicas and parts were replaced by those
 (`change.rs::a_server_that_stays_in_its_cluster_keeps_its_latest_files`, which loses a part without that). This was shown on a folder, and not on running servers. By reading, a crash at any step and a deleted
 `lost-*` do no harm. A `lost-*` that is half deleted is taken up as it is, like a damaged disk.
 A second, brief one missed that case and found no other. It noted that if the file `left` is damaged, the server takes nothing up and does not say so. The parts then stay in `lost-*`.
+
+Another review made one of five running members diverge twice, by putting back images of the other four. If kept files were taken up within one cluster, its graph's folder went back to the first `lost-*`. Now the folder stays,
+and every write of the surviving history was read with another server down. Its peers made up for the loss either way, so no lost write was shown.

@@ -20,3 +20,5 @@ nothing is written.
 again after mending. No row was lost, doubled or changed, and no refused import left a graph. It found that a word still stopped an ingest at row 0 in a column of booleans,
 or of integer times for a graph of timestamps. The scan now remembers such a column's type before the word (`test_a_word_does_not_spoil_the_times_or_booleans_before_it`).
 A column that mixes two notations, such as integers and timestamps, is still refused from its start. It also found [a changed value](bug-csv_value_loses_a_byte_order_mark.md).
+
+A second review put the word in row 0, 1 and 450,000, in two columns at once, and after an empty field, and tried a fraction among the times. Each ingest wrote exactly the rows before the first bad one.

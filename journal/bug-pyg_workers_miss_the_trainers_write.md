@@ -22,3 +22,6 @@ The batches and the random generator's state were the same. PyG's own tests of t
 (`test_a_transform_that_samples_another_graph_does_not_date_the_batch`). A sampler of the user's that only held Shoal's was not checked either, and now is
 (`test_a_sampler_that_holds_shoals_hands_over_nothing_older_than_the_trainer_has_seen`). A second review found that this missed a sampler which is no `BaseSampler`, or which holds Shoal's through another
 object or a method (`test_a_sampler_of_any_class_may_hold_shoals`). The search now follows every reference, except into classes and modules. So a sampler that is reached only through a global variable, or is made in the worker, is not checked. `PrefetchLoader` and `CachedLoader` keep batches that have been handed over, as a list would.
+
+A second review found Shoal's sampler to be seen through slots, closures, `functools.partial` and a `deque`. It is still not seen, and so not checked, if it is held only by an attribute of a class, a default argument,
+a weak proxy or a NumPy array of objects, or, by reading, a global variable.

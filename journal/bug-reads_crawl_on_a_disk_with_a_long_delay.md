@@ -12,4 +12,4 @@
 
 **Cost.** On a disk that is crowded even by the smallest waves, the queue may be three times as long. With a quota of 3,000 reads a second, batches took as long as before.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change, and tried no slow disk. The patience decides only the size of later waves, and every read is still waited for, so no answer can change.

@@ -15,4 +15,5 @@ script was answered after 12 s.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review read the change and ran its test, which took 16 s, and tried no other disk. A thread now takes 128 steps of a block each, so it may read 256 MiB and not 128 before the free memory is measured again.
+It still stops when the replica's share is full.

@@ -17,4 +17,5 @@ unused nodes, and an independent review found that as strict. That change has be
 
 **Cost.** On a server with no memory to spare, a small graph that is being written fast is refused a few MiB sooner. A graph at rest owes little.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review found that this fix breaks a promise of 3343da7: [a small graph is now refused writes](bug-small_graph_is_refused_within_its_grant.md) that 3343da7 takes, and that were taken before this fix.
+A graph of 1,000 nodes was refused after 160,000 edges, where 3343da7 took 300,000. The sentence in memory.md is now weaker than it was.

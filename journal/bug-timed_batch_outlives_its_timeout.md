@@ -21,3 +21,5 @@ bytes. But one seed with all of a hub's four million neighbors, as of a time, st
 (`test_putting_one_large_subgraph_together_does_not_outlast_the_deadline`). Grouping 2²⁴ ids by partition took up to 0.9 s. Both loops now look at the clock.
 On an overloaded machine, reads of 2²⁴ ids still used up to 0.5 s after the deadline, and their rows as of a time up to 0.75 s. In 22 rounds on that machine, the
 batches of the two tests used at most 0.28 s, where 0.4 s is allowed.
+
+A second review read the new checks, and ran nothing. The buffers that a deadline leaves half filled are cleared before their next use.

@@ -12,4 +12,5 @@
 
 **Cost.** A third large write that arrives at one server while two wait there is refused as overloaded, even if it is for another graph. Clients send it again.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review sent twelve writes of 16 MB at once to two graphs on one server of 1,000 MiB, and ten to three such servers. All committed within a second, and no server passed 490 MiB, where 3343da7 reached 750.
+It did not try a crowd of plain gRPC callers, who must themselves send a refused write again.

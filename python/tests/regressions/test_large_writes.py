@@ -59,7 +59,8 @@ def test_a_large_write_waits_while_one_at_another_server_has_the_turn(servers):
             try:
                 graph.write(**large, timeout=3)
             except (shoal.Unavailable, shoal.WriteInDoubt) as error:
-                return "waited in vain for its turn" in str(error)
+                is_certain = not isinstance(error, shoal.WriteInDoubt)
+                return is_certain and "waited in vain for its turn" in str(error)
         return False
 
     eventually(is_held_back)
