@@ -1,6 +1,7 @@
 """M4: how long a write takes to be refused for lack of memory. It needs an idle machine."""
 
 import time
+from contextlib import suppress
 
 import numpy as np
 import pytest
@@ -33,6 +34,9 @@ def test_m4_a_refusal_takes_about_two_seconds(servers, size):
     status = cluster.status()
     busy = {it["server"] for it in status["partitions"][0]["replicas"]}
     cluster.pause(*sorted({*cluster.all} - busy - {status["catalog"]["leader"]})[:1])
+    # The next write may be sent to the paused server, and the promise does not cover that one.
+    with suppress(shoal.WriteInDoubt):
+        next_refusal(5)
     waits += [next_refusal(timeout) for timeout in [5, 30, 60] * 3]
     print("the refusals took", waits)
     assert max(waits) < 3
