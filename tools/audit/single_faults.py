@@ -4,12 +4,18 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
 
+import numpy as np
 from checker import MEMORY_FULL
 from clients import PIN
 from scenario import BaseScenario
 
+import shoal
 from cluster import CLIENTS
+
+# At 96 bytes each, this many nodes take 18 MiB.
+BALLAST_NODES = 200_000
 
 
 class SingleFaults(BaseScenario):
@@ -208,6 +214,24 @@ class SingleFaults(BaseScenario):
 
         Servers then drop rows from memory, and later load them from disk again.
         """
+        with self.ballast():
+            self.run_out_twice()
+
+    @contextmanager
+    def ballast(self):
+        """Gives each server over 16 MiB of nodes, in a graph that no client uses.
+
+        A server that holds less refuses no write for lack of memory (docs/memory.md), and a
+        scenario's own graph may stay below that.
+        """
+        servers = len(self.cluster.ids)
+        ids = np.arange(BALLAST_NODES * servers // 3)
+        nodes, edge = {"id": ids, "x": np.zeros((len(ids), 1), "f4")}, {"src": [0], "dst": [1]}
+        shoal.import_graph(self.cluster.address, nodes, edge, name="ballast", partitions=servers)
+        yield
+        self.cluster.command("drop", "ballast", check=True)
+
+    def run_out_twice(self):
         for _ in range(2):
             began = time.monotonic()
             self.cluster.inject("hide_memory", fake=self.folder / "meminfo")

@@ -8,6 +8,7 @@ import itertools
 import resource
 import shutil
 import struct
+import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
@@ -287,3 +288,12 @@ def test_a_small_server_compacts_early_rather_than_refuse_writes_for_long(server
     for key in map(str, range(70)):
         eventually(lambda key=key: is_acknowledged(graph, **write, key=key))
     assert_within(cluster, 300)
+
+
+def test_a_small_graph_takes_writes_on_a_server_with_no_memory_to_spare(servers):
+    cluster = servers(1).up().load(1000, 1000, 4)
+    graph = cluster.connect()
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (30 * MIB, -1))
+    for _ in range(45):
+        graph.write(**edges(5000, 1000))
+        time.sleep(0.15)  # Memory is measured only twice a second.

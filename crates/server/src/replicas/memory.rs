@@ -42,7 +42,7 @@ const WARMING_STEP_BYTES: u64 = 1 << 20;
 /// The bounds on [`Budget::unsaved_bytes`], which is otherwise a share of the reserve.
 const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
 /// Writes are not refused for lack of memory while the neighbor lists and the tables of ids are smaller
-/// than this, with what their recent writes take and have yet to take. If memory is full even then, something else has filled it.
+/// than this. If memory is full even then, something else has filled it.
 const GRANTED_BYTES: u64 = 16 << 20;
 /// About what a server holds with no graph, and what its smallest requests need.
 const PROCESS_BYTES: u64 = 32 << 20;
@@ -64,7 +64,7 @@ fn gauge(
     settled_bytes: u64,
 ) -> Gauge {
     let free = spare.saturating_sub(owed_bytes);
-    let (free, reserve) = match GRANTED_BYTES.checked_sub(fixed_bytes + owed_bytes) {
+    let (free, reserve) = match GRANTED_BYTES.checked_sub(fixed_bytes) {
         Some(granted) => (free.saturating_sub(PROCESS_BYTES).max(granted), 0),
         None => (free, memory.write_reserve_bytes(fixed_bytes)),
     };
