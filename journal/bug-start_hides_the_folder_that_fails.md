@@ -13,4 +13,4 @@ and `shoal status` said `is starting, and waits for the catalog`.
 
 **Cost.** None.
 
-**Review.** An independent review read the change and ran the test again. The error keeps its kind, which is what a start goes by when it decides to wait. The simulation now goes by the kind too, and checks as much as before. It found nothing.
+**Review.** An independent review read the change and ran the test again. The error keeps its kind, which is what a start goes by when it decides to wait. The simulation now goes by the kind too, and checks as much as before. It found nothing. The test later failed with long temporary paths, which the status broke across lines. It now wraps only at spaces.

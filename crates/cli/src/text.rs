@@ -6,6 +6,8 @@ pub const COLUMNS: usize = 80;
 pub fn hanging(lead: &str, text: &str) -> String {
     let indent = " ".repeat(lead.chars().count());
     let options = textwrap::Options::new(COLUMNS).initial_indent(lead).subsequent_indent(&indent);
+    // A path must stay whole, so that it can be copied.
+    let options = options.break_words(false).word_separator(textwrap::WordSeparator::AsciiSpace);
     textwrap::fill(text, options.word_splitter(textwrap::WordSplitter::NoHyphenation)) + "\n"
 }
 
