@@ -17,7 +17,12 @@ now outlast a minute of that feed and a restart in the middle of it.
 
 **Cost.** A server is full earlier, by up to a sixteenth of its memory after many new nodes. While a member is behind, the loss of another can stop the catalog for two seconds more. No format changes.
 
-**What is left.** A member that the others need takes every entry, and can still be killed. That takes a majority of the members to be small or down, while other servers accept the new nodes.
+**What is left.** A member that the others need takes every entry, and [can still be killed](bug-needed_member_is_killed_by_new_nodes.md). That takes a majority of the members to be small or down, while other servers accept the new nodes.
 And a member takes a few more MiB of log at each restart, before its replicas have filled the memory again. A server of 400 MiB peaked at 385 in its second restart.
 
-**Review.** Not yet reviewed.
+**Review.** An independent review added random shortages to the simulation's storms, and no seed lost a command, read an old state or stopped the group for good. It saw both tests fail without the fix.
+It found that a short member kept abstaining while the others' logs grew but the leader could not yet count their answers. With five members and a deaf leader, the catalog then stood still for 6.8 s.
+The member now also takes part once the leader has committed nothing for two seconds (`failover.rs::a_member_that_is_short_of_memory_helps_out_within_three_seconds`).
+
+On five real servers with two members behind, snapshots taken through those were fresh, and writes waited up to 2.8 s after a third was killed or paused. That grows with what the members have missed.
+While all five were short, pins were still made and removed. In the simulation, a group whose members are all short stands still for two seconds now and then, and starts in three after a power cut.

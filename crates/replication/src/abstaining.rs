@@ -5,20 +5,21 @@
 //! snapshots, as if it were cut off, and passes on the lead. It still votes and answers heartbeats.
 //!
 //! The group comes first. A member that is short keeps asking the other voters how long their logs are.
-//! Unless a majority without it has logs that grow, it takes whatever it is sent. The group's user must
-//! therefore propose a command about twice a second.
+//! Unless a majority without it has logs that grow, and the leader commits them, it takes whatever it is
+//! sent. The group's user must therefore propose a command about twice a second.
 
 use std::time::Duration;
 
+use openraft::raft::AppendEntriesRequest;
 use tokio::time::{Instant, sleep};
 
 use crate::member::Member;
-use crate::types::LogId;
+use crate::types::{LogId, Types};
 use crate::wire::{Request, Response};
 use crate::{Role, handover, trimming};
 
 const TICK: Duration = Duration::from_millis(250);
-/// The member is needed once the others' logs have not grown for this long.
+/// The member is needed once the others' logs have not grown for this long, or nothing was committed.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// It goes on asking the others for this long after it was last short.
 const WATCHFUL: Duration = Duration::from_secs(10);
@@ -36,6 +37,22 @@ const HARMLESS_BYTES: u64 = 4 << 20;
 pub struct Abstention {
     last_short: Option<Instant>,
     is_needed: bool,
+    /// The last entry that a leader has called committed, and when this member first heard of that.
+    committed: Option<(Option<LogId>, Instant)>,
+}
+
+/// Notes how far the leader has committed. The others' logs do not always show that it is stuck, since it
+/// may not count their answers yet (see `token`).
+pub fn note_commit(member: &Member, request: &AppendEntriesRequest<Types>) {
+    // A new leader has got nowhere until it commits an entry of its own.
+    let committed = request.leader_commit.filter(|it| it.leader_id == request.vote.leader_id);
+    let abstention = &mut member.memory.lock().abstention;
+    match abstention.committed {
+        Some((known, since)) if committed <= known => {
+            abstention.is_needed |= abstention.last_short.is_some() && since.elapsed() > PATIENCE;
+        }
+        _ => abstention.committed = Some((committed, Instant::now())),
+    }
 }
 
 /// The memory that a member takes for a moment, besides what it holds. Its next snapshot may be as large as

@@ -64,8 +64,11 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
     if *raft.node_id() != envelope.to {
         return Ok(Response::NotMember);
     }
-    if matches!(&call, Call::Append(request) if !request.entries.is_empty()) {
-        abstaining::check_entries(member)?;
+    if let Call::Append(request) = &call {
+        abstaining::note_commit(member, request);
+        if !request.entries.is_empty() {
+            abstaining::check_entries(member)?;
+        }
     }
     let reply = match call {
         Call::PreVote(request) => {

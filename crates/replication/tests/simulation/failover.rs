@@ -176,3 +176,23 @@ fn a_winner_that_was_away_does_not_depose_the_rival_that_has_won_since() {
         assert_eq!((world.leader(), world.status(leader).unwrap().term), (Some(leader), term));
     }
 }
+
+#[test]
+fn a_member_that_is_short_of_memory_helps_out_within_three_seconds() {
+    for (name, fault) in &FAULTS[..5] {
+        for (members, seed) in [(3, 0), (5, 0), (5, 1), (5, 2)] {
+            let mut world = World::new(seed, members, members);
+            world.heed_memory();
+            world.start_all();
+            world.expect_health();
+            world.free_memory[0] = 0;
+            world.expect("it falls behind", 30_000, |world| {
+                (world.status(0).unwrap().applied.0 as usize) + 100 < world.acknowledged()
+            });
+            let leader = world.leader().unwrap();
+            fault(&mut world, leader);
+            let gap_ms = longest_gap_ms(&mut world, 6000);
+            assert!(gap_ms < 3000, "{gap_ms} ms after the leader of {members} was {name}");
+        }
+    }
+}

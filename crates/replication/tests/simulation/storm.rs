@@ -58,6 +58,8 @@ struct Storm {
     hands_over: bool,
     /// Whether the storm ends with damage to the files of all servers at once.
     ends_in_ruin: bool,
+    /// Whether a new choice of servers is short of memory at every fault.
+    lacks_memory: bool,
 }
 
 impl Storm {
@@ -74,6 +76,7 @@ impl Storm {
             may_forget: founders >= 3,
             hands_over: false,
             ends_in_ruin: false,
+            lacks_memory: false,
         }
     }
 
@@ -87,6 +90,7 @@ impl Storm {
             let fault = *DECK.choose(&mut self.world.chance).unwrap();
             let anyone = self.world.chance.random_range(self.world.servers());
             let leader = self.world.leader().filter(|_| self.world.chance.random_ratio(1, 3));
+            self.change_memory();
             self.hand_over();
             self.strike(fault, leader.unwrap_or(anyone));
             self.hand_over();
@@ -98,8 +102,20 @@ impl Storm {
             return self.ruin();
         }
         self.strike(Fault::MendAll, 0);
+        if self.lacks_memory {
+            (0..10).for_each(|_| _ = self.world.expect_progress(20_000));
+            self.world.free_memory.fill(u64::MAX);
+        }
         self.world.expect_health();
         self.world
+    }
+
+    fn change_memory(&mut self) {
+        if self.lacks_memory {
+            let World { free_memory, chance, .. } = &mut self.world;
+            free_memory.fill_with(|| if chance.random() { 0 } else { u64::MAX });
+            self.world.tell(format!("free memory: {:?}", self.world.free_memory));
+        }
     }
 
     /// The group may then wait for good, or announce a new history. But it must lose nothing in silence.
@@ -254,6 +270,15 @@ fn nor_does_a_storm_in_which_leaders_keep_handing_over() {
 #[test]
 fn damage_to_the_files_of_all_members_after_a_storm_loses_no_command_in_silence() {
     weather(|seed| Storm { may_forget: false, ends_in_ruin: true, ..Storm::new(seed) });
+}
+
+#[test]
+fn nor_does_a_storm_in_which_members_are_short_of_memory() {
+    weather(|seed| {
+        let mut storm = Storm { lacks_memory: true, ..Storm::new(seed) };
+        storm.world.heed_memory();
+        storm
+    });
 }
 
 fn weather(storm: fn(u64) -> Storm) {

@@ -23,6 +23,8 @@ const TICK_MS: u64 = 5;
 thread_local! {
     /// Tokio swallows the panic of a task, such as a failed assertion inside Raft.
     static PANICKED: Cell<bool> = const { Cell::new(false) };
+    /// The memory that is free on the server that is being run.
+    static FREE_MEMORY: Cell<u64> = const { Cell::new(u64::MAX) };
 }
 
 struct Process {
@@ -41,8 +43,11 @@ pub struct World {
     pub judge: Arc<Mutex<Judge>>,
     pub snapshot_every_entries: u64,
     pub snapshot_padding_bytes: usize,
+    /// The memory that is free on each server.
+    pub free_memory: Vec<u64>,
     /// What was done, for the report of a failure.
     pub story: Vec<String>,
+    heeds_memory: bool,
     founders: usize,
     processes: Vec<Option<Process>>,
 }
@@ -70,7 +75,9 @@ impl World {
             judge: Arc::default(),
             snapshot_every_entries: 64,
             snapshot_padding_bytes: 0,
+            free_memory: vec![u64::MAX; servers],
             story: vec![format!("seed {seed}: {founders} founders, {servers} servers")],
+            heeds_memory: false,
             founders,
             processes: (0..servers).map(|_| None).collect(),
         }
@@ -82,6 +89,13 @@ impl World {
         world.start_all();
         world.expect_health();
         world
+    }
+
+    /// Has the servers that start from now on fall behind if they lack memory, and makes their snapshots
+    /// large enough for that.
+    pub fn heed_memory(&mut self) {
+        (self.heeds_memory, self.snapshot_every_entries) = (true, 64);
+        self.snapshot_padding_bytes = 4200 << 10;
     }
 
     pub fn servers(&self) -> std::ops::Range<usize> {
@@ -105,8 +119,11 @@ impl World {
         let runtime = builder.enable_time().start_paused(true).build().unwrap();
         let founders = (0..self.founders).map(|founder| founder.to_string()).collect();
         let snapshot_every_entries = self.snapshot_every_entries;
-        let config =
+        let mut config =
             Config { snapshot_every_entries, seed, ..Config::new(server.to_string(), founders) };
+        if self.heeds_memory {
+            config.free_memory = Some(|| FREE_MEMORY.get());
+        }
         let socket = Socket { server, outbox: self.network.outbox.clone() };
         let (judge, padding_bytes) = (self.judge.clone(), self.snapshot_padding_bytes);
         let ledger = Ledger { commands: Arc::default(), judge, padding_bytes };
@@ -246,7 +263,11 @@ impl World {
 
     fn tick(&mut self) {
         self.now_ms += TICK_MS;
-        for process in self.processes.iter_mut().flatten().filter(|p| p.paused_at_ms.is_none()) {
+        for (process, &free) in self.processes.iter_mut().zip(&self.free_memory) {
+            let Some(process) = process.as_mut().filter(|it| it.paused_at_ms.is_none()) else {
+                continue;
+            };
+            FREE_MEMORY.set(free);
             let tick = async { tokio::time::sleep(Duration::from_millis(TICK_MS)).await };
             process.runtime.block_on(tick);
             let held = process.ledger.commands.lock().len();
