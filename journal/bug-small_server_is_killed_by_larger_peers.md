@@ -21,7 +21,8 @@ now outlast a minute of that feed and a restart in the middle of it.
 And a member takes a few more MiB of log at each restart, before its replicas have filled the memory again. A server of 400 MiB peaked at 385 in its second restart.
 
 **Review.** An independent review added random shortages to the simulation's storms, and no seed lost a command, read an old state or stopped the group for good. It saw both tests fail without the fix.
-It found that a short member kept abstaining while the others' logs grew but the leader could not yet count their answers. With five members and a deaf leader, the catalog then stood still for 6.8 s.
+One seed showed [an older bug](bug-late_piece_cuts_a_snapshot_short.md) in sending snapshots.
+It also found that a short member kept abstaining while the others' logs grew but the leader could not yet count their answers. With five members and a deaf leader, the catalog then stood still for 6.8 s.
 The member now also takes part once the leader has committed nothing for two seconds (`failover.rs::a_member_that_is_short_of_memory_helps_out_within_three_seconds`).
 
 On five real servers with two members behind, snapshots taken through those were fresh, and writes waited up to 2.8 s after a third was killed or paused. That grows with what the members have missed.

@@ -126,6 +126,13 @@ async fn take_piece(member: &Member, raft: &Raft, piece: SnapshotPiece) -> Resul
         let mut memory = member.memory.lock();
         let same = memory.partial_snapshot.take().filter(|partial| partial.of == of);
         let mut parts = same.map(|partial| partial.parts).unwrap_or_default();
+        // A piece may come again after later ones. Those must be kept, since nothing in the next part
+        // would show that this one has lost its end.
+        let held = parts.get(piece.part).and_then(|part| part.get(piece.offset..));
+        if !piece.is_last && held.is_some_and(|held| held.starts_with(&piece.bytes)) {
+            memory.partial_snapshot = Some(PartialSnapshot { of, parts });
+            return Ok(Reply::PieceTaken);
+        }
         if piece.part == parts.len() {
             parts.push(Vec::new());
         }

@@ -322,3 +322,19 @@ fn a_group_grows_moves_and_shrinks() {
     world.expect_health();
     assert_eq!(voters(&world), [1, 3]);
 }
+
+#[test]
+fn pieces_that_come_twice_and_late_do_not_cut_a_snapshot_short() {
+    for seed in 0..20 {
+        let mut world = World::new(seed, 3, 3);
+        world.snapshot_padding_bytes = 4200 << 10;
+        world.start_all();
+        world.expect_health();
+        let behind = (world.leader().unwrap() + 1) % 3;
+        world.kill(behind);
+        world.run(8000);
+        (world.network.echo, world.network.delay_ms) = (1.0, 0..100);
+        world.start(behind);
+        world.expect_health();
+    }
+}
