@@ -12,7 +12,7 @@ An expiry time in the entry, or a leader that drops its old entries, would there
 
 So docs/writing.md now says that the minute counts only time with a majority. The key's hour is safe: it begins at the commit and is catalog time too, so an outage only lengthens it.
 
-**Test.** python/tests/regressions/test_outcomes.py::test_a_write_in_doubt_is_applied_once_when_the_majority_returns shows what does hold. The bug's script stays among the expected failures. Its write gives only a name, so it says `ok` in a run where the members stop before the name is confirmed. That is not a fix.
+**Test.** python/tests/regressions/test_outcomes.py::test_a_write_in_doubt_is_applied_once_when_the_majority_returns shows what does hold. The bug's script stays among the expected failures. Its write now gives the graph's number. With only a name, the members could stop before that was confirmed, and the fault did not land.
 
 **Cost.** The promise is weaker than the page said.
 

@@ -7,18 +7,10 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [batch_fails_on_a_slow_disk_while_memory_is_short](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) | A large batch starves beside smaller readers when rows come from a slow disk | no |
+| [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window does not follow an ingest of new string ids over a gap | no |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
-| [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes are never freed | no |
-| [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | no |
-| [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stops the writes to all others in the end | yes |
-| [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stops an ingest before it has written anything | no |
-| [parts_outstay_their_time_with_many_partitions](bug-parts_outstay_their_time_with_many_partitions.md) | With very many partitions, stored parts stay for longer than 90 s | yes |
-| [renewal_from_bare_frames_loses_writes](bug-renewal_from_bare_frames_loses_writes.md) | A renewal from bare data frames can still lose writes at the swap | yes |
-| [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stops writes on disks that are two thirds full | no |
-| [servers_own_user_takes_its_socket](bug-servers_own_user_takes_its_socket.md) | A process of the server's own user can be sent a client's token | yes |
+| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
-| [timed_batch_outlives_its_timeout](bug-timed_batch_outlives_its_timeout.md) | A batch as of a time outlives its timeout | no |
 
 ## Shown impossible
 
@@ -35,15 +27,19 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [alias_becomes_a_phantom_server](bug-alias_becomes_a_phantom_server.md) | Another name for a server became a second server | yes |
 | [all_null_ids_are_dropped](bug-all_null_ids_are_dropped.md) | Rows whose ids were all null were dropped | yes |
 | [audit_blames_a_write_for_a_later_owner](bug-audit_blames_a_write_for_a_later_owner.md) | The audit blamed a write for where its node lay later | yes |
+| [audit_raises_false_alarms_after_images](bug-audit_raises_false_alarms_after_images.md) | The audit called right answers wrong after disk images went back | yes |
 | [backup_copied_in_place_keeps_the_history](bug-backup_copied_in_place_keeps_the_history.md) | A backup that was copied into the folders kept the history | yes |
 | [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | yes |
+| [batch_fails_on_a_slow_disk_while_memory_is_short](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) | A large batch starved beside smaller readers when rows came from a slow disk | yes |
 | [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | yes |
+| [catalog_log_outgrows_memory](bug-catalog_log_outgrows_memory.md) | The catalog's log filled a server's memory, and kept it from starting | yes |
 | [catching_up_doubles_memory](bug-catching_up_doubles_memory.md) | A server that caught up by copying held its replica twice | yes |
 | [checkpoint_keeps_activity_of_lost_epochs](bug-checkpoint_keeps_activity_of_lost_epochs.md) | A checkpoint held activity of later epochs | yes |
 | [checkpoints_use_up_descriptors](bug-checkpoints_use_up_descriptors.md) | Checkpoints of many partitions used up a server's file descriptors | yes |
 | [clock_fails_on_a_slow_link](bug-clock_fails_on_a_slow_link.md) | `graph.clock` failed on a slow link | yes |
 | [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | yes |
 | [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | yes |
+| [csv_value_loses_a_byte_order_mark](bug-csv_value_loses_a_byte_order_mark.md) | A value of a CSV file could lose a leading byte order mark | yes |
 | [damaged_checkpoints_lose_writes_that_are_still_stored](bug-damaged_checkpoints_lose_writes_that_are_still_stored.md) | Damage to the latest checkpoints lost a partition whose writes were all still stored | yes |
 | [damaged_lineage_sets_replicas_aside](bug-damaged_lineage_sets_replicas_aside.md) | A damaged record of the lineage set every replica aside | yes |
 | [damaged_logs_are_not_pieced_together](bug-damaged_logs_are_not_pieced_together.md) | Damage in every member's log stops the cluster, although each entry is intact elsewhere | yes |
@@ -51,6 +47,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [dead_partition_starves_other_writes](bug-dead_partition_starves_other_writes.md) | Writes to a dead partition shut out those to healthy ones | yes |
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
+| [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
 | [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
@@ -70,17 +67,22 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [founder_is_left_behind_in_an_empty_cluster](bug-founder_is_left_behind_in_an_empty_cluster.md) | A founder is left behind in a cluster that was founded by mistake | yes |
 | [four_servers_in_three_zones_stop](bug-four_servers_in_three_zones_stop.md) | The catalog did not survive the largest of three zones | yes |
 | [frozen_reader_fills_a_servers_memory](bug-frozen_reader_fills_a_servers_memory.md) | A frozen trainer filled a server's memory | yes |
+| [frozen_sender_holds_up_large_writes](bug-frozen_sender_holds_up_large_writes.md) | A frozen sender stopped the large writes of the whole cluster | yes |
 | [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
-| [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | no |
+| [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
+| [healthy_while_large_writes_find_no_disk](bug-healthy_while_large_writes_find_no_disk.md) | The status was healthy while large writes were refused for lack of disk | yes |
 | [healthy_while_reads_are_stale](bug-healthy_while_reads_are_stale.md) | The status was healthy while a server's reads were stale | yes |
 | [healthy_with_a_single_replica](bug-healthy_with_a_single_replica.md) | The status was healthy while partitions had one replica | yes |
 | [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | yes |
 | [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |
 | [hints_are_dropped_with_a_short_timeout](bug-hints_are_dropped_with_a_short_timeout.md) | Hints were dropped for good when a look-up was slow | yes |
+| [holders_without_a_seat_follow_a_restore](bug-holders_without_a_seat_follow_a_restore.md) | Servers without a seat followed a restore, and deleted the only parts of a later write | yes |
+| [hub_is_unreadable_while_memory_is_full](bug-hub_is_unreadable_while_memory_is_full.md) | Every neighbor of a very large hub could not be read while memory was full | yes |
 | [hub_with_attributes_cannot_be_exported](bug-hub_with_attributes_cannot_be_exported.md) | A hub with wide attributes could not be exported | yes |
-| [huge_length_in_a_snapshot_stops_a_member](bug-huge_length_in_a_snapshot_stops_a_member.md) | A snapshot that claimed a huge length stopped its reader | no |
+| [huge_length_in_a_snapshot_stops_a_member](bug-huge_length_in_a_snapshot_stops_a_member.md) | A snapshot that claimed a huge length stopped its reader | yes |
+| [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes filled memory and disk | yes |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
@@ -88,10 +90,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
 | [ingest_stops_before_the_bad_record](bug-ingest_stops_before_the_bad_record.md) | An ingest left out good records before a bad one | yes |
+| [ingest_takes_timestamps_for_integer_times](bug-ingest_takes_timestamps_for_integer_times.md) | An ingest wrote timestamps into a graph whose times are integers | yes |
 | [ingest_writes_a_cut_line](bug-ingest_writes_a_cut_line.md) | An ingest wrote a line that was cut off | yes |
 | [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
 | [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | yes |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
+| [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
+| [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
 | [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
@@ -107,12 +112,15 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [lone_loader_waits_ten_minutes](bug-lone_loader_waits_ten_minutes.md) | A loader of one rank waited ten minutes | yes |
 | [long_log_keeps_servers_from_starting](bug-long_log_keeps_servers_from_starting.md) | A long log kept every server from starting | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
-| [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | no |
+| [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
+| [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |
+| [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
 | [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
+| [one_full_gateway_refuses_for_all](bug-one_full_gateway_refuses_for_all.md) | One gateway that lacked memory refused a large write for the whole cluster | yes |
 | [one_large_write_kills_every_server](bug-one_large_write_kills_every_server.md) | One write of 61 MiB killed every server | yes |
 | [one_paused_server_fails_counts_and_pins](bug-one_paused_server_fails_counts_and_pins.md) | Counting waited for a paused server | yes |
 | [one_read_error_stops_a_joining_server](bug-one_read_error_stops_a_joining_server.md) | One read error stopped a joining server | yes |
@@ -120,10 +128,12 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [one_server_without_the_token_fails_reads](bug-one_server_without_the_token_fails_reads.md) | One server's refusal of a token ended the call | yes |
 | [one_small_read_takes_gigabytes](bug-one_small_read_takes_gigabytes.md) | One small read took gigabytes | yes |
 | [one_small_server_fails_reads](bug-one_small_server_fails_reads.md) | One small server failed a read that the others could answer | yes |
-| [one_write_jumps_the_memory_reserve](bug-one_write_jumps_the_memory_reserve.md) | A write of 3 MB took 600 MB | no |
+| [one_write_jumps_the_memory_reserve](bug-one_write_jumps_the_memory_reserve.md) | A write of 3 MB took 600 MB | yes |
 | [one_write_kills_every_server](bug-one_write_kills_every_server.md) | One write that creates its nodes killed every server | yes |
 | [overloaded_reads_are_thrown_away_and_misnamed](bug-overloaded_reads_are_thrown_away_and_misnamed.md) | Overloaded reads were started again too late, and blamed a missing majority | yes |
 | [padding_hides_a_real_seed](bug-padding_hides_a_real_seed.md) | Padding hid a real seed | yes |
+| [parity_is_not_counted_in_claims](bug-parity_is_not_counted_in_claims.md) | A copy or an import was promised no room for its parity | yes |
+| [parts_outstay_their_time_with_many_partitions](bug-parts_outstay_their_time_with_many_partitions.md) | With very many partitions, stored parts stayed for longer than 90 s | yes |
 | [passing_error_strands_a_replica_short_of_memory](bug-passing_error_strands_a_replica_short_of_memory.md) | A passing read error kept a replica closed while memory was tight | yes |
 | [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | yes |
 | [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | yes |
@@ -136,6 +146,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [read_error_revives_lost_history](bug-read_error_revives_lost_history.md) | A failed read revived a replica of a lost history | yes |
 | [read_token_exhausts_memory_over_grpc](bug-read_token_exhausts_memory_over_grpc.md) | A read token could exhaust memory over gRPC | yes |
 | [read_token_takes_every_descriptor](bug-read_token_takes_every_descriptor.md) | A read token could take every file descriptor | yes |
+| [reads_crawl_on_a_disk_with_a_long_delay](bug-reads_crawl_on_a_disk_with_a_long_delay.md) | Readers crawled on a disk that takes over 5 ms for any read | yes |
 | [reads_fail_while_memory_is_short](bug-reads_fail_while_memory_is_short.md) | A read that waited for disks blamed a lost majority | yes |
 | [reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md) | Reads took memory that nothing counted | yes |
 | [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
@@ -143,10 +154,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [remove_hangs_on_an_abandoned_import](bug-remove_hangs_on_an_abandoned_import.md) | A drain waited for ever for an unfinished import | yes |
 | [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | yes |
 | [renewal_doubles_every_edge](bug-renewal_doubles_every_edge.md) | A renewal doubled every edge of a feed | yes |
+| [renewal_from_bare_frames_loses_writes](bug-renewal_from_bare_frames_loses_writes.md) | A renewal from bare data frames could lose writes at the swap | yes |
 | [renewal_swaps_colliding_ids](bug-renewal_swaps_colliding_ids.md) | A renewal swapped the integers of two colliding strings | yes |
 | [repair_deletes_the_only_copy](bug-repair_deletes_the_only_copy.md) | A repair replaced the only copy of a write by an older checkpoint | yes |
+| [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stopped writes on disks that were two thirds full | yes |
 | [repair_waits_for_ever_on_a_failing_disk](bug-repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
-| [reported_restore_loses_later_writes](bug-reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | no |
+| [reported_restore_loses_later_writes](bug-reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | yes |
+| [restart_waits_for_every_row](bug-restart_waits_for_every_row.md) | After a restart on a slow disk, replicas waited for their rows far longer than 11 seconds | yes |
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
 | [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | yes |
 | [restore_deletes_replicas_that_had_moved](bug-restore_deletes_replicas_that_had_moved.md) | A restore deleted replicas that had moved | yes |
@@ -166,18 +180,23 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [scrub_keeps_the_disk_full](bug-scrub_keeps_the_disk_full.md) | The scrub kept replaced files for hours | yes |
 | [scrub_never_reads_the_disk](bug-scrub_never_reads_the_disk.md) | The scrub checked the page cache and not the disk | yes |
 | [scrub_races_with_a_reused_slot](bug-scrub_races_with_a_reused_slot.md) | The memory scrub took a reused slot for damage | yes |
-| [second_restore_loses_a_history](bug-second_restore_loses_a_history.md) | A second restore made one of two histories give up its writes | no |
+| [second_restore_loses_a_history](bug-second_restore_loses_a_history.md) | A second restore made one of two histories give up its writes | yes |
 | [second_server_lost_at_promotion_stops_writes](bug-second_server_lost_at_promotion_stops_writes.md) | A second server that lost its disk while it was made a voter stopped all writes | yes |
 | [sequence_resent_across_an_upgrade_is_refused](bug-sequence_resent_across_an_upgrade_is_refused.md) | A write with `edges_before` was sent to servers that ignore it | yes |
 | [server_deletes_a_folder_named_graphs](bug-server_deletes_a_folder_named_graphs.md) | A server deleted whatever was under `graphs/` | yes |
 | [server_hoards_dropped_batches](bug-server_hoards_dropped_batches.md) | A server kept the batches that its clients had dropped | yes |
 | [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
+| [servers_own_user_takes_its_socket](bug-servers_own_user_takes_its_socket.md) | A process of the server's own user could be sent a client's token | yes |
 | [short_absence_never_catches_up](bug-short_absence_never_catches_up.md) | A server on a nearly full disk never caught up | yes |
 | [short_of_memory_reads_fail](bug-short_of_memory_reads_fail.md) | Reads failed while servers were short of memory | yes |
 | [short_timeout_is_never_hedged](bug-short_timeout_is_never_hedged.md) | Reads with a short timeout were never hedged | yes |
 | [slow_replica_is_never_hedged](bug-slow_replica_is_never_hedged.md) | A round's only call was never hedged while bytes came | yes |
 | [slow_write_always_loses](bug-slow_write_always_loses.md) | A write of new nodes that took over ten seconds never committed | yes |
+| [small_graph_is_refused_within_its_grant](bug-small_graph_is_refused_within_its_grant.md) | A small graph is refused writes that 3343da7 promised to take | no |
+| [small_server_is_killed_by_larger_peers](bug-small_server_is_killed_by_larger_peers.md) | A small server was killed by new nodes that its larger peers accepted | no |
+| [squeeze_refuses_no_write](bug-squeeze_refuses_no_write.md) | The audit's shortage of memory got no write refused in `churn-three` | yes |
 | [stale_file_of_rows_is_served](bug-stale_file_of_rows_is_served.md) | A file of rows from a lost history was served | yes |
+| [start_hides_the_folder_that_fails](bug-start_hides_the_folder_that_fails.md) | A server that could not list a folder said that it waited for the catalog | yes |
 | [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | yes |
 | [stored_parts_outstay_their_time](bug-stored_parts_outstay_their_time.md) | Stored parts stayed for longer than the promised 90 s | yes |
 | [strangers_depose_the_leader](bug-strangers_depose_the_leader.md) | Requests for /ready stopped all writes | yes |
@@ -192,6 +211,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [swap_of_an_unrelated_import_drops_writes](bug-swap_of_an_unrelated_import_drops_writes.md) | A swap lost writes when the import did not say what it had copied | yes |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lost a partition whose replicas had different files | yes |
 | [three_flipped_bits_lose_a_partition](bug-three_flipped_bits_lose_a_partition.md) | Three flipped bits in different files lost a partition | yes |
+| [timed_batch_outlives_its_timeout](bug-timed_batch_outlives_its_timeout.md) | A large batch outlived its timeout | yes |
 | [timed_batch_refused_under_the_limits](bug-timed_batch_refused_under_the_limits.md) | A batch as of a time was refused at a third of the limit | yes |
 | [tls_records_without_data_hold_read_threads](bug-tls_records_without_data_hold_read_threads.md) | TLS records without data held the read threads | yes |
 | [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | yes |
@@ -203,6 +223,8 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [unseen_memory_limit_aborts_servers](bug-unseen_memory_limit_aborts_servers.md) | Servers aborted under `ulimit -d` | yes |
 | [up_fails_after_a_server_was_removed](bug-up_fails_after_a_server_was_removed.md) | `shoal up` failed once a server had been removed | yes |
 | [up_stops_all_for_one_bad_disk](bug-up_stops_all_for_one_bad_disk.md) | `shoal up` killed every server because one was not ready | yes |
+| [waiting_large_writes_pass_memory_limit](bug-waiting_large_writes_pass_memory_limit.md) | Large writes took a server that was cut off past its memory | yes |
 | [web_page_drops_the_graph](bug-web_page_drops_the_graph.md) | A web page could drop the graph of a local cluster | yes |
 | [wide_edge_attr_refused_under_the_limits](bug-wide_edge_attr_refused_under_the_limits.md) | A batch with wide edge attributes was refused far under the limits | yes |
 | [wiped_founder_locks_out_the_data](bug-wiped_founder_locks_out_the_data.md) | A wiped founder made the servers with the data exit | yes |
+| [write_that_fits_later_is_refused_for_good](bug-write_that_fits_later_is_refused_for_good.md) | A write was refused for good, and committed ten seconds later | yes |

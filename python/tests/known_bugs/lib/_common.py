@@ -30,13 +30,13 @@ class Cluster:
         s.healthy()
     def close(s):
         if os.getpid() == s.owner: s.kill(*s.p); shutil.rmtree(s.dir, ignore_errors=True)
-def grpc_writer(address, graph="default"):
+def grpc_writer(address, graph="default", number=None):
     """docs/writing.md's gRPC call, from the checkout's own graph.proto."""
     import grpc
     sys.path.append(os.path.abspath("crates/protocol/proto"))
     messages, services = grpc.protos_and_services("graph.proto")
     stub = services.GraphStub(grpc.insecure_channel(address, [("grpc.enable_http_proxy", 0), ("grpc.max_reconnect_backoff_ms", 500)]))
-    return lambda **fields: stub.Write(messages.WriteRequest(**fields), timeout=5, metadata=[("shoal-graph-name", graph)])
+    return lambda **fields: stub.Write(messages.WriteRequest(**fields), timeout=5, metadata=[("shoal-graph-name", graph) if number is None else ("shoal-graph", str(number))])
 def verdict(is_bad, text):
     print(("BUG: " if is_bad else "ok: ") + text); sys.exit(1 if is_bad else 0)
 def link_loader(graph, fanouts, pairs, times, negatives=None, **options):
