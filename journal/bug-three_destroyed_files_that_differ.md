@@ -39,6 +39,8 @@ In `crates/server/tests/simulation/repairs.rs`, `replicas_that_have_all_lost_row
 `test_rows_are_salvaged_from_files_that_are_damaged_on_every_server` in `python/tests/regressions/test_storage.py`, where no replica opens without the fix. The splice's tests on servers pass unchanged, under new names.
 The script that destroyed a file of rows on each server now says `ok`. `python/tests/known_bugs/1-lost-data/three_destroyed_files_that_differ.py` shows the first open case instead, and with the argument `overlap` the second.
 
+A second reader found the later changes to `random_histories.rs` and `repairs.rs` as strict as before: they add cases, and remove no check.
+
 **Cost.** A table takes about 13 bytes for each written row, which is 2% for rows of 512 bytes and a quarter for rows of 16, and 16 are reserved for it. It is not synced. No manifest or message has changed, and the
 last release ignores the tables. A salvage begins only after other repairs have failed for five seconds. It reads the whole replica, and may fetch all the peers' written files.
 

@@ -10,6 +10,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window does not follow an ingest of new string ids over a gap | no |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
+| [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
 ## Shown impossible
@@ -98,6 +99,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
+| [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | no |
 | [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
 | [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
 | [live_backup_copied_in_place_keeps_the_history](bug-live_backup_copied_in_place_keeps_the_history.md) | A backup of running servers that is copied back in place keeps the history | yes |
@@ -193,7 +195,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [slow_replica_is_never_hedged](bug-slow_replica_is_never_hedged.md) | A round's only call was never hedged while bytes came | yes |
 | [slow_write_always_loses](bug-slow_write_always_loses.md) | A write of new nodes that took over ten seconds never committed | yes |
 | [small_graph_is_refused_within_its_grant](bug-small_graph_is_refused_within_its_grant.md) | A small graph is refused writes that 3343da7 promised to take | no |
-| [small_server_is_killed_by_larger_peers](bug-small_server_is_killed_by_larger_peers.md) | A small server was killed by new nodes that its larger peers accepted | no |
+| [small_server_is_killed_by_larger_peers](bug-small_server_is_killed_by_larger_peers.md) | A small server was killed by new nodes that its larger peers accepted | yes |
 | [squeeze_refuses_no_write](bug-squeeze_refuses_no_write.md) | The audit's shortage of memory got no write refused in `churn-three` | yes |
 | [stale_file_of_rows_is_served](bug-stale_file_of_rows_is_served.md) | A file of rows from a lost history was served | yes |
 | [start_hides_the_folder_that_fails](bug-start_hides_the_folder_that_fails.md) | A server that could not list a folder said that it waited for the catalog | yes |

@@ -71,6 +71,7 @@ Each of these had at least ten minutes of CPU time, with debug assertions and no
 
 All eight ran again for ten minutes each at `83cc08a`, on a busy machine, with between 15,000 (`replica_files`) and 17 million executions. `catalog` found
 [one panic](bug-huge_length_in_a_snapshot_stops_a_member.md), and with that fixed it ran 5.9 million more. Some decoders have changed since.
+They ran once more for eight minutes each at `a61eff6`, with between 14,000 (`replica_files`) and 45 million executions, and found no crash.
 
 What that does not show:
 
