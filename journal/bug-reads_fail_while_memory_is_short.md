@@ -1,6 +1,6 @@
 # A read that waited for disks blamed a lost majority
 
-**Status:** fixed
+**Status:** open again. At 247a388 its script failed in two runs of five, once on a quiet machine. The read timed out, and the error named neither memory nor the disk. The other runs took 0.4 to 1.4 s. The cause has not been traced, and [the turns at a slow disk](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) are the first suspect. The script is back among the expected failures. What follows is the earlier fix.
 
 **How it showed.** Three servers with too little memory for their rows had disks of 1,000 reads a second. A read of all rows failed with "no majority", while every server ran.
 

@@ -11,6 +11,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
+| [reads_fail_while_memory_is_short](bug-reads_fail_while_memory_is_short.md) | A read that waited for disks blamed a lost majority | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
 ## Shown impossible
@@ -149,7 +150,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [read_token_exhausts_memory_over_grpc](bug-read_token_exhausts_memory_over_grpc.md) | A read token could exhaust memory over gRPC | yes |
 | [read_token_takes_every_descriptor](bug-read_token_takes_every_descriptor.md) | A read token could take every file descriptor | yes |
 | [reads_crawl_on_a_disk_with_a_long_delay](bug-reads_crawl_on_a_disk_with_a_long_delay.md) | Readers crawled on a disk that takes over 5 ms for any read | yes |
-| [reads_fail_while_memory_is_short](bug-reads_fail_while_memory_is_short.md) | A read that waited for disks blamed a lost majority | yes |
 | [reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md) | Reads took memory that nothing counted | yes |
 | [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
 | [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | yes |

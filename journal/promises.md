@@ -27,4 +27,4 @@
 | clash-3 | No row is later than its seed's time, but an end that was created at `t` has its first row in a pair that is read as of `t - 1`. | Both hold, since the pair's time is `t`. [time.md](../docs/time.md) now says what that row can reveal. The node has no earlier row, and refusing the pair would drop every account's first payment from training. |
 | clash-4 | Clients see nothing when one server restarts, but a refusal could end in doubt. | [Fixed](bug-refused_write_ends_in_doubt.md). |
 | clash-5 | With two replicas lost the other partitions take writes, but with three or four servers the catalog is lost too. | Both hold: faults.md says that such a cluster then meets both faults. With five or more, the others [go on for as long as it takes](bug-lost_partition_fills_every_servers_memory.md). |
-| clash-6 | Reads go on while memory is full, but could raise an error that blamed a missing majority. | [Fixed](bug-reads_fail_while_memory_is_short.md). |
+| clash-6 | Reads go on while memory is full, but could raise an error that blamed a missing majority. | The error no longer blames a majority, but [such a read still fails now and then](bug-reads_fail_while_memory_is_short.md). |
