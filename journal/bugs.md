@@ -7,6 +7,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes does not come back within a minute | no |
 | [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window does not follow an ingest of new string ids over a gap | no |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
