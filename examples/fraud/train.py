@@ -85,11 +85,16 @@ def main():
         choices=["community"],
         help="deal seeds out by partition, or by community too",
     )
+    # With slow hosts, the benchmark kept 64% and 74% of its free-running rate, and 54% without
+    # this. It is off because equal hosts gain nothing. Turn it on if some hosts are slower. See
+    # journal/balance.md.
     parser.add_argument("--balance", action="store_true", help="give slow ranks fewer seeds")
     parser.add_argument(
         "--retry-for", type=float, default=60, help="seconds for which to wait out a fault"
     )
     parser.add_argument("--dtype", help="have Shoal round the features, as to bfloat16")
+    # This gives a baseline, and has no measured gain. It is off because the model then ignores the
+    # graph. Turn it on to see what the graph is worth. It has no journal entry.
     parser.add_argument("--no-neighbors", action="store_true", help="the same model, blind")
     args = parser.parse_args()
 

@@ -38,6 +38,9 @@ def connect(
     share_cache: bool = True,
     min_epoch: int | None = None,
     history: str | None = None,
+    # A limit keeps stale answers out of a model. The gain was not measured. It is off so that
+    # trainers go on, with a warning, while the catalog is out of reach. Set it where no answer is
+    # better than an old one. See journal/lag.md.
     max_lag: float | None = None,
     token: str | None = None,
     tls_ca: str | os.PathLike[str] | None = None,
@@ -138,7 +141,13 @@ class Graph(Reader):
         edge_attr: ArrayLike | None = None,
         e_id: ArrayLike | None = None,
         row_time: Any = None,
+        # This saves writing each new node before its first edge. The gain was not measured. It is
+        # off because a mistyped id would become a node of zeros. Turn it on for a feed whose edges
+        # come before their nodes' features. See journal/births.md.
         create_missing: bool = False,
+        # With these three hints, 27% of a grown graph's edges crossed partitions, and 51% without.
+        # They are off because only the writer knows where a node belongs. Give them if you know a
+        # related node, such as one of the same branch. See journal/births.md.
         near: ArrayLike | None = None,
         src_near: ArrayLike | None = None,
         dst_near: ArrayLike | None = None,

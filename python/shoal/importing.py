@@ -31,8 +31,16 @@ def import_graph(
     features: str | Sequence[str] | None = None,
     src: str = "src",
     dst: str = "dst",
+    # This accepts columns such as float64 as they are. The gain was not measured. It is off because
+    # no value may change unless the user asks. Turn it on if the lost digits do not matter. See
+    # journal/inputs.md.
     round: bool = False,
+    # This accepts tables with missing features. The gain was not measured. It is off because no
+    # number means "missing" to every model. Set it if yours has one. See journal/inputs.md.
     fill_nulls: float | None = None,
+    # This lists each edge at one end and not at both. The gain was not measured. It is off so that
+    # a node samples all that it has dealt with. Turn it on if messages should flow one way only. It
+    # has no journal entry of its own: journal/import.md covers the import.
     directed: bool = False,
     token: str | None = None,
     tls_ca: str | os.PathLike[str] | None = None,

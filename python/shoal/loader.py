@@ -66,21 +66,43 @@ class Loader:
         input_time: Any = None,
         time_window: Any = None,
         temporal_strategy: str = "uniform",
+        # This keeps the seeds' neighborhoods apart. The gain was not measured. It is off, as in
+        # PyG, because seeds that share nodes make a smaller batch. Turn it on for a model that
+        # needs one subgraph for each seed. See journal/time.md.
         disjoint: bool = False,
+        # This lets a pass go on past seeds that do not exist. The gain was not measured. It is off
+        # because it would hide wrong ids. Turn it on if seeds can go idle, or can be newer than
+        # their times. See journal/bug-padding_hides_a_real_seed.md.
         skip_unknown: bool = False,
         labels: ArrayLike | None = None,
         batch_size: int = 1,
+        # A new order for each pass helps training, by how much was not measured. It is off, as in
+        # PyTorch, so that results line up with the seeds. Turn it on to train. See
+        # journal/loader.md.
         shuffle: bool = False,
         sampler: Iterable[int] | None = None,
+        # This gives every batch the same number of seeds. The gain was not measured. It is off, as
+        # in PyTorch, because it leaves seeds out. Turn it on if a small batch upsets the model. It
+        # has no journal entry of its own: journal/loader.md covers passes.
         drop_last: bool = False,
         seed: int = 0,
         rank: int = 0,
         world_size: int = 1,
+        # In a replay, a lone trainer fetched 90 MB for a shuffled batch, 58 MB with True and 50 MB
+        # with "community". It is off because a batch is then no longer a random sample of all
+        # seeds. Turn it on if the network limits training, and compare the model's score. See
+        # journal/communities.md.
         locality: bool | Literal["community"] = False,
         prefetch: int | None = None,
         features: bool = True,
+        # On 64 machines, 16-bit rows gave 1.86 times the batches, and on one machine 1.09 times.
+        # The examples' scores moved by less than 0.001. It is off because it rounds the stored
+        # values. Set it if the network limits training. See journal/narrow-rows.md.
         dtype: Any = None,
         timeout: float | None = None,
+        # Retries let a job outlast an outage. The gain was not measured. They are off so that a
+        # call ends by its deadline. Set this for long jobs that nobody watches. It has no journal
+        # entry of its own: journal/loader.md covers fetching.
         retry_for: float | None = None,
     ) -> None:
         self._live = live_graph(graph)

@@ -55,8 +55,14 @@ class Reader:
         input_time: Any = None,
         time_window: Any = None,
         temporal_strategy: str = "uniform",
+        # This keeps the seeds' neighborhoods apart. The gain was not measured. It is off, as in
+        # PyG, because seeds that share nodes make a smaller batch. Turn it on for a model that
+        # needs one subgraph for each seed. See journal/time.md.
         disjoint: bool = False,
         features: bool = True,
+        # On 64 machines, 16-bit rows gave 1.86 times the batches, and on one machine 1.09 times.
+        # The examples' scores moved by less than 0.001. It is off because it rounds the stored
+        # values. Set it if the network limits training. See journal/narrow-rows.md.
         dtype: Any = None,
         sampler: str | None = None,
         timeout: float | None = None,

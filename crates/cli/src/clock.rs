@@ -17,6 +17,9 @@ pub struct Args {
     /// as 2025-03-01T00:00:00Z or 2025-03-01T09:00:00+09:00. It can never be moved back.
     #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
     move_to: Option<String>,
+    // This allows a move that expires every edge, and gains nothing that could be measured. It is
+    // off because a mistyped time would empty the graph for good. Turn it on after a gap in the
+    // feed that is longer than the window. See journal/time.md.
     /// Move the clock even if every edge then falls out of the graph's window.
     #[arg(long, requires = "move_to")]
     force: bool,

@@ -29,9 +29,14 @@ pub struct Args {
     /// The column of your own int64 id for each edge.
     #[arg(long, value_name = "COLUMN")]
     edge_id: Option<String>,
+    // This accepts columns such as float64 as they are. The gain was not measured. It is off
+    // because no value may change unless the user asks. Turn it on if the lost digits do not
+    // matter. See journal/inputs.md.
     /// Round values that the graph's type cannot hold exactly, such as most float64 values.
     #[arg(long)]
     round: bool,
+    // This accepts tables with missing features. The gain was not measured. It is off because no
+    // number means "missing" to every model. Set it if yours has one. See journal/inputs.md.
     /// Replace null features with this number, which may be nan [default: refuse nulls].
     #[arg(long, value_name = "NUMBER", allow_hyphen_values = true)]
     fill_nulls: Option<f64>,

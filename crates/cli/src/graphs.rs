@@ -16,6 +16,8 @@ const WORDS: usize = 3;
 pub struct ListArgs {
     #[command(flatten)]
     cluster: Cluster,
+    // JSON is for scripts, and no gain was measured. It is off because people read text more
+    // easily. Turn it on when a program reads the output. It has no journal entry.
     /// Print a JSON list, with an object for each graph.
     #[arg(long)]
     json: bool,
@@ -27,6 +29,10 @@ pub struct DropArgs {
     cluster: Cluster,
     /// The graph to delete, with all its epochs and pins.
     name: String,
+    // This allows dropping a graph that has the only copy of some writes, and gains nothing that
+    // could be measured. It is off because those writes are then lost. Turn it on once they have
+    // been sent to the other graph, or are not wanted. See
+    // journal/bug-swap_drops_keyed_writes_in_silence.md.
     /// Drop it even if it has taken writes, since a renewal's swap, that the other graph lacks.
     #[arg(long)]
     force: bool,
@@ -40,6 +46,9 @@ pub struct SwapArgs {
     first: String,
     /// The other graph.
     second: String,
+    // This allows a swap that the cluster cannot prove complete, and gains nothing that could be
+    // measured. It is off because the new graph may lack acknowledged writes. Turn it on if you
+    // have checked that it does not. See journal/bug-swap_drops_keyed_writes_in_silence.md.
     /// Swap them even if one was imported from an export of the other, and may lack later writes.
     #[arg(long)]
     force: bool,

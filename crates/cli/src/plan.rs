@@ -22,6 +22,9 @@ pub struct Args {
     /// The number of features for each node.
     #[arg(long, value_parser = value_parser!(u32).range(1..))]
     dim: u32,
+    // This and the five options below it only describe a graph, so they have no gain of their own
+    // to measure. They are off because the import's are. Turn on those that the graph will have.
+    // See journal/stripes.md and journal/births.md.
     /// Features are stored as float16 or bfloat16.
     #[arg(long)]
     half: bool,
@@ -40,6 +43,8 @@ pub struct Args {
     /// Each edge has an id.
     #[arg(long)]
     edge_id: bool,
+    // JSON is for scripts, and no gain was measured. It is off because people read text more
+    // easily. Turn it on when a program reads the output. It has no journal entry.
     /// Print the estimate as JSON.
     #[arg(long)]
     json: bool,
@@ -55,6 +60,9 @@ pub struct Args {
     /// The type in which trainers ask for their rows, such as float8_e4m3fn [default: as stored].
     #[arg(long, value_name = "TYPE", help_heading = "Load")]
     dtype: Option<Dtype>,
+    // This plans for 58 MB a batch in place of 90, in a replay of the benchmark's large graph. It
+    // is off because the loader's `locality` is. Turn it on if trainers will use that. See
+    // journal/communities.md.
     /// Each trainer's seeds come from one partition, as with `locality=True`.
     #[arg(long, help_heading = "Load")]
     home_seeds: bool,
@@ -71,6 +79,9 @@ pub struct Args {
     /// Servers, each on a machine of its own.
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Hardware")]
     servers: u32,
+    // On 64 machines, trainers beside servers made 366 batches a second, and apart about 290. It is
+    // off because it assumes that machines can be shared. Turn it on if yours will be. See
+    // journal/same-host.md.
     /// Trainers run on the servers' machines. --server-cores, --server-memory and --server-gbit then
     /// describe the whole machine, and --cache is the cache that the machine's trainers share.
     #[arg(long, conflicts_with_all = ["trainer_cores", "trainer_gbit"], help_heading = "Hardware")]

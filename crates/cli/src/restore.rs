@@ -20,6 +20,9 @@ const POLL: Duration = Duration::from_millis(500);
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
+    // This brings back a cluster whose catalog has lost its majority for good, which is not a gain
+    // that was measured. It is off because a restore can give up the latest writes. Turn it on
+    // after reading what would be lost. See journal/history.md.
     /// Carry the restore out. Without this, the command only says what it would do.
     #[arg(long)]
     yes: bool,

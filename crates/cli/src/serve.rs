@@ -22,6 +22,9 @@ pub struct Args {
     /// The folder for all of this server's state. It is created if need be.
     #[arg(long, value_name = "DIR")]
     data: PathBuf,
+    // Zones let every partition survive the loss of a rack: the audits lost whole zones with no
+    // effect. They are off because a server cannot tell where it is. Name them if there are three
+    // or more places that fail apart. See journal/placement.md.
     /// This machine's rack or availability zone. The replicas of a partition, and the catalog's
     /// members, are kept in different zones.
     #[arg(long, value_name = "NAME", env = "SHOAL_ZONE")]
@@ -43,9 +46,16 @@ pub struct Args {
     /// How long a server may be unreachable before its replicas are rebuilt on other servers.
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     replace_after: Duration,
+    // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 68
+    // batches a second with TLS, and 83 over plain sockets. They are off because they must first be
+    // made and handed out. Use them on any server that listens beyond loopback. See
+    // journal/security.md.
     /// The `server` folder that `shoal keys` made. Callers then need TLS and a token.
     #[arg(long, value_name = "DIR", env = "SHOAL_KEYS")]
     keys: Option<PathBuf>,
+    // This saves making keys, and the cost of TLS that is given above. It is off because it opens
+    // the graph to the whole network. Turn it on only where everything that can connect is trusted.
+    // See journal/security.md.
     /// Listen beyond loopback without keys: whoever can connect can read and change the graph.
     #[arg(long, env = "SHOAL_INSECURE")]
     insecure: bool,

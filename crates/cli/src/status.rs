@@ -24,9 +24,13 @@ pub struct Args {
     cluster: Cluster,
     #[command(flatten)]
     graph: GraphName,
+    // JSON is for scripts, and no gain was measured. It is off because people read text more
+    // easily. Turn it on when a program reads the output. See journal/monitoring.md.
     /// Print everything, as JSON. The exit status then says only whether a server answered.
     #[arg(long)]
     json: bool,
+    // This saves running the command again, and no gain was measured. It is off so that the command
+    // ends. Turn it on to follow a repair. See journal/monitoring.md.
     /// Print it again every two seconds, until interrupted.
     #[arg(long)]
     watch: bool,

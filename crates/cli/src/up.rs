@@ -17,6 +17,9 @@ pub struct Args {
     /// How many servers to run [default: 5].
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SERVERS))]
     servers: Option<u16>,
+    // Zones show what the loss of a rack does, which is not a gain that was measured. They are off
+    // because one machine fails as a whole. Set this only to try that out. See
+    // journal/placement.md.
     /// Spread the servers over this many zones, to try out the loss of a rack.
     #[arg(long, value_parser = value_parser!(u16).range(1..=MAX_SERVERS))]
     zones: Option<u16>,
@@ -26,6 +29,10 @@ pub struct Args {
     /// How long an epoch stays readable after a newer one replaced it [default: 10m].
     #[arg(long)]
     retention: Option<humantime::Duration>,
+    // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 68
+    // batches a second with TLS, and 83 over plain sockets. They are off because they must first be
+    // made and handed out. Use them if other users of this machine must not see the graph. See
+    // journal/security.md.
     /// The `server` folder that `shoal keys` made. Clients then need TLS and a token.
     #[arg(long, value_name = "DIR", env = "SHOAL_KEYS")]
     keys: Option<PathBuf>,

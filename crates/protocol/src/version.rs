@@ -80,6 +80,9 @@ pub const SEATS_BY_ZONE: u8 = 10;
 /// of their own, and not in memory.
 pub const ARCHIVED_NAMES: u8 = 10;
 
+// Posing tests an upgrade without a second build, and gains nothing that could be measured. It is
+// off because the program then claims formats that it may not know. Set it only in tests. See
+// journal/upgrades.md.
 /// An environment variable for tests of upgrades. If it is set to a range such as `8-9`, a debug build
 /// claims to support those versions instead of its own.
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";

@@ -55,8 +55,14 @@ class LinkNeighborLoader(BaseLoader):
         negatives: torch.Tensor | ArrayLike | None = None,
         subgraph_type: Any = "directional",
         transform: Callable[[Data], Any] | None = None,
+        # This and `device` each save a blocking copy on the way to a GPU. The gain was not
+        # measured, since neither has run on a GPU. They are off because they need one. Turn one on
+        # if the GPU waits for its batches. See journal/gpu.md.
         pin_memory: bool = False,
         device: torch.device | str | int | None = None,
+        # This keeps slow hosts from holding up the others. The gain was measured only for seeds
+        # that are nodes: from 54% of the free-running rate to 64% and 74%. It is off because the
+        # loss must then be scaled. Turn it on if some hosts are slower. See journal/balance.md.
         balance: bool = False,
         **kwargs: Any,
     ) -> None:

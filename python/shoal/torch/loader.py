@@ -55,8 +55,14 @@ class NeighborLoader(BaseLoader):
         labels: torch.Tensor | ArrayLike | None = None,
         subgraph_type: Any = "directional",
         transform: Callable[[Data], Any] | None = None,
+        # This and `device` each save a blocking copy on the way to a GPU. The gain was not
+        # measured, since neither has run on a GPU. They are off because they need one. Turn one on
+        # if the GPU waits for its batches. See journal/gpu.md.
         pin_memory: bool = False,
         device: torch.device | str | int | None = None,
+        # With slow hosts, a job kept 64% and 74% of its free-running rate, and 54% without this. It
+        # is off because batches then differ in size, and the loss must be scaled. Turn it on if
+        # some hosts get their batches more slowly than others. See journal/balance.md.
         balance: bool = False,
         **kwargs: Any,
     ) -> None:

@@ -15,6 +15,8 @@ pub struct Args {
     /// Chooses the graph, the load and the faults.
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    // This also checks times and windows, and has no measured gain. It is off so that a seed keeps
+    // playing the same plain graph. Turn it on after a change to either. See journal/checker.md.
     /// Give the graph times and edge data, and read as of past times. With an odd seed, the graph also
     /// has a window.
     #[arg(long)]
@@ -66,6 +68,9 @@ struct Running {
     /// How long the load runs. The faults must be over by then.
     #[arg(long, default_value = "1m", requires = "cluster")]
     duration: humantime::Duration,
+    // This makes the check stricter, and has no measured gain. It is off because the check cannot
+    // see what is done to your cluster. Turn it on if you inflict one fault at a time. See
+    // journal/checker.md.
     /// Declare that only one server is faulty at a time. No read may then fail, and writes may stall
     /// only briefly.
     #[arg(long, requires = "cluster")]

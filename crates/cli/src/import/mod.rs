@@ -39,9 +39,15 @@ pub struct Args {
     /// How many partitions to make [default: one for each server].
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
+    // This lists each edge at one end and not at both. The gain was not measured. It is off so that
+    // a node samples all that it has dealt with. Turn it on if messages should flow one way only.
+    // It has no journal entry of its own: journal/import.md covers the import.
     /// Treat edges as directed: a node samples only the nodes that point to it.
     #[arg(long)]
     directed: bool,
+    // Merging keeps a frequent partner from filling a sample. The gain was not measured. It is off
+    // because it discards edges, and an append took about 850 ns an entry against 100. Turn it on
+    // if only whether two nodes have met matters. See journal/storage-layout.md.
     /// Whether to keep or merge repeated edges between the same two nodes, now and in later writes.
     #[arg(long, default_value = "keep")]
     repeats: RepeatsArg,
@@ -58,6 +64,9 @@ pub struct Args {
     /// Parquet with the columns id and partition, to use in place of a partitioner.
     #[arg(long, value_name = "PATH", conflicts_with = "partitioner")]
     assignment: Option<String>,
+    // This lets a feed fill a graph from its first record. The gain was not measured. It is off
+    // because an import of the records places the nodes better. Turn it on to replay an export, or
+    // if there is no data yet. See journal/export-and-ingest.md.
     /// Import no records. The graph gets the columns of the files, for `shoal ingest` or writes to fill.
     #[arg(long, conflicts_with = "generate")]
     empty: bool,
@@ -66,6 +75,8 @@ pub struct Args {
     /// --empty.
     #[arg(long, value_name = "FILE", conflicts_with = "generate")]
     bookmarks: Option<PathBuf>,
+    // JSON is for scripts, and no gain was measured. It is off because people read text more
+    // easily. Turn it on when a program reads the output. It has no journal entry.
     /// Print the report as JSON.
     #[arg(long)]
     json: bool,
@@ -76,6 +87,9 @@ pub struct Args {
     /// floats].
     #[arg(long, help_heading = "Columns")]
     dtype: Option<DtypeArg>,
+    // This lets later writes use ids that are not numbers. The gain was not measured. It is off
+    // because strings cost a look-up for each call. Turn it on if the ids only happen to be
+    // integers so far. See journal/string-ids.md.
     /// Take the ids as strings even if all of them are integers.
     #[arg(long, help_heading = "Columns")]
     string_ids: bool,

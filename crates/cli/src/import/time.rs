@@ -6,13 +6,22 @@ use shoal_import::partition::{Span, TimeOptions};
 #[group(skip)]
 #[command(next_help_heading = "Time")]
 pub struct Args {
+    // A window bounds the memory that edges take under an endless feed. benchmarks/lasting shows it
+    // level over 24 turns, but the gain was not measured against a graph without one. It is off
+    // because it deletes data. Set it if old edges no longer matter. See journal/stripes.md.
     /// Keep only the edges that are at most this much older than the latest time. Each length of time
     /// is a number in the unit of the times or, for timestamps, a duration such as 30d.
     #[arg(long, value_name = "N")]
     window: Option<Span>,
+    // This makes memory follow the living nodes, and not all that there ever were. The gain was not
+    // measured against a graph without it. It is off because it deletes features, and costs a hash
+    // table. Turn it on if most nodes are short-lived. See journal/births.md.
     /// Also drop a node once its row and all its edges have left the window.
     #[arg(long, requires = "window")]
     drop_idle: bool,
+    // A longer step keeps fewer versions of each row. The gain was not measured. It is off because
+    // reads as of a time then get older features. Set it if rows change more often than the model
+    // needs. See journal/time.md.
     /// Keep one version of each node's features for every interval of this length [default: 1].
     #[arg(long, value_name = "N")]
     row_step: Option<Span>,

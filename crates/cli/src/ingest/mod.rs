@@ -65,9 +65,14 @@ pub struct Args {
     /// The number of records, already ingested, that are missing from the start of standard input.
     #[arg(long, value_name = "N", default_value_t = 0, conflicts_with_all = ["nodes", "edges"])]
     after: u64,
+    // This tells a feed where to go on, and no gain was measured. It is off because it writes
+    // nothing. Turn it on to find the number for --after. See journal/export-and-ingest.md.
     /// Only print how many records have been ingested under the name.
     #[arg(long, conflicts_with_all = ["nodes", "edges", "after"])]
     count: bool,
+    // This frees the name's bookmarks, and no gain was measured. It is off because they are what
+    // keeps records from being written twice. Turn it on once the feed has ended for good. See
+    // journal/export-and-ingest.md.
     /// Only forget how far the input with this name has been ingested. Giving the same input again
     /// afterwards would write it twice.
     #[arg(long, conflicts_with_all = ["nodes", "edges", "after", "count"])]
@@ -75,11 +80,17 @@ pub struct Args {
     /// How long to go on trying while the cluster takes no writes.
     #[arg(long, value_name = "TIME", default_value = "5m")]
     patience: humantime::Duration,
+    // This saves listing each new node before its first edge. The gain was not measured. It is off
+    // because a mistyped id would become a node of zeros. Turn it on for a feed whose edges come
+    // before their nodes' features. See journal/births.md.
     /// Create each end of an edge that does not exist, with a row of zeros.
     #[arg(long)]
     create_missing: bool,
     #[command(flatten)]
     columns: columns::Args,
+    // With these three hints, 27% of a grown graph's edges crossed partitions, and 51% without.
+    // They are off because only the feed knows where a node belongs. Give them if it has a column
+    // with a related node. See journal/births.md.
     /// The nodes' column that names an existing node to store each new node beside. It may have nulls.
     #[arg(long, value_name = "COLUMN", requires = "nodes", help_heading = "Columns")]
     near: Option<String>,

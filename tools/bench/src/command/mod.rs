@@ -38,6 +38,9 @@ pub struct Args {
     /// cluster.
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
+    // This lets runs follow each other closely, and the time saved was not measured. It is off
+    // because an unchecked run proves nothing. Turn it on for a series that one report will check.
+    // See journal/oracle.md.
     /// Do not check the batches now. `shoal bench report` can check many runs at once, later.
     #[arg(long, requires = "logs", conflicts_with_all = ["json", "out"])]
     check_later: bool,
@@ -56,6 +59,8 @@ pub struct Args {
     /// Where the servers' data goes, in a folder that is removed afterwards.
     #[arg(long, default_value_os_t = std::env::temp_dir())]
     dir: PathBuf,
+    // JSON is for scripts, and no gain was measured. It is off because people read text more
+    // easily. Turn it on when a program reads the output. It has no journal entry.
     /// Print the report as JSON, and the summary on standard error.
     #[arg(long)]
     json: bool,
@@ -130,6 +135,9 @@ enum Role {
         /// Write each run's figures to DIR/LABEL.json, and each batch's times to DIR/LABEL.csv.
         #[arg(long, value_name = "DIR")]
         out: Option<PathBuf>,
+        // This saves the time of the check, which was not measured for this purpose. It is off
+        // because wrong batches would go unseen. Turn it on only for a first look. See
+        // journal/oracle.md.
         /// Skip the check, for a first look. An unchecked run reports no headline throughput.
         #[arg(long)]
         unchecked: bool,

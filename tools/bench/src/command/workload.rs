@@ -36,12 +36,17 @@ pub struct Workload {
     /// The random seed from which the graph is generated. Use a new one for each comparison.
     #[arg(long, default_value_t = 0)]
     seed: u64,
+    // This measures sampling as of a time, which gave 56 to 63% of the main job's nodes a second.
+    // It is off so that runs compare with the main job. Turn it on to measure a change to timed
+    // reads. See journal/time.md.
     /// The timed variant: edges have times and attributes, and seeds are sampled as of a time.
     #[arg(long, conflicts_with_all = ["python", "dtype"])]
     timed: bool,
     /// Give the edges times, and keep only about this many of the latest.
     #[arg(long, value_name = "EDGES", conflicts_with_all = ["timed", "python", "dtype"])]
     window: Option<u64>,
+    // This measures a graph that drops nodes, and has no measured gain. It is off because it
+    // changes the seeds. Turn it on to see whether memory stays level. See journal/births.md.
     /// Drop the nodes that have had no edge in the window. Seeds are then the busier accounts.
     #[arg(long, requires = "window", conflicts_with = "seeds")]
     drop_idle: bool,
@@ -64,12 +69,17 @@ pub struct Workload {
     /// Have each host's trainers share one cache. The value is the number of trainers on a host.
     #[arg(long, value_name = "TRAINERS", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     cache_pool: u32,
+    // This shows what trainers on other hosts would get: 76 batches a second against 92 in one run.
+    // It is off because clients use shared memory where they can. Turn it on to measure the
+    // transport. See journal/same-host.md.
     /// Use sockets even to a server on the same host.
     #[arg(long)]
     sockets_only: bool,
     /// Have trainers ask for their rows as float16, bfloat16 or float8_e4m3fn.
     #[arg(long, default_value = "float32")]
     dtype: shoal_types::Dtype,
+    // This shows what hedging is worth, and has no measured gain. It is off because one slow server
+    // then holds up batches. Turn it on only for that comparison. See journal/stragglers.md.
     /// Never send a slow call to a second replica.
     #[arg(long)]
     no_hedging: bool,
@@ -80,6 +90,8 @@ pub struct Workload {
     /// New edges a second, with rows and nodes in proportion; 0 for no writes [default: by --size].
     #[arg(long)]
     edges_per_second: Option<u32>,
+    // This stresses the partition of one node, and has no measured gain. It is off because it is
+    // not the reference workload. Turn it on to measure writes to a hub. It has no journal entry.
     /// Send half of the new edges to one node.
     #[arg(long)]
     half_to_hub: bool,
@@ -90,6 +102,9 @@ pub struct Workload {
     /// What trainers do, in order.
     #[arg(long, value_delimiter = ',', default_value = "throughput,barrier,waits")]
     phases: Vec<PhaseKind>,
+    // With slow hosts, a job kept 64% and 74% of its free-running rate, and 54% without this. It is
+    // off because the loaders' `balance` is. Turn it on to measure hosts of unequal speed. See
+    // journal/balance.md.
     /// Make every `barrier` phase a `balanced` one, in which slow trainers get fewer seeds.
     #[arg(long)]
     balance: bool,
