@@ -77,6 +77,9 @@ def main():
     parser.add_argument("--passes", type=int, default=8)
     parser.add_argument("--batch-size", type=int, default=256)
     parser.add_argument("--seed", type=int, default=0)
+    # This and --dtype pass on the options of `shoal.Loader`, whose comments give their gains. They
+    # are off because they change the batches. Turn them on if the network limits training. See
+    # journal/communities.md and journal/narrow-rows.md.
     parser.add_argument(
         "--locality",
         nargs="?",
