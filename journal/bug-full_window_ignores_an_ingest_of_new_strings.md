@@ -1,19 +1,19 @@
-# A full window does not follow an ingest of new string ids over a gap
+# A full window did not follow an ingest of new string ids over a gap
 
-**Status:** open
+**Status:** fixed
 
 **How it showed.** A server's memory was full, and the feed went on at a time at which all stored edges were outside the window. With integer ids [the clock
-followed it](bug-full_window_never_frees_itself.md). With new string ids that came through `shoal ingest`, it stayed where it was, and so did the edges. Nothing
-is lost, and `shoal clock --move-to` ends it.
+followed it](bug-full_window_never_frees_itself.md). With new string ids that came through `shoal ingest`, it stayed where it was, and so did the edges.
 
-**Cause.** An ingest records new strings while it reads ahead, and is refused there, before any server has seen its times.
+**Cause.** An ingest records new strings while it reads ahead, and was refused there, before any server had seen its times. The reader cannot report those times itself: earlier
+records may still wait to be written, and would then be late.
 
-**Fix.** None was built. Reporting the times of the refused strings, as Python's `write` does, would be wrong: earlier records may still wait to be written, and
-would then be late. The strings would have to be recorded after the rows and edges have been merged by time, and their times reported only once every earlier
-record is in the graph.
+**Fix.** `cli/src/ingest/names.rs`. Strings that cannot be recorded while reading get stand-ins. The writer replaces them once every earlier record is in the graph, and if that is
+refused for lack of room, it reports the time of the next record. Records that a restarted ingest passes over report nothing.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/full_window_ignores_an_ingest_of_new_strings.py`, which is expected to fail.
+**Test.** `python/tests/regressions/test_reclaiming.py::test_the_clock_follows_an_ingest_of_new_strings`, with lines and with files. Without the fix both waited in vain for the clock.
+The script that showed the bug says `ok`.
 
-**Cost.** None.
+**Cost.** None while the cluster takes writes. When it does not, the error names the record, and no longer the file and row.
 
 **Review.** Not yet reviewed.

@@ -19,7 +19,7 @@ A writer that only ever repeats one write moves the clock no further than that w
 
 **Cost.** Behavior: the clock can pass the latest committed time. A writer that skips refused writes and sends them later finds them late. A time that is wrong by less than the limit, and that is
 sent for five seconds with no earlier one beside it, expires what it would have expired by committing. One new RPC, which an earlier release answers with an error that is ignored. It can add 0.1 s to a refusal.
-`shoal ingest` records new strings before it has read their times, so after a gap in a feed of string ids it [may still need](bug-full_window_ignores_an_ingest_of_new_strings.md) `shoal clock --move-to`.
+`shoal ingest` needed [a fix of its own](bug-full_window_ignores_an_ingest_of_new_strings.md) for new string ids.
 
 **Review.** An independent review found that the clock followed the first time of a write whose last time broke `--max-jump`. With room such a write is refused for good, but on a full server it expired every edge.
 Now it is not followed (`test_the_clock_follows_no_write_that_breaks_max_jump`, in which the clock went from 10 to 1500). By reading: the clock moves only in a new epoch, and `NoteRefusal` needs the write token, has a request of at most 4 KiB, and starts at

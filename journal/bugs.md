@@ -8,7 +8,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes does not come back within a minute | no |
-| [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window does not follow an ingest of new string ids over a gap | no |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
@@ -71,6 +70,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [four_servers_in_three_zones_stop](bug-four_servers_in_three_zones_stop.md) | The catalog did not survive the largest of three zones | yes |
 | [frozen_reader_fills_a_servers_memory](bug-frozen_reader_fills_a_servers_memory.md) | A frozen trainer filled a server's memory | yes |
 | [frozen_sender_holds_up_large_writes](bug-frozen_sender_holds_up_large_writes.md) | A frozen sender stopped the large writes of the whole cluster | yes |
+| [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | no |
 | [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |

@@ -20,10 +20,14 @@ pub fn patiently<T>(
     }
 }
 
+/// Whether the same call may succeed later.
+pub fn may_pass(error: &Error) -> bool {
+    matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. })
+}
+
 /// Whether the error is worth retrying. If it is, this function prints it and pauses before returning.
 pub fn is_passing(error: &Error, since: Instant, patience: Duration) -> bool {
-    let is_passing = matches!(error, Error::Unavailable { .. } | Error::WriteInDoubt { .. })
-        && since.elapsed() < patience;
+    let is_passing = may_pass(error) && since.elapsed() < patience;
     if is_passing {
         tracing::warn!(%error, "trying again");
         std::thread::sleep(RETRY);

@@ -1,17 +1,21 @@
 """What fills a server empties again, without a restart or an operator."""
 
 import itertools
+import json
 import resource
 import shutil
+import subprocess
 import time
 import urllib.request
 from pathlib import Path
 
 import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 import shoal
-from cluster import eventually
+from cluster import BIN, PATIENCE, eventually
 from hazards import small_disks
 
 MIB = 1 << 20
@@ -70,6 +74,44 @@ def test_the_clock_follows_writes_whose_times_no_server_has_read(servers, write)
 
     feed = itertools.count(20)
     eventually(lambda: has_moved(next(feed)))
+
+
+@pytest.mark.parametrize("form", ["lines", "files"])
+def test_the_clock_follows_an_ingest_of_new_strings(servers, form, tmp_path):
+    cluster = servers(1)
+    graph, pid = windowed(cluster, lambda ids: ids.astype(str)), cluster.processes[0].pid
+    edges = [("old", 15), ("after-the-gap", 1500), ("later", 1600)]
+
+    def ingest(count):
+        command = [BIN / "shoal", "ingest", "--cluster", cluster.address, "--name", "feed"]
+        command += ["--create-missing", "--patience", "5m"]
+        records = [{"src": name, "dst": "1", "time": at} for name, at in edges[:count]]
+        lines = tmp_path / "lines"
+        lines.write_text("".join(json.dumps(it | {"edge_attr": [0] * 8}) + "\n" for it in records))
+        if form == "files":
+            table = pa.Table.from_pylist(records)
+            attrs = pa.array([[0] * 8] * count, pa.list_(pa.float32(), 8))
+            pq.write_table(table.append_column("edge_attr", attrs), tmp_path / "edges.parquet")
+            command += ["--edges", tmp_path / "edges.parquet"]
+        with lines.open() as stdin:
+            return subprocess.Popen(command, stdin=stdin)
+
+    assert ingest(1).wait(PATIENCE) == 0
+    resource.prlimit(pid, resource.RLIMIT_RSS, (140 * MIB, resource.RLIM_INFINITY))
+    eventually(lambda: "nearly full" in send(graph, 15, ["0"], 10))
+    # The record that is already written does not hold the clock back.
+    feed = ingest(3)
+    try:
+        eventually(lambda: graph.clock > 15)
+        resource.prlimit(pid, resource.RLIMIT_RSS, (resource.RLIM_INFINITY,) * 2)
+        assert feed.wait(PATIENCE) == 0
+    finally:
+        feed.kill()
+    # The clock went no further than the first unwritten record, so both kept their times.
+    eventually(lambda: graph.clock == 1600)
+    for name, at in edges[1:]:
+        batch = graph.sample([name], [-1], input_time=1600, time_window=1000)
+        assert batch.time.tolist() == [at]
 
 
 @pytest.mark.isolated

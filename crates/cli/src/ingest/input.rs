@@ -48,6 +48,17 @@ impl Record {
         xxh3_64_with_seed(bytes, numbers.into_iter().flatten().fold(before, add))
     }
 
+    /// Every node that the record names, and its hints.
+    pub fn nodes(&mut self) -> impl Iterator<Item = &mut i64> {
+        let nodes = match self {
+            Self::Edge { src, dst, near: [src_near, dst_near], .. } => {
+                [Some(src), Some(dst), Some(src_near), Some(dst_near)]
+            }
+            Self::Row { id, near, .. } => [Some(id), Some(near), None, None],
+        };
+        nodes.into_iter().flatten()
+    }
+
     pub fn time(&self) -> Option<Time> {
         let (Self::Edge { time, .. } | Self::Row { time, .. }) = self;
         *time

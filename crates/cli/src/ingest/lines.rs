@@ -58,18 +58,8 @@ pub fn read(
                 continue;
             }
             let ids = registrar.ids(&Vec::from_iter(names.iter().map(String::as_str)))?;
-            let replace = |place: &mut i64| {
-                if *place != NO_HINT {
-                    *place = ids[*place as usize];
-                }
-            };
-            for record in &mut records {
-                match record {
-                    Record::Edge { src, dst, near, .. } => {
-                        [src, dst].into_iter().chain(near).for_each(replace)
-                    }
-                    Record::Row { id, near, .. } => [id, near].into_iter().for_each(replace),
-                }
+            for place in records.iter_mut().flat_map(Record::nodes).filter(|it| **it != NO_HINT) {
+                *place = ids[*place as usize];
             }
             names.clear();
         }

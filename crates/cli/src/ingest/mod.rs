@@ -125,7 +125,7 @@ pub fn run(args: Args) -> Result<()> {
     let client = patiently(patience, || Client::connect(&cluster.addresses, options.clone()))?;
     let connect_to_names = || patiently(patience, || client.connect_to_names(&Call::default()));
     let names = client.schema().names.map(|_| connect_to_names()).transpose()?;
-    let registrar = names.map(|names| Arc::new(Registrar::new(names, patience)));
+    let registrar = names.map(|names| Arc::new(Registrar::new(client.clone(), names, patience)));
     let mut ingest =
         Ingest { client, name, patience, registrar: registrar.clone(), is_export: false };
     if count {
@@ -167,7 +167,7 @@ pub fn run(args: Args) -> Result<()> {
             Some((source, groups)) => input::read_files(&source, &groups, &schema, each),
         }
     });
-    let mut backlog = Backlog::new(arrivals, after);
+    let mut backlog = Backlog::new(arrivals, after, ingest.registrar.clone());
     let written = ingest.write_all(&mut backlog, before, saved, order.as_deref(), rules);
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
@@ -224,7 +224,9 @@ impl Ingest {
                 outcome => outcome.with_context(|| format!("cannot go on with {:?}", self.name))?,
             }
             bar.set_position(progress.records);
-            let Some((batch, mut after)) = backlog.next_batch(rules) else {
+            let unwritten = || format!("cannot write record {}", progress.records + 1);
+            let Some((batch, mut after)) = backlog.next_batch(rules).with_context(unwritten)?
+            else {
                 bar.finish_and_clear();
                 if late > 0 {
                     eprintln!(
@@ -282,7 +284,7 @@ impl Ingest {
                     Some(registrar) => registrar.explain(error),
                     None => error.into(),
                 };
-                return Err(error).context(format!("cannot write record {}", progress.records + 1));
+                return Err(error).with_context(unwritten);
             }
         }
     }

@@ -1,6 +1,7 @@
 //! Which records are in the graph, and which come next.
 
 use std::collections::VecDeque;
+use std::sync::Arc;
 use std::sync::mpsc::Receiver;
 
 use anyhow::{Context, Result, ensure};
@@ -8,8 +9,11 @@ use shoal_client::Time;
 
 use super::batch::{Batch, Rules};
 use super::input::Record;
+use super::names::Registrar;
 
 const VERSION: u8 = 2;
+/// The most records whose stand-ins are replaced together.
+const MOST_REPLACED: u64 = 16_384;
 
 /// How many records of an input have been written, and their digest. This is what the bookmark
 /// holds.
@@ -48,6 +52,8 @@ impl Progress {
 pub struct Backlog {
     arrivals: Receiver<Record>,
     held: VecDeque<Record>,
+    /// Set if the graph has string ids.
+    registrar: Option<Arc<Registrar>>,
     /// The progress just before the first of these records.
     passed: Progress,
     /// Whether the digest in `passed` can be compared with the bookmark's. With `--after` it cannot at
@@ -59,9 +65,32 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    pub fn new(arrivals: Receiver<Record>, left_out: u64) -> Self {
+    pub fn new(
+        arrivals: Receiver<Record>,
+        left_out: u64,
+        registrar: Option<Arc<Registrar>>,
+    ) -> Self {
         let passed = Progress { records: left_out, ..Progress::default() };
-        Self { arrivals, held: VecDeque::new(), passed, is_checked: left_out == 0, latest: None }
+        let (held, is_checked) = (VecDeque::new(), left_out == 0);
+        Self { arrivals, held, registrar, passed, is_checked, latest: None }
+    }
+
+    /// Waits until the next record is held, unless the input has ended. If it has stand-ins, they are
+    /// replaced, and with them those of the records behind it, up to `most` records in all. A full graph's
+    /// clock follows the record's time if it `is_unwritten`.
+    fn wait_for_next(&mut self, most: u64, is_unwritten: bool) -> Result<()> {
+        if self.held.is_empty() {
+            self.held.extend(self.arrivals.recv());
+        }
+        if let (Some(registrar), Some(next)) = (&self.registrar, self.held.front_mut())
+            && registrar.has_stand_ins(next)
+        {
+            let (time, most) = (next.time().filter(|_| is_unwritten), most.min(MOST_REPLACED));
+            let more = (most as usize).saturating_sub(self.held.len());
+            self.held.extend(self.arrivals.try_iter().take(more));
+            registrar.replace_stand_ins(self.held.iter_mut().take(most as usize), time)?;
+        }
+        Ok(())
     }
 
     /// Drops the records that `written` says are already in the graph, and checks by their digest that
@@ -73,10 +102,10 @@ impl Backlog {
             "{count} records are in the graph, but the input goes on from {passed}"
         );
         while self.passed.records < count {
-            let record = self.held.pop_front().or_else(|| self.arrivals.recv().ok());
+            self.wait_for_next(count - self.passed.records, false)?;
             let short =
                 || format!("the input ends before the {count} records that are in the graph");
-            let record = record.with_context(short)?;
+            let record = self.held.pop_front().with_context(short)?;
             self.passed.add(&record);
             self.latest = self.latest.max(record.time());
         }
@@ -93,19 +122,23 @@ impl Backlog {
     /// Waits for one record, and adds as many of those that have already arrived as one write can hold.
     /// Returns them with what the progress will be once they are written, or `None` at the end of the
     /// input.
-    pub fn next_batch(&mut self, rules: Rules) -> Option<(Batch, Progress)> {
+    pub fn next_batch(&mut self, rules: Rules) -> Result<Option<(Batch, Progress)>> {
+        self.wait_for_next(u64::MAX, true)?;
         if self.held.is_empty() {
-            self.held.push_back(self.arrivals.recv().ok()?);
+            return Ok(None);
         }
         let (mut batch, mut progress) = (Batch::new(rules), self.passed);
         for place in 0.. {
             if place == self.held.len() {
                 self.held.extend(self.arrivals.try_recv());
             }
-            let Some(record) = self.held.get(place).filter(|it| batch.takes(it)) else { break };
+            let Some(record) = self.held.get_mut(place).filter(|it| batch.takes(it)) else { break };
+            if self.registrar.as_ref().is_some_and(|it| it.has_stand_ins(record)) {
+                break;
+            }
             batch.push(record);
             progress.add(record);
         }
-        Some((batch, progress))
+        Ok(Some((batch, progress)))
     }
 }
