@@ -41,9 +41,21 @@ def array(name: str, value: Any) -> NDArray[Any]:
     if isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value):
         raise InvalidArgument(f"{name} has masked values: replace them, as `filled()` does")
     try:
-        return np.asarray(value.detach().cpu() if _is_tensor(value) else value)
+        given: NDArray[Any] = np.asarray(value.detach().cpu() if _is_tensor(value) else value)
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidArgument(f"{name} must be an array, a tensor or a list: {error}") from None
+    if given.dtype.kind == "M" and isinstance(value, list | tuple):
+        # NumPy has given all these times the finest of their units, in which some may wrap around.
+        for one, merged in zip(value, given, strict=True):
+            own = np.asarray(one)
+            if own.dtype != given.dtype and np.any(
+                ~np.isnat(own) & (merged.astype(own.dtype) != own)
+            ):
+                raise InvalidArgument(
+                    f"{name} holds {one}, which its finest unit, {given.dtype}, cannot hold:"
+                    " give all of its times one unit"
+                )
+    return given
 
 
 def ids(name: str, value: Any) -> Ids:

@@ -15,7 +15,7 @@ from typing import Any, TypeVar
 
 import numpy as np
 
-from . import _native, _prefetch
+from . import _lag, _native, _prefetch
 from ._inputs import Nodes, Request
 from ._plan import Plan, Step, Timing
 from .errors import ClampWarning, RetryWarning, Unavailable, UnknownNode, warn
@@ -71,7 +71,9 @@ class Fetcher:
     def fetch(self, step: Step) -> LoaderBatch:
         """One batch, outside any pass."""
         queue = self.new_queue()
-        return self.take(queue, step, self.ask(queue, step))
+        batch, _ = self.take(queue, step, self.ask(queue, step))
+        self.skipped += batch.skipped
+        return batch
 
     def new_queue(self) -> _native.Loader:
         queue = _native.Loader(self._inputs.graph._source.with_dtype(self._dtype), self._sampling)
@@ -85,8 +87,10 @@ class Fetcher:
         queue.ask(request.seeds.tobytes(), times, request.seed)
         return request
 
-    def take(self, queue: _native.Loader, step: Step, request: Request) -> LoaderBatch:
-        """The next batch of `queue`, for which `ask` returned `request`."""
+    def take(
+        self, queue: _native.Loader, step: Step, request: Request
+    ) -> tuple[LoaderBatch, _lag.Read]:
+        """The next batch of `queue`, for which `ask` returned `request`, and how fresh it is."""
         inputs = self._inputs
         for attempt in itertools.count(1):
             # A state with a newer epoch may have been loaded since the queue was made.
@@ -103,8 +107,8 @@ class Fetcher:
             queue.advance_to(live_graph(inputs.graph)._client.seen())
             request = self.ask(queue, step._replace(positions=known))
             request = replace(request, skipped=len(step.positions) - len(known))
-        self.min_epoch = max(self.min_epoch, fields["epoch"])
-        self.skipped += request.skipped
+        read = _lag.Read.of(fields["epoch"], fields["lag"])
+        self.min_epoch = max(self.min_epoch, read.epoch)
         if queue.has_reached_limit() and not self._has_warned_of_clamping:
             self._has_warned_of_clamping = True
             problem = "some features reach ±448, and 8-bit rows clamp larger ones to that"
@@ -113,7 +117,7 @@ class Fetcher:
         # The padding is the step's last input, which may have been left out as unknown.
         has_padding = step.padding and step.positions[-1] in request.positions[-1:]
         padding = step.padding if has_padding else 0
-        return inputs.assemble(fields | {"padding": padding, "loss_scale": scale}, request)
+        return inputs.assemble(fields | {"padding": padding, "loss_scale": scale}, request), read
 
 
 class Steps(Iterator[T]):
@@ -155,7 +159,10 @@ class Loop(Steps[LoaderBatch]):
     def __init__(self, plan: Plan, fetcher: Fetcher) -> None:
         self._plan, self._fetcher, self.has_begun = plan, fetcher, False
         self._handed_at: float | None = None
-        self._peeked: tuple[Step, int, Timing]
+        self._peeked: tuple[Step, int, int, Timing]
+        self._read: _lag.Read
+        self._reported_lag = 0.0
+        self.graph = plan.inputs.graph
         self.planned = plan.next_pass()
         self._ahead: _Ahead | None = self._start()
 
@@ -190,13 +197,24 @@ class Loop(Steps[LoaderBatch]):
         # After a retry, the trainer has waited for longer than the last attempt took.
         timing = Timing(max(batch.stats["fetch_us"] / 1e6, waited), waited, training)
         batch.stats["waited_us"] = int(waited * 1e6)
-        self._peeked = step, batch.batch_size, timing
+        self._peeked = step, batch.batch_size, batch.skipped, timing
         return batch
 
+    def is_too_stale(self) -> bool:
+        """Whether the lag of the batch that `peek` last returned has since passed `max_lag`."""
+        return _lag.is_over_limit(self.graph, self._read)
+
+    def report_lag(self, batch: Any) -> None:
+        """Updates the lag of `batch`, which was made from the one that `peek` last returned."""
+        _lag.warn(self.graph, self._read, self._reported_lag)
+        self._reported_lag = self._read.lag
+        _lag.update(batch, [self._read])
+
     def advance(self) -> None:
-        (step, seeds, timing), totals = self._peeked, self._fetcher.totals
+        (step, seeds, skipped, timing), totals = self._peeked, self._fetcher.totals
         self.planned.report(self.planned.handed, step, timing)
         self._handed_at = time.monotonic()
+        self._fetcher.skipped += skipped
         totals.batches += 1
         totals.seeds += seeds
         totals.fetching += timing.fetching
@@ -239,7 +257,8 @@ class Loop(Steps[LoaderBatch]):
         if ahead is None or (ahead.first, ahead.pid) != (self.planned.handed, os.getpid()):
             ahead = self._start()
         (step, request, asked_at), began = ahead.asked.popleft(), time.monotonic()
-        batch = self._fetcher.take(ahead.queue, step, request)
+        batch, self._read = self._fetcher.take(ahead.queue, step, request)
+        self._reported_lag = batch.lag
         # The wait for the first batch is ignored, since fetching more batches ahead would not
         # shorten it.
         waited = time.monotonic() - began if ahead.has_taken else 0.0

@@ -4,6 +4,7 @@ from typing import Any, final
 
 __version__: str
 MAX_PREFETCH: int
+LAG_WARNING_SECONDS: int
 
 @final
 class Buffer:

@@ -100,7 +100,8 @@ def _objects(pa: Any, name: str, values: Any) -> Any:
     if np.ma.MaskedArray in kinds:
         return pa.array([it.tolist() if np.ma.is_masked(it) else it for it in values])
     if kinds == {np.datetime64}:
-        return _flat(pa, name, np.array(values, "M8"), None)
+        moments = [np.datetime64("NaT") if it is None else it for it in values]
+        return _flat(pa, name, _checks.array(name, moments), None)
     if not any(issubclass(kind, datetime.date) for kind in kinds) or kinds == {datetime.date}:
         return pa.array(values)
     if not all(issubclass(kind, datetime.date) for kind in kinds):

@@ -23,7 +23,7 @@ import_exception!(shoal.errors, WriteInDoubt);
 const SIGNAL_INTERVAL: Duration = Duration::from_millis(100);
 
 /// An answer whose lag is over this gives a `LagWarning`.
-const LAG_WARNING: Duration = Duration::from_secs(5);
+pub const LAG_WARNING: Duration = Duration::from_secs(5);
 
 thread_local! {
     /// The lag of the latest answer that the call on this thread has got about the live graph.

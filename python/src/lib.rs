@@ -28,6 +28,8 @@ mod native {
 
     #[pymodule_export]
     const MAX_PREFETCH: usize = shoal_client::Loader::MAX_AHEAD;
+    #[pymodule_export]
+    const LAG_WARNING_SECONDS: u64 = crate::call::LAG_WARNING.as_secs();
 
     /// The length of a duration such as `30d`, written as on the command line.
     #[pyfunction]

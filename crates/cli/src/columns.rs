@@ -52,7 +52,7 @@ impl Args {
             time: self.time.clone(),
             edge_attr: self.edge_attr.clone(),
             edge_id: self.edge_id.clone(),
-            casts: Casts { round: self.round, fill_nulls: self.fill_nulls },
+            casts: Casts { round: self.round, fill_nulls: self.fill_nulls, rounds_twice: false },
             ..Columns::default()
         }
     }

@@ -8,7 +8,7 @@ import torch
 from numpy.typing import ArrayLike
 from torch_geometric.data import Data
 
-from .. import _checks
+from .. import _checks, _lag
 from .._checks import Ids
 from .._fetching import Loop, Steps, Totals
 from .._inputs import digest
@@ -211,6 +211,8 @@ class BaseLoader:
 
     def _finish(self, batch: LoaderBatch) -> Any:
         data = _batches.to_data(batch)
+        if self._local is not None:
+            _batches.check_edge_ids(data, self._local, live_graph(self.graph).directed)
         if self._is_bidirectional:
             _batches.make_bidirectional(data)
         if self._local is not None:
@@ -254,11 +256,17 @@ class DataLoop(Steps[Data]):
         self._report()
         if self._comparison is not None and self.loop.planned.is_finished:
             self._comparison.end_pass(self.loop.planned)
-        batch = self.loop.peek()
-        try:
-            return self._loader._finish(batch)
-        except StopIteration as error:
-            raise RuntimeError("the loader's transform raised StopIteration") from error
+        # A batch that waited in the queue may pass `max_lag` during its transform.
+        for _ in range(2):
+            batch = self.loop.peek()
+            try:
+                data: Data = self._loader._finish(batch)
+            except StopIteration as error:
+                raise RuntimeError("the loader's transform raised StopIteration") from error
+            if not self.loop.is_too_stale():
+                self.loop.report_lag(data)
+                return data
+        raise _lag.too_late("fetching and transforming it takes longer")
 
     def advance(self) -> None:
         self.loop.advance()

@@ -39,6 +39,30 @@ def make_bidirectional(data: Data) -> None:
     data.num_sampled_nodes = data.num_sampled_edges = None
 
 
+def check_edge_ids(data: Data, local: Data, is_directed: bool) -> None:
+    """Raises if the batch would get attributes of edges from the wrong places in `local`.
+
+    They are found by `e_id`, which must therefore be each edge's position in `local.edge_index`.
+    """
+    taken = [name for name, _ in local.items() if name not in data or name in REPLACEABLE]
+    name = next(filter(local.is_edge_attr, taken), None)
+    if name is None or "e_id" not in data or "edge_index" not in local:
+        return
+    ends = data.n_id[data.edge_index]
+    listed = _select(name, local.edge_index, data.e_id, dim=1).cpu()
+    agrees = (listed == ends).all(0)
+    if not is_directed:
+        agrees |= (listed.flip(0) == ends).all(0)
+    if not agrees.all():
+        at = int(agrees.int().argmin())
+        raise InvalidArgument(
+            f"data.{name} has an entry for each edge, but the edges are not in the graph's order:"
+            f" the edge {int(data.e_id[at])} is {ends[:, at].tolist()} in the graph, and"
+            f" {listed[:, at].tolist()} in data. Sort or coalesce data before it is imported, and"
+            " give each edge its position as its id"
+        )
+
+
 def add_local_attributes(data: Data, local: Data) -> None:
     """Adds the attributes that the user's own `Data`, `local`, has for the batch.
 
@@ -55,12 +79,12 @@ def add_local_attributes(data: Data, local: Data) -> None:
             if name in ("x", "edge_index", "edge_attr") and isinstance(value, torch.Tensor):
                 data[name] = data[name].to(value.device)
         elif local.is_node_attr(name):
-            data[name] = _select(name, value, n_id, local)
+            data[name] = _select(name, value, n_id, local.__cat_dim__(name, value))
         elif not local.is_edge_attr(name):
             if name not in data:
                 data[name] = value
         elif e_id is not None:
-            data[name] = _select(name, value, e_id, local)
+            data[name] = _select(name, value, e_id, local.__cat_dim__(name, value))
         else:
             raise InvalidArgument(
                 f"data.{name} has an entry for each edge, but the graph has no edge ids: import it"
@@ -68,8 +92,7 @@ def add_local_attributes(data: Data, local: Data) -> None:
             )
 
 
-def _select(name: str, value: Any, index: torch.Tensor, local: Data) -> Any:
-    dim = local.__cat_dim__(name, value)
+def _select(name: str, value: Any, index: torch.Tensor, dim: int) -> Any:
     try:
         if isinstance(value, np.ndarray):
             return torch.from_numpy(np.take(value, index.cpu().numpy(), axis=dim))

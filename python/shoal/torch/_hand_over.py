@@ -1,11 +1,12 @@
 """Checks each batch of a worker process as PyG's loader hands it to the trainer.
 
 Workers make their batches ahead of time, so a batch may be older than what the trainer's client has
-seen or written since. Such a batch is made again in the trainer's process. Others count as seen.
+seen or written since, or staler than `max_lag` allows. Such a batch is made again in the trainer's
+process. Others count as seen, and their `lag` includes the time that they have waited.
 
 PyG runs none of a remote backend's code at that moment, and has no hook for it. So importing this
 module wraps the method with which `NodeLoader`, `LinkLoader` and `ZipLoader` make their iterators.
-The wrapper leaves every loader alone but one whose workers sample a live graph of Shoal's.
+The wrapper leaves every loader alone but one whose workers sample a graph of Shoal's.
 """
 
 import copy
@@ -22,14 +23,15 @@ from torch_geometric.loader import LinkLoader, NodeLoader, ZipLoader
 from torch_geometric.loader.base import DataLoaderIterator
 from torch_geometric.sampler import BaseSampler
 
+from .. import _lag
+from .._lag import Read
 from ..errors import EpochExpired, UnknownNode
-from ..graph import Graph, Snapshot
+from ..graph import Graph, Snapshot, live_graph
 
 Collate = Callable[[Any], Any]
-# The batch's positions in the loader's input, the epochs that each sampler read, and the batch.
-Made = tuple[Any, list[list[int]], Any]
-# The epoch of a batch that a worker could not make. It is older than any that a client has seen.
-NO_EPOCH = 0
+# The batch's positions in the loader's input, what each sampler read, and the batch. The last two
+# are `None` if a worker could not make it.
+Made = tuple[Any, list[list[Read]] | None, Any]
 
 
 class Reading(threading.local):
@@ -37,14 +39,14 @@ class Reading(threading.local):
 
     floor: int | None = None
     """The epoch that the sampler must read, while a batch is being made again."""
-    epochs: list[int] | None = None
-    """In a worker, the epochs that the sampler has read for the present batch."""
+    reads: list[Read] | None = None
+    """What the sampler has read for the present batch, if that will be checked."""
 
     def __reduce__(self) -> tuple[Any, ...]:
         return Reading, ()
 
 
-class LiveSampler(BaseSampler):  # type: ignore[misc]
+class CheckedSampler(BaseSampler):  # type: ignore[misc]
     """A sampler that obeys and updates its `_reading`."""
 
     graph: Graph | Snapshot
@@ -59,10 +61,10 @@ def _parts(held: Any) -> Iterable[Any]:
     return () if issubclass(kind, type | ModuleType | FrameType) else gc.get_referents(held)
 
 
-def _live_samplers(loader: Any) -> list[Any]:
-    """Those of a loader's samplers that read a live graph."""
+def _samplers(loader: Any) -> list[Any]:
+    """Those of a loader's samplers that are Shoal's."""
     if isinstance(loader, ZipLoader):
-        return [sampler for part in loader.loaders for sampler in _live_samplers(part)]
+        return [sampler for part in loader.loaders for sampler in _samplers(part)]
     # A sampler of the user's may hold Shoal's.
     left = [getattr(loader, name, None) for name in ("node_sampler", "link_sampler")]
     met: dict[int, Any] = {}
@@ -73,44 +75,64 @@ def _live_samplers(loader: Any) -> list[Any]:
             # Numbers, strings and arrays hold nothing, and a sampler may have millions of them.
             left += filter(gc.is_tracked, _parts(held))
     # Unlike `isinstance`, this asks the object nothing, which a proxy might fail to answer.
-    samplers = (it for it in met.values() if issubclass(type(it), LiveSampler))
-    return [it for it in samplers if isinstance(it.graph, Graph)]
+    return [it for it in met.values() if issubclass(type(it), CheckedSampler)]
+
+
+def _make(collate: Collate, samplers: list[Any], index: Any) -> Made:
+    reads: list[list[Read]] = [[] for _ in samplers]
+    try:
+        for sampler, own in zip(samplers, reads, strict=True):
+            sampler._reading.reads = own
+        return index, reads, collate(index)
+    finally:
+        for sampler in samplers:
+            sampler._reading.reads = None
 
 
 def _make_in_worker(collate: Collate, samplers: list[Any], index: Any) -> Made:
-    for sampler in samplers:
-        sampler._reading.epochs = []
     try:
-        batch = collate(index)
+        return _make(collate, samplers, index)
     except UnknownNode:
         # The trainer may yet create the node before it asks for this batch.
-        return index, [[NO_EPOCH]] * len(samplers), None
-    return index, [sampler._reading.epochs for sampler in samplers], batch
+        return index, None, None
 
 
-def _make_again(collate: Collate, samplers: list[Any], index: Any) -> Any:
+def _make_again(collate: Collate, samplers: list[Any], index: Any) -> Made:
     """Reads the oldest epoch that will do, since a newer one would outdate the next batches too."""
     try:
         for sampler in samplers:
-            sampler._reading.floor = sampler.graph._client.seen()
+            sampler._reading.floor = live_graph(sampler.graph)._client.seen()
         with suppress(EpochExpired, UnknownNode):
-            return collate(index)
+            return _make(collate, samplers, index)
     finally:
         for sampler in samplers:
             sampler._reading.floor = None
-    return collate(index)
+    return _make(collate, samplers, index)
+
+
+def _live_reads(samplers: list[Any], made: Made) -> list[tuple[Graph, Read]]:
+    """What a batch has read of live graphs."""
+    of_each = zip(samplers, made[1] or [], strict=False)
+    return [(it.graph, read) for it, own in of_each if isinstance(it.graph, Graph) for read in own]
 
 
 def _hand_over(loader: Any, samplers: list[Any], made: Made) -> Any:
-    index, epochs, batch = made
-    of_each = zip(samplers, epochs, strict=True)
-    reads = [(sampler.graph._client, epoch) for sampler, own in of_each for epoch in own]
-    if any(epoch < client.seen() for client, epoch in reads):
-        batch = _make_again(loader.collate_fn, samplers, index)
-    else:
-        for client, epoch in reads:
-            client.advance_to(epoch)
-    return batch if loader.filter_per_worker else loader.filter_fn(batch)
+    index, reads, _ = made
+    live = _live_reads(samplers, made)
+    if reads is None or any(read.epoch < graph._client.seen() for graph, read in live):
+        made = _make_again(loader.collate_fn, samplers, index)
+    for is_newest in (False, True):
+        made = _make(loader.collate_fn, samplers, index) if is_newest else made
+        (_, reads, batch), live = made, _live_reads(samplers, made)
+        for graph, read in live:
+            graph._client.advance_to(read.epoch)
+        batch = batch if loader.filter_per_worker else loader.filter_fn(batch)
+        if not any(_lag.is_over_limit(graph, read) for graph, read in live):
+            if live:
+                _lag.warn(*max(live, key=lambda it: it[1].lag))
+            _lag.update(batch, [read for own in reads or [] for read in own])
+            return batch
+    raise _lag.too_late("fetching and transforming it takes longer")
 
 
 def _wrap(loader_type: Any) -> None:
@@ -118,7 +140,7 @@ def _wrap(loader_type: Any) -> None:
 
     @functools.wraps(get_plain_iterator)
     def get_iterator(loader: Any) -> Any:
-        if loader.num_workers == 0 or not (samplers := _live_samplers(loader)):
+        if loader.num_workers == 0 or not (samplers := _samplers(loader)):
             return get_plain_iterator(loader)
         for_workers = copy.copy(loader)
         for_workers.collate_fn = functools.partial(_make_in_worker, loader.collate_fn, samplers)

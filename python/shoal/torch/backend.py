@@ -9,7 +9,7 @@ sample's epoch, as an attribute, and the feature store reads at it. Pickling a t
 process drops its attributes, which is why the sampler's output puts them back on arrival.
 
 Worker processes are other clients than the trainer's. `_workers` keeps their batches in order, and
-`_hand_over` keeps them from being older than what the trainer has seen.
+`_hand_over` keeps them from being older than what the trainer has seen, or staler than they say.
 """
 
 import math
@@ -27,19 +27,23 @@ from torch_geometric.sampler import (
 )
 
 from .. import _checks
+from .._lag import Read
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
-from ._hand_over import LiveSampler, Reading
+from ._hand_over import CheckedSampler, Reading
 from ._tensors import rows_tensor
 from ._workers import Choices
 
 
 class Origin(NamedTuple):
-    """The sample that a tensor of node ids came from. Each field also appears in the `Data`."""
+    """The sample that a tensor of node ids came from."""
 
-    epoch: int
+    read: Read
     seed: int
-    lag: float
+
+
+# What the `Data` gets from its origin.
+ORIGIN_FIELDS = ("epoch", "seed", "lag")
 
 
 class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
@@ -56,16 +60,16 @@ class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
         self.graph = graph
 
     def get_all_tensor_attrs(self) -> list[pyg.TensorAttr]:
-        return [pyg.TensorAttr(group_name=None, attr_name=name) for name in ("x", *Origin._fields)]
+        return [pyg.TensorAttr(group_name=None, attr_name=name) for name in ("x", *ORIGIN_FIELDS)]
 
     def _get_tensor(self, attr: pyg.TensorAttr) -> Any:
         origin: Origin | None = getattr(attr.index, "shoal_origin", None)
-        if origin is not None and attr.attr_name in Origin._fields:
-            return getattr(origin, attr.attr_name)
-        if attr.attr_name in Origin._fields:
+        if origin is not None and attr.attr_name in ORIGIN_FIELDS:
+            return origin.seed if attr.attr_name == "seed" else getattr(origin.read, attr.attr_name)
+        if attr.attr_name in ORIGIN_FIELDS:
             raise InvalidArgument("these ids are not from a shoal.torch.NeighborSampler: use one")
         _only_x(attr)
-        reader = self.graph if origin is None else self._live.snapshot(origin.epoch)
+        reader = self.graph if origin is None else self._live.snapshot(origin.read.epoch)
         return rows_tensor(reader.features(attr.index).x)
 
     def _put_tensor(self, tensor: Any, attr: pyg.TensorAttr) -> bool:
@@ -114,7 +118,7 @@ class GraphStore(pyg.GraphStore):  # type: ignore[misc]
         raise InvalidArgument("an edge cannot be removed: import the graph again without it")
 
 
-class NeighborSampler(LiveSampler):
+class NeighborSampler(CheckedSampler):
     """Samples on the servers.
 
     Its random seeds come from PyTorch's generator, so `torch.manual_seed` fixes them.
@@ -187,8 +191,9 @@ class NeighborSampler(LiveSampler):
     def _sample(self, seeds: torch.Tensor, metadata: tuple[Any, ...]) -> SamplerOutput:
         seed = int(torch.randint(2**63 - 1, ()))
         batch = self._reader(seeds).sample(seeds, self.num_neighbors, seed, features=False)
-        if self._reading.epochs is not None:
-            self._reading.epochs.append(batch.epoch)
+        read = Read.of(batch.epoch, batch.lag)
+        if self._reading.reads is not None:
+            self._reading.reads.append(read)
         row, col = torch.from_numpy(batch.edge_index)
         output = _Output(
             node=torch.from_numpy(batch.n_id),
@@ -199,7 +204,7 @@ class NeighborSampler(LiveSampler):
             num_sampled_edges=batch.num_sampled_edges,
             metadata=metadata,
         )
-        output.origin = output.node.shoal_origin = Origin(batch.epoch, batch.seed, batch.lag)
+        output.origin = output.node.shoal_origin = Origin(read, batch.seed)
         return output
 
 

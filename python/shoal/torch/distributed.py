@@ -12,6 +12,7 @@ from typing import Any, Generic, TypeVar
 import torch
 import torch.distributed as dist
 
+from .. import _lag
 from .._fetching import Loop, Steps
 from .._plan import Place, Plan
 from ..errors import Error, InvalidArgument
@@ -23,6 +24,8 @@ T = TypeVar("T")
 # What a rank tells the others at each step. Any larger number says that it has a batch, and
 # identifies the deal and the step that the batch is from.
 FAILED, ENDED = 0, 1
+# How often the ranks fetch one step again, if their batches pass `max_lag` while they wait.
+MAX_REFETCHES = 3
 
 
 def in_step(loader: Iterable[T], group: dist.ProcessGroup | None = None) -> "InStep[T]":
@@ -32,8 +35,8 @@ def in_step(loader: Iterable[T], group: dist.ProcessGroup | None = None) -> "InS
     resumed from any rank's `state_dict()`. All ranks begin a loop at the same place.
 
     This is a collective: all ranks of `group` must loop together. It costs one small all-reduce a
-    step. Without `torch.distributed` it changes nothing. The result has the loader's length and
-    attributes, and can be looped over again.
+    step, or two with `max_lag`. Without `torch.distributed` it changes nothing. The result has the
+    loader's length and attributes, and can be looped over again.
     """
     return InStep(loader, group)
 
@@ -74,19 +77,42 @@ class _Together(Steps[T]):
         if not self._is_placed:
             self._agree_on_a_place()
             self._is_placed = True
+        batch, has_limit = self._meet(None)
+        # Waiting for the others may have taken a batch past `max_lag`. Fetching it again may fail,
+        # so all ranks must meet again.
+        for attempt in range(MAX_REFETCHES + 1):
+            loop = _loop_of(self._steps)
+            is_too_stale = loop is not None and loop.is_too_stale()
+            if not has_limit or not self._most(is_too_stale)[0]:
+                break
+            if attempt == MAX_REFETCHES:
+                raise _lag.too_late("the ranks wait longer than that for each other")
+            batch, _ = self._meet(None if is_too_stale else batch)
+        if loop is not None:
+            loop.report_lag(batch[0])
+        elif isinstance(self._steps, _Held):
+            _lag.update(batch[0], self._steps.reads)
+        return batch[0]
+
+    def _meet(self, batch: list[T] | None) -> tuple[list[T], bool]:
+        """Fetches this rank's batch unless it is given, and waits until every rank has its own.
+
+        Returns a list of that one batch, and whether any rank has a `max_lag`.
+        """
         error = None
         try:
             if self._steps is None:
                 batches = iter(self._loader)
                 self._steps = batches if isinstance(batches, Steps) else _Held(batches)
-            batch, news = self._steps.peek(), _identify_step(self._steps)
+            batch = batch or [self._steps.peek()]
+            news = _identify_step(self._steps)
         except StopIteration:
             news = ENDED
         except Exception as failure:
             error, news = failure, FAILED
-        extremes = torch.tensor([news, -news], dtype=torch.int64, device=self._device)
-        dist.all_reduce(extremes, dist.ReduceOp.MAX, self._group)
-        most, least = map(abs, extremes.tolist())
+        loop = _loop_of(self._steps)
+        has_limit = loop is not None and _lag.limit(loop.graph) is not None
+        most, least, any_has_limit = map(abs, self._most(news, -news, has_limit))
         if least == FAILED or least != most:
             everyones = self._share(news, error)
             if ended := everyones.count(ENDED):
@@ -101,7 +127,14 @@ class _Together(Steps[T]):
         self._has_ended = news == ENDED
         if self._has_ended:
             raise StopIteration
-        return batch
+        assert batch is not None
+        return batch, bool(any_has_limit)
+
+    def _most(self, *numbers: int) -> list[int]:
+        """The greatest value that any rank gives for each of the numbers."""
+        most = torch.tensor(numbers, dtype=torch.int64, device=self._device)
+        dist.all_reduce(most, dist.ReduceOp.MAX, self._group)
+        return most.tolist()
 
     def advance(self) -> None:
         assert self._steps is not None
@@ -140,10 +173,12 @@ class _Held(Steps[T]):
 
     def __init__(self, batches: Iterator[T]) -> None:
         self._batches, self._held = batches, list[T]()
+        self.reads: list[_lag.Read] = []
 
     def peek(self) -> T:
         if not self._held:
             self._held.append(next(self._batches))
+            self.reads = _lag.reads_of(self._held[0])
         return self._held[0]
 
     def advance(self) -> None:
@@ -158,10 +193,16 @@ def _shared_plan(loader: Any) -> Plan | None:
     return None
 
 
+def _loop_of(steps: Steps[Any] | None) -> Loop | None:
+    """The loop of Shoal's that makes these steps, if they are not some other iterator's."""
+    loop = steps.loop if isinstance(steps, DataLoop) else steps
+    return loop if isinstance(loop, Loop) else None
+
+
 def _identify_step(steps: Steps[Any]) -> int:
     """A number above `ENDED`, which ranks have in common if their batches make one step."""
-    loop = steps.loop if isinstance(steps, DataLoop) else steps
-    if not isinstance(loop, Loop) or not loop.planned.deal:
+    loop = _loop_of(steps)
+    if loop is None or not loop.planned.deal:
         return ENDED + 1
     return ENDED + 1 + (loop.planned.deal + loop.planned.handed) % 2**62
 

@@ -7,6 +7,7 @@ import random
 import signal
 import sys
 import time
+import warnings
 from contextlib import suppress
 
 import numpy as np
@@ -264,6 +265,35 @@ def a_loader_of_one_rank_and_no_other():
 def a_rank_that_is_slow_to_start():
     time.sleep(8 * rank)
     return [train(loader_of())]
+
+
+def a_wait_for_a_busy_rank(wrap=lambda loader: loader, **options):
+    """Rank 0 has its second batch, and waits while rank 1 writes and then stays busy for 6 s."""
+    reader = shoal.connect(address, timeout=60, **options)
+    batches, written = iter(in_step(wrap(NeighborLoader(reader, [2], np.arange(4))))), None
+    next(batches)
+    if rank == 1:
+        time.sleep(1)
+        written = graph.write(src=[1], dst=[2]).epoch
+        time.sleep(6)
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        data = next(batches)
+    warned = any(it.category is shoal.LagWarning for it in caught)
+    seen = {"epoch": data.epoch, "lag": data.lag, "warned": warned, "written": written}
+    return seen | {"inputs": data.input_id.tolist()}
+
+
+def a_wait_for_a_busy_rank_plain():
+    return a_wait_for_a_busy_rank()
+
+
+def a_wait_for_a_busy_rank_limited():
+    return a_wait_for_a_busy_rank(max_lag=5.5)
+
+
+def a_wait_for_a_busy_rank_wrapped():
+    return a_wait_for_a_busy_rank(lambda loader: (data for data in loader))
 
 
 def random_mishaps():

@@ -9,6 +9,7 @@ import subprocess
 import sys
 import threading
 import time
+import warnings
 from contextlib import suppress
 from pathlib import Path
 from types import SimpleNamespace
@@ -193,6 +194,40 @@ def test_pygs_workers_hand_over_nothing_older_than_the_trainer_has_seen(servers,
         assert sorted(positions) == list(range(12))
     if loader.persistent_workers:
         end_workers(loader)
+
+
+@pytest.mark.parametrize("in_workers", [False, True])
+@pytest.mark.parametrize("kind", ["live", "limited", "snapshot"])
+def test_the_lag_counts_the_wait_in_a_workers_queue(servers, kind, in_workers):
+    cluster = servers(1).up().load()
+    graph, writer = cluster.connect(max_lag=5.5 if kind == "limited" else None), cluster.connect()
+    graph = graph.snapshot() if kind == "snapshot" else graph
+    batches = iter(pygs_loader(graph, NeighborSampler(graph, [2]), filter_per_worker=in_workers))
+    next(batches)
+    time.sleep(1)
+    written = writer.write(src=[1], dst=[2]).epoch
+    time.sleep(6)
+    with warnings.catch_warnings(record=True) as caught:
+        warnings.simplefilter("always")
+        data = next(batches)
+    assert data.input_id.tolist() == [1]
+    if data.epoch < written:
+        assert kind != "limited"
+        assert data.lag >= 6
+        assert any(it.category is shoal.LagWarning for it in caught) == (kind == "live")
+    assert len(list(batches)) == 6
+
+
+def test_the_lag_counts_the_time_that_a_transform_takes(servers):
+    cluster = servers(1).up().load()
+
+    def first_batch(**options):
+        slowly = lambda data: time.sleep(3) or data  # noqa: E731
+        return next(iter(NeighborLoader(cluster.connect(**options), [2], [7], transform=slowly)))
+
+    assert first_batch().lag >= 3
+    with pytest.raises(shoal.Unavailable, match="max_lag"):
+        first_batch(max_lag=2.5)
 
 
 def test_pygs_workers_find_a_node_that_the_trainer_has_created_since(servers):

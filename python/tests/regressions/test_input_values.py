@@ -3,6 +3,8 @@
 import datetime
 import decimal
 import itertools
+import json
+import subprocess
 
 import numpy as np
 import pandas as pd
@@ -11,6 +13,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import shoal
+from cluster import BIN
 from servers import Servers
 
 EDGE = {"src": [1], "dst": [2]}
@@ -234,3 +237,105 @@ def test_a_time_of_day_after_a_date_is_kept(load, table, times, last):
 def test_a_numpy_time_keeps_its_meaning_in_any_unit(load, unit, column):
     times = column(np.array(["2025-01-01"], f"M8[{unit}]"))
     assert time_of_edge_to(load(None, EDGE | {"t": times}, time="t"), 2) == times[0]
+
+
+def json_lines(records):
+    return "".join(json.dumps(record) + "\n" for record in records)
+
+
+def ingest(server, name, records, *options):
+    command = [BIN / "shoal", "ingest", "--cluster", server.address, "--graph", name]
+    command += ["--name", "feed", *options]
+    return subprocess.run(command, input=json_lines(records), text=True, capture_output=True)
+
+
+@pytest.mark.parametrize(("dtype", "bits"), [("float16", 11), ("bfloat16", 8)])
+def test_rounding_to_16_bits_finds_the_nearest_value(server, load, dtype, bits):
+    # Each value is a hair to one side of a tie, by less than float32 can tell.
+    ties = np.array([1, 3, -1, -3]) * 2.0**-bits + np.array([1, 1, -1, -1])
+    x = np.stack([ties * (1 + 2.0**-40), ties * (1 - 2.0**-40), ties])
+    nearest = np.rint(x * 2 ** (bits - 1)) / 2 ** (bits - 1)
+    graph = load({"id": [1, 2, 3], "x": x}, EDGE, name=dtype, dtype=dtype, round=True)
+    records = [{"id": 4 + at, "x": row} for at, row in enumerate(x.tolist())]
+    for count in (2, 3):
+        assert ingest(server, dtype, records[:count]).returncode == 0
+    graph.bookmark("feed")
+    got = graph.features([1, 2, 3, 4, 5, 6]).x
+    got = got if dtype == "float16" else (got.astype("u4") << 16).view("f4")
+    assert got.tolist() == 2 * nearest.tolist()
+
+
+def test_an_ingest_that_an_earlier_release_began_goes_on(server, load):
+    graph = load({"id": [1, 2], "x": np.ones((2, 1))}, EDGE, name="begun", dtype="bfloat16")
+    # That release stored 1 for this value, and began its bookmark with a 2.
+    assert ingest(server, "begun", [{"id": 1, "x": [1]}]).returncode == 0
+    written = graph.bookmark("feed")
+    graph.write(bookmark=("feed", written, b"\2" + written[1:]))
+    records = [{"id": 1, "x": [1 + 2**-8 + 2**-40]}, {"id": 2, "x": [3]}]
+    for _ in range(2):
+        assert "2 records" in ingest(server, "begun", records).stdout
+
+
+def test_an_ingest_of_lines_reads_the_fields_that_it_is_told_to(server, load):
+    nodes = {"id": [1, 2], "x": np.zeros((2, 3), np.float32), "t": [0, 0]}
+    edges = EDGE | {"t": [10], "a": np.zeros((1, 2), np.float32), "e": [0]}
+    columns = {"time": "t", "edge_attr": "a", "edge_id": "e"}
+    graph = load(nodes, edges, name="renamed", directed=True, **columns)
+    options = ["--id", "account", "--features", "age,risks", "--time", "ts", "--edge-id", "number"]
+    options += ["--src", "dst", "--dst", "src", "--edge-attr", "amount,age"]
+    records = [
+        {"account": 1, "id": 2, "age": 1, "risks": [2, 3], "x": [9, 9, 9], "ts": 50, "time": 20},
+        {"src": 1, "dst": 2, "amount": 4, "age": 5, "number": 6, "e_id": 9, "ts": 60, "time": 99},
+    ]
+    assert ingest(server, "renamed", records, *options).returncode == 0
+    graph.bookmark("feed")
+    assert graph.sample([1], [0], input_time=49).x.tolist() == [[0, 0, 0]]
+    batch = graph.sample([1], [-1])
+    assert batch.x.tolist() == [[1, 2, 3], [0, 0, 0]]
+    assert (batch.time.tolist(), batch.e_id.tolist()) == ([60], [6])
+    assert batch.edge_attr.tolist() == [[4, 5]]
+    more = [*records, {"account": 1, "age": 1, "ts": 70}]
+    assert 'line 3: it has no "risks"' in ingest(server, "renamed", more, *options).stderr
+
+
+def test_a_time_that_is_finer_than_the_graphs_needs_round(server, load, file, tmp_path):
+    edges = file("edges.csv", "src,dst,t\n1,2,2025-03-01T12:00:00.123456789\n")
+    with pytest.raises(shoal.InvalidArgument, match=r"finer than the graph's.*round=True"):
+        load(None, edges, time="t")
+    graph = load(None, edges, time="t", round=True, name="finer")
+    assert time_of_edge_to(graph, 1) == np.datetime64("2025-03-01T12:00:00.123457")
+    moment = np.array(["2025-03-01T12:00:01.000000001"], "M8[ns]")
+    pq.write_table(pa.table(EDGE | {"time": moment}), tmp_path / "more.parquet")
+    assert "--round" in ingest(server, "finer", [], "--edges", tmp_path / "more.parquet").stderr
+
+
+def test_no_date_wraps_around_in_a_list_of_several_units(load):
+    moments = [np.datetime64("2025-03-01T12:00:00.123456000"), np.datetime64("2600-01-01")]
+    with pytest.raises(shoal.InvalidArgument, match="holds 2600-01-01"):
+        load(None, {"src": [1, 1], "dst": [2, 3], "t": moments}, time="t")
+    graph = load(None, EDGE | {"t": [np.datetime64("2025-03-01")]}, time="t")
+    with pytest.raises(shoal.InvalidArgument, match="holds 2600-01-01"):
+        graph.write(src=[1, 1], dst=[2, 2], time=moments)
+    with pytest.raises(shoal.InvalidArgument, match="holds 2600-01-01"):
+        graph.sample([1, 1], [1], input_time=moments)
+    graph.write(src=[1, 1], dst=[2, 2], time=[moments[0], np.datetime64("2025-03-02")])
+
+
+def test_rows_whose_column_of_times_is_missing_are_refused(server, load, tmp_path):
+    rows, edges = pa.table({"id": [1, 2], "time": [5, 6], "x": [1.0, 2.0]}), EDGE | {"time": [9]}
+    graph = load(rows, edges, time="time", name="undated")
+    pq.write_to_dataset(rows, tmp_path / "by-time", partition_cols=["time"])
+    with pytest.raises(shoal.InvalidArgument, match="only in the name of its folder"):
+        load(tmp_path / "by-time", edges, time="time")
+    assert "its folder" in ingest(server, "undated", [], "--nodes", tmp_path / "by-time").stderr
+    undated = ["--nodes", tmp_path / "by-time" / "time=5"]
+    assert "no column day" in ingest(server, "undated", [], *undated, "--time", "day").stderr
+    assert not graph.bookmark("feed")
+    assert ingest(server, "undated", [], *undated).returncode == 0
+
+
+def test_a_star_stands_for_the_columns_of_every_file(load, file):
+    file("nodes/1.csv", "id,risk_a\n1,1\n")
+    nodes = file("nodes/2.csv", "id,risk_a,risk_b\n2,1,2\n").parent
+    with pytest.raises(shoal.InvalidArgument, match=r"1\.csv.*no column risk_b"):
+        load(nodes, EDGE, features="risk_*")

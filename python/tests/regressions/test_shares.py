@@ -269,3 +269,31 @@ def test_the_users_data_does_not_replace_what_the_batch_has(servers):
     (batch,) = loader
     assert batch.batch[:3].tolist() == [0, 1, 2]
     assert 77 in batch.edge_attr
+
+
+@pytest.mark.parametrize("subgraph_type", ["directional", "bidirectional"])
+def test_a_data_whose_edges_have_moved_gives_no_edge_anothers_attributes(servers, subgraph_type):
+    pairs = torch.tensor([[0, 1, 1, 2, 2, 0], [1, 0, 2, 1, 0, 2]])
+    data = Data(x=torch.rand(3, 2), edge_index=pairs, edge_y=pairs[0] * 10 + pairs[1])
+    graph = import_data(servers(1).up().address, data)
+
+    def batch_of(data):
+        options = {"graph": graph, "batch_size": 3, "subgraph_type": subgraph_type}
+        return next(iter(NeighborLoader(data, [-1], **options)))
+
+    assert len(batch_of(data).edge_y) == 6
+    flipped = Data(x=data.x, edge_index=pairs.flip(0), edge_y=pairs[1] * 10 + pairs[0])
+    for moved in (data.sort(sort_by_row=False), flipped):
+        with pytest.raises(shoal.InvalidArgument, match="not in the graph's order"):
+            batch_of(moved)
+
+
+@pytest.mark.parametrize("kind", ["plain", "limited", "wrapped"])
+def test_the_lag_counts_the_wait_for_another_rank(server, kind):
+    waited, busy = job(server, f"a_wait_for_a_busy_rank_{kind}")
+    assert waited["inputs"] + busy["inputs"] == [2, 3]
+    if kind == "limited":
+        assert waited["epoch"] >= busy["written"]
+    elif waited["epoch"] < busy["written"]:
+        assert waited["lag"] >= 6
+        assert waited["warned"] or kind == "wrapped"

@@ -1,12 +1,13 @@
 //! Records from lines of JSON.
 
 use std::io::{BufRead, BufReader, Read};
+use std::slice::from_ref;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use serde_json::Value;
+use serde_json::{Map, Value};
 use shoal_client::{Dtype, Schema};
-use shoal_import::source::push_rounded;
+use shoal_import::source::{Casts, Columns};
 
 use super::input::{NO_HINT, Record};
 use super::names::Registrar;
@@ -33,21 +34,85 @@ struct Line {
     dst_near: Option<Value>,
 }
 
+const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"#;
+
+/// The fields of a line that give each of [`Line`]'s, if the user has named them otherwise.
+struct Renames<'a>(Vec<(&'static str, &'a [String])>);
+
+impl<'a> Renames<'a> {
+    fn new(columns: &'a Columns, schema: &Schema) -> Result<Self> {
+        ensure!(
+            (columns.edge_attr.is_empty() || schema.attr_dim > 0)
+                && (columns.edge_id.is_none() || schema.edge_ids),
+            "this graph was imported without --edge-attr or --edge-id, so it cannot keep them"
+        );
+        let given = [
+            ("id", from_ref(&columns.id)),
+            ("src", from_ref(&columns.src)),
+            ("dst", from_ref(&columns.dst)),
+            ("time", columns.time.as_slice()),
+            ("e_id", columns.edge_id.as_slice()),
+            ("x", &columns.features),
+            ("edge_attr", &columns.edge_attr),
+        ];
+        if let Some(name) = given.iter().flat_map(|it| it.1).find(|name| name.ends_with('*')) {
+            bail!(
+                "the fields of JSON have no order, so {name} cannot stand for several: list them"
+            );
+        }
+        let is_renamed = |(own, names): &(&str, &[String])| !names.is_empty() && *names != [*own];
+        Ok(Self(given.into_iter().filter(is_renamed).collect()))
+    }
+
+    fn parse(&self, line: &str) -> Result<Line> {
+        if self.0.is_empty() {
+            return serde_json::from_str(line).context(FORMS);
+        }
+        let given: Map<String, Value> = serde_json::from_str(line).context(FORMS)?;
+        let mut fields = given.clone();
+        // `src` comes before the features and the attributes, which belong to one kind of line each.
+        for &(own, names) in &self.0 {
+            let is_edge = fields.get("src").is_some_and(|src| !src.is_null());
+            let value = match (own, is_edge) {
+                ("x", true) | ("edge_attr", false) => None,
+                ("x" | "edge_attr", _) => Some(side_by_side(&given, names)?),
+                _ => given.get(&names[0]).cloned(),
+            };
+            fields.insert(own.into(), value.unwrap_or_default());
+        }
+        serde_json::from_value(fields.into()).context(FORMS)
+    }
+}
+
+/// One list of the values of these fields, each of which is a number or a list.
+fn side_by_side(line: &Map<String, Value>, names: &[String]) -> Result<Value> {
+    let mut all = Vec::new();
+    for name in names {
+        match line.get(name).with_context(|| format!("it has no {name:?}"))? {
+            Value::Array(values) => all.extend_from_slice(values),
+            value => all.push(value.clone()),
+        }
+    }
+    Ok(all.into())
+}
+
 /// Reads one JSON object from each line. Unknown fields and blank lines are skipped.
 pub fn read(
     input: impl Read,
     schema: &Schema,
+    columns: &Columns,
     registrar: Option<&Registrar>,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
     let (mut input, mut line) = (BufReader::with_capacity(BUFFER_BYTES, input), String::new());
     let (mut records, mut names) = (Vec::new(), Vec::new());
+    let renames = Renames::new(columns, schema)?;
     for number in 1u64.. {
         line.clear();
         let mut read_one = || -> Result<bool> {
             let has_ended = input.by_ref().take(MAX_LINE_BYTES).read_line(&mut line)? == 0;
             if !line.trim().is_empty() {
-                records.push(parse(&line, schema, &mut names)?);
+                records.push(record(renames.parse(&line)?, schema, columns.casts, &mut names)?);
             }
             Ok(has_ended)
         };
@@ -71,11 +136,9 @@ pub fn read(
     Ok(())
 }
 
-/// Parses one line. In a graph with string ids, the strings are appended to `names` and the record
+/// The record in one line. In a graph with string ids, the strings are appended to `names` and the record
 /// holds their indexes there.
-fn parse(line: &str, schema: &Schema, names: &mut Vec<String>) -> Result<Record> {
-    const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"#;
-    let line: Line = serde_json::from_str(line).context(FORMS)?;
+fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) -> Result<Record> {
     let time = match (&line.time, schema.timed) {
         (Some(Value::String(text)), Some(timed)) => Some(parse_time(text, timed.unit)?),
         (Some(number), Some(_)) => Some(integer("time", Some(number))?),
@@ -116,7 +179,7 @@ fn parse(line: &str, schema: &Schema, names: &mut Vec<String>) -> Result<Record>
                 }
                 None => Vec::new(),
             };
-            let attr = floats("edge_attr", values, schema.attr_dim, Dtype::Float32)?;
+            let attr = floats("edge_attr", values, schema.attr_dim, Dtype::Float32, casts)?;
             let e_id = schema.edge_ids.then(|| integer("e_id", e_id.as_ref())).transpose()?;
             let (src, dst) = (node("src", src)?, node("dst", dst)?);
             let mut hint =
@@ -125,7 +188,7 @@ fn parse(line: &str, schema: &Schema, names: &mut Vec<String>) -> Result<Record>
             Ok(Record::Edge { src, dst, time, attr, e_id, near })
         }
         Line { id: Some(id), x: Some(values), src: None, dst: None, near, .. } => {
-            let x = floats("x", values, schema.dim, schema.dtype)?;
+            let x = floats("x", values, schema.dim, schema.dtype, casts)?;
             let id = node("id", id)?;
             let near = near.map_or(Ok(NO_HINT), |it| node("near", it))?;
             Ok(Record::Row { id, x, time, near })
@@ -139,13 +202,13 @@ fn integer(name: &str, value: Option<&Value>) -> Result<i64> {
     value.as_i64().with_context(|| format!("the {name} {value} is not an integer"))
 }
 
-fn floats(name: &str, values: Vec<f64>, dim: u32, dtype: Dtype) -> Result<Box<[u8]>> {
+fn floats(name: &str, values: Vec<f64>, dim: u32, dtype: Dtype, casts: Casts) -> Result<Box<[u8]>> {
     let given = values.len();
     ensure!(given == dim as usize, "{name} has {given} features, and the graph's rows {dim}");
     let mut bytes = Vec::with_capacity(given * dtype.bytes());
     for value in values {
         ensure!(
-            push_rounded(value, dtype, &mut bytes).is_finite(),
+            casts.push_rounded(value, dtype, &mut bytes).is_finite(),
             "{value:e} is too large for the graph's {dtype:?} features: scale or clip it"
         );
     }

@@ -21,7 +21,9 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::admin::Admin;
-use shoal_client::{Ack, Bookmark, Call, Client, Error, Options, Schema, Source, Time, Write};
+use shoal_client::{
+    Ack, Bookmark, Call, Client, Dtype, Error, Options, Schema, Source, Time, Write,
+};
 use shoal_import::source::{Columns, Origin, Source as _, Tables};
 use shoal_protocol::{Dialer, version};
 use shoal_types::format_time;
@@ -44,7 +46,7 @@ const AHEAD_BYTES: usize = 16 << 20;
   {"id": 17, "x": [0.5, 1.0]}     creates a node, or replaces its row
   {"src": 17, "dst": 42}          adds an edge
 If the graph has them, an edge also needs "time", "edge_attr" and "e_id", and a row may have "time".
-Those are also the default names of the columns. A row may have "near", and an edge "src_near" and
+Those are the default names of the fields, and of the columns. A row may have "near", and an edge "src_near" and
 "dst_near", which name an existing node to store a new one beside."#
 )]
 pub struct Args {
@@ -126,8 +128,14 @@ pub fn run(args: Args) -> Result<()> {
     let connect_to_names = || patiently(patience, || client.connect_to_names(&Call::default()));
     let names = client.schema().names.map(|_| connect_to_names()).transpose()?;
     let registrar = names.map(|names| Arc::new(Registrar::new(client.clone(), names, patience)));
-    let mut ingest =
-        Ingest { client, name, patience, registrar: registrar.clone(), is_export: false };
+    let mut ingest = Ingest {
+        client,
+        name,
+        patience,
+        registrar: registrar.clone(),
+        is_export: false,
+        rounds_once: false,
+    };
     if count {
         println!("{}", ingest.progress()?.records);
         return Ok(());
@@ -138,10 +146,23 @@ pub fn run(args: Args) -> Result<()> {
         ingest.send(&Write::default(), before, Progress::default())?;
         return ingest.sweep(&listed, &Saved::default());
     }
+    let named_time = columns.time.clone();
+    let mut columns = for_graph(columns, &ingest.client.schema())?;
+    columns.casts.rounds_twice = before.records > 0 && !before.rounds_once;
+    ingest.rounds_once = !columns.casts.rounds_twice && columns.dtype != Some(Dtype::Float32);
     let files = match (nodes.as_deref(), edges.as_deref()) {
         (None, None) => None,
-        (nodes, edges) => Some(ingest.open(nodes, edges, columns, before, &saved)?),
+        (nodes, edges) => Some(ingest.open(nodes, edges, columns.clone(), before, &saved)?),
     };
+
+    // Rows need no times, so only a table of edges would otherwise show that the name is wrong.
+    if let (Some(time), Some((source, _)), None) = (named_time, &files, &edges) {
+        ensure!(
+            source.rows_have_times(),
+            "the nodes have no column {time}: check the name given to --time, or leave that out to \
+             give every row the time of the graph's clock"
+        );
+    }
 
     let origin = edges.as_deref().map(Origin::beside).transpose()?.flatten();
     ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());
@@ -163,7 +184,7 @@ pub fn run(args: Args) -> Result<()> {
         // Sending fails only when the command has already failed and is about to exit.
         let each = |record| drop(records.send(record));
         match files {
-            None => lines::read(std::io::stdin(), &schema, registrar.as_deref(), each),
+            None => lines::read(std::io::stdin(), &schema, &columns, registrar.as_deref(), each),
             Some((source, groups)) => input::read_files(&source, &groups, &schema, each),
         }
     });
@@ -197,6 +218,8 @@ struct Ingest {
     registrar: Option<Arc<Registrar>>,
     /// Whether the input is an export of a graph with times.
     is_export: bool,
+    /// See [`Progress::rounds_once`].
+    rounds_once: bool,
 }
 
 impl Ingest {
@@ -239,6 +262,7 @@ impl Ingest {
             if let (Some(order), None) = (order, &stored) {
                 stored = Some(self.store(order, &saved)?);
             }
+            after.rounds_once = self.rounds_once;
             after.last_page = stored.as_ref().map_or(after.last_page, Saved::last_page);
             let switched = stored.as_ref().filter(|_| after.last_page != progress.last_page);
             let listed = switched.map(|_| self.list_pages(&saved)).transpose()?;
@@ -343,8 +367,7 @@ impl Ingest {
         written: Progress,
         saved: &Saved,
     ) -> Result<(Tables, Vec<order::Group>)> {
-        let mut source =
-            Tables::open_any(nodes, edges, for_graph(columns, &self.client.schema())?)?;
+        let mut source = Tables::open_any(nodes, edges, columns)?;
         columns::report_left_out(&source);
         if let Some(registrar) = self.registrar.clone() {
             source.look_up_with(Box::new(move |names| {

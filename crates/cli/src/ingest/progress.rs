@@ -12,6 +12,8 @@ use super::input::Record;
 use super::names::Registrar;
 
 const VERSION: u8 = 2;
+/// The version of a progress that has `rounds_once`.
+const VERSION_ROUNDING_ONCE: u8 = 3;
 /// The most records whose stand-ins are replaced together.
 const MOST_REPLACED: u64 = 16_384;
 
@@ -23,22 +25,29 @@ pub struct Progress {
     digest: u64,
     /// The last page of the [saved order](super::saved) of the input's files, or 0.
     pub last_page: u64,
+    /// Whether the records are of 16-bit rows, and were rounded to the nearest such value. Earlier
+    /// releases could miss it, and the digest covers the rounded values.
+    pub rounds_once: bool,
 }
 
 impl Progress {
     pub fn encode(self) -> Vec<u8> {
         let last_page = (self.last_page != 0).then_some(self.last_page);
         let fields = [self.records, self.digest].into_iter().chain(last_page);
-        let bytes = [VERSION].into_iter().chain(fields.flat_map(u64::to_le_bytes));
+        let version = if self.rounds_once { VERSION_ROUNDING_ONCE } else { VERSION };
+        let bytes = [version].into_iter().chain(fields.flat_map(u64::to_le_bytes));
         if self.records == 0 { Vec::new() } else { bytes.collect() }
     }
 
     pub fn decode(bytes: &[u8]) -> Option<Self> {
         let Some((&version, fields)) = bytes.split_first() else { return Some(Self::default()) };
-        let (VERSION, (fields, [])) = (version, fields.as_chunks()) else { return None };
+        let (VERSION | VERSION_ROUNDING_ONCE, (fields, [])) = (version, fields.as_chunks()) else {
+            return None;
+        };
+        let rounds_once = version == VERSION_ROUNDING_ONCE;
         match Vec::from_iter(fields.iter().copied().map(u64::from_le_bytes))[..] {
-            [records, digest] => Some(Self { records, digest, last_page: 0 }),
-            [records, digest, last_page] => Some(Self { records, digest, last_page }),
+            [records, digest] => Some(Self { records, digest, last_page: 0, rounds_once }),
+            [records, digest, last_page] => Some(Self { records, digest, last_page, rounds_once }),
             _ => None,
         }
     }

@@ -19,9 +19,7 @@ use crate::Result;
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
 pub(crate) use tables::Table;
-pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, Origin, Tables, parse_timestamp, push_rounded,
-};
+pub use tables::{Casts, Columns, DESCRIPTION, FIRST_ROW, Origin, Tables, parse_timestamp};
 
 /// Nodes and edges to import.
 pub trait Source: Sync {

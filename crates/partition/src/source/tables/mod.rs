@@ -36,7 +36,7 @@ use crate::{Error, Result};
 
 pub use columns::{Columns, FIRST_ROW};
 pub use description::{DESCRIPTION, Origin};
-pub use numbers::{Casts, push_rounded};
+pub use numbers::Casts;
 pub(crate) use table::Table;
 pub use times::parse_timestamp;
 
@@ -122,6 +122,15 @@ impl Tables {
             rows_have_times = nodes.types_of(time).next().is_some();
             if rows_have_times {
                 nodes.require(time, "Give all of the nodes' files that column, or none")?;
+            } else if let Some(file) = nodes_at.and_then(|at| nodes.file_in_folder_of(at, time)) {
+                // Spark, pandas and pyarrow leave out the column that they partition a table by.
+                let problem =
+                    format!("{time} is only in the name of its folder, which is not read");
+                return Err(Error::input(
+                    file,
+                    problem,
+                    "Write the times as a column of the files",
+                ));
             }
             [&mut nodes, &mut edges].iter_mut().for_each(|it| it.expect(time, DataType::Int64));
             let is_boolean = |kind: &DataType| *kind == DataType::Boolean;
@@ -289,6 +298,10 @@ impl Tables {
         }
     }
 
+    fn times(&self, column: &ArrayRef, title: &str, place: Place<'_>) -> Result<Vec<Time>> {
+        times::times(column, title, self.columns.time_unit, self.columns.casts.round, place)
+    }
+
     /// Reads placement hints from the next of `columns`, with -1 where a row has none. `title` is the
     /// column's name. If it is `None`, the input has no hints and no column is consumed.
     fn hints(
@@ -307,6 +320,11 @@ impl Tables {
         let given: ArrayRef = Arc::new(StringArray::from_iter_values(names.iter().flatten()));
         let mut ids = self.ids(&given, title, place)?.into_owned().into_iter();
         Ok(names.iter().map(|name| name.and_then(|_| ids.next()).unwrap_or(-1)).collect())
+    }
+
+    /// Whether the table of nodes has the column of times.
+    pub fn rows_have_times(&self) -> bool {
+        self.rows_have_times
     }
 
     /// Whether the nodes are those of an export of a graph with times.
@@ -400,7 +418,7 @@ impl Source for Tables {
         self.nodes.read(chunk, run_rows, |place, read| {
             let ids = self.ids(&read[0], &self.columns.id, place)?;
             let time = match self.columns.time.as_ref().filter(|_| self.rows_have_times) {
-                Some(name) => times::times(&read[1], name, self.columns.time_unit, place)?,
+                Some(name) => self.times(&read[1], name, place)?,
                 None => Vec::new(),
             };
             let (marks, rest) = read[1 + usize::from(self.rows_have_times)..]
@@ -420,7 +438,7 @@ impl Source for Tables {
             let dst = self.ids(&read[1], &self.columns.dst, place)?;
             let (mut data, mut rest) = (EdgeData::default(), read[2..].iter());
             for (name, time) in self.columns.time.iter().zip(&mut rest) {
-                data.times = times::times(time, name, self.columns.time_unit, place)?;
+                data.times = self.times(time, name, place)?;
                 if let Some(at) = data.times.iter().position(|&time| time == Time::MIN) {
                     let remedy = "Give every edge a time, or drop the edge";
                     return Err(Error::input(place.after(at), format!("{name} is null"), remedy));

@@ -26,6 +26,9 @@ pub struct Casts {
     pub round: bool,
     /// The value that takes the place of a null.
     pub fill_nulls: Option<f64>,
+    /// Whether to round to 16 bits as earlier releases did, which can miss the nearest value by one
+    /// place. An ingest that one of them began must read its input as the same bytes again.
+    pub rounds_twice: bool,
 }
 
 /// Columns of numbers, or of lists of numbers, which side by side make a row.
@@ -138,7 +141,7 @@ impl Numbers {
                     return refuse("null".into(), "Give a value for nulls with --fill-nulls");
                 }
             };
-            let stored = push_rounded(value, self.dtype, &mut bytes);
+            let stored = self.casts.push_rounded(value, self.dtype, &mut bytes);
             let dtype = || format!("{:?}", self.dtype).to_lowercase();
             let digits = text.filter(|text| text.contains(|it: char| it.is_ascii_digit()));
             if stored.is_infinite() && (value.is_finite() || digits.is_some()) {
@@ -180,23 +183,40 @@ fn is_printed_as(value: f64, text: &str) -> bool {
     prints.iter().any(|print| digits(print).eq(digits(text)))
 }
 
-/// Appends the value of `dtype` that is nearest to `value`, and returns it.
-pub fn push_rounded(value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
-    match dtype {
-        Dtype::Float32 => {
-            bytes.extend((value as f32).to_le_bytes());
-            f64::from(value as f32)
+impl Casts {
+    /// Appends the value of `dtype` that is nearest to `value`, and returns it.
+    pub fn push_rounded(self, value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
+        let odd = || (!self.rounds_twice).then(|| round_to_odd(value));
+        match dtype {
+            Dtype::Float32 => {
+                bytes.extend((value as f32).to_le_bytes());
+                f64::from(value as f32)
+            }
+            Dtype::Float16 => {
+                let rounded = odd().map_or_else(|| f16::from_f64(value), f16::from_f32);
+                bytes.extend(rounded.to_le_bytes());
+                rounded.to_f64()
+            }
+            Dtype::Bfloat16 => {
+                let rounded = odd().map_or_else(|| bf16::from_f64(value), bf16::from_f32);
+                bytes.extend(rounded.to_le_bytes());
+                rounded.to_f64()
+            }
+            Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
         }
-        Dtype::Float16 => {
-            bytes.extend(f16::from_f64(value).to_le_bytes());
-            f16::from_f64(value).to_f64()
-        }
-        Dtype::Bfloat16 => {
-            bytes.extend(bf16::from_f64(value).to_le_bytes());
-            bf16::from_f64(value).to_f64()
-        }
-        Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
     }
+}
+
+/// `value` itself if float32 holds it, and otherwise whichever of its two neighbors has an odd last bit.
+/// That one is never halfway between two 16-bit values, so it rounds to the same one as `value` does.
+/// The nearest float32 may be, and `from_f64` drops as many bits as that does, or more.
+fn round_to_odd(value: f64) -> f32 {
+    let nearest = value as f32;
+    if f64::from(nearest) == value || !nearest.is_finite() {
+        return nearest;
+    }
+    let towards_zero = nearest.to_bits() - u32::from(f64::from(nearest).abs() > value.abs());
+    f32::from_bits(towards_zero | 1)
 }
 
 /// The type of a column's values, if a graph can store that type. Parquet has no bfloat16, so a list of

@@ -1,6 +1,6 @@
 //! Some columns of a set of files, read as one table.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, FixedSizeListArray, new_null_array};
@@ -126,15 +126,20 @@ impl Table {
         self.files.iter().find(|it| it.format.may_be_cut_off()).map(|it| it.file.name.as_str())
     }
 
-    /// The names of the first file's columns.
-    pub fn columns(&self) -> impl Iterator<Item = &str> {
-        let fields = self.files.first().into_iter().flat_map(|file| file.format.schema().fields());
-        fields.map(|field| field.name().as_str())
+    /// The name of a file that lies below `location` in a folder such as `column=5`.
+    pub fn file_in_folder_of(&self, location: &str, column: &str) -> Option<&str> {
+        let is_in_one = |name: &&str| {
+            let mut folders = name.strip_prefix(location).unwrap_or(name).rsplit('/').skip(1);
+            folders.any(|folder| folder.split_once('=').is_some_and(|(key, _)| key == column))
+        };
+        self.files.iter().map(|it| it.file.name.as_str()).find(is_in_one)
     }
 
-    /// The first file's columns that are not being read.
+    /// The columns of any of the files that are not being read, each once.
     pub fn unread(&self) -> impl Iterator<Item = &str> {
-        self.columns().filter(|&name| !self.names.iter().any(|read| read == name))
+        let mut met: HashSet<_> = self.names.iter().map(String::as_str).collect();
+        let fields = self.files.iter().flat_map(|file| file.format.schema().fields());
+        fields.map(|field| field.name().as_str()).filter(move |name| met.insert(name))
     }
 
     /// Forgets every row, and keeps the columns.

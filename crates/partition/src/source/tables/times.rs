@@ -36,21 +36,25 @@ fn nanos_per_tick(column: &DataType) -> Option<i64> {
 /// The timestamp that text such as `2025-03-01T12:00:00+09:00` stands for. Without an offset it is in
 /// UTC. The error says what is wrong with the text.
 pub fn parse_timestamp(text: &str, unit: TimeUnit) -> Result<Time, String> {
+    let time = unit.at(parse_nanos(text)?).filter(|&time| Timed::is_valid(time));
+    time.ok_or_else(|| format!("{text:?} is too far from 1970 for a graph that counts in {unit}"))
+}
+
+fn parse_nanos(text: &str) -> Result<i128, String> {
     let utc: Tz = "+00:00".parse().expect("this is an offset");
     let moment = string_to_datetime(&utc, text).map_err(|_| {
         format!("{text:?} is not a time such as 2025-03-01T12:00:00Z or 2025-03-01 21:00:00+09:00")
     })?;
-    let nanos = i128::from(moment.timestamp()) * 1_000_000_000
-        + i128::from(moment.timestamp_subsec_nanos());
-    let time = unit.at(nanos).filter(|&time| Timed::is_valid(time));
-    time.ok_or_else(|| format!("{text:?} is too far from 1970 for a graph that counts in {unit}"))
+    Ok(i128::from(moment.timestamp()) * 1_000_000_000 + i128::from(moment.timestamp_subsec_nanos()))
 }
 
-/// A column of times in the graph's unit, with [`Time::MIN`] for each null.
+/// A column of times in the graph's unit, with [`Time::MIN`] for each null. A timestamp that falls between
+/// two of that unit is refused, unless it `may_round` to the later one.
 pub(super) fn times(
     column: &ArrayRef,
     name: &str,
     unit: Option<TimeUnit>,
+    may_round: bool,
     place: Place<'_>,
 ) -> Result<Vec<Time>> {
     let kind = column.data_type();
@@ -61,7 +65,7 @@ pub(super) fn times(
     if let (Some(texts), None) = (column.as_string_opt::<i32>(), unit)
         && texts.iter().flatten().any(|text| parse_timestamp(text, TimeUnit::Millis).is_err())
     {
-        return times(&ids::widen(column, name, place)?, name, unit, place);
+        return times(&ids::widen(column, name, place)?, name, unit, may_round, place);
     }
     let scale = match (nanos_per_tick(kind), unit) {
         (Some(nanos), Some(unit)) => Some((i128::from(nanos), unit)),
@@ -75,10 +79,22 @@ pub(super) fn times(
             return Err(Error::input(place.file, problem, "Write it as int64 or as timestamps"));
         }
     };
+    let convert = |nanos: i128, unit: TimeUnit, at| {
+        let place = place.after(at);
+        if !may_round && nanos % i128::from(unit.nanos()) != 0 {
+            let problem = format!("{name} is finer than the graph's times, which count in {unit}");
+            return Err(Error::input(place, problem, "Allow rounding it up with --round"));
+        }
+        unit.at(nanos).filter(|&time| Timed::is_valid(time)).ok_or_else(|| {
+            let cause = format!("it is too far from 1970 for a graph that counts in {unit}");
+            invalid(name, place, &cause)
+        })
+    };
     if let (Some(texts), Some(unit)) = (column.as_string_opt::<i32>(), unit) {
-        let time_at = |(at, text): (usize, Option<&str>)| {
-            let time = text.map_or(Ok(Time::MIN), |text| parse_timestamp(text, unit));
-            time.map_err(|cause| invalid(name, place.after(at), &cause))
+        let time_at = |(at, text): (usize, Option<&str>)| match text.map(parse_nanos) {
+            None => Ok(Time::MIN),
+            Some(Ok(nanos)) => convert(nanos, unit, at),
+            Some(Err(cause)) => Err(invalid(name, place.after(at), &cause)),
         };
         return texts.iter().enumerate().map(time_at).collect();
     }
@@ -90,15 +106,9 @@ pub(super) fn times(
         if column.is_null(at) {
             return Ok(Time::MIN);
         }
-        let time = match scale {
-            Some((nanos, unit)) => {
-                let tick = tick.filter(|&tick| Timed::is_valid(tick));
-                tick.and_then(|tick| unit.at(i128::from(tick) * nanos))
-            }
-            None => tick,
-        };
-        time.filter(|&time| Timed::is_valid(time))
-            .ok_or_else(|| invalid(name, place.after(at), "it is too far from zero, or from 1970"))
+        let too_far = || invalid(name, place.after(at), "it is too far from zero, or from 1970");
+        let tick = tick.filter(|&tick| Timed::is_valid(tick)).ok_or_else(too_far)?;
+        scale.map_or(Ok(tick), |(nanos, unit)| convert(i128::from(tick) * nanos, unit, at))
     };
     ticks.as_primitive::<Int64Type>().iter().enumerate().map(time_at).collect()
 }

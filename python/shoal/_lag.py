@@ -1,0 +1,76 @@
+"""Keeps a batch's `lag` true while Python holds the batch on its way to the trainer.
+
+The Rust client measures the lag, warns of it and applies `max_lag` when it gives a batch to Python.
+The batch may then still wait: for a transform, for the other ranks, or in a worker's queue.
+"""
+
+import time
+from collections.abc import Sequence
+from typing import Any, NamedTuple
+
+from . import _native
+from .errors import Unavailable, warn_of_lag
+from .graph import Graph, Snapshot
+from .results import Batch
+
+
+class Read(NamedTuple):
+    """How fresh one answer is. It stays true in any process on this machine."""
+
+    epoch: int
+    complete_at: float
+    """The epoch has every write that was acknowledged before this time."""
+
+    @classmethod
+    def of(cls, epoch: int, lag: float) -> "Read":
+        """Describes an answer that has only just been received."""
+        return cls(epoch, _now() - lag)
+
+    @property
+    def lag(self) -> float:
+        """The answer's lag at this moment."""
+        return _now() - self.complete_at
+
+
+def is_over_limit(graph: Graph | Snapshot, read: Read) -> bool:
+    """Whether `max_lag` forbids handing the answer over now."""
+    most = limit(graph)
+    return most is not None and read.lag > most
+
+
+def limit(graph: Graph | Snapshot) -> float | None:
+    """The `max_lag` that applies to reads of `graph`."""
+    return graph._settings["max_lag"] if isinstance(graph, Graph) else None
+
+
+def too_late(cause: str) -> Unavailable:
+    """The error for a batch that was fetched again, and was too stale that time too."""
+    return Unavailable(f"a batch cannot be handed over within max_lag, since {cause}", [])
+
+
+def warn(graph: Graph | Snapshot, read: Read, reported: float = 0.0) -> None:
+    """Gives a `LagWarning` if it is due, unless the lag `reported` earlier has given one."""
+    if isinstance(graph, Graph) and read.lag > _native.LAG_WARNING_SECONDS >= reported:
+        warn_of_lag(read.lag)
+
+
+def update(batch: Any, reads: Sequence[Read]) -> None:
+    """Brings the `lag` of a batch, or of each in a tuple, up to date. `reads` made the batch."""
+    if isinstance(batch, tuple | list):
+        for part in batch:
+            update(part, reads)
+    elif lags := [read.lag for own in reads_of(batch) for read in reads if read.epoch == own.epoch]:
+        # A `Batch` is frozen for its user, who has not had it yet.
+        assign: Any = object.__setattr__ if isinstance(batch, Batch) else setattr
+        assign(batch, "lag", max(lags))
+
+
+def reads_of(batch: Any) -> list[Read]:
+    """How fresh a batch of any loader is, if it says so and has only just been received."""
+    epoch, lag = getattr(batch, "epoch", None), getattr(batch, "lag", None)
+    return [Read.of(epoch, lag)] if isinstance(epoch, int) and isinstance(lag, float) else []
+
+
+def _now() -> float:
+    """Unlike `time.monotonic`, this clock goes on while the machine is suspended."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
