@@ -179,8 +179,12 @@ class Plan:
             self._course = self._course._replace(latest=planned)
 
     def set_pass(self, number: int) -> None:
-        if _checks.integer("the number of a pass", number) == self._course.next.number:
+        number, latest = _checks.integer("the number of a pass", number), self._course.latest
+        if number == self._course.next.number:
             self._course = self._course._replace(is_chosen=True)
+        elif latest is not None and latest.start.number == number and not latest.has_ended:
+            # If that loop was only a look into a resumed pass, the other ranks will resume it too.
+            self.move_to(latest.start)
         else:
             self.move_to(Place(number, 0))
 
@@ -347,6 +351,11 @@ class Pass:
     @property
     def is_finished(self) -> bool:
         return self.handed >= self.length
+
+    @property
+    def was_gone_through(self) -> bool:
+        """Whether the loop has finished the pass, and was more than a look at its last batch."""
+        return self.has_ended or (self.is_finished and self.handed > self.start.step + 1)
 
     def step(self, number: int) -> Step:
         """The step with this number, which is the same however often it is asked for."""

@@ -62,6 +62,11 @@ impl Placement {
     pub fn is_durable(&self, stored: impl Fn(ServerId) -> bool) -> bool {
         is_majority(self.replicas.iter().copied(), &stored) && is_majority(self.future(), &stored)
     }
+
+    /// Whether the servers that `answer` could commit writes, if it were not for the move.
+    pub fn is_stopped_by_move(&self, answer: impl Fn(ServerId) -> bool) -> bool {
+        is_majority(self.replicas.iter().copied(), &answer) && !self.is_durable(answer)
+    }
 }
 
 fn is_majority(servers: impl Iterator<Item = ServerId>, stored: impl Fn(ServerId) -> bool) -> bool {

@@ -37,7 +37,7 @@ const MAX_IMPROVING: usize = 1;
 const MAX_MOVES: usize = 64;
 
 /// A move is cancelled once the server that is to get the replica has been silent this long. A shorter
-/// silence may be only a restart.
+/// silence may be only a restart. It is not waited out if the partition's writes would have to wait too.
 const TARGET_PATIENCE: Duration = Duration::from_secs(30);
 
 /// Returns commands that bring the cluster nearer to having three replicas of every partition, evenly
@@ -54,7 +54,9 @@ pub fn plan(state: &State, replace_after: Duration, failing: &BTreeSet<ServerId>
         let gone =
             target.silent_since.is_some_and(|since| state.now.since(since) >= TARGET_PATIENCE);
         let is_unfit = target.short_of_space || failing.contains(&moving.to);
-        if gone || is_unfit || target.standing != Standing::Serving {
+        let stops_writes =
+            placement.is_stopped_by_move(|id| layout.servers[&id].silent_since.is_none());
+        if gone || stops_writes || is_unfit || target.standing != Standing::Serving {
             commands.push(Command::CancelMove { partition, moving });
         }
     }

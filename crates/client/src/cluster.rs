@@ -3,7 +3,7 @@
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use shoal_protocol::history::{Claim, Mark};
@@ -22,11 +22,18 @@ use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
 use crate::write_router::WriteRouter;
 
+/// A call spends at most this long on asking for a newer map, and at most a quarter of its time.
+const MAP_PATIENCE: Duration = Duration::from_secs(2);
+/// Acknowledgements make a process ask for a newer map at most this often.
+const MAP_INTERVAL: Duration = Duration::from_secs(1);
+
 /// One graph on one cluster.
 pub struct Cluster {
     pub options: Options,
     pub schema: Schema,
     pub dialer: Dialer,
+    /// The addresses that the user gave. They may name servers that were added after the map was made.
+    addresses: String,
     pub map: ArcSwap<ClusterMap>,
     pub seen: Seen,
     pub process: PerProcess<Process>,
@@ -47,6 +54,8 @@ pub struct Process {
     pub caching: [Caching; Dtype::ALL.len()],
     pub channels: Channels,
     pub router: Mutex<WriteRouter>,
+    /// When an acknowledgement last made this process ask for a newer map.
+    asked_for_map: Mutex<Option<Instant>>,
 }
 
 impl Cluster {
@@ -70,6 +79,7 @@ impl Cluster {
             options,
             schema,
             dialer,
+            addresses: addresses.to_owned(),
             map,
             seen,
             process: per_process,
@@ -159,6 +169,42 @@ impl Cluster {
             let age = |map: &ClusterMap| (map.lineage.last().number, map.version);
             let offered = Arc::new(offered);
             self.map.rcu(|map| Arc::clone(if age(&offered) > age(map) { &offered } else { map }));
+        }
+    }
+
+    /// Asks for the map, if an acknowledgement has named a later `version` than this client's. Reads get
+    /// it with their replies, but a client that only writes would never learn of new servers.
+    pub fn hear_of_map(&self, version: u64, deadline: Deadline) {
+        let (process, map) = (self.process.get(), self.map.load_full());
+        if version > map.version {
+            let mut asked = lock(&process.asked_for_map);
+            if asked.is_none_or(|then| then.elapsed() >= MAP_INTERVAL) {
+                *asked = Some(Instant::now());
+                drop(asked);
+                let known = Vec::from_iter(map.servers.values().map(String::as_str));
+                self.ask_for_map(&known, deadline);
+                *lock(&process.asked_for_map) = Some(Instant::now());
+            }
+        }
+    }
+
+    /// Those of the user's addresses that `map` does not have.
+    pub fn addresses_beyond(&self, map: &ClusterMap) -> Vec<&str> {
+        let is_new = |given: &&str| !map.servers.values().any(|known| known == given);
+        self.addresses.split(',').map(str::trim).filter(is_new).collect()
+    }
+
+    /// Adopts the map of one of these servers, if one answers soon. Otherwise the present one stays.
+    pub fn ask_for_map(&self, addresses: &[&str], deadline: Deadline) {
+        // The mark finds the graph by its history, which a swap of names does not change.
+        let options = Options { mark: Some(self.seen.mark()), ..self.options.clone() };
+        let deadline = deadline.within(MAP_PATIENCE.min(deadline.left() / 4));
+        let (process, addresses) = (self.process.get(), addresses.join(","));
+        let (connections, dialer) = (&process.connections, &self.dialer);
+        let found =
+            net::discover(&addresses, &options, connections, dialer, Proof::Guess, deadline);
+        if let Ok(Found { map, .. }) = found {
+            self.offer_map(map);
         }
     }
 

@@ -6,13 +6,16 @@
 //! must answer a ping before it is sent such a copy. [`Progress`] decides when a call is no longer
 //! worth another copy, and when it is over.
 
+use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::hedging::Attempts;
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, PATIENCE_HEADER, ServerId, proto};
+use shoal_protocol::{
+    Channel, ClusterMap, Error, GRAPH_HEADER, MARK_HEADER, PATIENCE_HEADER, ServerId, proto,
+};
 use shoal_types::{Epoch, Time};
 use tonic::{Request, Response, Status};
 
@@ -128,19 +131,20 @@ impl Cluster {
     ) -> Result<(ServerId, Response<R>), Failed> {
         let not_sent = |error| Failed { error, in_doubt: false };
         self.confirm_name(deadline).map_err(not_sent)?;
-        let (process, map, allowed) = (self.process.get(), self.map.load_full(), deadline.left());
+        let (process, mut map) = (self.process.get(), self.map.load_full());
+        let allowed = deadline.left();
         let runtime = process.channels.runtime().map_err(not_sent)?;
-        let ping = async |server: ServerId| match process
+        let ping = async |server: ServerId, address: String| match process
             .channels
-            .channel(&self.dialer, &map.servers[&server])
+            .channel(&self.dialer, &address)
         {
             Ok(channel) => (server, channel.ping().await),
             Err(error) => (server, Err(error.into())),
         };
-        let send_copy = async |server: ServerId| {
+        let send_copy = async |server: ServerId, address: String| {
             let left = deadline.left();
             let request = self.addressed(request.clone(), left, server_time(kind, left, allowed));
-            match process.channels.graph(&self.dialer, &map.servers[&server]) {
+            match process.channels.graph(&self.dialer, &address) {
                 Ok(graph) => (server, send(graph, request).await),
                 Err(error) => (server, Err(error.into())),
             }
@@ -151,9 +155,17 @@ impl Cluster {
         let mut attempts = Attempts::new(hedge_delay, Instant::now());
         let mut progress = Progress::new(kind, map.servers.len(), Instant::now(), allowed);
         let (mut pings, mut copies) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let mut has_looked_further = false;
         runtime.block_on(async {
             while !(deadline.passed() || progress.is_over(Instant::now())) {
                 deadline.check_interrupted().map_err(not_sent)?;
+                if !has_looked_further && route.has_only_failing_servers() {
+                    has_looked_further = true;
+                    if let Some(wider) = self.widen(&map, deadline) {
+                        map = wider;
+                        route = Route::new(&process, &map, None);
+                    }
+                }
                 let now = Instant::now();
                 if route.is_left_behind() {
                     attempts.hurry(now);
@@ -170,10 +182,10 @@ impl Cluster {
                 });
                 if let Some(server) = next {
                     if kind.is_change() && attempts.sent() > 1 {
-                        pings.push(ping(server));
+                        pings.push(ping(server, map.servers[&server].clone()));
                     } else {
                         progress.sent(server);
-                        copies.push(send_copy(server));
+                        copies.push(send_copy(server, map.servers[&server].clone()));
                     }
                 }
 
@@ -186,7 +198,7 @@ impl Cluster {
                     Some((server, answer)) = pings.next() => match answer {
                         Ok(()) if progress.wants_copy(Instant::now()) => {
                             progress.sent(server);
-                            copies.push(send_copy(server));
+                            copies.push(send_copy(server, map.servers[&server].clone()));
                             continue;
                         }
                         Ok(()) => {
@@ -209,6 +221,16 @@ impl Cluster {
             }
             Err(progress.conclude(attempts.sent(), deadline.timeout))
         })
+    }
+
+    /// Adds to `map` the servers that are found through the user's other addresses, if there are any. The
+    /// cluster may have grown while this client was idle. Those of `map` stay, since they may have a copy.
+    fn widen(&self, map: &ClusterMap, deadline: Deadline) -> Option<Arc<ClusterMap>> {
+        let others = Some(self.addresses_beyond(map)).filter(|it| !it.is_empty())?;
+        self.ask_for_map(&others, deadline);
+        let mut wider = map.clone();
+        wider.servers.extend(self.map.load().servers.clone());
+        Some(Arc::new(wider))
     }
 
     /// Wraps a message in a request that names the graph and its history. The caller waits for as long as

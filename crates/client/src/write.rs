@@ -6,7 +6,9 @@ use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shoal_protocol::limits::{CLOCK_FOLLOWS, GATEWAY_HEADER, MAX_MESSAGE_BYTES, NEARLY_FULL};
+use shoal_protocol::limits::{
+    CLOCK_FOLLOWS, GATEWAY_HEADER, MAP_HEADER, MAX_MESSAGE_BYTES, NEARLY_FULL,
+};
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::version::{LISTED_BOOKMARKS, SEQUENCES};
 use shoal_protocol::{Channel, Error, ServerId, proto};
@@ -294,11 +296,14 @@ impl Client {
             Trip { planned, acknowledged_by, hint: hint.map(ServerId), wait: sent.elapsed() };
         BUSY_UNTIL.set(Some(Instant::now() + trip.wait));
         lock(&process.router).note(trip, Instant::now());
+        let map_version =
+            reply.metadata().get(MAP_HEADER).and_then(|it| it.to_str().ok()?.parse().ok());
         let reply = reply.into_inner();
         let mark: Mark = reply.mark.parse()?;
         self.check_history(mark.history)?;
         self.cluster.seen.note(mark);
         self.advance_to(Epoch(reply.epoch));
+        self.cluster.hear_of_map(map_version.unwrap_or(0), deadline);
         Ok(Ack {
             epoch: Epoch(reply.epoch),
             position: Position(reply.position),

@@ -32,6 +32,10 @@ pub const MAX_PARTS_MESSAGE_BYTES: usize = 16 * MAX_WRITE_BYTES;
 /// writes. A server that is already handling too many writes leaves it out.
 pub const GATEWAY_HEADER: &str = "shoal-gateway";
 
+/// This header of an acknowledgement has the version of the server's [map](crate::ClusterMap). A client
+/// that never reads learns from it that the servers have changed.
+pub const MAP_HEADER: &str = "shoal-map";
+
 /// The words in a refusal for lack of disk or memory, by which gateways and importers recognize it.
 pub const NEARLY_FULL: &str = "is nearly full";
 /// The words in a refusal for lack of memory. A write waits for disk space, which is soon freed once

@@ -308,4 +308,9 @@ impl Hosted {
         let leader = leader.map_or(self.replicas.ports().me.server, |(id, _)| id);
         (!self.gateway.is_busy()).then(|| choice::advise(&state, leader, rand::random()))
     }
+
+    /// The version of the map that this server gives to the graph's clients.
+    pub fn map_version(&self) -> u64 {
+        self.mirror.map().version
+    }
 }

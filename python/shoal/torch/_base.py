@@ -270,7 +270,7 @@ class DataLoop(Steps[Data]):
 
     def advance(self) -> None:
         self.loop.advance()
-        if self.loop.planned.is_finished:
+        if self.loop.planned.was_gone_through:
             self._report()
 
     def _report(self) -> None:

@@ -123,7 +123,7 @@ class Comparison:
             return other.number > number or (other.number == number and other.state != "begun")
 
         try:
-            self._tell_progress(latest, "finished" if latest.is_finished else "abandoned")
+            self._tell_progress(latest, "finished" if latest.was_gone_through else "abandoned")
             told, obstacles = self._wait_for(
                 "progress", f"left pass {number} over this loader", has_left, is_in_training=True
             )
@@ -131,7 +131,7 @@ class Comparison:
             return True
         is_finished_elsewhere = any(Progress(*it).finished == number for it in told.values())
         is_awaited = _presence.BLOCKED in obstacles.values()
-        return not is_awaited and (latest.is_finished or not is_finished_elsewhere)
+        return not is_awaited and (latest.was_gone_through or not is_finished_elsewhere)
 
     def report(self, current: Pass) -> None:
         """Tells the other ranks that this one is taking its share of a pass, or has taken it."""

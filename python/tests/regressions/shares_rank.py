@@ -121,6 +121,35 @@ def a_look_before_a_resumed_pass():
     return [first + fit(loader, passes=1)[0]]
 
 
+def a_look_at_the_only_batch():
+    loader = loader_of(shuffle=True, batch_size=COUNT)
+    if rank == 0:
+        next(iter(loader))
+    return fit(loader, passes=3)
+
+
+def a_look_at_the_last_batch_of_a_resumed_pass():
+    loader = loader_of()
+    first, state = train(itertools.islice(loader, len(loader) - 1)), loader.state_dict()
+    loader = loader_of()
+    loader.load_state_dict(state)
+    if rank == 0:
+        next(iter(loader))
+    return [first + fit(loader, passes=1)[0]]
+
+
+def a_look_before_set_epoch_resumes_a_pass():
+    loader = loader_of(shuffle=True)
+    first, state = train(itertools.islice(loader, 5)), loader.state_dict()
+    loader.load_state_dict(state)
+    if rank == 0:
+        next(iter(loader))
+    loader.set_epoch(0)
+    resumed = [data.input_id.tolist() for data in loader]
+    loader.set_epoch(0)
+    return [first + resumed, train(loader)]
+
+
 def a_look_before_training_in_another_group():
     loader, group = loader_of(shuffle=True), dist.new_group()
     if rank == 0:

@@ -4,7 +4,8 @@ import time
 
 import pytest
 
-from cluster import eventually
+import shoal
+from cluster import PATIENCE, eventually
 from hazards import IoErrors, Links
 
 GRAPH = ["--generate", "payments", "--nodes", 1000, "--edges", 5000, "--dim", 4]
@@ -105,3 +106,23 @@ def test_a_server_whose_reads_are_stale_is_not_healthy(servers):
     assert any("behind" in problem for problem in status["problems"])
     links.heal()
     eventually(cluster.is_healthy)
+
+
+@pytest.mark.parametrize("was_idle", [False, True])
+def test_a_client_that_only_writes_learns_of_new_servers(servers, was_idle):
+    cluster = servers(3, founders=1).up(0).load()
+    writer = shoal.connect(cluster.address if was_idle else cluster.addresses[0], timeout=PATIENCE)
+    cluster.start(1, 2)
+
+    def has_grown():
+        if not was_idle:
+            writer.write(src=[0], dst=[1])
+        status = cluster.status()
+        counts = [len(status["catalog"]["members"]), len(status["partitions"][0]["replicas"])]
+        return status["healthy"] and counts == [3, 3]
+
+    eventually(has_grown)
+    time.sleep(1)
+    eventually(has_grown)
+    cluster.kill(0)
+    writer.write(src=[0], dst=[1])

@@ -111,6 +111,20 @@ fn a_move_whose_target_dies_goes_elsewhere() {
 }
 
 #[test]
+fn a_move_whose_silent_target_stops_writes_is_cancelled_at_once() {
+    let mut rig = Rig::imported(7, 7);
+    let [leaving, staying, _] = rig.replicas(0)[..] else { panic!("it has three replicas") };
+    let target = (0..7).find(|server| !rig.replicas(0).contains(server)).unwrap();
+    rig.begin_move(0, leaving, target).unwrap();
+    rig.set_silent(target, true);
+    plan(&mut rig);
+    assert!(rig.placement(0).moving.is_some(), "the target may only be restarting");
+    rig.set_silent(staying, true);
+    plan(&mut rig);
+    assert!(rig.placement(0).moving.is_none());
+}
+
+#[test]
 fn one_server_grows_into_a_replicated_and_even_cluster() {
     let mut rig = Rig::imported(1, 8);
     for _ in 1..6 {

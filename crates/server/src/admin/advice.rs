@@ -34,6 +34,7 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     let mut problems = Vec::new();
     problems.extend((!status.catalog.majority).then(|| of_catalog(status, survey)));
     problems.extend(of_partitions(&status.partitions));
+    problems.extend(of_moves(&status.partitions, survey));
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status, survey)));
 
     problems.extend(of_zones(status, survey));
@@ -137,6 +138,19 @@ fn of_partitions(partitions: &[PartitionStatus]) -> Option<String> {
     (!stopped.is_empty()).then(|| {
         format!(
             "these partitions have no majority, so whatever touches them fails: {names}. {remedy}"
+        )
+    })
+}
+
+/// Names the partitions that have a majority of their replicas, but not of those that a move will leave.
+fn of_moves(partitions: &[PartitionStatus], survey: &Survey) -> Option<String> {
+    let stopped = partitions.iter().filter(|partition| survey.is_stopped_by_move(partition));
+    let names = Vec::from_iter(stopped.map(|partition| partition.id));
+    (!names.is_empty()).then(|| {
+        format!(
+            "writes to these partitions wait for a server that is to get a replica: {}. The catalog \
+             is about to call off those moves",
+            listed(&names)
         )
     })
 }

@@ -247,11 +247,20 @@ impl Survey {
     /// Whether a majority of a partition's replicas keep up, and are on servers that accept writes.
     fn is_available(&self, partition: &PartitionStatus) -> bool {
         let works = |replica: &&ReplicaStatus| {
-            let report = self.reports.get(&replica.server);
-            replica.state == ReplicaState::Serving
-                && report.is_some_and(|report| report.vitals.write_trouble.is_none())
+            replica.state == ReplicaState::Serving && self.takes_writes(replica.server)
         };
         partition.replicas.iter().filter(works).count() >= partition.majority()
+            && !self.is_stopped_by_move(partition)
+    }
+
+    /// Whether a partition's writes wait for a server that a replica is being moved to.
+    pub fn is_stopped_by_move(&self, partition: &PartitionStatus) -> bool {
+        let placement = self.state.placement(partition.id);
+        placement.is_some_and(|it| it.is_stopped_by_move(|server| self.takes_writes(server)))
+    }
+
+    fn takes_writes(&self, server: ServerId) -> bool {
+        self.reports.get(&server).is_some_and(|report| report.vitals.write_trouble.is_none())
     }
 
     fn server_at(&self, address: &str) -> Option<ServerId> {

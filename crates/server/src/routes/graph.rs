@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Digest, Outcome, Refusal, State};
 use shoal_protocol::history::Mark;
-use shoal_protocol::limits::{DEFAULT_GRAPH, GATEWAY_HEADER, MAX_NAME_BYTES};
+use shoal_protocol::limits::{DEFAULT_GRAPH, GATEWAY_HEADER, MAP_HEADER, MAX_NAME_BYTES};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     DescribeReply, DescribeRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
@@ -41,6 +41,7 @@ impl Graph for Server {
         if let Some(gateway) = serving.next_gateway() {
             reply.metadata_mut().insert(GATEWAY_HEADER, gateway.0.into());
         }
+        reply.metadata_mut().insert(MAP_HEADER, serving.map_version().into());
         Ok(reply)
     }
 
