@@ -252,6 +252,8 @@ class DataLoop(Steps[Data]):
     def peek(self) -> Data:
         if not self.loop.has_begun:
             self._stay_with_the_other_ranks()
+            if self._comparison is not None:
+                self._comparison.begin_loop()
         self.loop.begin()
         self._report()
         if self._comparison is not None and self.loop.planned.is_finished:

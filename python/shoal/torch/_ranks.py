@@ -53,6 +53,8 @@ class Progress(NamedTuple):
     state: Literal["begun", "finished", "abandoned"]
     finished: int | None
     """The last pass that the rank has finished, unless it has begun that one again."""
+    loops: int
+    """How many loops the rank has begun."""
 
 
 class Comparison:
@@ -80,6 +82,9 @@ class Comparison:
         self._verdict: Verdict | None = None
         self._progress: Progress | None = None
         self._is_used_by_all = False
+        self._loops = self._whole_passes = 0
+        # The ranks that had yet to join this rank's latest loop as it began, with their `loops`.
+        self._absent: dict[int, int] = {}
         presence.loaders += 1
         self._number, self._lives = presence.loaders, {presence.rank: presence.life}
         self._unshared = f"unshared-{digest(np.frombuffer(json.dumps(settings).encode(), 'u1'))}"
@@ -118,7 +123,7 @@ class Comparison:
             return True
         number = latest.start.number
 
-        def has_left(told: Any) -> bool:
+        def has_left(_: int, told: Any) -> bool:
             other = Progress(*told)
             return other.number > number or (other.number == number and other.state != "begun")
 
@@ -133,6 +138,18 @@ class Comparison:
         is_awaited = _presence.BLOCKED in obstacles.values()
         return not is_awaited and (latest.was_gone_through or not is_finished_elsewhere)
 
+    def begin_loop(self) -> None:
+        """Notes which ranks are between two loops, and have made no more than this one's passes."""
+        self._loops += 1
+        self._absent = {}
+        if self._verdict == "shared" and self._whole_passes:
+            keys = {rank: self._key(rank, f"{self._loader}/progress") for rank in self._lives}
+            with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
+                for rank, text in _presence.read(keys).items():
+                    other = Progress(*json.loads(text))
+                    if other.state != "begun" and other.loops <= self._whole_passes:
+                        self._absent[rank] = other.loops
+
     def report(self, current: Pass) -> None:
         """Tells the other ranks that this one is taking its share of a pass, or has taken it."""
         if self._verdict == "shared":
@@ -141,10 +158,16 @@ class Comparison:
 
     def end_pass(self, ended: Pass) -> None:
         """Raises if the other ranks' shares of a pass were never read, or do not fit this one's."""
-        if self._verdict != "shared":
+        if self._verdict != "shared" or ended.has_ended:
             return
+
+        def has_joined(rank: int, told: Any) -> bool:
+            return Progress(*told).loops > self._absent.get(rank, 0)
+
         try:
-            told, obstacles = self._wait_for("progress", "used this loader")
+            told, obstacles = self._wait_for(
+                "progress", "used this loader", has_joined, is_in_training=self._is_used_by_all
+            )
         except RuntimeError:
             if self._is_used_by_all:  # Rank 0 hosted the store, and has exited.
                 return
@@ -152,9 +175,10 @@ class Comparison:
         if obstacles:
             raise InvalidArgument(
                 "this pass had only one rank's share of the seeds, and other ranks that made the"
-                f" loader have not used it: {describe(obstacles)}. {ALONE}"
+                f" loader have not used it for that pass: {describe(obstacles)}. {ALONE}"
             )
         self._is_used_by_all = True
+        self._whole_passes += 1
         for rank, (number, deal, *_) in told.items():
             if number == ended.start.number and deal != ended.deal:
                 raise InvalidArgument(
@@ -214,7 +238,7 @@ class Comparison:
         number, finished = of.start.number, self._progress and self._progress.finished
         if state == "finished" or finished == number:
             finished = number if state == "finished" else None
-        if (progress := Progress(number, of.deal, state, finished)) != self._progress:
+        if (progress := Progress(number, of.deal, state, finished, self._loops)) != self._progress:
             self._tell(f"{self._loader}/progress", progress)
             self._progress = progress
 
@@ -222,7 +246,7 @@ class Comparison:
         self,
         topic: str,
         done: str,
-        is_enough: Callable[[Any], bool] = lambda _: True,
+        is_enough: Callable[[int, Any], bool] = lambda *_: True,
         is_in_training: bool = False,
     ) -> tuple[dict[int, Any], dict[int, str]]:
         """Waits until every rank has told enough about a topic, and returns what each has told.
@@ -250,7 +274,7 @@ class Comparison:
             name = f"{self._loader}/{topic}"
             keys = {rank: self._key(rank, name) for rank in missing if rank in self._lives}
             told |= {rank: json.loads(text) for rank, text in _presence.read(keys).items()}
-            missing = [rank for rank in missing if rank not in told or not is_enough(told[rank])]
+            missing = [r for r in missing if r not in told or not is_enough(r, told[r])]
             if is_in_training:
                 # An old status may show a collective that this rank has joined since.
                 for rank, status in others.items():

@@ -201,6 +201,21 @@ def a_whole_loop_of_one_rank():
     return [first, train(loader)]
 
 
+def a_whole_loop_of_one_rank_while_the_other_waits():
+    loader, refusal = loader_of(), None
+    train(loader)
+    dist.barrier()
+    if rank == 0:
+        try:
+            list(loader)
+        except shoal.InvalidArgument as error:
+            refusal = str(error)
+    dist.barrier()
+    passes = [train(loader), train(loader)]
+    dist.barrier()
+    return refusal, passes
+
+
 def all_ranks_leave_a_pass():
     loader = loader_of(shuffle=True)
     return [next(iter(loader)).input_id.tolist() for _ in range(2)]

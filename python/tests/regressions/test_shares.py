@@ -78,6 +78,13 @@ def test_every_pass_is_whole(server, case, ranks):
         assert_whole(one_pass)
 
 
+def test_a_later_pass_of_one_rank_says_that_it_had_only_a_share(server):
+    (refusal, first), (_, second) = job(server, "a_whole_loop_of_one_rank_while_the_other_waits")
+    assert "only one rank's share" in refusal
+    for one_pass in zip(first, second, strict=True):
+        assert_whole(one_pass)
+
+
 def test_a_pass_that_all_ranks_leave_is_followed_by_the_next(server):
     assert all(first != second for first, second in job(server, "all_ranks_leave_a_pass"))
 
