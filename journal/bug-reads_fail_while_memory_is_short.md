@@ -1,16 +1,29 @@
-# A read that waited for disks blamed a lost majority
+# A read that waited for disks timed out, and did not say why
 
-**Status:** open again. At 247a388 its script failed in two runs of five, once on a quiet machine. The read timed out, and the error named neither memory nor the disk. The other runs took 0.4 to 1.4 s. The cause has not been traced, and [the turns at a slow disk](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) are the first suspect. The script is back among the expected failures. What follows is the earlier fix.
+**Status:** fixed
 
-**How it showed.** Three servers with too little memory for their rows had disks of 1,000 reads a second. A read of all rows failed with "no majority", while every server ran.
+**How it showed.** An independent audit gave three servers too little memory for their rows, and disks of 1,000 reads a second. A read of all 200,000 rows failed with "no majority", while every server ran.
+After [a first fix](bug-short_of_memory_reads_fail.md), the audit's script still failed in two runs of five with a release build. The read timed out, and the error named neither memory nor the disk.
 
-**Cause.** The read was slow for the reasons in [short_of_memory_reads_fail](bug-short_of_memory_reads_fail.md), and the client did not know that the servers were reading their disks.
+**Cause.** Three things depend on a server's knowing that it reads rows from disk: its clients sort the rows that they ask for, it fetches neighboring rows with one direct read, and a timeout names it.
+But the server judged that by whether its memory for rows was fifteen sixteenths full. That memory's limit is worked out twice a second. A small rise after an eviction made the server think that all was well,
+with most of its rows on disk. So it made a read for each page, and told its clients nothing. Each disk served 4,900 reads before the deadline, where about 220 would have done.
+Raising the servers' limit on memory after the shortage had the same effect, and three reads in a row failed.
 
-**Fix.** The script's read now succeeds, in 1.3 s. A read that the disks really cannot serve in time names the servers that have said that they are short of memory.
+**Fix.** A replica remembers that it has evicted rows, until a sample of 2,048 nodes finds none whose newest row is only on disk (`graph/src/rows/residency.rs`). Its reads and its reports go by that.
+The error now says that a server "has run short of memory, and reads rows from disk".
 
-**Test.** python/tests/regressions/test_readers.py::test_a_read_that_waits_too_long_for_disks_says_so, whose error named neither memory nor disk.
+With a release build, the script passed twelve times in a row, and its read took 0.2 to 0.3 s, at a load of about 100 on 32 cores. So it did with the limit raised again.
+With disks of 20 reads a second the read timed out, and the error named all three servers.
 
-**Cost.** None.
+**Test.** In `python/tests/regressions/test_readers.py`, `test_evicted_rows_are_read_together_when_there_is_room_again` counted no direct read without the fix, and `test_a_wait_for_evicted_rows_names_the_disks_when_there_is_room_again`
+failed too. `test_a_read_that_waits_too_long_for_disks_says_so` is from the first fix. In `crates/graph/tests/graph/row_memory.rs`, `a_replica_says_that_it_has_evicted_rows_until_they_are_back` also checks that the state ends.
 
-**Review.** An independent review read batches of 100,000 rows from three servers of 300 MiB, over TCP and in shared memory, while a writer replaced every row and servers were paused and squeezed. No row was wrong, and no server died.
-It read the joining of disk reads and found no fault. It did not repeat the script. [A large batch could still starve](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) beside other readers of a slow disk.
+**Cost.** After a shortage, clients go on sorting each batch's nodes, and the server goes on bypassing the page cache, until nearly all evicted rows have been read again or the server restarts. Meanwhile a replica looks at its sample twice a second.
+
+**What was ruled out.** [The turns at a slow disk](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) were not the cause, and are unchanged. Nor was a report missing, since every read begins with a look-up, whose replies end with one.
+
+**What remains.** By reading, a timeout does not name the disk in two cases: if the shortage begins during the read's last round of calls, and if a server that has just started is still loading its rows.
+
+**Review.** An independent review of the first fix read batches of 100,000 rows from three servers of 300 MiB, while a writer replaced every row and servers were paused and squeezed. No row was wrong, and no server died.
+The second fix is not yet reviewed.

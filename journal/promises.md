@@ -4,7 +4,7 @@
 
 **The decision.** The stronger promise counts. Where it cannot be kept, the documents say what holds, and this page says why.
 
-**The result.** Six of the thirteen were settled by a fix, and two by saying more. Four limits remain, and one bug is still open. The tables give the reason for each.
+**The result.** Six of the thirteen were settled by a fix, and two by saying more. Four limits remain, and one bug, that of clash-2, is still open. The tables give the reason for each.
 
 ## Less than the brief
 
@@ -15,7 +15,7 @@
 | less-3 | PyG's workers could go back to an older epoch. | [Fixed](bug-pyg_workers_go_back.md), also [after the trainer's own write](bug-pyg_workers_miss_the_trainers_write.md). |
 | less-4 | An epoch can be replayed only for the retention time. | **A limit.** Keeping every epoch takes memory without bound. A pin keeps one for as long as is wanted, and an expired one raises an error and never gives other data. |
 | less-5 | Each look-up of string ids had a deadline of its own. | [Fixed](bug-string_ids_outlast_the_deadline.md). So is [the client's own work](bug-timed_batch_outlives_its_timeout.md). The checkers' half second is for the machine that they run on: a call aims to end before its timeout. |
-| less-6 | Reads could fail while memory was short. | [Fixed](bug-short_of_memory_reads_fail.md), also [on a slow disk](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md). So is [a very large hub](bug-hub_is_unreadable_while_memory_is_full.md). A graph without a window still fills any cluster in the end. |
+| less-6 | Reads could fail while memory was short. | [Fixed](bug-short_of_memory_reads_fail.md), also [on a slow disk](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) and [once some memory is free again](bug-reads_fail_while_memory_is_short.md). So is [a very large hub](bug-hub_is_unreadable_while_memory_is_full.md). A graph without a window still fills any cluster in the end. |
 | less-7 | Nothing said how long a batch waits for a paused server. | [faults.md](../docs/faults.md) now gives the bound, which also holds [with a short timeout](bug-short_timeout_is_never_hedged.md). |
 
 ## Disagreements
@@ -27,4 +27,4 @@
 | clash-3 | No row is later than its seed's time, but an end that was created at `t` has its first row in a pair that is read as of `t - 1`. | Both hold, since the pair's time is `t`. [time.md](../docs/time.md) now says what that row can reveal. The node has no earlier row, and refusing the pair would drop every account's first payment from training. |
 | clash-4 | Clients see nothing when one server restarts, but a refusal could end in doubt. | [Fixed](bug-refused_write_ends_in_doubt.md). |
 | clash-5 | With two replicas lost the other partitions take writes, but with three or four servers the catalog is lost too. | Both hold: faults.md says that such a cluster then meets both faults. With five or more, the others [go on for as long as it takes](bug-lost_partition_fills_every_servers_memory.md). |
-| clash-6 | Reads go on while memory is full, but could raise an error that blamed a missing majority. | The error no longer blames a majority, but [such a read still fails now and then](bug-reads_fail_while_memory_is_short.md). |
+| clash-6 | Reads go on while memory is full, but could raise an error that blamed a missing majority. | [Fixed](bug-reads_fail_while_memory_is_short.md). Such a read succeeds, and one that the disks cannot serve in time names the servers that read rows from disk. |

@@ -261,7 +261,7 @@ pub struct Report {
     /// after it must stay the last ones, so that an older release can ignore them.
     #[serde(deserialize_with = "if_sent")]
     pub host_pace: Option<Pace>,
-    /// Whether the server has too little memory for this graph's rows, and so reads them from disk.
+    /// Whether the server has run short of memory for this graph's rows, and still reads some from disk.
     #[serde(deserialize_with = "if_sent")]
     pub is_short_of_memory: bool,
     /// What the client shows at `local_socket`, in place of its token.

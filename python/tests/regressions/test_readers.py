@@ -167,6 +167,31 @@ def test_a_read_that_waits_too_long_for_disks_says_so(short_of_memory):
         graph.features(ids[:2000], timeout=1)
 
 
+def give_memory_back(cluster):
+    for process in cluster.processes.values():
+        resource.prlimit(process.pid, resource.RLIMIT_RSS, (resource.RLIM_INFINITY,) * 2)
+    # A server measures its memory twice a second.
+    time.sleep(2)
+
+
+def test_evicted_rows_are_read_together_when_there_is_room_again(short_of_memory):
+    cluster, ids, x, disk = short_of_memory
+    give_memory_back(cluster)
+    graph, before = cluster.connect(cache_bytes=0, same_host=False), disk.count()
+    np.testing.assert_array_equal(graph.features(ids).x, x)
+    assert 0 < disk.count() - before < len(ids) / 20
+
+
+def test_a_wait_for_evicted_rows_names_the_disks_when_there_is_room_again(short_of_memory):
+    cluster, ids, _, disk = short_of_memory
+    give_memory_back(cluster)
+    graph = cluster.connect(cache_bytes=0)
+    graph.features(ids[:100])
+    disk.slow_down()
+    with pytest.raises(shoal.Unavailable, match="short of memory, and reads rows from disk"):
+        graph.features(ids[:2000], timeout=1)
+
+
 def test_readers_of_scattered_rows_leave_a_slow_disk_a_short_queue(short_of_memory):
     """A batch takes hundreds of turns at the disk, and waits for the whole queue in each."""
     cluster, ids, x, disk = short_of_memory

@@ -24,10 +24,10 @@ impl Replica {
         self.rows.memory()
     }
 
-    /// Whether the feature rows have filled the memory that they may take, so that reads may need the
-    /// disk.
-    pub fn is_crowded(&self) -> bool {
-        self.rows.is_crowded()
+    /// Whether reads may need the disk, because the feature rows have filled the memory that they may
+    /// take. Once there is room again, this stays true until nearly all evicted rows have been read back.
+    pub fn has_evicted_rows(&self) -> bool {
+        self.rows.has_evicted_rows()
     }
 
     /// Sets how much memory the feature rows may take. Rows that do not fit are read from disk. Until

@@ -204,7 +204,7 @@ impl<'a> Gathered<'a> {
     fn fetch(&mut self, lease: &Lease) -> Result<(), Damage> {
         let store = &*lease.store;
         let (files, cell_bytes) = (store.files.current(), store.shape.cell_bytes);
-        let is_direct = store.heat.is_crowded();
+        let is_direct = store.has_evicted_rows();
         if self.next_miss == self.window.end {
             self.move_window(cell_bytes, is_direct && is_disk_slow());
         }

@@ -6,10 +6,11 @@
 //!
 //! When the frames are nearly all in use, each node's reads are [counted](super::heat). The least read,
 //! or *cold*, rows are evicted, and a row that comes from disk stays only if it is read more often than
-//! those.
+//! those. If there is room again later, an evicted row still comes back only when it is next read.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use super::arena::SLACK;
 use super::file::{Cell, Key};
@@ -22,7 +23,8 @@ use crate::machine::{HUGE_PAGE_BYTES, Vacant};
 use crate::retention::Retention;
 use crate::{Damage, Epoch, mix};
 
-/// This many nodes are sampled to estimate the count of reads below which a row is cold.
+/// This many nodes are sampled to estimate the count of reads below which a row is cold, and to tell
+/// whether evicted rows have come back.
 const SAMPLES: u64 = 2048;
 
 /// The memory that a replica's feature rows use.
@@ -83,9 +85,9 @@ impl RowStore {
         }
     }
 
-    /// Whether the frames were nearly all in use at the last eviction.
-    pub fn is_crowded(&self) -> bool {
-        self.heat.is_crowded()
+    /// Whether memory has been short, and the rows that had to leave it have not all come back.
+    pub fn has_evicted_rows(&self) -> bool {
+        self.has_evicted_rows.load(Relaxed)
     }
 
     /// Whether there are rows that have not been loaded since opening, and room for them.
@@ -135,9 +137,16 @@ impl RowStore {
         // capacity must go.
         let capacity = self.arena.capacity();
         let over = self.arena.frames.last().saturating_sub(capacity) as usize;
-        if over > (capacity / SLACK) as usize
-            || over * self.arena.frames.row_bytes > 8 * HUGE_PAGE_BYTES
-        {
+        let is_over = over > (capacity / SLACK) as usize
+            || over * self.arena.frames.row_bytes > 8 * HUGE_PAGE_BYTES;
+        // Free frames do not show that the shortage is over. The capacity follows the free memory, and a
+        // rise of a few percent frees that many, even if most rows are on disk.
+        if is_crowded || is_over {
+            self.has_evicted_rows.store(true, Relaxed);
+        } else if self.has_evicted_rows() && self.seems_to_hold_newest_rows() {
+            self.has_evicted_rows.store(false, Relaxed);
+        }
+        if is_over {
             self.evict_where(u32::MAX, |_, frame| frame > capacity);
         }
         if is_crowded {
@@ -213,19 +222,29 @@ impl RowStore {
         self.arena.frames.used() - ledger.garbage.frames()
     }
 
+    /// The number of slots, and a random sample of them.
+    fn sample_slots(&self) -> (u32, impl Iterator<Item = u32>) {
+        let ledger = self.ledger.lock();
+        let (nodes, seed) = (u64::from(ledger.nodes), mix(ledger.hand.into()));
+        (ledger.nodes, (0..SAMPLES.min(nodes)).map(move |at| (mix(seed ^ at) % nodes) as u32))
+    }
+
+    /// Whether every node in a sample has its newest row in memory.
+    fn seems_to_hold_newest_rows(self: &Arc<Self>) -> bool {
+        let (_, slots) = self.sample_slots();
+        let _lease = Lease::for_upkeep(self);
+        slots.filter_map(|slot| self.index.history(slot).newest()).all(|it| it.frame.is_some())
+    }
+
     /// Estimates from a sample how often the least read rows in memory have been read. It also halves
     /// all counts when that is due.
     fn cold_heat(&self) -> u8 {
-        let (nodes, seed) = {
-            let ledger = self.ledger.lock();
-            (u64::from(ledger.nodes), mix(ledger.hand.into()))
-        };
-        let slots = (0..SAMPLES.min(nodes)).map(|at| (mix(seed ^ at) % nodes) as u32);
+        let (nodes, slots) = self.sample_slots();
         let resident = slots.filter(|&slot| self.index.newest_at(slot, Stamp::MAX_EPOCH).is_some());
         let mut heats: Vec<_> = resident.map(|slot| self.heat.of(slot)).collect();
         heats.sort_unstable();
         let cutoff = heats.get(heats.len() * 2 / SLACK as usize).copied().unwrap_or(0);
-        self.heat.age(nodes as u32, cutoff)
+        self.heat.age(nodes, cutoff)
     }
 
     /// Takes the rows that a read has fetched from disk, and keeps in memory those that are read often

@@ -5,6 +5,7 @@
 //! bookkeeping that only writers need, and whoever changes the index holds its lock.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 
@@ -53,6 +54,8 @@ pub(crate) struct RowStore {
     pub(super) files: Files,
     pub(super) generation: Generation,
     pub(super) heat: Heat,
+    /// See [`RowStore::has_evicted_rows`].
+    pub(super) has_evicted_rows: AtomicBool,
     pub(super) cold: ColdBlocks,
     /// A thread that needs both locks takes this one before `ledger`.
     pub(super) packing: Mutex<Packing>,
@@ -78,6 +81,7 @@ impl RowStore {
             files: Files::new(folder.clone()),
             generation: Generation::new(kept.clone()),
             heat: Heat::default(),
+            has_evicted_rows: false.into(),
             cold: ColdBlocks::new(step.is_some()),
             packing: Mutex::default(),
             ledger: Mutex::new(Ledger::new(nodes, manifest.epoch, kept.clone())),

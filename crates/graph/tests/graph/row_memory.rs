@@ -151,6 +151,23 @@ fn with_room_for_a_quarter_the_rows_that_are_read_most_stay() {
 }
 
 #[test]
+fn a_replica_says_that_it_has_evicted_rows_until_they_are_back() {
+    let pair = Pair::new(schema(16, Repeats::Keep), &[0; 4000], 3);
+    let has_evicted_with_room_for = |rows: u64| {
+        pair.replica.limit_row_memory(rows * 32);
+        (0..2).for_each(|_| pair.replica.evict(Epoch::IMPORT));
+        pair.replica.has_evicted_rows()
+    };
+    assert!(!has_evicted_with_room_for(8000));
+    pair.replica.warm(u64::MAX).unwrap();
+    assert!(!has_evicted_with_room_for(8000));
+    assert!([1000, 1100, 8000].into_iter().all(has_evicted_with_room_for));
+    let view = pair.replica.view(Epoch::IMPORT).unwrap();
+    view.append_rows(&pair.model.handles, &mut Vec::new()).unwrap();
+    assert!(!has_evicted_with_room_for(8000));
+}
+
+#[test]
 fn damage_on_disk_is_not_made_good_by_loading_or_rewriting() {
     for kind in ["rows.", "versions."] {
         let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 100], 5);

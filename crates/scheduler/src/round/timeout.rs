@@ -130,7 +130,8 @@ pub(super) fn with_shortage_of_memory(mut error: Error, cx: &Context) -> Error {
         short.dedup();
         if !short.is_empty() {
             let names = Vec::from_iter(short.iter().map(ToString::to_string)).join(", ");
-            *message += &format!(". Server {names} is short of memory, and reads rows from disk");
+            *message +=
+                &format!(". Server {names} has run short of memory, and reads rows from disk");
         }
     }
     error

@@ -63,7 +63,7 @@ impl Holdings for Held {
 
     fn is_short_of_memory(&self) -> bool {
         let slots = self.replicas.slots.read();
-        slots.values().any(|slot| slot.serving().is_some_and(|replica| replica.is_crowded()))
+        slots.values().any(|slot| slot.serving().is_some_and(|replica| replica.has_evicted_rows()))
     }
 
     fn damaged(&self, partition: PartitionId, damage: &str) {
