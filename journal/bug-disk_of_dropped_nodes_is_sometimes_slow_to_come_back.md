@@ -1,18 +1,32 @@
-# The disk of dropped nodes with string ids sometimes does not come back within a minute
+# The disk of dropped nodes with string ids sometimes did not come back within a minute
 
-**Status:** open
+**Status:** fixed, in the test. The service was not at fault.
 
 **How it showed.** After 200,000 nodes with string ids had been written and dropped, a server still used over 15 MB of disk a minute later. That happened in one
 of four runs of the whole test suite.
 
-**Cause.** Not known. It may be the service or the test: the graph's own tables stay at the size of the most nodes that it has held at once, which depends on
-how far the writes ran ahead of compaction.
+**Cause.** The test's limit depended on how fast the machine wrote. In twelve runs that kept their folders, the disk had reached its final size three seconds after the last write, and did not change in the next minute.
+The six runs whose writes took 13 to 15 s ended at 10.4 to 13.2 MB. The six whose writes took about 5 s ended at 11.6 to 15.2 MB, and three of them were over the limit.
 
-**Fix.** None has been tried.
+| what | size | why |
+| --- | --- | --- |
+| the strings | 6.1 MB in every run | They are [kept for ever](bug-idle_string_ids_are_never_freed.md), and are what the test is about. |
+| the tables `slots` and `starts` | 3.2 to 5.2 MB | They take 40 bytes for each of the most nodes that the graph has held at once, [as documented](../docs/storage.md). That was 80,000 to 130,000. |
+| the rows of dropped nodes | up to 3.6 MB | Files are not rewritten to gain less than 4 MiB. |
+| the last 10,000 nodes | 0.8 MB | They still exist. |
 
-**Test.** `python/tests/regressions/test_idle_strings.py::test_the_strings_of_dropped_nodes_take_little_disk`, which is unchanged but for being marked as
-expected to fail. `crates/graph/tests/graph/archive.rs` still checks the archive's size.
+A dropped node must keep its slot for the retention time and until the next step of compaction. So the faster the writes, the more nodes are held at once. If all 200,000 were, a correct server could use 19 MB.
 
-**Cost.** None.
+**Fix.** The test was replaced by two. storage.md now says that dropped nodes count for a while, and when their rows leave the disk.
+
+**Test.** Both are in `python/tests/regressions/test_idle_strings.py`, and neither is marked as expected to fail.
+
+- `test_the_strings_of_dropped_nodes_take_little_disk` has the same writes and the same limit of 15 MB. After every fifth write it waits for compaction, so that no more than about 60,000 nodes are held at once.
+  It also demands that the tables stay at that size, and so that slots are used again, which the old test did not.
+- `test_a_burst_of_dropped_nodes_leaves_little_but_its_tables_on_disk` has the same writes with no pause. It allows 12 MB for all but the tables, which with the smallest tables of the twelve runs is about the old limit.
+
+Each passed twelve runs, four at a time, at a load of 70 to 100 on 32 cores. Both fail at their limits with 3343da7, which kept the strings as nodes.
+
+**Cost.** None to the service. The suite takes about half a minute more.
 
 **Review.** Not yet reviewed.

@@ -2,6 +2,8 @@
 
 import os
 import time
+from contextlib import suppress
+from glob import glob
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -34,16 +36,55 @@ def has_saved_strings(folder):
     return any("strings." in name for _, _, files in os.walk(folder) for name in files)
 
 
-@pytest.mark.xfail(raises=AssertionError, strict=False, reason="an open bug, now and then")
+def disk_bytes(cluster):
+    return cluster.status()["servers"][0]["disk_bytes"]
+
+
+def largest_file(cluster, pattern):
+    """The size of the replicas' largest file with such a name, or 0 if there is none."""
+    sizes = [0]
+    for path in glob(f"{cluster.data(0)}/graphs/*/replicas/*/*/{pattern}"):
+        with suppress(FileNotFoundError):
+            sizes.append(os.path.getsize(path))
+    return max(sizes)
+
+
+def table_bytes(cluster):
+    """The disk that the graph's tables take: 40 bytes for each node that it has held at once."""
+    return largest_file(cluster, "slots.*") + largest_file(cluster, "starts.*")
+
+
+def has_only_one_turn(cluster, graph, count):
+    """Whether compaction has saved the newest epoch's directory, with just this many nodes."""
+    return largest_file(cluster, f"names.{graph.snapshot().epoch}.*") == 32 * count
+
+
 def test_the_strings_of_dropped_nodes_take_little_disk(servers):
     cluster = servers(1, "--retention", "1s").up()
     graph, turns, count = idle_graph(cluster), 20, 10_000
     for turn in range(1, turns + 1):
         write(graph, accounts(turn, count), turn)
+        # Without these pauses, the machine's speed would decide how many nodes are held at once.
+        if turn % 5 == 0:
+            eventually(lambda: has_only_one_turn(cluster, graph, count))
 
     # As nodes with rows of their own, the strings would take 30 MB.
     time.sleep(3)
-    eventually(lambda: cluster.status()["servers"][0]["disk_bytes"] < 15e6)
+    eventually(lambda: disk_bytes(cluster) < 15e6)
+    assert table_bytes(cluster) < 40 * 7 * count
+
+
+def test_a_burst_of_dropped_nodes_leaves_little_but_its_tables_on_disk(servers):
+    cluster = servers(1, "--retention", "1s").up()
+    graph, turns, count = idle_graph(cluster), 20, 10_000
+    for turn in range(1, turns + 1):
+        write(graph, accounts(turn, count), turn)
+
+    # The strings take 6 MB, the last turn 1 MB, and rows that are not worth a rewrite under 5 MB.
+    eventually(lambda: has_only_one_turn(cluster, graph, count))
+    time.sleep(3)
+    eventually(lambda: disk_bytes(cluster) - table_bytes(cluster) < 12e6)
+    assert table_bytes(cluster) < 40 * (turns + 1) * count
 
 
 def test_dropped_strings_keep_their_integers_through_restarts_and_repairs(servers):
