@@ -3,7 +3,6 @@
 import os
 import time
 from contextlib import suppress
-from glob import glob
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -43,9 +42,9 @@ def disk_bytes(cluster):
 def largest_file(cluster, pattern):
     """The size of the replicas' largest file with such a name, or 0 if there is none."""
     sizes = [0]
-    for path in glob(f"{cluster.data(0)}/graphs/*/replicas/*/*/{pattern}"):
+    for path in cluster.data(0).glob(f"graphs/*/replicas/*/*/{pattern}"):
         with suppress(FileNotFoundError):
-            sizes.append(os.path.getsize(path))
+            sizes.append(path.stat().st_size)
     return max(sizes)
 
 
