@@ -169,6 +169,10 @@ class Loop(Steps[LoaderBatch]):
     def __len__(self) -> int:
         return self.planned.length
 
+    def __del__(self) -> None:
+        if hasattr(self, "planned"):
+            self.planned.is_left = True
+
     def begin(self) -> None:
         """Begins the pass, or goes on with it.
 

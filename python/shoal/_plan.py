@@ -92,6 +92,24 @@ class Course(NamedTuple):
     """Whether the user has chosen that place, which otherwise follows from the loops so far."""
     latest: "Pass | None"
     """The pass of the latest loop, unless the loader has been moved elsewhere since."""
+    outer: "tuple[Pass, int] | None" = None
+    """The pass that was under way when that loop began, and the step that it was at."""
+
+    @property
+    def current(self) -> "Pass | None":
+        """The pass that the script is in: the outer one, if the latest loop was only a look."""
+        if self.outer is None:
+            return self.latest
+        (outer, step), latest = self.outer, self.latest
+        was_a_look = latest is None or (latest.is_left and latest.handed <= latest.start.step + 1)
+        has_gone_on = outer.handed > step or outer.has_ended
+        return outer if has_gone_on or (was_a_look and not outer.is_left) else latest
+
+    def with_latest(self, latest: "Pass | None", next: Place) -> "Course":
+        """The course once another loop has begun, or is about to."""
+        current = self.current
+        outer = None if current is None or current.has_ended else (current, current.handed)
+        return Course(next, latest is None, latest, outer)
 
 
 class Plan:
@@ -169,7 +187,7 @@ class Plan:
         if planned is not self._course.latest:
             if (planned.start, planned.seed) != (self._course.next, self.seed):
                 return False
-            self._course = Course(Place(planned.start.number + 1, 0), False, planned)
+            self._course = self._course.with_latest(planned, Place(planned.start.number + 1, 0))
         return True
 
     def go_on(self, planned: "Pass") -> None:
@@ -192,8 +210,12 @@ class Plan:
         """Makes the next loop start at a place."""
         self._course = Course(place, is_chosen=True, latest=None)
 
+    def repeat(self, planned: "Pass") -> None:
+        """Makes the next loop start where an earlier one did, which may still be under way."""
+        self._course = self._course.with_latest(None, planned.start)
+
     def state(self) -> dict[str, Any]:
-        place, _, latest = self._course
+        place, latest = self._course.next, self._course.current
         drawn = self._resumed_in(place.number).get("drawn") if place.step else None
         if latest is not None and not latest.has_ended:
             place, drawn = Place(latest.start.number, latest.handed), latest.drawn
@@ -345,6 +367,7 @@ class Pass:
         self._rank, self._batch_size, self._share = plan.job.rank, plan.batch_size, share
         self.handed = start.step  # The first step that has not been handed over.
         self.has_ended = False  # Whether the loop has asked for a batch after the last one.
+        self.is_left = False  # Whether the loop's iterator has been dropped.
         self.drawn: str | None = None  # A digest of the order, if a sampler drew it.
         self.deal = 0  # See `Plan._identify_deal`.
 

@@ -247,6 +247,9 @@ pub enum Command {
         /// The last epoch to remove.
         through: Epoch,
     },
+    /// Gives bookmarks these values in a graph whose import is not committed yet, so that they appear
+    /// together with the graph. From format version 10.
+    ImportBookmarks(Vec<(String, Vec<u8>)>),
 }
 
 impl Command {

@@ -11,8 +11,12 @@
 //! An import cannot always say what it has copied, since it may be given an export as data frames. Any
 //! earlier export may be the one. So a new graph is *presumed* to be a copy of each other graph's oldest
 //! export, unless the import names its origin. Only the operator can know better, and then forces the swap.
+//!
+//! An export need not be of the graph that its copy will replace. It may be a backup from before an earlier
+//! renewal, or the export of another copy. So a copy inherits the *ancestors* of its original, which are the
+//! graphs that that one was copied from, and they are remembered after they have been dropped.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, GraphId};
@@ -58,7 +62,7 @@ impl Presumptions {
     }
 
     /// Presumes nothing more of where a graph came from.
-    pub fn end(&mut self, graph: GraphId) {
+    fn end(&mut self, graph: GraphId) {
         self.copied.retain(|&(_, copy), _| copy != graph);
     }
 }
@@ -78,10 +82,45 @@ impl Renewals {
         *last = epoch.max(*last);
     }
 
-    /// Notes that `copy` has been loaded with an export of this epoch of `original`.
-    pub fn note_copy(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {
+    /// Notes that `copy` has been loaded with an export of this epoch of `original`, which the cluster need
+    /// not hold. `others` are the graphs that it holds.
+    pub fn note_copy(
+        &mut self,
+        original: GraphId,
+        copy: GraphId,
+        epoch: Epoch,
+        others: impl Iterator<Item = GraphId>,
+    ) {
         let copied = self.copied.entry((original, copy)).or_default();
         *copied = epoch.max(*copied);
+        self.presumptions.end(copy);
+        for (ancestor, epoch) in self.ancestors(original).into_iter().filter(|it| it.0 != copy) {
+            self.presumptions.note_copy(ancestor, copy, epoch);
+        }
+        let ancestors = self.ancestors(copy);
+        for other in others.filter(|&other| other != original && other != copy) {
+            let theirs = self.ancestors(other);
+            let mut shared =
+                theirs.iter().filter_map(|(id, &up_to)| Some((id, *ancestors.get(id)?, up_to)));
+            let is_relative = shared.clone().next().is_some();
+            if shared
+                .any(|(id, ours, theirs)| ours < theirs && self.last_plain.get(id) > Some(&ours))
+            {
+                // The other graph was imported with plain writes that the copy lacks.
+                self.note_plain_write(other, Epoch::IMPORT);
+                self.presumptions.note_copy(other, copy, Epoch(0));
+            } else if is_relative && !ancestors.contains_key(&other) {
+                self.presumptions.note_copy(other, copy, Epoch::IMPORT);
+            }
+        }
+    }
+
+    /// The graphs that `copy` is known or presumed to be a copy of, each with the epoch up to which it is.
+    fn ancestors(&self, copy: GraphId) -> BTreeMap<GraphId, Epoch> {
+        let all = self.presumptions.copied.iter().chain(&self.copied);
+        all.filter(|((_, of), _)| *of == copy)
+            .map(|(&(original, _), &epoch)| (original, epoch))
+            .collect()
     }
 
     /// Notes a swap of two graphs, each with its newest epoch.
@@ -112,13 +151,14 @@ impl Renewals {
         self.copied.contains_key(&(one, other)) && self.copied.contains_key(&(other, one))
     }
 
-    /// Forgets the graphs that have been dropped, or whose imports were given up.
+    /// Forgets the graphs that have been dropped, or whose imports were given up, except as ancestors.
     pub fn retain(&mut self, exists: impl Fn(&GraphId) -> bool) {
-        for by_graph in [&mut self.last_plain, &mut self.presumptions.exported] {
-            by_graph.retain(|graph, _| exists(graph));
-        }
+        let mut ancestors = BTreeSet::new();
         for by_pair in [&mut self.copied, &mut self.presumptions.copied] {
-            by_pair.retain(|(original, copy), _| exists(original) && exists(copy));
+            by_pair.retain(|(_, copy), _| exists(copy));
+            ancestors.extend(by_pair.keys().map(|&(original, _)| original));
         }
+        self.last_plain.retain(|graph, _| exists(graph) || ancestors.contains(graph));
+        self.presumptions.exported.retain(|graph, _| exists(graph));
     }
 }

@@ -8,6 +8,7 @@
 #[macro_use]
 extern crate anstream;
 
+mod bookmarks;
 mod clock;
 mod cluster;
 mod columns;

@@ -5,14 +5,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use shoal_partition::{Plan, Progress};
+use shoal_protocol::limits::MAX_IMPORTED_BOOKMARKS;
 use shoal_protocol::proto::import_client::ImportClient;
 use shoal_protocol::proto::{
-    BeginImportRequest, CommitImportRequest, ImportTargets, SurveyReply, SurveyRequest,
+    BeginImportRequest, CommitImportRequest, ImportTargets, SetBookmarksRequest, SurveyReply,
+    SurveyRequest,
 };
 use shoal_protocol::{Channel, majority};
 use shoal_types::{GraphId, PartitionId};
 use tokio::runtime::Runtime;
-use tonic::{Response, Status};
+use tonic::{Code, Response, Status};
 
 use crate::{Error, Options};
 
@@ -117,6 +119,24 @@ impl<'a> Cluster<'a> {
             ));
         }
         self.begin(plan)
+    }
+
+    /// Gives an uncommitted graph the options' bookmarks. Returns whether the cluster could take them.
+    pub fn set_bookmarks(&self, graph: GraphId) -> Result<bool, Error> {
+        for some in Vec::from_iter(&self.options.bookmarks).chunks(MAX_IMPORTED_BOOKMARKS) {
+            let bookmarks = some.iter().map(|&(name, to)| (name.clone(), to.clone().into()));
+            let request = SetBookmarksRequest { graph: graph.0, bookmarks: bookmarks.collect() };
+            let reply = self.ask_any(async |mut client| {
+                client.set_bookmarks(request.clone()).await.or_else(|status| match status.code() {
+                    Code::Unimplemented => Ok(Response::new(Default::default())),
+                    _ => Err(status),
+                })
+            })?;
+            if !reply.are_set {
+                return Ok(false);
+            }
+        }
+        Ok(true)
     }
 
     pub fn commit(&self, graph: GraphId) -> Result<(), Error> {

@@ -49,6 +49,8 @@ pub struct Options {
     pub patience: Duration,
     /// Makes the connections.
     pub dialer: Dialer,
+    /// The value of each bookmark that the graph is to have from the moment it appears.
+    pub bookmarks: BTreeMap<String, Vec<u8>>,
 }
 
 impl Default for Options {
@@ -60,6 +62,7 @@ impl Default for Options {
             share: Share::ALL,
             patience: Duration::from_secs(60),
             dialer: Dialer::default(),
+            bookmarks: BTreeMap::new(),
         }
     }
 }
@@ -77,6 +80,10 @@ pub struct Imported {
     pub built: usize,
     /// For each server, the memory that would hold all of its replicas.
     pub server_bytes: BTreeMap<String, u64>,
+    /// Whether this run gave the graph its [bookmarks](Options::bookmarks). It cannot if the graph was
+    /// committed before, or if the cluster's format version is too old.
+    #[serde(skip)]
+    pub has_set_bookmarks: bool,
 }
 
 /// Imports a graph into the cluster that any of `addresses`, separated by commas, belongs to.
@@ -136,7 +143,9 @@ fn import_names(
     };
     let graph = format!("{COMPANION_PREFIX}{}", options.graph);
     progress.note("importing the string ids");
-    match import(addresses, names, &Options { graph: graph.clone(), build, ..options.clone() }) {
+    let own =
+        Options { graph: graph.clone(), build, bookmarks: BTreeMap::new(), ..options.clone() };
+    match import(addresses, names, &own) {
         Err(Error::Refused(why)) => Err(Error::Refused(format!(
             "the string ids were refused ({why}). If an unfinished import left others, run `shoal drop {}`, or `shoal drop {graph}` if there is no such graph",
             options.graph
@@ -152,6 +161,7 @@ fn load(
     progress: &dyn Progress,
 ) -> Result<Imported, Error> {
     let mut placement = cluster.begin(plan)?;
+    let has_set_bookmarks = !placement.committed && cluster.set_bookmarks(placement.graph)?;
     let (mut built, mut refusal) = (0, None);
     let mine = |partitions: Vec<PartitionId>| -> Vec<_> {
         partitions.into_iter().filter(|&partition| options.share.holds(partition)).collect()
@@ -186,19 +196,30 @@ fn load(
         }
         let is_others_turn = !lacking.is_empty() && mine(lacking.clone()).is_empty();
         if placement.committed || is_others_turn {
-            return Ok(conclude(plan, &placement, built));
+            return Ok(conclude(plan, &placement, built, has_set_bookmarks));
         }
         wanted = mine(lacking);
     }
     Err(refusal.unwrap_or_else(|| Error::Unavailable("servers keep losing their replicas".into())))
 }
 
-fn conclude(plan: &Plan<'_>, placement: &Placement, built: usize) -> Imported {
+fn conclude(
+    plan: &Plan<'_>,
+    placement: &Placement,
+    built: usize,
+    has_set_bookmarks: bool,
+) -> Imported {
     let mut server_bytes = BTreeMap::new();
     for (partition, targets) in (0..).map(PartitionId).zip(&placement.partitions) {
         for address in &targets.addresses {
             *server_bytes.entry(address.clone()).or_default() += plan.bytes(partition);
         }
     }
-    Imported { report: plan.report().clone(), committed: placement.committed, built, server_bytes }
+    Imported {
+        report: plan.report().clone(),
+        committed: placement.committed,
+        built,
+        server_bytes,
+        has_set_bookmarks,
+    }
 }

@@ -28,6 +28,9 @@ pub const MAX_WRITE_MESSAGE_BYTES: usize = 2 * MAX_WRITE_BYTES;
 /// nodes are over ten times its size.
 pub const MAX_PARTS_MESSAGE_BYTES: usize = 16 * MAX_WRITE_BYTES;
 
+/// The most bookmarks that an import sends in one call.
+pub const MAX_IMPORTED_BOOKMARKS: usize = 1000;
+
 /// This header of an acknowledgement names the server to which the client should send its small
 /// writes. A server that is already handling too many writes leaves it out.
 pub const GATEWAY_HEADER: &str = "shoal-gateway";

@@ -79,6 +79,8 @@ pub const SEATS_BY_ZONE: u8 = 10;
 /// From this version on, the string ids that are written to a graph that drops idle nodes are kept in files
 /// of their own, and not in memory.
 pub const ARCHIVED_NAMES: u8 = 10;
+/// From this version on, an import can be given its bookmarks before it is committed.
+pub const IMPORTED_BOOKMARKS: u8 = 10;
 
 // Posing tests an upgrade without a second build, and gains nothing that could be measured. It is
 // off because the program then claims formats that it may not know. Set it only in tests. See

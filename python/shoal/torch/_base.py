@@ -283,10 +283,10 @@ class DataLoop(Steps[Data]):
 
     def _stay_with_the_other_ranks(self) -> None:
         """Begins the last pass again, if the loop over it was this rank's alone."""
-        _, is_chosen, latest = self._plan.course
+        _, is_chosen, latest, _ = self._plan.course
         if self._comparison is None or is_chosen or latest is None:
             return
         # A resumed pass has fewer steps than the next one, even if it has the same order.
         differs_from_next = self._plan.deals_by_pass or latest.start.step > 0
         if differs_from_next and not self._comparison.is_over(latest):
-            self._plan.move_to(latest.start)
+            self._plan.repeat(latest)

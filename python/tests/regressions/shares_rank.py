@@ -95,7 +95,7 @@ def a_look_of_one_rank_within_a_pass():
     def look(step):
         if step == 3 and rank == 0:
             next(iter(loader))
-        assert step < 4 or loader.state_dict()["batch"] == step + 1
+        assert loader.state_dict()["batch"] == step + 1
 
     return fit(loader, after_step=look)
 

@@ -2,6 +2,7 @@
 
 import json
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pyarrow.parquet as pq
@@ -161,3 +162,76 @@ def test_a_client_does_not_take_the_word_of_most_servers_if_few_are_members(serv
         shoal.connect(cluster.address, timeout=3)
     cluster.resume(near[1])
     assert shoal.connect(cluster.address, timeout=PATIENCE).dim == 8
+
+
+@pytest.mark.parametrize("is_missed", [False, True])
+@pytest.mark.parametrize("source", ["ancestor", "older ancestor", "copy", "sibling"])
+def test_a_renewal_from_the_export_of_a_relative_is_guarded(servers, tmp_path, source, is_missed):
+    cluster = servers(1).up().load(100, 500)
+
+    def export_of(graph, folder):
+        cluster.must("export", "--graph", graph, "--out", tmp_path / folder)
+        return tmp_path / folder
+
+    def load(folder, graph):
+        tables = ["--nodes", folder / "nodes", "--edges", folder / "edges"]
+        cluster.must("import", "--graph", graph, *tables, "--scratch", tmp_path)
+
+    def write():
+        cluster.connect().write(src=[1], dst=[2], bookmark=None if is_missed else ("feed", "", "1"))
+
+    backup = export_of("default", "backup")
+    if source == "older ancestor":
+        write()
+    if source != "copy":
+        load(export_of("default", "renewal"), "next")
+        cluster.must("swap", "default", "next")
+        cluster.must("drop", "next")
+    if source in ("copy", "sibling"):
+        load(backup, "trial")
+        backup = export_of("trial", "second")
+    if source != "older ancestor":
+        write()
+    load(backup, "next")
+    assert is_swap_refused(cluster) == is_missed
+
+
+def printed_import(cluster, folder):
+    """The command that an export prints, for the graph "next"."""
+    printed = cluster.must("export", "--out", folder).splitlines()[-1]
+    return [*printed.replace("--cluster ADDRS", "").split()[1:], "--graph", "next"]
+
+
+def test_no_writer_finds_an_imported_graph_without_its_bookmarks(servers, tmp_path):
+    cluster, names = servers(1).up().load(100, 500), [f"feed {at:03}" for at in range(300)]
+    old = cluster.connect()
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda name: old.write(bookmark=(name, "", "1")), names))
+        printed = printed_import(cluster, tmp_path / "backup")
+        importing = pool.submit(cluster.must, *printed, "--scratch", tmp_path)
+        new = cluster.connect(graph="next")
+        new.write(bookmark=(names[-1], "1", "2"))
+        importing.result()
+    assert [new.bookmark(name) for name in names[-2:]] == [b"1", b"2"]
+
+
+def test_an_ingested_export_brings_its_bookmarks_if_they_were_asked_for(servers, tmp_path):
+    cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
+    cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
+    # The old graph has had an ingest under the very name that will load the new one.
+    cluster.must("ingest", "--name", "load", input='{"src": 1, "dst": 3}\n')
+    printed = printed_import(cluster, out)
+    cluster.must(*printed, "--empty", "--scratch", tmp_path)
+    tables = ["--nodes", out / "nodes", "--edges", out / "edges"]
+    cluster.must("import", *tables, "--graph", "plain", "--empty", "--scratch", tmp_path)
+    assert not cluster.connect(graph="next").bookmark("feed")
+    for graph, bookmark in [("next", b"1"), ("next", b"1"), ("plain", b"")]:
+        assert "602 records" in cluster.must("ingest", "--graph", graph, "--name", "load", *tables)
+        assert cluster.connect(graph=graph).bookmark("feed") == bookmark
+
+
+def test_the_export_of_an_empty_graph_is_imported_with_its_bookmarks(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500, 4, "--empty")
+    cluster.connect().write(bookmark=("feed", "", "1"))
+    cluster.must(*printed_import(cluster, tmp_path / "backup"), "--scratch", tmp_path)
+    assert cluster.connect(graph="next").bookmark("feed") == b"1"

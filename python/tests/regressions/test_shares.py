@@ -250,6 +250,26 @@ def test_a_resumed_pass_goes_on_in_its_samplers_order(server, sampler):
     assert seen != first_pass
 
 
+@pytest.mark.parametrize("kind", [shoal.Loader, NeighborLoader])
+def test_a_look_within_a_pass_leaves_the_state_alone(server, kind):
+    loader, kept = kind(server.connect(), [2], range(40), batch_size=4, shuffle=True), []
+
+    def place():
+        return loader.state_dict()["pass"], loader.state_dict()["batch"]
+
+    for step, _ in enumerate(loader):
+        if step in (2, 3):
+            next(iter(loader))
+        assert place() == (0, step + 1)
+        if step == 5:
+            kept.append(iter(loader))
+            next(kept[0])
+    assert place() == (4, 0)
+    for number in (4, 5):
+        next(iter(loader))
+        assert place() == (number, 1)
+
+
 def test_a_pass_is_not_resumed_in_another_order(server):
     loader, resumed = (
         shoal.Loader(server.connect(), [], [5, 6, 7], sampler=order)

@@ -80,7 +80,7 @@ pub enum Order {
     NoteCopy {
         /// The name of the imported graph.
         name: String,
-        /// The graph that was exported. If the cluster does not hold it, nothing is noted.
+        /// The graph that was exported. The cluster need not hold it.
         original: GraphId,
         /// The epoch that was exported.
         epoch: Epoch,
@@ -371,10 +371,7 @@ impl Catalogs {
     fn note_copy(&mut self, name: &str, original: GraphId, epoch: Epoch) -> Verdict {
         let copy = self.id_of(name)?;
         if let Some(renewals) = self.renewals.as_mut().filter(|_| original != copy) {
-            renewals.presumptions.end(copy);
-            if self.graphs.contains_key(&original) {
-                renewals.note_copy(original, copy, epoch);
-            }
+            renewals.note_copy(original, copy, epoch, self.graphs.keys().copied());
         }
         Ok(Outcome::Done)
     }

@@ -4,7 +4,8 @@ use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
 use crate::births::Register;
-use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
+use crate::bookmarks::Bookmarks;
+use crate::{BookmarkMove, Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
 impl Catalog {
     pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64) -> Verdict {
@@ -24,6 +25,8 @@ impl Catalog {
         if servers.is_empty() {
             return invalid("no server is serving; start or add one first");
         }
+        // Any bookmarks are those of the unfinished import that this one replaces.
+        self.bookmarks = Bookmarks::default();
         let layout = self.edit();
         let placements = first_placement::place(layout, schema.partitions, &servers);
         let graph = Graph { schema, fingerprint, placements, manifests: None };
@@ -40,6 +43,17 @@ impl Catalog {
             self.edit().graph = Some(graph.clone());
         }
         Outcome::Placed(graph)
+    }
+
+    pub(super) fn import_bookmarks(&mut self, bookmarks: &[(String, Vec<u8>)]) -> Verdict {
+        if self.require_graph().is_ok() {
+            return Err(Refusal::AlreadyImported);
+        }
+        for (name, to) in bookmarks.iter().cloned() {
+            let from = self.bookmarks.get(&name).to_vec();
+            self.bookmarks.apply(&BookmarkMove { name, from, to })?;
+        }
+        Ok(Outcome::Done)
     }
 
     pub(super) fn commit_import(

@@ -133,6 +133,7 @@ impl Catalog {
             Command::CommitImport { graph, partitions, edges } => {
                 self.commit_import(*graph, partitions, *edges)
             }
+            Command::ImportBookmarks(bookmarks) => self.import_bookmarks(bookmarks),
             Command::AbortImport(graph) => self.abort_import(*graph),
             Command::Pin { name, epoch, nonce } => self.once(*nonce, |this| this.pin(name, *epoch)),
             Command::Unpin { name, nonce } => self.once(*nonce, |this| this.unpin(name)),

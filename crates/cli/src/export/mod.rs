@@ -108,10 +108,11 @@ pub fn run(args: Args) -> Result<()> {
     let bookmarks =
         is_needed.then(|| format!(" --bookmarks {}", args.out.join(DESCRIPTION).display()));
     println!(
-        "shoal import --cluster ADDRS --nodes {} --edges {}{}{}",
+        "shoal import --cluster ADDRS --nodes {} --edges {}{}{}{}",
         nodes_at.display(),
         edges_at.display(),
         tables::import_flags(&schema),
+        if nodes == 0 { " --empty" } else { "" },
         bookmarks.unwrap_or_default(),
     );
     Ok(())

@@ -1,7 +1,6 @@
 //! `shoal import`: loads a graph from Parquet or CSV files, or straight from a generator.
 
 mod bars;
-mod bookmarks;
 mod settle;
 mod summary;
 mod time;
@@ -18,7 +17,7 @@ use shoal_import::{Options, Share};
 use shoal_types::{Dtype, Epoch, Repeats};
 use shoal_workload::{Graph, Shape, Spec};
 
-use self::bookmarks::Bookmarks;
+use crate::bookmarks::Bookmarks;
 use crate::cluster::{Cluster, GraphName};
 use crate::generator::WithTimes;
 use crate::{columns, origin};
@@ -71,8 +70,8 @@ pub struct Args {
     #[arg(long, conflicts_with = "generate")]
     empty: bool,
     /// The export.json of the export that is being imported. The new graph gets that export's
-    /// bookmarks, so that each ingest resumes with the first record that the export lacks. Ignored with
-    /// --empty.
+    /// bookmarks, so that each ingest resumes with the first record that the export lacks. With
+    /// --empty, it gets them once `shoal ingest` has loaded that export.
     #[arg(long, value_name = "FILE", conflicts_with = "generate")]
     bookmarks: Option<PathBuf>,
     // JSON is for scripts, and no gain was measured. It is off because people read text more
@@ -246,19 +245,25 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let bookmarks =
-        args.bookmarks.as_deref().filter(|_| !args.empty).map(Bookmarks::read).transpose()?;
+    let read_bookmarks = |path| Bookmarks::read(path, args.empty);
+    let bookmarks = args.bookmarks.as_deref().map(read_bookmarks).transpose()?;
     let bars = bars::Bars::new();
     let (source, options, origin) = (args.source()?, args.options(), args.origin()?);
-    let options = Options { dialer: shoal_protocol::Dialer::from_environment()?, ..options };
+    let options = Options {
+        dialer: shoal_protocol::Dialer::from_environment()?,
+        bookmarks: bookmarks.as_ref().map(|it| it.0.clone()).unwrap_or_default(),
+        ..options
+    };
     let imported =
         shoal_import::import_with_progress(&args.cluster.addresses, &*source, &options, &bars);
-    if imported.as_ref().is_ok_and(|imported| imported.committed) {
+    if let Ok(imported) = &imported
+        && imported.committed
+    {
         if let Some(origin) = origin {
             origin::record(origin, &args.cluster.addresses, &options.graph, options.patience)?;
         }
         settle::wait(&args.cluster.addresses, &options.graph)?;
-        if let Some(bookmarks) = bookmarks {
+        if let Some(bookmarks) = bookmarks.filter(|_| !imported.has_set_bookmarks) {
             bookmarks.set(&args.cluster.addresses, &options.graph, options.patience)?;
         }
     }

@@ -36,7 +36,7 @@ pub struct Summary<'a>(pub &'a Imported, pub &'a Timing, pub &'a dyn Source);
 
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self(Imported { report, committed, built, server_bytes }, timing, source) = self;
+        let Self(Imported { report, committed, built, server_bytes, .. }, timing, source) = self;
         let (partitions, seconds) = (report.partitions.len(), timing.total.as_secs_f64());
         let (nodes, edges) = (HumanCount(report.nodes), HumanCount(report.edges));
         if *committed {

@@ -32,6 +32,7 @@ use self::batch::Rules;
 use self::names::Registrar;
 use self::progress::{Backlog, Progress};
 use self::saved::Saved;
+use crate::bookmarks::Bookmarks;
 use crate::cluster::{Cluster, GraphName};
 use crate::patience::{is_passing, patiently};
 use crate::{columns, origin, tables};
@@ -200,6 +201,10 @@ pub fn run(args: Args) -> Result<()> {
         ingest.move_clock(last, clock)?;
     }
     if let Some(origin) = origin {
+        if let Some(exported) = origin.bookmarks.as_ref().filter(|_| nodes.is_some()) {
+            let is_own = |name: &str| name == ingest.name || name.starts_with(&ingest.prefix());
+            Bookmarks::set_if_awaited(&ingest.client, exported, is_own, patience)?;
+        }
         origin::record(origin, &cluster.addresses, &options.graph, patience)?;
     }
     println!(

@@ -150,7 +150,7 @@ impl Ingest {
         format!("{}page {page}", self.prefix())
     }
 
-    fn prefix(&self) -> String {
+    pub(super) fn prefix(&self) -> String {
         format!("files of ingest {:016x}, ", xxh3_64(self.name.as_bytes()))
     }
 }

@@ -4,12 +4,14 @@ use std::sync::Arc;
 
 use shoal_catalog::{Command, Order, Outcome, Refusal};
 use shoal_protocol::Error;
+use shoal_protocol::limits::{MAX_IMPORTED_BOOKMARKS, MAX_NAME_BYTES};
 use shoal_protocol::proto::import_server::Import;
 use shoal_protocol::proto::{
     AbortImportReply, AbortImportRequest, BeginImportReply, BeginImportRequest, CommitImportReply,
-    CommitImportRequest, OfferReply, OfferRequest, SurveyReply, SurveyRequest, UploadChunk,
-    UploadReply,
+    CommitImportRequest, OfferReply, OfferRequest, SetBookmarksReply, SetBookmarksRequest,
+    SurveyReply, SurveyRequest, UploadChunk, UploadReply,
 };
+use shoal_protocol::version::IMPORTED_BOOKMARKS;
 use shoal_types::{Epoch, GraphId, Schema};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming, async_trait};
@@ -59,6 +61,38 @@ impl Import for Server {
         };
         let replicas = self.importing(graph.schema.graph.0).await?;
         Ok(Response::new(replicas.targets(graph, deadline).await?))
+    }
+
+    async fn set_bookmarks(
+        &self,
+        request: Request<SetBookmarksRequest>,
+    ) -> Result<Response<SetBookmarksReply>, Status> {
+        let deadline = deadline(&request);
+        let SetBookmarksRequest { graph, bookmarks } = request.into_inner();
+        let mut bookmarks =
+            Vec::from_iter(bookmarks.into_iter().map(|(name, to)| (name, to.to_vec())));
+        bookmarks.sort_unstable();
+        let is_legal = |(name, to): &(String, Vec<u8>)| {
+            (1..=MAX_NAME_BYTES).contains(&name.len()) && to.len() <= MAX_NAME_BYTES
+        };
+        if bookmarks.len() > MAX_IMPORTED_BOOKMARKS || !bookmarks.iter().all(is_legal) {
+            return Err(Error::InvalidArgument(format!(
+                "a call takes {MAX_IMPORTED_BOOKMARKS} bookmarks, whose names and values have at most \
+                 {MAX_NAME_BYTES} bytes"
+            ))
+            .into());
+        }
+        if !self.importing(graph).await?.ports().state().layout.uses(IMPORTED_BOOKMARKS) {
+            return Ok(Response::new(SetBookmarksReply { are_set: false }));
+        }
+        let catalog = self.proposer.for_graph(GraphId(graph));
+        match catalog.propose(Command::ImportBookmarks(bookmarks), deadline).await {
+            Ok(_) => Ok(Response::new(SetBookmarksReply { are_set: true })),
+            Err(ProposeError::Refused(Refusal::AlreadyImported)) => {
+                Ok(Response::new(SetBookmarksReply { are_set: false }))
+            }
+            Err(error) => Err(Error::from(error).into()),
+        }
     }
 
     async fn offer(&self, request: Request<OfferRequest>) -> Result<Response<OfferReply>, Status> {

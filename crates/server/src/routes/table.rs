@@ -66,6 +66,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Import/Offer", Admin, Bulk),
     route("/shoal.v1.Import/Upload", Admin, Bulk),
     route("/shoal.v1.Import/Commit", Admin, Small),
+    route("/shoal.v1.Import/SetBookmarks", Admin, Bulk),
     route("/shoal.v1.Import/Abort", Admin, Small),
     route("/shoal.v1.Catalog/Raft", Server, Bulk),
     route("/shoal.v1.Catalog/Feed", Server, Bulk),

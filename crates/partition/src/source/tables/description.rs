@@ -1,5 +1,7 @@
 //! What an export says of itself, in a file beside its two tables.
 
+use std::collections::BTreeMap;
+
 use serde::Deserialize;
 use serde_json::Value;
 use shoal_types::{Epoch, GraphId, Time, TimeUnit};
@@ -79,6 +81,8 @@ pub struct Origin {
     pub history: Option<String>,
     /// The export has the writes up to this epoch of that history.
     pub epoch: Epoch,
+    /// The value of each bookmark at that epoch, in hexadecimal, if the export could record them.
+    pub bookmarks: Option<BTreeMap<String, String>>,
 }
 
 impl Origin {
@@ -89,6 +93,7 @@ impl Origin {
             graph: Option<String>,
             history: Option<String>,
             epoch: Epoch,
+            bookmarks: Option<BTreeMap<String, String>>,
             #[serde(rename = "dtype")]
             _dtype: Value,
         }
@@ -98,6 +103,7 @@ impl Origin {
             graph: it.graph.and_then(|id| id.parse().ok()).map(GraphId),
             history: it.history,
             epoch: it.epoch,
+            bookmarks: it.bookmarks,
         }))
     }
 

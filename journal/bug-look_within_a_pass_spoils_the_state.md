@@ -1,0 +1,19 @@
+# After a look at a batch within a pass, a resumed run skipped seeds
+
+**Status:** fixed
+
+**Found by.** A tester of the clients.
+
+**How it showed.** At step 2 of a pass, a script called `next(iter(loader))` to log an example. The state that it saved at step 6 was that of the look, in the next pass,
+so a resumed run lacked four steps.
+
+**Cause.** The state was always that of the loop which had begun last.
+
+**Fix.** A loader remembers the pass that was under way when a loop began (`Course.current` in `_plan.py`). The state is that pass's once it has gone on, or once the
+later loop has been dropped after a single batch.
+
+**Test.** `python/tests/regressions/test_shares.py::test_a_look_within_a_pass_leaves_the_state_alone`.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.
