@@ -167,6 +167,7 @@ class Graph(Reader):
                 An array of attributes must be float32.
             row_time: From when each row holds. By default a row gets the time of the write's last
                 edge, except that a new node's first row gets the time of that node's first edge.
+                In a write without edges it gets the graph's clock.
             create_missing: Creates each end that does not exist, with a row of zeros. It never
                 replaces a row, not even one that another client is writing at the same moment.
             near: For each of `ids`, an existing node that it will mostly share neighbors with, or
@@ -216,6 +217,11 @@ class Graph(Reader):
                 return b""
             return _times.int64s(name, self._names.hints(name, value, deadline), count).tobytes()
 
+        if row_time is None and len(ids) and not len(src) and time is not None and np.size(time):
+            problem = (
+                "time dates the edges, and this write has none, so its rows get the clock's time"
+            )
+            warn(UserWarning(f"{problem}: pass row_time to give them their own"))
         columns = (
             b"" if time is None else times("time", time, len(src)),
             b"" if edge_attr is None else _times.edge_attr(edge_attr, len(src), self.edge_dim),
@@ -291,7 +297,12 @@ class Graph(Reader):
     def __reduce__(self) -> tuple[Any, ...]:
         # The copy finds the graph by its history, and so would not check the name itself.
         self._client.confirm_name()
-        return Graph, (self._settings | {"mark": self._client.mark()}, self._client.seen())
+        given, known = self._settings["addresses"].split(","), self._client.addresses()
+        # The one server that was given may be down by now. A longer list is left as it is, since it
+        # may name the same servers in another way.
+        addresses = ",".join(dict.fromkeys(given + known) if len(given) < len(known) else given)
+        settings = self._settings | {"addresses": addresses, "mark": self._client.mark()}
+        return Graph, (settings, self._client.seen())
 
     def __repr__(self) -> str:
         try:

@@ -137,6 +137,10 @@ impl Client {
         self.0.options().timeout.as_secs_f64()
     }
 
+    fn addresses(&self) -> Vec<String> {
+        self.0.addresses()
+    }
+
     fn seen(&self) -> u64 {
         self.0.seen().0
     }

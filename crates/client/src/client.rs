@@ -205,6 +205,11 @@ impl Client {
         Reader::new(&self.cluster, &self.workspaces, self.dtype, deadline)
     }
 
+    /// The address of each server that this client knows of.
+    pub fn addresses(&self) -> Vec<String> {
+        self.cluster.map.load().servers.values().cloned().collect()
+    }
+
     /// Lets an answer about the live graph through, unless its lag is over `max_lag`. Its epoch then counts
     /// as seen.
     pub(crate) fn hand_over<T: Answer>(&self, answer: T) -> Result<T, Error> {

@@ -58,7 +58,7 @@ pub use buffer::Buffer;
 pub use client::Client;
 pub use freshness::Lag;
 pub use loader::{Loader, Recipe};
-pub use names::Names;
+pub use names::{Found, Names};
 pub use options::{Call, Options};
 pub use process::prepare_for_forks;
 pub use scan::{EdgePage, NodePage};

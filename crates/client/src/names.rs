@@ -29,11 +29,14 @@ pub struct Names {
     /// `client` has seen a new enough epoch of the table to find the name of every node in this epoch
     /// of the graph.
     covered: AtomicU64,
+    /// The version of `named`'s map when `client` last asked for its own.
+    followed: AtomicU64,
 }
 
 /// Where the search for a name ended.
 #[derive(Clone, Copy)]
-enum Found {
+pub enum Found {
+    /// The name has this id.
     Id(i64),
     /// The name has no id yet. A name has a sequence of possible ids, and this is the first that no
     /// other name has taken.
@@ -49,7 +52,8 @@ impl Client {
         let deadline = self.deadline(call);
         self.cluster.confirm_name(deadline)?;
         let call = &Call { timeout: Some(deadline.left()), ..*call };
-        let addresses = Vec::from_iter(self.cluster.map.load().servers.values().cloned());
+        let map = self.cluster.map.load_full();
+        let addresses = Vec::from_iter(map.servers.values().cloned());
         let Options { timeout, token, tls_ca, same_host, .. } = self.options().clone();
         let (companion_of, cache_bytes) = (Some(self.history()), Some(0));
         let options = Options {
@@ -67,27 +71,39 @@ impl Client {
                 "this graph's string ids were replaced by another import's: import it again";
             return Err(Error::InvalidArgument(problem.into()));
         }
-        Ok(Names { table, client, named: self.clone(), covered: AtomicU64::new(0) })
+        let (covered, followed) = (AtomicU64::new(0), AtomicU64::new(map.version));
+        Ok(Names { table, client, named: self.clone(), covered, followed })
     }
 }
 
 impl Names {
     /// The id of each name, or `None` if it has none.
     pub fn ids(&self, names: &[&str], call: &Call) -> Result<Vec<Option<i64>>, Error> {
-        let deadline = self.client.deadline(call);
         let id = |found| if let Found::Id(id) = found { Some(id) } else { None };
-        let search = || Ok(Vec::from_iter(self.search(names, deadline, call)?.into_iter().map(id)));
-        self.look_up(search, |ids| ids.contains(&None), deadline, call)
+        Ok(self.find(names, call)?.into_iter().map(id).collect())
+    }
+
+    /// The id that each name has, or else the one that it would get.
+    pub fn find(&self, names: &[&str], call: &Call) -> Result<Vec<Found>, Error> {
+        let deadline = self.client.deadline(call);
+        let is_incomplete = |all: &Vec<_>| all.iter().any(|it| matches!(it, Found::Free(_)));
+        self.look_up(|| self.search(names, deadline, call), is_incomplete, deadline, call)
+    }
+
+    /// Fails if a name is too long to be given an id.
+    pub fn check(&self, names: &[&str]) -> Result<(), Error> {
+        let width = self.table.width as usize;
+        names.iter().find(|name| name.len() > width).map_or(Ok(()), |name| {
+            Err(Error::InvalidArgument(format!(
+                "the id {name:?} is longer than the {width} bytes that this graph was imported with: shorten it"
+            )))
+        })
     }
 
     /// The id of each name. A name that has no id is given one permanently, but that creates no node.
     pub fn register(&self, names: &[&str], call: &Call) -> Result<Vec<i64>, Error> {
         let (deadline, width) = (self.client.deadline(call), self.table.width as usize);
-        if let Some(name) = names.iter().find(|name| name.len() > width) {
-            return Err(Error::InvalidArgument(format!(
-                "the id {name:?} is longer than the {width} bytes that this graph was imported with: shorten it"
-            )));
-        }
+        self.check(names)?;
         let (mut ids, mut open) = (vec![0; names.len()], Vec::from_iter(0..names.len()));
         // Another writer may take a free id first. So after claiming an id, search again to see who got
         // it.
@@ -190,6 +206,7 @@ impl Names {
         deadline: Deadline,
         call: &Call,
     ) -> Result<HashMap<i64, Box<[u8]>>, Error> {
+        self.follow_servers(deadline);
         let (width, mut held) = (self.table.width as usize, HashMap::default());
         let mut distinct = ids.to_vec();
         distinct.sort_unstable();
@@ -211,6 +228,17 @@ impl Names {
             }
         }
         Ok(held)
+    }
+
+    /// Asks for the table's map if the graph's has changed. The table may be read so rarely that all the
+    /// servers which its own client knows have gone.
+    fn follow_servers(&self, deadline: Deadline) {
+        let map = self.named.cluster.map.load_full();
+        if self.followed.load(Ordering::Relaxed) != map.version {
+            let addresses = Vec::from_iter(map.servers.values().map(String::as_str));
+            self.client.cluster.ask_for_map(&addresses, deadline);
+            self.followed.store(map.version, Ordering::Relaxed);
+        }
     }
 
     /// Gives each id its name, unless it has one by then.

@@ -167,7 +167,13 @@ fn lay_out(program: &Path, dir: &Path, asked: &Up) -> Result<Layout, Error> {
 pub fn down(dir: &Path) -> Result<usize, Error> {
     let layout = Layout::read(dir)?.ok_or_else(|| Error::NoCluster { dir: dir.to_owned() })?;
     let with_pid = |server: &Server| Some((server.id, process::find(server)?));
-    let mut running: Vec<_> = layout.servers.iter().filter_map(with_pid).collect();
+    // The layout of a copied folder names the original's servers, until the copy has been started.
+    let own = dir.canonicalize().ok();
+    let is_own = |server: &&Server| {
+        let home = server.data.parent().and_then(|home| home.canonicalize().ok());
+        home.is_none() || home == own
+    };
+    let mut running: Vec<_> = layout.servers.iter().filter(is_own).filter_map(with_pid).collect();
     let count = running.len();
     for signal in [Signal::TERM, Signal::KILL] {
         for &(_, pid) in &running {

@@ -10,7 +10,8 @@ import numpy as np
 import pytest
 
 import shoal
-from cluster import BIN, eventually
+from cluster import BIN, eventually, free_ports
+from servers import command
 
 # Two strings with the same hash.
 SMALLER, LARGER = "jjmagdlpjokahfoe", "nabaanpbaanlhnkc"
@@ -145,3 +146,18 @@ def test_an_ingest_waits_for_a_cluster_that_is_away_at_its_start(servers):
     done = cluster.command("ingest", "--name", "feed", input=FEED)
     back.join()
     assert done.returncode == 0, done.stderr
+
+
+def test_stopping_a_copy_of_a_local_cluster_leaves_the_original_running(tmp_path):
+    live, copy = tmp_path / "live", tmp_path / "copy"
+    started = command("up", "--dir", live, "--servers", 1, "--port", free_ports(1))
+    try:
+        assert started.returncode == 0, started.stderr
+        copy.mkdir()
+        layout = json.loads((live / "cluster.json").read_text())
+        (copy / "cluster.json").write_text(json.dumps(layout))
+        assert command("down", "--dir", copy).returncode == 0
+        assert shoal.import_graph(layout["address"], edges={"src": [1], "dst": [2]}).num_edges == 1
+    finally:
+        command("down", "--dir", live)
+    assert command("status", "--cluster", layout["address"]).returncode != 0

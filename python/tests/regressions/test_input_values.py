@@ -5,6 +5,7 @@ import decimal
 import itertools
 import json
 import subprocess
+from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
@@ -13,7 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 import shoal
-from cluster import BIN
+from cluster import BIN, eventually
 from servers import Servers
 
 EDGE = {"src": [1], "dst": [2]}
@@ -339,3 +340,24 @@ def test_a_star_stands_for_the_columns_of_every_file(load, file):
     nodes = file("nodes/2.csv", "id,risk_a,risk_b\n2,1,2\n").parent
     with pytest.raises(shoal.InvalidArgument, match=r"1\.csv.*no column risk_b"):
         load(nodes, EDGE, features="risk_*")
+
+
+def test_a_write_without_edges_does_not_drop_its_time_in_silence(load):
+    graph = load({"id": [1, 2], "t": [0, 0], "x": [0.0, 0.0]}, EDGE | {"t": [10]}, time="t")
+    with pytest.warns(UserWarning, match="pass row_time"):
+        graph.write(ids=[1], x=[[50.0]], time=50)
+
+
+def test_a_file_that_is_replaced_during_an_ingest_is_refused(server, load, file):
+    graph = load(None, {"src": [1, 5, 1000, 123], "dst": [2, 6, 1234, 678]}, name="replaced")
+    file("feed/1.csv", "src,dst\n" + "1,2\n" * 2_000_000)
+    second = file("feed/2.csv", "src,dst\n5,6\n1000,1234\n")
+    with ThreadPoolExecutor() as pool:
+        running = pool.submit(ingest, server, "replaced", [], "--edges", second.parent)
+        eventually(lambda: graph.bookmark("feed"))
+        file("corrected", "src,dst\n5,678\n1000,1234\n").rename(second)
+        done = running.result()
+    graph.bookmark("feed")
+    # On a busy machine, the ingest may have read the old file before it was replaced.
+    assert "2.csv" in done.stderr or graph.degree([6, 1234]).tolist() == [2, 2]
+    assert graph.degree([123]).tolist() == [1]

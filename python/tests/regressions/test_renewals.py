@@ -235,3 +235,15 @@ def test_the_export_of_an_empty_graph_is_imported_with_its_bookmarks(servers, tm
     cluster.connect().write(bookmark=("feed", "", "1"))
     cluster.must(*printed_import(cluster, tmp_path / "backup"), "--scratch", tmp_path)
     assert cluster.connect(graph="next").bookmark("feed") == b"1"
+
+
+def test_a_feed_that_is_read_again_brings_back_no_dropped_string(servers, tmp_path):
+    cluster, first = servers(1).up(), {"src": ["a"], "dst": ["a"], "time": [0]}
+    shoal.import_graph(cluster.address, edges=first, time="time", window=10, drop_idle=True)
+    lines = [json.dumps({"src": f"s{at}", "dst": f"d{at}", "time": at}) + "\n" for at in range(501)]
+    feed = ["ingest", "--name", "feed", "--create-missing"]
+    cluster.must(*feed, input="".join(lines[:500]))
+    cluster.must(*printed_import(cluster, tmp_path / "renewal"), "--scratch", tmp_path)
+    assert "1 of them new" in cluster.must(*feed, "--graph", "next", input="".join(lines))
+    assert cluster.connect(graph="next").degree(["s500"]).tolist() == [1]
+    assert {it["name"]: it["nodes"] for it in cluster.status()["graphs"]}[".next"] < 30

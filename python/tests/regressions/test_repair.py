@@ -1,5 +1,6 @@
 """Repairs come to an end, and `shoal status` says `healthy` only when it is safe to rely on."""
 
+import pickle
 import time
 
 import pytest
@@ -126,3 +127,21 @@ def test_a_client_that_only_writes_learns_of_new_servers(servers, was_idle):
     eventually(has_grown)
     cluster.kill(0)
     writer.write(src=[0], dst=[1])
+
+
+def test_string_ids_and_copies_of_a_client_learn_of_new_servers(servers):
+    cluster = servers(3, founders=1).up(0)
+    shoal.import_graph(cluster.addresses[0], edges={"src": ["a"], "dst": ["b"]})
+    graph = shoal.connect(cluster.addresses[0], timeout=PATIENCE)
+    ids = graph.ids_of(["a"])
+    cluster.start(1, 2)
+
+    def has_grown():
+        status = cluster.status()
+        counts = [len(status["catalog"]["members"]), len(status["partitions"][0]["replicas"])]
+        return status["healthy"] and counts == [3, 3]
+
+    eventually(has_grown)
+    graph.degree(ids)
+    cluster.kill(0)
+    assert graph.names(ids) == pickle.loads(pickle.dumps(graph)).names(ids) == ["a"]

@@ -4,12 +4,17 @@
 //! then, each gets a *stand-in*, which is a number below [`NO_HINT`], and reading goes on. The stand-ins are
 //! replaced once every earlier record is in the graph. Only then is it known which time the graph is
 //! waiting for, and the clock of a full graph with a window must be told that time to make room.
+//!
+//! New strings also get stand-ins while the records that are in the graph are passed over. They are those of
+//! nodes that a renewal has shed, and must not be recorded again.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_client::{Call, Client, Error, Names, Time};
+use shoal_client::{Call, Client, Error, Found, Names};
 
 use super::input::{NO_HINT, Record};
 use crate::patience::{may_pass, patiently};
@@ -23,6 +28,7 @@ pub struct Registrar {
     names: Names,
     patience: Duration,
     stand_ins: Mutex<StandIns>,
+    is_writing: AtomicBool,
 }
 
 #[derive(Default)]
@@ -35,43 +41,73 @@ struct StandIns {
 
 impl Registrar {
     pub fn new(client: Client, names: Names, patience: Duration) -> Self {
-        Self { client, names, patience, stand_ins: Mutex::default() }
+        Self {
+            client,
+            names,
+            patience,
+            stand_ins: Mutex::default(),
+            is_writing: AtomicBool::new(false),
+        }
     }
 
-    /// The id of each string, or a stand-in for each if the cluster is unavailable.
+    /// The id of each string, or a stand-in for it.
     pub fn ids(&self, names: &[&str]) -> Result<Vec<i64>, Error> {
-        match self.names.register(names, &Call::default()) {
-            Err(error) if may_pass(&error) => {
-                let mut stand_ins = self.stand_ins.lock();
-                let stand_in = |&name: &&str| {
-                    stand_ins.count += 1;
-                    let id = NO_HINT - stand_ins.count;
-                    stand_ins.strings.insert(id, name.to_owned());
-                    id
-                };
-                Ok(names.iter().map(stand_in).collect())
+        self.names.check(names)?;
+        let call = Call::default();
+        let ids = match self.is_writing.load(Relaxed) {
+            true => {
+                self.names.register(names, &call).map(|ids| ids.into_iter().map(Some).collect())
             }
-            ids => ids,
-        }
+            false => self.names.ids(names, &call),
+        };
+        let ids = match ids {
+            Err(error) if may_pass(&error) => vec![None; names.len()],
+            ids => ids?,
+        };
+        let mut stand_ins = self.stand_ins.lock();
+        let mut stand_in = |name: &str| {
+            stand_ins.count += 1;
+            let id = NO_HINT - stand_ins.count;
+            stand_ins.strings.insert(id, name.to_owned());
+            id
+        };
+        Ok(ids
+            .into_iter()
+            .zip(names)
+            .map(|(id, name)| id.unwrap_or_else(|| stand_in(name)))
+            .collect())
+    }
+
+    /// Says that the records which are in the graph have been passed over.
+    pub fn begin_writing(&self) {
+        self.is_writing.store(true, Relaxed);
     }
 
     pub fn has_stand_ins(&self, record: &mut Record) -> bool {
         record.nodes().any(|id| *id < NO_HINT)
     }
 
-    /// Replaces the stand-ins in `records`, retrying while the cluster is unavailable. If there is no room
-    /// for their strings, the servers are told that the next record to be written has the time `next`.
+    /// Replaces the stand-ins in `records`, retrying while the cluster is unavailable.
+    ///
+    /// If the records `are_written`, their strings get the ids that they had, and are not recorded. Otherwise
+    /// the first is the next to be written, and the servers are told its time if there is no room.
     pub fn replace_stand_ins<'a>(
         &self,
         records: impl Iterator<Item = &'a mut Record>,
-        next: Option<Time>,
+        are_written: bool,
     ) -> Result<(), Error> {
+        let mut records = records.peekable();
+        let next = records.peek().and_then(|record| record.time());
         let places = Vec::from_iter(records.flat_map(Record::nodes).filter(|id| **id < NO_HINT));
         let take = |id: &&mut i64| self.stand_ins.lock().strings.remove(id);
         let strings = Option::<Vec<_>>::from_iter(places.iter().map(take));
         let strings = strings.expect("each stand-in is in one record");
         let names = Vec::from_iter(strings.iter().map(String::as_str));
         let ids = patiently(self.patience, || {
+            if are_written {
+                let found = self.names.find(&names, &Call::default())?.into_iter();
+                return Ok(found.map(|(Found::Id(id) | Found::Free(id))| id).collect());
+            }
             let ids = self.names.register(&names, &Call::default());
             ids.inspect_err(|error| self.client.note_refusal(&error.to_string(), next.iter()))
         })?;

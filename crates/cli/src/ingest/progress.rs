@@ -85,19 +85,19 @@ impl Backlog {
     }
 
     /// Waits until the next record is held, unless the input has ended. If it has stand-ins, they are
-    /// replaced, and with them those of the records behind it, up to `most` records in all. A full graph's
-    /// clock follows the record's time if it `is_unwritten`.
-    fn wait_for_next(&mut self, most: u64, is_unwritten: bool) -> Result<()> {
+    /// replaced, and with them those of the records behind it, up to `most` records in all, which either
+    /// all `are_written` already or all are not.
+    fn wait_for_next(&mut self, most: u64, are_written: bool) -> Result<()> {
         if self.held.is_empty() {
             self.held.extend(self.arrivals.recv());
         }
         if let (Some(registrar), Some(next)) = (&self.registrar, self.held.front_mut())
             && registrar.has_stand_ins(next)
         {
-            let (time, most) = (next.time().filter(|_| is_unwritten), most.min(MOST_REPLACED));
+            let most = most.min(MOST_REPLACED);
             let more = (most as usize).saturating_sub(self.held.len());
             self.held.extend(self.arrivals.try_iter().take(more));
-            registrar.replace_stand_ins(self.held.iter_mut().take(most as usize), time)?;
+            registrar.replace_stand_ins(self.held.iter_mut().take(most as usize), are_written)?;
         }
         Ok(())
     }
@@ -111,7 +111,7 @@ impl Backlog {
             "{count} records are in the graph, but the input goes on from {passed}"
         );
         while self.passed.records < count {
-            self.wait_for_next(count - self.passed.records, false)?;
+            self.wait_for_next(count - self.passed.records, true)?;
             let short =
                 || format!("the input ends before the {count} records that are in the graph");
             let record = self.held.pop_front().with_context(short)?;
@@ -132,7 +132,8 @@ impl Backlog {
     /// Returns them with what the progress will be once they are written, or `None` at the end of the
     /// input.
     pub fn next_batch(&mut self, rules: Rules) -> Result<Option<(Batch, Progress)>> {
-        self.wait_for_next(u64::MAX, true)?;
+        self.registrar.iter().for_each(|registrar| registrar.begin_writing());
+        self.wait_for_next(u64::MAX, false)?;
         if self.held.is_empty() {
             return Ok(None);
         }

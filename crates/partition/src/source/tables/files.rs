@@ -42,7 +42,8 @@ pub(super) struct InputFile {
 }
 
 enum Home {
-    Local(PathBuf),
+    /// The path, and what the file system said of it when it was found.
+    Local(PathBuf, fs::Metadata),
     Remote(Arc<Store>, ObjectMeta),
 }
 
@@ -113,7 +114,7 @@ fn find_local(path: &Path, depth: usize, files: &mut Vec<InputFile>) -> Result<(
         let (whole, bytes) = (fs::canonicalize(path).map_err(failed)?, about.len());
         let version = format!("{whole:?} {bytes} {:?}", about.modified().map_err(failed)?);
         let name = path.display().to_string();
-        files.push(InputFile { name, version, bytes, home: Home::Local(whole) });
+        files.push(InputFile { name, version, bytes, home: Home::Local(whole, about) });
         return Ok(());
     }
     if depth == MAX_DEPTH {
@@ -166,10 +167,16 @@ impl InputFile {
     fn fetch(&self, range: Range<u64>) -> io::Result<Bytes> {
         let widen = |bytes| range.start..range.end.max(range.start + bytes).min(self.bytes);
         match &self.home {
-            Home::Local(path) => {
+            Home::Local(path, found) => {
                 let mut window = vec![0; (widen(LOCAL_WINDOW_BYTES).end - range.start) as usize];
-                File::open(path)?.read_exact_at(&mut window, range.start)?;
-                Ok(window.into())
+                let file = File::open(path)?;
+                let read = file.read_exact_at(&mut window, range.start);
+                // The offsets are those of the file that was found, and would cut another's rows apart.
+                let now = file.metadata()?;
+                if now.len() != found.len() || now.modified()? != found.modified()? {
+                    return Err(io::Error::other("it has changed since this command began"));
+                }
+                read.map(|()| window.into())
             }
             Home::Remote(store, object) => {
                 let options = GetOptions {
