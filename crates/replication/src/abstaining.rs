@@ -7,6 +7,10 @@
 //! The group comes first. A member that is short keeps asking the other voters how long their logs are.
 //! Unless a majority without it has logs that grow, and the leader commits them, it takes whatever it is
 //! sent. The group's user must therefore propose a command about twice a second.
+//!
+//! Such a member is *overburdened*, unless there are enough others with room that could take its place. It
+//! then shortens its log (see `trimming`), and the group's user should hold back the large commands that
+//! can wait.
 
 use std::time::Duration;
 
@@ -15,7 +19,7 @@ use tokio::time::{Instant, sleep};
 
 use crate::member::Member;
 use crate::types::{LogId, Types};
-use crate::wire::{Request, Response};
+use crate::wire::{MemberState, Request, Response};
 use crate::{Role, handover, trimming};
 
 const TICK: Duration = Duration::from_millis(250);
@@ -37,8 +41,19 @@ const HARMLESS_BYTES: u64 = 4 << 20;
 pub struct Abstention {
     last_short: Option<Instant>,
     is_needed: bool,
+    /// Since when the members that have room have been too few to commit what this one holds.
+    relied_on_since: Option<Instant>,
     /// The last entry that a leader has called committed, and when this member first heard of that.
     committed: Option<(Option<LogId>, Instant)>,
+}
+
+/// The memory of a member that is short of it, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Shortfall {
+    /// What is free.
+    pub free_bytes: u64,
+    /// What must be free for the member to hold a longer log.
+    pub needed_bytes: u64,
 }
 
 /// Notes how far the leader has committed. The others' logs do not always show that it is stuck, since it
@@ -82,9 +97,25 @@ fn check(member: &Member, copy_bytes: u64) -> Result<(), String> {
     Ok(())
 }
 
+/// Whether the member has the memory for more entries.
+pub fn has_room(member: &Member) -> bool {
+    shortfall(member, copy_bytes(member)).is_none()
+}
+
+/// If the member is overburdened, what it lacks and for how long the group has relied on it.
+pub fn burden(member: &Member) -> Option<(Shortfall, Duration)> {
+    let since = member.memory.lock().abstention.relied_on_since?;
+    Some((shortfall(member, copy_bytes(member))?, since.elapsed()))
+}
+
+fn shortfall(member: &Member, copy_bytes: u64) -> Option<Shortfall> {
+    let measure = member.config.free_memory.filter(|_| copy_bytes > HARMLESS_BYTES)?;
+    let (free_bytes, needed_bytes) = (measure(), copy_bytes + SPARE_BYTES);
+    (free_bytes < needed_bytes).then_some(Shortfall { free_bytes, needed_bytes })
+}
+
 fn is_short(member: &Member, copy_bytes: u64) -> bool {
-    let is_short = copy_bytes > HARMLESS_BYTES
-        && member.config.free_memory.is_some_and(|free| free() < copy_bytes + SPARE_BYTES);
+    let is_short = shortfall(member, copy_bytes).is_some();
     if is_short {
         let last = member.memory.lock().abstention.last_short.replace(Instant::now());
         if last.is_none_or(|last| last.elapsed() > WATCHFUL) {
@@ -99,41 +130,74 @@ pub async fn watch(member: &Member) {
     if member.config.free_memory.is_none() {
         return std::future::pending().await;
     }
-    let (mut reach, mut grown, mut next_hand_over) = (None, Instant::now(), Instant::now());
+    let (mut of_all, mut of_roomy) = (Reach::unknown(), Reach::unknown());
+    let mut next_hand_over = Instant::now();
     let leads = || member.status.borrow().role == Role::Leader;
     loop {
         sleep(TICK).await;
-        if leads() && Instant::now() >= next_hand_over && is_short(member, copy_bytes(member)) {
+        if leads() && is_short(member, copy_bytes(member)) && Instant::now() >= next_hand_over {
             handover::give(member).await;
             next_hand_over =
                 Instant::now() + if leads() { HAND_OVER_RETRY } else { HAND_OVER_EVERY };
         }
         let last_short = member.memory.lock().abstention.last_short;
         if last_short.is_none_or(|last| last.elapsed() > WATCHFUL) {
-            (reach, grown) = (None, Instant::now());
+            (of_all, of_roomy) = (Reach::unknown(), Reach::unknown());
+            member.memory.lock().abstention.relied_on_since = None;
             continue;
         }
-        let before = std::mem::replace(&mut reach, reach_of_others(member).await);
-        let is_growing = before.is_some() && reach > before;
+        let own_end = member.store.contents().last_log_id();
+        let (others, voters) = other_voters(member).await;
+        let is_growing = of_all.note(others.iter(), voters);
+        of_roomy.note(others.iter().filter(|other| !other.lacks_memory), voters);
         // If two members are short, chance decides which of them abstains.
         let is_released = is_growing && member.random().is_multiple_of(4);
-        grown = if is_growing { Instant::now() } else { grown };
-        let is_stuck = reach.is_none() || grown.elapsed() > PATIENCE;
-        let is_needed = &mut member.memory.lock().abstention.is_needed;
-        *is_needed = is_stuck || (*is_needed && !is_released);
+        // No log grows during an election, but that is no reason to rely on this member.
+        let is_relied_on = of_roomy.is_stuck() && of_roomy.end < own_end;
+        let Abstention { is_needed, relied_on_since, .. } = &mut member.memory.lock().abstention;
+        *is_needed = of_all.is_stuck() || (*is_needed && !is_released);
+        *relied_on_since = is_relied_on.then(|| relied_on_since.unwrap_or_else(Instant::now));
     }
 }
 
-/// The last entry that a majority holds without this member. `None` if too few of the others answer.
-async fn reach_of_others(member: &Member) -> Option<LogId> {
+/// How far a majority of the voters has got without this member.
+struct Reach {
+    /// The last entry that they all hold. `None` if there are too few of them.
+    end: Option<LogId>,
+    grown: Instant,
+}
+
+impl Reach {
+    fn unknown() -> Self {
+        Self { end: None, grown: Instant::now() }
+    }
+
+    /// Notes the logs of some `others`, out of this many `voters`. Returns whether the reach has grown.
+    fn note<'a>(&mut self, others: impl Iterator<Item = &'a MemberState>, voters: usize) -> bool {
+        let mut ends = Vec::from_iter(others.filter_map(|other| other.last_log_id));
+        ends.sort_unstable();
+        let before = std::mem::replace(&mut self.end, ends.into_iter().nth_back(voters / 2));
+        let is_growing = before.is_some() && self.end > before;
+        if is_growing {
+            self.grown = Instant::now();
+        }
+        is_growing
+    }
+
+    fn is_stuck(&self) -> bool {
+        self.end.is_none() || self.grown.elapsed() > PATIENCE
+    }
+}
+
+/// The states of the other voters that answer, and the number of all voters.
+async fn other_voters(member: &Member) -> (Vec<MemberState>, usize) {
     let membership = member.store.contents().membership();
     let voters = Vec::from_iter(membership.voter_ids());
     let addresses = voters.iter().filter_map(|id| Some(membership.get_node(id)?.addr.clone()));
     let answers = member.ask_all_within(Vec::from_iter(addresses), &Request::Hello, PATIENCE).await;
-    let mut ends = Vec::from_iter(answers.into_values().filter_map(|answer| match answer {
-        Response::Member(other) if voters.contains(&other.member) => other.last_log_id,
+    let others = answers.into_values().filter_map(|answer| match answer {
+        Response::Member(other) if voters.contains(&other.member) => Some(*other),
         _ => None,
-    }));
-    ends.sort_unstable();
-    ends.into_iter().nth_back(voters.len() / 2)
+    });
+    (others.collect(), voters.len())
 }

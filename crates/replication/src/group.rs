@@ -13,8 +13,8 @@ use crate::store::{Machine, Store};
 use crate::types::{Command, Runtime};
 use crate::wire::{self, Response};
 use crate::{
-    Config, Disk, Error, LogIndex, MAX_COMMAND_BYTES, Role, SavedLog, StateMachine, Status,
-    Transport, Waiting, abstaining, founding, handler, handover, lifecycle,
+    Config, Disk, Error, LogIndex, MAX_COMMAND_BYTES, Role, SavedLog, Shortfall, StateMachine,
+    Status, Transport, Waiting, abstaining, founding, handler, handover, lifecycle,
 };
 
 /// A command that was committed and applied.
@@ -114,6 +114,12 @@ impl Group {
     /// The memory that this member takes now and then for copies of its log and its snapshot.
     pub fn copy_bytes(&self) -> u64 {
         abstaining::copy_bytes(&self.member)
+    }
+
+    /// What this member lacks, if it is short of memory and the members that have room could not commit
+    /// without it. It still takes every command, so large ones should be held back until this has passed.
+    pub fn shortfall(&self) -> Option<Shortfall> {
+        abstaining::burden(&self.member).map(|(shortfall, _)| shortfall)
     }
 
     /// Whether this server found its files damaged when it started, and may still lack entries for that.

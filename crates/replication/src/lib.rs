@@ -58,6 +58,7 @@ mod trimming;
 mod types;
 mod wire;
 
+pub use abstaining::Shortfall;
 pub use config::Config;
 pub use disk::{Disk, Folder};
 pub use error::Error;

@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::abstaining::Abstention;
+use crate::abstaining::{self, Abstention};
 use crate::store::{Applier, Machine, Store};
 use crate::timing::QUESTION_CALL;
 use crate::token::{FirstSeen, Token};
@@ -123,6 +123,7 @@ impl Member {
 
     /// What this server tells a starting member about its own vote and log, if it is a member itself.
     pub fn state(&self) -> Option<MemberState> {
+        let lacks_memory = !abstaining::has_room(self);
         let contents = self.store.contents();
         let identity = contents.identity.as_ref()?;
         Some(MemberState {
@@ -133,6 +134,7 @@ impl Member {
             vote: contents.vote,
             last_log_id: contents.last_log_id(),
             membership: contents.membership(),
+            lacks_memory,
         })
     }
 

@@ -2,6 +2,9 @@
 //!
 //! A member holds its whole log in memory, and Raft shortens it by counting entries alone. But a command
 //! can be a megabyte long, so a few thousand of them could fill the server, and then keep it from starting.
+//!
+//! A member that is [overburdened](crate::abstaining) does not wait for its log to reach any size, since large
+//! commands are held back until it has room again.
 
 use std::time::Duration;
 
@@ -9,6 +12,7 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::time::sleep;
 
+use crate::abstaining;
 use crate::member::{Member, Raft};
 use crate::types::Entry;
 
@@ -21,11 +25,16 @@ const SNAPSHOT_EVERY_BYTES: usize = 16 << 20;
 /// Of the commands that a snapshot holds, at most this much is kept for members that are a little behind.
 const KEPT_BYTES: usize = SNAPSHOT_EVERY_BYTES / 4;
 
+/// An overburdened member takes a snapshot after this long. By then its state has let go of what it keeps
+/// of recent commands, so the snapshot is small.
+const LASTING_BURDEN: Duration = Duration::from_secs(12);
+
 /// Has Raft take snapshots and drop entries whenever their size calls for it. It never returns.
 pub async fn trim(member: &Member, raft: &Raft) {
     loop {
         sleep(TICK).await;
         let unapplied = raft.metrics().borrow_watched().last_applied.next_index();
+        let is_pressed = abstaining::burden(member).is_some_and(|(_, time)| time > LASTING_BURDEN);
         let (is_snapshot_due, last_needless) = {
             let contents = member.store.contents();
             let unsaved = contents.snapshot_end().next_index();
@@ -35,9 +44,9 @@ pub async fn trim(member: &Member, raft: &Raft) {
             let mut kept_bytes = 0;
             let last_needless = contents.entries.range(..unsaved).rev().find(|(_, entry)| {
                 kept_bytes += bytes(entry);
-                kept_bytes > KEPT_BYTES
+                is_pressed || kept_bytes > KEPT_BYTES
             });
-            let is_due = newer_bytes > SNAPSHOT_EVERY_BYTES.max(saved_bytes.sum());
+            let is_due = is_pressed || newer_bytes > SNAPSHOT_EVERY_BYTES.max(saved_bytes.sum());
             (is_due, last_needless.map(|(&index, _)| index))
         };
         // These fail only if Raft has stopped. It ignores the first while a snapshot is under way.

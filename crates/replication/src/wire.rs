@@ -7,7 +7,7 @@ use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::MAX_MESSAGE_BYTES;
@@ -105,6 +105,14 @@ pub struct MemberState {
     pub last_log_id: Option<LogId>,
     /// The last membership in its log, committed or not.
     pub membership: StoredMembership,
+    /// It is [short of memory](crate::abstaining). This ends the message, so an earlier release does not
+    /// read it, and it is false in a message from one.
+    #[serde(deserialize_with = "false_if_absent")]
+    pub lacks_memory: bool,
+}
+
+fn false_if_absent<'a, D: Deserializer<'a>>(from: D) -> Result<bool, D::Error> {
+    Ok(bool::deserialize(from).unwrap_or(false))
 }
 
 #[derive(Debug, Serialize, Deserialize)]

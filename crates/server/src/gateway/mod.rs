@@ -16,7 +16,7 @@
 //!
 //! Before each of these steps, the write is promised the memory that the step takes ([`room`]). If
 //! writes find no room for long, the graph's clock is moved all the same ([`stalled`]). A large write
-//! first waits for its [`turn`].
+//! first waits for its [`turn`]. New nodes also need room at the catalog's [`members`].
 //!
 //! Concurrent writes share their calls to other servers ([`rounds`]), and [`choice`] tells writers
 //! which gateways to use.
@@ -32,6 +32,7 @@ mod fading;
 mod hopeless;
 mod listing;
 mod locate;
+mod members;
 mod newcomers;
 mod placing;
 mod repeats;
@@ -65,6 +66,7 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use self::locate::Directory;
+use self::members::Members;
 use self::newcomers::Newcomers;
 use self::placing::Choices;
 use self::request::Write;
@@ -111,6 +113,7 @@ pub struct Gateway {
     newcomers: Mutex<Newcomers>,
     choices: Mutex<Choices>,
     stall: Arc<Mutex<Stall>>,
+    members: Arc<Mutex<Members>>,
     room: Semaphore,
     look_ups: Semaphore,
     attempts: AtomicU32,
@@ -128,6 +131,7 @@ impl Gateway {
             newcomers: Mutex::default(),
             choices: Mutex::default(),
             stall: Arc::default(),
+            members: Arc::default(),
             replicas,
             room: Semaphore::new(IN_FLIGHT_BYTES),
             look_ups: Semaphore::new(repeats::MAX_LOOK_UPS),
@@ -194,6 +198,9 @@ impl Gateway {
                     return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
                 }
                 continue;
+            }
+            if !resolved.created.is_empty() || !resolved.fading.is_empty() {
+                self.check_members(schema.graph, deadline).await?;
             }
             let zeros = resolved.zero_rows.saturating_mul(schema.row_bytes());
             let _room_for_zeros = match self.admit_zeros((bytes, counted), zeros, deadline).await {
@@ -335,6 +342,9 @@ impl Gateway {
             let mut attempt = Attempt::new(&self.replicas, &state, graph, write, split);
             let storing = store::store(self, &state, graph, write, split, deadline);
             let receipts = self.unless_hopeless(|| split.touched.iter().copied(), storing).await?;
+            if !split.unsettled.is_empty() {
+                self.check_members(graph, deadline).await?;
+            }
             attempt.reserve_at_members(&state, split.unsettled.len(), deadline).await?;
             let room = self.room_for(Step::list(split), deadline).await?;
             let commit = Commit {

@@ -17,12 +17,12 @@ use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId, Schema};
 use tokio::time::{Instant, timeout};
 
-use super::Gateway;
 use super::locate::IDS_AT_A_TIME;
 use super::request::Write;
 use super::resolved::Resolved;
 use super::rounds::SENT_COPIES;
 use super::split::Split;
+use super::{Gateway, members};
 use crate::replicas::Replicas;
 use crate::replicas::headroom::{BUSY, MEMORY, Promise, Shortage};
 use crate::replicas::messages::{Capacity, Release, Reserve};
@@ -30,7 +30,7 @@ use crate::replicas::messages::{Capacity, Release, Reserve};
 /// How long a step waits for memory that other writes or feature rows have.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How long other servers have to answer a question about their room.
-const ANSWER_TIME: Duration = Duration::from_secs(1);
+pub(super) const ANSWER_TIME: Duration = Duration::from_secs(1);
 /// The replicas are not told of the commit of parts that are smaller than this together. Applying them
 /// frees their room, and a replica that does not keeps little, for a minute at most.
 const LEAST_RELEASED_BYTES: usize = 16 << 10;
@@ -191,12 +191,7 @@ impl Attempt {
         if question.bytes <= LEAST_SETTLING_BYTES {
             return Ok(());
         }
-        let addresses = self.replicas.ports().catalog.members();
-        let members = state
-            .layout
-            .roster()
-            .filter(|(_, it)| it.silent_since.is_none() && addresses.contains(&it.address));
-        let members = Vec::from_iter(members.map(|(id, _)| id));
+        let members = members::running(&self.replicas, state);
         self.holders.extend(&members);
         // A member that has only just fallen silent must not use up the write's time.
         let patience = deadline.saturating_duration_since(Instant::now()) / 4;
@@ -204,10 +199,7 @@ impl Attempt {
         let answers = join_all(members.into_iter().map(ask)).await;
         let problems = Vec::from_iter(answers.into_iter().filter_map(|answer| answer.ok()?.err()));
         let refusal = |words| {
-            let problem = problems.iter().find(|problem| problem.contains(words))?;
-            Some(format!(
-                "nothing was written: the catalog lacks room for the new nodes on {problem}"
-            ))
+            problems.iter().find(|problem| problem.contains(words)).map(|it| members::refusal(it))
         };
         if let Some(problem) = refusal(NEVER_FITS) {
             return Err(Error::InvalidArgument(problem));

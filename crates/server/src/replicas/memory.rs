@@ -16,6 +16,7 @@ use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_catalog::State;
 use shoal_graph::{Damage, Epoch, Memory, Replica};
+use shoal_protocol::limits::MEMORY_FULL;
 use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
 
@@ -136,6 +137,16 @@ impl Budget {
 
     pub(super) fn add(&self, replica: &Arc<Replica>) {
         self.replicas.lock().push(Arc::downgrade(replica));
+    }
+
+    /// Fails while this server's member of the catalog is short of memory, and cannot fall behind.
+    pub(super) fn check_member(&self) -> Result<(), Shortage> {
+        let Some(lack) = self.group.as_ref().and_then(Group::shortfall) else { return Ok(()) };
+        Err(Shortage::Full(format!(
+            "{MEMORY_FULL}: {} MiB are free, and {} MiB must be for the catalog's log",
+            lack.free_bytes >> 20,
+            lack.needed_bytes.div_ceil(1 << 20)
+        )))
     }
 
     pub(super) fn unsaved_bytes(&self) -> u64 {

@@ -124,7 +124,8 @@ pub(crate) struct Release {
 pub(crate) struct Capacity;
 
 /// Asks a member of the catalog to keep memory for settling a write's nodes, until the [`Release`]. It
-/// needs no format version either, since a server that does not answer is taken to have the room.
+/// needs no format version either, since a server that does not answer is taken to have the room. With
+/// no bytes, it only asks whether the catalog can take new nodes at all.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(crate) struct Reserve {
     pub write: WriteId,
