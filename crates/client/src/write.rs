@@ -11,9 +11,10 @@ use shoal_protocol::limits::{
 };
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::version::{LISTED_BOOKMARKS, SEQUENCES};
-use shoal_protocol::{Channel, Error, ServerId, proto};
+use shoal_protocol::{COUNTS_HEADER, Channel, Error, ServerId, proto};
 use shoal_types::{Epoch, Position, Time, Timed};
 use tonic::Code;
+use tonic::Request;
 
 use crate::control::Plan;
 use crate::options::Deadline;
@@ -266,9 +267,15 @@ impl Client {
             (router.gateway(bytes), router.overdue_after())
         };
         let plan = Plan::write(is_conditional, bytes, overdue.min(deadline.timeout / 2), planned);
+        let send = async |mut graph: GraphClient<Channel>, mut request: Request<_>| {
+            if let Ok(counts) = format!("{},{}", write.src.len(), write.ids.len()).parse() {
+                request.metadata_mut().insert(COUNTS_HEADER, counts);
+            }
+            graph.write(request).await
+        };
         let (acknowledged_by, reply) = self
             .cluster
-            .call(deadline, plan, request, async |mut graph, request| graph.write(request).await)
+            .call(deadline, plan, request, send)
             .map_err(|Failed { error, in_doubt }| match error {
                 Error::WriteInDoubt { .. } | Error::Interrupted => error,
                 // Every server refuses an invalid write that has no condition. After the other refusals

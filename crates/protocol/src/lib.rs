@@ -37,6 +37,9 @@ pub const MARK_HEADER: &str = "shoal-mark";
 /// The gRPC header in which a caller may give the server less time than `grpc-timeout` does, in the same
 /// format. gRPC cancels a call at its timeout, so this is how a caller leaves time for an error to come back.
 pub const PATIENCE_HEADER: &str = "shoal-patience";
+/// The gRPC header in which a writer may say how many edges and rows its write has, as in `1500,20`. A
+/// server that lacks the memory for those can then refuse the write without reading it.
+pub const COUNTS_HEADER: &str = "shoal-counts";
 
 /// The messages and services that are generated from `proto/`.
 #[allow(missing_docs, clippy::all, clippy::unwrap_used)]

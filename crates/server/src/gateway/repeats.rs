@@ -30,26 +30,31 @@ pub(super) const MAX_LOOK_UPS: usize = 32;
 impl Gateway {
     /// The error for a write of which only the `key` has been read, and which has met this `refusal`.
     pub(crate) async fn turn_away(&self, key: String, refusal: Error, deadline: Instant) -> Error {
+        match self.is_committed(&key, deadline).await {
+            Some(false) => refusal,
+            Some(true) => {
+                let cause = "a write with its key has been committed, but this server is too short of \
+                             memory or too busy to compare the two";
+                Error::WriteInDoubt { key, cause: cause.into() }
+            }
+            None if matches!(refusal, Error::Unavailable { .. }) => refusal,
+            // A refusal for good needs the catalog's word that the write is not a repeat.
+            None => Error::unavailable(refusal.to_string()),
+        }
+    }
+
+    /// Whether a write with this key has been committed, if the catalog says so soon.
+    pub(super) async fn is_committed(&self, key: &str, deadline: Instant) -> Option<bool> {
         let digest = Digest::of(key.as_bytes());
         let ask = match self.ports().state().layout.uses(PROLONGED_KEYS) {
             true => Command::Prolong { key: digest },
             false => Command::Recall { key: digest, contents: digest },
         };
-        let deadline = deadline.min(Instant::now() + SLOW);
-        let answer = match self.look_ups.try_acquire() {
-            Ok(_turn) => Some(self.ports().catalog.propose(ask, deadline).await),
+        let _turn = self.look_ups.try_acquire().ok()?;
+        match self.ports().catalog.propose(ask, deadline.min(Instant::now() + SLOW)).await {
+            Ok(Outcome::Done) => Some(false),
+            Ok(_) | Err(ProposeError::Refused(Refusal::KeyReused)) => Some(true),
             Err(_) => None,
-        };
-        match answer {
-            Some(Ok(Outcome::Done)) => refusal,
-            Some(Ok(_) | Err(ProposeError::Refused(Refusal::KeyReused))) => {
-                let cause = "a write with its key has been committed, but this server is too short of \
-                             memory or too busy to compare the two";
-                Error::WriteInDoubt { key, cause: cause.into() }
-            }
-            _ if matches!(refusal, Error::Unavailable { .. }) => refusal,
-            // A refusal for good needs the catalog's word that the write is not a repeat.
-            _ => Error::unavailable(refusal.to_string()),
         }
     }
 

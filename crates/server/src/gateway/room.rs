@@ -14,7 +14,7 @@ use shoal_catalog::{State, WriteId};
 use shoal_protocol::limits::{MEMORY_FULL, NEVER_FITS};
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, ServerId};
-use shoal_types::{Epoch, GraphId, Schema};
+use shoal_types::{Epoch, GraphId, Handle, NodeId, Schema};
 use tokio::time::{Instant, timeout};
 
 use super::locate::IDS_AT_A_TIME;
@@ -40,6 +40,36 @@ const AFTER_COMMIT: Duration = Duration::from_secs(1);
 const SETTLING_BYTES: u64 = 128;
 /// The members are not asked about less than this, which their reserves cover.
 const LEAST_SETTLING_BYTES: u64 = 16 << 20;
+
+/// How many edges and rows a write has.
+#[derive(Clone, Copy)]
+pub(crate) struct Counts {
+    pub edges: usize,
+    pub rows: usize,
+}
+
+impl Counts {
+    /// The memory that such a write of this `length` has at its gateway while it is split, if it creates no
+    /// node. Its ids have been copied and looked up by then, and its rows are still in its message.
+    pub(super) fn least_bytes(self, schema: &Schema, length: usize) -> usize {
+        let ids = 2 * self.edges + self.rows;
+        let message = if self.rows > 0 { length } else { 0 };
+        message
+            + ids * (size_of::<NodeId>() + size_of::<Option<Handle>>())
+            + self.split_bytes(schema)
+    }
+
+    /// What splitting it takes, whichever of its nodes exist.
+    fn split_bytes(self, schema: &Schema) -> usize {
+        let (ends, rows) = (2 * self.edges, self.rows);
+        let entries = if schema.directed { ends / 2 } else { ends };
+        let data = schema.attr_bytes()
+            + 8 * (usize::from(schema.timed.is_some()) + usize::from(schema.edge_ids));
+        entries * (56 + 3 * data)
+            + rows * (48 + 3 * schema.row_bytes())
+            + if schema.drops_idle() { (ends + rows) * 80 } else { 0 }
+    }
+}
 
 /// The memory of one step.
 #[derive(Clone, Copy)]
@@ -72,17 +102,12 @@ impl Step {
 
     /// The parts are built and then encoded, to a buffer that is copied as it grows.
     pub fn split(schema: &Schema, write: &Write, resolved: &Resolved, bytes: usize) -> Self {
-        let (ends, rows) = (2 * write.src().len(), write.rows().len() + resolved.zero_rows);
-        let entries = if schema.directed { ends / 2 } else { ends };
-        let data = schema.attr_bytes()
-            + 8 * (usize::from(schema.timed.is_some()) + usize::from(schema.edge_ids));
-        let takes = entries * (56 + 3 * data)
-            + rows * (48 + 3 * schema.row_bytes())
+        let (edges, rows) = (write.src().len(), write.rows().len() + resolved.zero_rows);
+        let takes = Counts { edges, rows }.split_bytes(schema)
             + unborn(resolved) * 48
             + resolved.created.len() * 200
             + resolved.fading.len() * 48
-            + if schema.drops_idle() { (ends + rows) * 80 } else { 0 }
-            + if write.keeps_rows { ends * 24 } else { 0 };
+            + if write.keeps_rows { edges * 48 } else { 0 };
         Self { takes, holds: bytes + size_of_val(&resolved.found[..]) }
     }
 

@@ -2,6 +2,10 @@
 //!
 //! It waits before its body is read, so it takes little from the write that is ahead of it. The turns
 //! are given by the first server that is running. If that one does not answer, the write goes ahead.
+//!
+//! A write that is going to be refused must not keep the others waiting while it is read and looked up. So
+//! once it has its turn, it is refused at once if its [`Outline`] shows that it cannot fit. That cannot be
+//! told any earlier, since the write ahead of it may have the memory.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -13,7 +17,7 @@ use shoal_types::GraphId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Gateway;
+use super::{Counts, Gateway};
 use crate::replicas::Replicas;
 use crate::replicas::headroom::Shortage;
 use crate::replicas::messages::Turn;
@@ -28,6 +32,13 @@ const ASK_EVERY: Duration = Duration::from_millis(25);
 /// A write's place in the queue, and then its turn. Dropping this ends either.
 pub(crate) struct Place {
     _end: oneshot::Sender<()>,
+}
+
+/// What is known of a write that has not been read.
+pub(crate) struct Outline {
+    pub key: String,
+    pub length: usize,
+    pub counts: Counts,
 }
 
 /// What is needed to ask about one write.
@@ -45,8 +56,28 @@ impl Gateway {
     pub(crate) async fn turn(
         &self,
         share: f32,
+        outline: Option<Outline>,
         deadline: Instant,
     ) -> Result<Option<Place>, Shortage> {
+        let place = self.queue(share, deadline).await?;
+        let Some(outline) = outline else { return Ok(place) };
+        let Some(shortage) = self.lack_of_room(&outline).await else { return Ok(place) };
+        drop(place);
+        match self.is_committed(&outline.key, deadline).await {
+            Some(false) => Err(shortage),
+            // A write that is sent again must be read to be acknowledged, but need not be split.
+            _ => self.queue(share, deadline).await,
+        }
+    }
+
+    /// The shortage for which this server would refuse the write, if its graphs leave too little memory.
+    async fn lack_of_room(&self, Outline { length, counts, .. }: &Outline) -> Option<Shortage> {
+        let bytes = counts.least_bytes(self.ports().state().schema()?, *length) as u64;
+        let room = self.replicas.budget().promise(&self.ports().disk, bytes, Instant::now()).await;
+        room.err().filter(|shortage| matches!(shortage, Shortage::Full(_)))
+    }
+
+    async fn queue(&self, share: f32, deadline: Instant) -> Result<Option<Place>, Shortage> {
         let Some(asker) = self.asker(share) else { return Ok(None) };
         let ((_end, ended), (give, given)) = (oneshot::channel(), oneshot::channel());
         tokio::spawn(async move {

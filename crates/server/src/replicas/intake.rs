@@ -112,6 +112,19 @@ impl Announced {
         self.reader.left
     }
 
+    /// The write's key, if its message begins with that. The message is left to be read from its start.
+    pub async fn key(&mut self) -> Result<Option<String>, Status> {
+        let (reader, mut start) = (&mut self.reader, Vec::new());
+        while start.len() < KEY_BYTES && reader.left > 0 {
+            start.put(reader.piece().await?);
+        }
+        let key = key_in(&start);
+        reader.left += start.len();
+        start.put(std::mem::take(&mut reader.unread));
+        reader.unread = start.into();
+        Ok(key)
+    }
+
     /// The body of the write, which holds its `room` until it has been decoded.
     pub fn accept(self, room: Arrival) -> Body {
         let Self { reader, head } = self;

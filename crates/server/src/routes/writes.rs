@@ -10,13 +10,14 @@ use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use http_body_util::BodyExt;
+use shoal_protocol::COUNTS_HEADER;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 
 use super::{Deadline, deadline_of, given_patience};
-use crate::gateway::Place;
+use crate::gateway::{Counts, Outline, Place};
 use crate::replicas::intake::{Announced, Intake};
 use crate::server::Server;
 
@@ -94,15 +95,20 @@ async fn admitted(
         let headers = MetadataMap::from_headers(headers.clone());
         serving.graphs.wait_for(server.meant_graph(&headers, deadline).await?, deadline).await
     };
-    let Some(write) = Announced::read(body).await? else { return Ok((Body::empty(), None)) };
+    let Some(mut write) = Announced::read(body).await? else { return Ok((Body::empty(), None)) };
     let (intake, length) = (&serving.intake, write.length());
+    let share = intake.share_of(length);
+    let outline = match share.and_then(|_| counts_in(headers)) {
+        Some(counts) => write.key().await?.map(|key| Outline { key, length, counts }),
+        None => None,
+    };
     let room = async {
-        let Some(share) = intake.share_of(length) else {
+        let Some(share) = share else {
             return Ok((intake.admit_write(length, Instant::now()).await?, None));
         };
         let _waiting = intake.let_wait()?;
         let place = match timeout(PATIENCE, hosted()).await {
-            Ok(Ok(hosted)) => hosted.gateway.turn(share, deadline).await?,
+            Ok(Ok(hosted)) => hosted.gateway.turn(share, outline, deadline).await?,
             // The write is read and charged like any other, and is then told what is wrong.
             _ => None,
         };
@@ -120,4 +126,11 @@ async fn admitted(
         Some(key) => gateway.turn_away(key, refusal, deadline).await,
         None => refusal,
     }))
+}
+
+/// The counts that the writer gave. Wrong ones can do no more than get its own write refused.
+fn counts_in(headers: &HeaderMap) -> Option<Counts> {
+    let (edges, rows) = headers.get(COUNTS_HEADER)?.to_str().ok()?.split_once(',')?;
+    let count = |text: &str| text.parse::<u32>().ok().map(|count| count as usize);
+    Some(Counts { edges: count(edges)?, rows: count(rows)? })
 }
