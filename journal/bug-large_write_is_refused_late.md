@@ -1,18 +1,27 @@
 # Large writes to full servers are refused late
 
-**Status:** open
+**Status:** open, and fixed in part
 
 **How it showed.** [memory.md](../docs/memory.md#when-it-is-full) promises a refusal after about two seconds. In an independent audit, small writes got it in
 2.0 to 2.2 s, and writes of 55 MB in 3.8 to 4.6 s of their 5. With a timeout of 30 s and four writers on a busy machine, they took 10 to 15 s. The error is
 true, and nothing is written.
 
-**Cause.** By reading: such writes [wait for a turn](bug-large_writes_stay_in_doubt.md) before any replica is asked for room, and the client [tries three
-gateways](bug-one_full_gateway_refuses_for_all.md), at each of which the write waits again.
+**Cause.** There were two.
 
-**Fix.** None has been tried.
+- Such writes [take turns](bug-large_writes_stay_in_doubt.md), and each kept its turn while it was read, checked and looked up, only to find no room to be split. The client [tries three
+  gateways](bug-one_full_gateway_refuses_for_all.md), so with four writers a refusal took twelve such turns.
+- The client kept the first refusal that it got. If that said "overloaded", it ignored every later "memory is nearly full", and went on for three quarters of its timeout.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/large_write_is_refused_late.py`, which is expected to fail.
+**Fix.** The client gives a write's counts of edges and rows in the header `shoal-counts`. As soon as the write has its turn, the gateway refuses it unread if it would not fit even with no new node (`gateway/turn.rs`). A write whose key
+has been committed is still read, so that it is acknowledged again. No write is refused while it waits for its turn. In the client, three full gateways now outweigh an earlier refusal.
+In the audit's scenario, the writes that begin once the servers are full are refused in 1.5 to 2.1 s, where they took 8 to 28 s.
 
-**Cost.** None.
+**What is left.** The counts cannot show that a write's new nodes are too many, or that its replicas lack room while its gateway has some. Such a write still takes a whole turn, and others wait behind it.
+So do the writes of plain gRPC callers that give no counts. Refusing a waiting write because a like one has just been refused would end that, but would also refuse writes that fit, so it was left out.
+
+**Test.** `test_large_writes.py::test_a_large_write_that_cannot_fit_is_refused_unread_unless_it_is_a_repeat`, and `a_write_that_was_first_refused_as_overloaded_ends_once_enough_gateways_are_full` in `client/src/progress.rs`.
+`python/tests/known_bugs/4-memory-and-disk/large_write_is_refused_late.py` now shows what is left, and is expected to fail. It no longer times the writes that began before the first refusal, since those rightly wait behind writes that commit.
+
+**Cost.** A new header, which earlier releases ignore. A large write that is invalid, or whose new nodes could never fit, may get `Unavailable` from a full server before it gets `InvalidArgument`.
 
 **Review.** Not yet reviewed.

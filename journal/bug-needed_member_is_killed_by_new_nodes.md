@@ -1,16 +1,20 @@
 # A small member of the catalog outgrows its memory once the others need it
 
-**Status:** open
+**Status:** fixed
 
-**How it showed.** Five servers were all members. Two had 100 MiB and no replica, and one of the others was down. Under writes of 20,000 new nodes each, a small one passed its limit within ten seconds.
-It also happens if the fault comes later: a member that had fallen behind at 41 MiB took what it had missed, and held 121 MiB. After a pause, both small members did so, although one would have been enough.
+**How it showed.** In an independent review, five servers were all members. Two had 100 MiB and no replica, and one of the others was down. Under writes of 20,000 new nodes each, a small one passed its limit within ten seconds.
+It also happens if the fault comes after the writes. That has another cause, and [is still open](bug-member_that_catches_up_outgrows_memory.md).
 
-**Cause.** A member that a majority needs [takes every entry](bug-small_server_is_killed_by_larger_peers.md), whatever its memory. Only the replicas refuse a write of up to 131,072 new nodes, and here they have room.
+**Cause.** A member that a majority needs [takes every entry](bug-small_server_is_killed_by_larger_peers.md), whatever its memory. Only the replicas refused a write of up to 131,072 new nodes, and here they had room.
 
-**Fix.** None yet. The leader would have to refuse new nodes while a needed member is short. A member that has fallen behind would also have to catch up without holding the whole log in memory.
+**Fix.** Members tell each other whether they are short of memory. One that is short works out whether those with room could commit without it (`replication/src/abstaining.rs`). Gateways ask the members about that in the background, and refuse the writes
+that would list nodes in the catalog (`gateway/members.rs`). Neither the leader nor Raft refuses anything, so repairs, drops, pins and other writes commit as before, and no refusal can follow a commit that is in doubt.
+An idle log would be shortened only after half an hour, so such a member takes a snapshot after 45 seconds, and writes then resume by themselves.
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/needed_member_is_killed_by_new_nodes.py`.
+**Test.** `test_budget.py::test_new_nodes_are_refused_while_the_catalog_needs_a_member_that_is_short`, and the last two tests of `replication/tests/simulation/failover.rs`. In the first scenario, the small members now peak at 80 MiB in a feed of 200 seconds.
 
-**Cost.** None.
+**Cost.** New nodes are refused for up to about two minutes at a time, and so are writes that name a node which is about to be dropped as idle. A gateway that lists nodes asks each member ten times a second.
+A member's answer to `Hello` has one more field at its end, which needs no format version. A member of an earlier release is taken to have room.
+The status names the server that refuses, but its first line still says that writes work.
 
-**Review.** An independent review wrote the script.
+**Review.** An independent review wrote the script. The fix is not yet reviewed.

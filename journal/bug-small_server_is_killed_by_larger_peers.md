@@ -17,7 +17,7 @@ now outlast a minute of that feed and a restart in the middle of it.
 
 **Cost.** A server is full earlier, by up to a sixteenth of its memory after many new nodes. While a member is behind, the loss of another can stop the catalog for two seconds more. No format changes.
 
-**What is left.** A member that the others need takes every entry, and [can still be killed](bug-needed_member_is_killed_by_new_nodes.md). That takes a majority of the members to be small or down, while other servers accept the new nodes.
+**What is left.** A member that the others need takes every entry, so [new nodes are refused](bug-needed_member_is_killed_by_new_nodes.md) while it is short. It [can still be killed](bug-member_that_catches_up_outgrows_memory.md) by those that it had missed.
 And a member takes a few more MiB of log at each restart, before its replicas have filled the memory again. A server of 400 MiB peaked at 385 in its second restart.
 
 **Review.** An independent review added random shortages to the simulation's storms, and no seed lost a command, read an old state or stopped the group for good. It saw both tests fail without the fix.

@@ -130,8 +130,12 @@ impl Progress {
     fn is_memory_full(&self) -> bool {
         let Some(Error::Unavailable { partitions, message }) = &self.refusal else { return false };
         let tried = self.full.union(&self.holders).count();
-        message.contains(MEMORY_FULL)
-            && (!partitions.is_empty() || tried >= FULL_GATEWAYS.min(majority(self.servers)))
+        message.contains(MEMORY_FULL) && (!partitions.is_empty() || self.speak_for_all(tried))
+    }
+
+    /// Whether this many gateways that lack memory are enough to give up.
+    fn speak_for_all(&self, gateways: usize) -> bool {
+        gateways >= FULL_GATEWAYS.min(majority(self.servers))
     }
 
     /// Whether there is nothing left to wait for.
@@ -157,7 +161,10 @@ impl Progress {
     /// Notes that a server has failed to answer its copy, or the ping that comes before a copy.
     pub fn failed(&mut self, server: ServerId, address: &str, status: &Status, now: Instant) {
         let had_copy = self.holders.remove(&server);
-        self.full.extend(status.message().contains(MEMORY_FULL).then_some(server));
+        let is_full = status.message().contains(MEMORY_FULL);
+        self.full.extend(is_full.then_some(server));
+        // An earlier refusal for a passing cause must not hide that memory is full everywhere.
+        let is_decisive = is_full && self.speak_for_all(self.full.len());
         match Error::from_status(status) {
             None => {
                 self.in_doubt |= had_copy && !never_connected(status);
@@ -180,7 +187,7 @@ impl Progress {
                 }
             }
             Some(Error::Unavailable { partitions, .. })
-                if partitions.is_empty() && self.refusal.is_some() => {}
+                if partitions.is_empty() && self.refusal.is_some() && !is_decisive => {}
             Some(error @ Error::Unavailable { .. }) => self.refusal = Some(error),
             Some(error) => (self.refusal, self.refused_at) = (Some(error), Some(now)),
         }
@@ -268,5 +275,19 @@ mod tests {
         let (mut progress, later) = (write(began), began + WAIT_FOR_MEMORY);
         progress.failed(FIRST, "first", &full, later);
         assert!(progress.wants_copy(later));
+    }
+
+    #[test]
+    fn a_write_that_was_first_refused_as_overloaded_ends_once_enough_gateways_are_full() {
+        let (began, full) = (Instant::now(), Error::unavailable(MEMORY_FULL).into());
+        let (mut progress, later) = (write(began), began + WAIT_FOR_MEMORY);
+        progress.failed(FIRST, "first", &Error::unavailable("overloaded").into(), began);
+        for server in [SECOND, FIRST] {
+            assert!(progress.wants_copy(later));
+            progress.sent(server);
+            progress.failed(server, "either", &full, later);
+        }
+        assert!(progress.is_over(later));
+        assert!(progress.conclude(3, HOUR).error.to_string().contains(MEMORY_FULL));
     }
 }

@@ -27,7 +27,7 @@ const KEPT_BYTES: usize = SNAPSHOT_EVERY_BYTES / 4;
 
 /// An overburdened member takes a snapshot after this long. By then its state has let go of what it keeps
 /// of recent commands, so the snapshot is small.
-const LASTING_BURDEN: Duration = Duration::from_secs(12);
+const LASTING_BURDEN: Duration = Duration::from_secs(45);
 
 /// Has Raft take snapshots and drop entries whenever their size calls for it. It never returns.
 pub async fn trim(member: &Member, raft: &Raft) {

@@ -148,6 +148,33 @@ def test_a_smaller_server_falls_behind_until_it_has_room(servers):
     assert graph.features(write["ids"][-1:]).x == 1
 
 
+def test_new_nodes_are_refused_while_the_catalog_needs_a_member_that_is_short(servers):
+    cluster = servers(5).up().load(1000, 1000, 1, "--partitions", 1)
+    graph, rng = cluster.connect(), np.random.default_rng(0)
+    replicas = {it["address"]: it["replicas"] for it in cluster.status()["servers"]}
+    small = [server for server in cluster.all if not replicas[cluster.addresses[server]]]
+    for server in small:
+        resource.prlimit(cluster.processes[server].pid, resource.RLIMIT_RSS, (100 * MIB, -1))
+    cluster.kill(min(set(cluster.all) - set(small)))
+
+    def new_nodes():
+        src, dst = rng.integers(1 << 62, size=(2, 10_000))
+        return {"src": src, "dst": dst, "create_missing": True}
+
+    def is_refused():
+        assert max(peak_mib(cluster, server) for server in small) <= 100
+        try:
+            graph.write(**new_nodes())
+        except (shoal.Unavailable, shoal.WriteInDoubt) as error:
+            return "catalog lacks room for the new nodes" in str(error)
+        return False
+
+    assert any(is_refused() for _ in range(1000))
+    eventually(lambda: is_acknowledged(graph, src=[1], dst=[2]))
+    resource.prlimit(cluster.processes[small[0]].pid, resource.RLIMIT_RSS, (4000 * MIB, -1))
+    eventually(lambda: is_acknowledged(graph, **new_nodes()))
+
+
 def test_versions_that_all_double_in_one_write_have_their_room(servers):
     cluster, ids = limited(servers(1), 800), np.arange(120_000)
     x = np.zeros((len(ids), 1), np.float32)

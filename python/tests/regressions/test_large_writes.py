@@ -10,7 +10,7 @@ import grpc
 import shoal
 from attacks import frame, http2_gets, tcp, varints
 from cluster import eventually
-from test_budget import MIB, is_acknowledged, limited, peak_mib, rows
+from test_budget import MIB, edges, is_acknowledged, limited, peak_mib, rows
 
 # The kinds, flags and size of frames in HTTP/2.
 DATA, HEADERS, END_STREAM, END_HEADERS, FRAME_BYTES = 0, 1, 1, 4, 1 << 14
@@ -112,3 +112,23 @@ def test_the_time_that_a_write_takes_to_arrive_counts_towards_its_deadline(serve
 
     assert count_edges_after(seconds=1, delay=6) < 1000
     assert count_edges_after(seconds=30, delay=0) >= 100_000
+
+
+def test_a_large_write_that_cannot_fit_is_refused_unread_unless_it_is_a_repeat(servers):
+    """Such writes kept their turns while they were read and looked up, and so were refused late."""
+    cluster = limited(servers(1), 400).load(1000, 1000, 1)
+    graph, large, filler = cluster.connect(), edges(1_200_000, 1000), edges(400_000, 1000)
+    eventually(lambda: is_acknowledged(graph, **large, key="large"))
+
+    def is_refused_unread():
+        """The graph has no edge ids, so a server that reads this write finds it invalid."""
+        try:
+            graph.write(**large, e_id=large["src"])
+        except shoal.InvalidArgument:
+            is_acknowledged(graph, **filler)
+        except (shoal.Unavailable, shoal.WriteInDoubt) as error:
+            return "memory is nearly full" in str(error)
+        return False
+
+    eventually(is_refused_unread)
+    eventually(lambda: is_acknowledged(graph, **large, key="large"))

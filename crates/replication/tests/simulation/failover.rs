@@ -196,3 +196,45 @@ fn a_member_that_is_short_of_memory_helps_out_within_three_seconds() {
         }
     }
 }
+
+#[test]
+fn members_that_are_short_of_memory_say_so_only_while_too_few_others_have_room() {
+    for seed in 0..3 {
+        let mut world = World::new(seed, 5, 5);
+        world.heed_memory();
+        world.start_all();
+        world.expect_health();
+        world.free_memory[..2].fill(0);
+        world.run(5000);
+        let stays = |world: &mut World, has_shortfall| {
+            for _ in 0..50 {
+                world.run(100);
+                assert_eq!(world.has_shortfall(), has_shortfall);
+            }
+            world.expect_progress(5000);
+        };
+        stays(&mut world, false);
+        world.kill(4);
+        world.expect("one says that it is short", 3000, World::has_shortfall);
+        stays(&mut world, true);
+        world.free_memory[0] = u64::MAX;
+        world.expect("neither does", 5000, |world| !world.has_shortfall());
+        stays(&mut world, false);
+    }
+}
+
+#[test]
+fn a_member_that_is_needed_and_short_of_memory_shortens_its_log() {
+    let mut world = World::new(0, 1, 1);
+    world.heed_memory();
+    (world.snapshot_every_entries, world.snapshot_padding_bytes) = (1 << 40, 0);
+    world.start_all();
+    world.expect_health();
+    world.free_memory[0] = 0;
+    for _ in 0..3 {
+        let command = vec![0; 1 << 20].into();
+        world.ask(0, |group| Box::pin(async move { group.propose(command).await.map(drop) }));
+    }
+    world.expect("it says that it is short", 3000, World::has_shortfall);
+    world.expect("it has room again", 60_000, |world| !world.has_shortfall());
+}

@@ -192,6 +192,16 @@ impl World {
         self.processes.iter().flatten().any(|process| process.group.was_put_back())
     }
 
+    /// Whether a member that is short of memory says that the others cannot do without it.
+    pub fn has_shortfall(&self) -> bool {
+        self.processes.iter().zip(&self.free_memory).any(|(process, &free)| {
+            FREE_MEMORY.set(free);
+            let Some(process) = process else { return false };
+            let _clock = process.runtime.enter();
+            process.group.shortfall().is_some()
+        })
+    }
+
     pub fn acknowledged(&self) -> usize {
         self.judge.lock().acknowledged
     }
