@@ -14,7 +14,7 @@ true, and nothing is written.
 
 **Fix.** The client gives a write's counts of edges and rows in the header `shoal-counts`. As soon as the write has its turn, the gateway refuses it unread if it would not fit even with no new node (`gateway/turn.rs`). A write whose key
 has been committed is still read, so that it is acknowledged again. No write is refused while it waits for its turn. In the client, three full gateways now outweigh an earlier refusal.
-In the audit's scenario, the writes that begin once the servers are full are refused in 1.5 to 2.1 s, where they took 8 to 28 s.
+In the audit's scenario, the writes that begin once the servers are full were refused in 1.5 to 2.1 s on a busy machine, where they had taken 8 to 28 s. On a still busier one, some took 4 or 5 s.
 
 **What is left.** The counts cannot show that a write's new nodes are too many, or that its replicas lack room while its gateway has some. Such a write still takes a whole turn, and others wait behind it.
 So do the writes of plain gRPC callers that give no counts. Refusing a waiting write because a like one has just been refused would end that, but would also refuse writes that fit, so it was left out.

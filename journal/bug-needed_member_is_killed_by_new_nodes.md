@@ -11,7 +11,7 @@ It also happens if the fault comes after the writes. That has another cause, and
 that would list nodes in the catalog (`gateway/members.rs`). Neither the leader nor Raft refuses anything, so repairs, drops, pins and other writes commit as before, and no refusal can follow a commit that is in doubt.
 An idle log would be shortened only after half an hour, so such a member takes a snapshot after 45 seconds, and writes then resume by themselves.
 
-**Test.** `test_budget.py::test_new_nodes_are_refused_while_the_catalog_needs_a_member_that_is_short`, and the last two tests of `replication/tests/simulation/failover.rs`. In the first scenario, the small members now peak at 80 MiB in a feed of 200 seconds.
+**Test.** `test_budget.py::test_new_nodes_are_refused_while_the_catalog_needs_a_member_that_is_short`, and the last two tests of `replication/tests/simulation/failover.rs`. In the first scenario, the small members now peaked at 81 to 96 MiB, in feeds of up to eight minutes.
 
 **Cost.** New nodes are refused for up to about two minutes at a time, and so are writes that name a node which is about to be dropped as idle. A gateway that lists nodes asks each member ten times a second.
 A member's answer to `Hello` has one more field at its end, which needs no format version. A member of an earlier release is taken to have room.
