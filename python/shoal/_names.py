@@ -2,14 +2,17 @@
 
 import json
 import time
+from collections.abc import Callable
 from contextlib import suppress
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
 from . import _checks, _native
 from ._checks import Ids
 from .errors import Error, InvalidArgument, UnknownNode
+
+T = TypeVar("T")
 
 # No string has this id.
 NO_ID = 0
@@ -62,6 +65,10 @@ class Names:
             )
         return ids
 
+    def ids_to_write(self, name: str, value: Any, deadline: Deadline) -> Ids:
+        """Converts nodes that must exist to ids, for a write."""
+        return self._surely(lambda: self.ids(name, value, deadline), deadline)
+
     def hints(self, name: str, value: Any, deadline: Deadline) -> Any:
         """Placement hints, with any strings converted to ids. Unknown strings are ignored."""
         if not self.exist or (strings := _strings(name, value)) is None:
@@ -79,7 +86,7 @@ class Names:
         ids = _checks.ids(name, value)
         if self.exist and len(ids):
             try:
-                self.names(ids, deadline)
+                self._surely(lambda: self.names(ids, deadline), deadline)
             except UnknownNode as error:
                 raise InvalidArgument(
                     f"{name} holds {error.ids[0]}, which is no node's id. This graph has string"
@@ -103,6 +110,13 @@ class Names:
             error.args = (table.put_names_in(str(error), deadline.left()),)
             if isinstance(error, UnknownNode):
                 error.ids = self.names(np.array(error.ids, np.int64), deadline)
+
+    def _surely(self, look_up: Callable[[], T], deadline: Deadline) -> T:
+        """A read may lag, but a write is refused only for a node that the catalog lacks too."""
+        with suppress(UnknownNode):
+            return look_up()
+        self._connect(deadline).catch_up(deadline.left())
+        return look_up()
 
     def _connect(self, deadline: Deadline) -> _native.Names:
         if self._table is None:

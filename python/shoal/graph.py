@@ -200,7 +200,7 @@ class Graph(Reader):
 
         try:
             ids = self._names.ids_to_create("ids", () if ids is None else ids, deadline)
-            read_ends = self._names.ids_to_create if create_missing else self._names.ids
+            read_ends = self._names.ids_to_create if create_missing else self._names.ids_to_write
             src = read_ends("src", () if src is None else src, deadline)
             dst = read_ends("dst", () if dst is None else dst, deadline)
         except Unavailable as error:

@@ -30,6 +30,10 @@ impl Names {
         ids.map(Buffer::new)
     }
 
+    fn catch_up(&self, py: Python, timeout: Option<f64>) -> PyResult<()> {
+        call(py, timeout, |call| self.0.catch_up(call))
+    }
+
     fn put_names_in(&self, py: Python, message: &str, timeout: Option<f64>) -> PyResult<String> {
         call(py, timeout, |call| Ok(self.0.put_names_in(message, call)))
     }

@@ -90,6 +90,11 @@ impl Names {
         self.look_up(|| self.search(names, deadline, call), is_incomplete, deadline, call)
     }
 
+    /// Asks the catalog, so that later look-ups find every name that has an id by now.
+    pub fn catch_up(&self, call: &Call) -> Result<(), Error> {
+        self.client.catch_up(call)
+    }
+
     /// Fails if a name is too long to be given an id.
     pub fn check(&self, names: &[&str]) -> Result<(), Error> {
         let width = self.table.width as usize;

@@ -424,3 +424,18 @@ def test_the_clock_can_be_read_over_a_slow_link(servers):
     graph = cluster.connect(same_host=False, timeout=20)
     delay[0] = 0.3
     assert graph.clock == 5
+
+
+def test_a_write_calls_no_node_unknown_on_the_word_of_replicas_alone(servers):
+    cluster = servers(5).up()
+    shoal.import_graph(cluster.address, edges={"src": ["a"], "dst": ["b"]}, partitions=1)
+    eventually(cluster.is_healthy)
+    graph = cluster.connect()
+    with pytest.raises(shoal.UnknownNode):
+        graph.write(src=["a"], dst=["new"])
+    # Two replicas still answer, but cannot know what the catalog has committed since.
+    holders = [replica["server"] for replica in cluster.status()["partitions"][0]["replicas"]]
+    cluster.kill(*(set(cluster.all) - set(holders[:2])))
+    for write in [{"dst": ["new"]}, {"dst": [12345], "create_missing": True}]:
+        with pytest.raises(shoal.Unavailable):
+            graph.write(src=["a"], **write, timeout=3)
