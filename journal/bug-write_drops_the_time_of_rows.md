@@ -8,8 +8,8 @@
 
 **Cause.** A single time was repeated for each edge, and there were none.
 
-**Fix.** That such rows get the clock's time is itself a promise (T4), and a feed may send a write that happens to have no edge. So neither using the time nor refusing it
-would be right. What was broken is that no time changes silently, and the call now warns, and names `row_time`.
+**Fix.** Such a write is refused, and the error names `row_time`. If it passes empty arrays of edges, as a feed may, it is a legal write whose rows are promised the
+clock's time (T4). It is then committed, with a warning.
 
 **Test.** `python/tests/regressions/test_input_values.py::test_a_write_without_edges_does_not_drop_its_time_in_silence`.
 

@@ -218,10 +218,11 @@ class Graph(Reader):
             return _times.int64s(name, self._names.hints(name, value, deadline), count).tobytes()
 
         if row_time is None and len(ids) and not len(src) and time is not None and np.size(time):
-            problem = (
-                "time dates the edges, and this write has none, so its rows get the clock's time"
-            )
-            warn(UserWarning(f"{problem}: pass row_time to give them their own"))
+            problem = "time dates edges, and this write has none: pass row_time to date its rows"
+            # A feed's write may just happen to have no edge. Its rows then get the clock's time.
+            if given[0] is None:
+                raise InvalidArgument(problem)
+            warn(UserWarning(problem))
         columns = (
             b"" if time is None else times("time", time, len(src)),
             b"" if edge_attr is None else _times.edge_attr(edge_attr, len(src), self.edge_dim),

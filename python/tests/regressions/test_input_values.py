@@ -344,8 +344,10 @@ def test_a_star_stands_for_the_columns_of_every_file(load, file):
 
 def test_a_write_without_edges_does_not_drop_its_time_in_silence(load):
     graph = load({"id": [1, 2], "t": [0, 0], "x": [0.0, 0.0]}, EDGE | {"t": [10]}, time="t")
-    with pytest.warns(UserWarning, match="pass row_time"):
+    with pytest.raises(shoal.InvalidArgument, match="pass row_time"):
         graph.write(ids=[1], x=[[50.0]], time=50)
+    with pytest.warns(UserWarning, match="pass row_time"):
+        graph.write(src=[], dst=[], ids=[1], x=[[50.0]], time=50)
 
 
 def test_a_file_that_is_replaced_during_an_ingest_is_refused(server, load, file):
