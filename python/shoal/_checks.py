@@ -38,12 +38,16 @@ NUMPY_DTYPES = {
 
 def array(name: str, value: Any) -> NDArray[Any]:
     """`value` as an array, which may share its memory."""
-    if isinstance(value, np.ma.MaskedArray) and np.ma.is_masked(value):
+    parts = value if isinstance(value, list | tuple) else [value]
+    may_be_masked = any(issubclass(kind, np.ma.MaskedArray) for kind in set(map(type, parts)))
+    if may_be_masked and any(map(np.ma.is_masked, parts)):
         raise InvalidArgument(f"{name} has masked values: replace them, as `filled()` does")
     try:
         given: NDArray[Any] = np.asarray(value.detach().cpu() if _is_tensor(value) else value)
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidArgument(f"{name} must be an array, a tensor or a list: {error}") from None
+    if given.dtype.kind == "f" and _had_nulls(value, given):
+        raise InvalidArgument(f"{name} has nulls: replace them, with NaN if that is what you mean")
     if given.dtype.kind == "M" and isinstance(value, list | tuple):
         # NumPy has given all these times the finest of their units, in which some may wrap around.
         for one, merged in zip(value, given, strict=True):
@@ -56,6 +60,16 @@ def array(name: str, value: Any) -> NDArray[Any]:
                     " give all of its times one unit"
                 )
     return given
+
+
+def _had_nulls(value: Any, given: NDArray[Any]) -> bool:
+    """Whether a NaN in `given` was a null in `value`, which may be of Arrow, Polars or pandas."""
+    library = type(value).__module__.partition(".")[0]
+    if library not in ("pyarrow", "polars", "pandas") or not np.isnan(given).any():
+        return False
+    lister = next(filter(lambda it: hasattr(type(value), it), ["to_pylist", "rows", "to_list"]), "")
+    objects = np.array(getattr(value, lister)() if lister else value.astype(object), object)
+    return any(it is None or type(it).__name__ == "NAType" for it in objects.flat)
 
 
 def ids(name: str, value: Any) -> Ids:

@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
 import pandas as pd
+import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
@@ -363,3 +364,20 @@ def test_a_file_that_is_replaced_during_an_ingest_is_refused(server, load, file)
     # On a busy machine, the ingest may have read the old file before it was replaced.
     assert "2.csv" in done.stderr or graph.degree([6, 1234]).tolist() == [2, 2]
     assert graph.degree([123]).tolist() == [1]
+
+
+@pytest.mark.parametrize(
+    "rows_with",
+    [
+        lambda value: [np.ma.array(np.float32([np.nan]), mask=[value is None])],
+        lambda value: pl.DataFrame({"a": [value]}, {"a": pl.Float32}),
+        lambda value: pl.Series([[value]], dtype=pl.Array(pl.Float32, 1)),
+        lambda value: pd.DataFrame({"a": pd.Series([value], dtype="f4" if value else "Float32")}),
+    ],
+)
+def test_a_write_turns_no_null_into_nan(load, rows_with):
+    graph = load({"id": [1, 2], "x": [0.0, 0.0]}, EDGE)
+    with pytest.raises(shoal.InvalidArgument, match=r"has (nulls|masked values)"):
+        graph.write(ids=[1], x=rows_with(None))
+    graph.write(ids=[1], x=rows_with(np.nan))
+    assert np.isnan(graph.features([1]).x).all()

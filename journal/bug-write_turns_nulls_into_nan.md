@@ -1,0 +1,17 @@
+# A write stored nulls as NaN, and masked values as they lay
+
+**Status:** fixed
+
+**Found by.** A tester of the clients.
+
+**How it showed.** `graph.write` stored the nulls of a Polars frame as NaN. In a list of masked rows, it stored the values under the mask.
+
+**Cause.** NumPy converts both without a word, and only a masked array as a whole was looked at.
+
+**Fix.** `_checks.array` refuses masked values in a list, and a NaN that was a null in Arrow, Polars or pandas. A NaN that was given as one is still stored.
+
+**Test.** `python/tests/regressions/test_input_values.py::test_a_write_turns_no_null_into_nan`.
+
+**Cost.** A frame is searched for NaN, and if it has any it is read once more, value by value.
+
+**Review.** Not yet reviewed.
