@@ -147,6 +147,42 @@ pub(crate) fn write_run<'a>(
     writer.finish(&mut manifest.files)
 }
 
+/// The ranges of keys in which a replica's `sound` stripes have every entry up to the epoch `merged`, although
+/// it has `lost` some others. Each file is given with its folder.
+///
+/// A gap between the sound stripes may be where a lost one was, or may have no keys. It is where one was if any
+/// of the `witnesses` has an entry in it that is old enough. If that places all the lost stripes, the other
+/// gaps are empty.
+pub(crate) fn known_keys(
+    (sound, lost): (&[(&Path, &FileEntry)], usize),
+    merged: Epoch,
+    witnesses: &[(&Path, &FileEntry)],
+    manifest: &Manifest,
+) -> Result<Vec<RangeInclusive<u64>>, StoreError> {
+    if lost == 0 {
+        return Ok(vec![ALL_KEYS]);
+    }
+    let open = |&(dir, entry): &(&Path, &FileEntry)| {
+        SortedFile::open(&Folder::new(dir, &manifest.schema, manifest.partition), entry)
+    };
+    let known = sound.iter().map(|file| open(file).map(|it| it.keys()));
+    let mut known = known.collect::<Result<Vec<_>, _>>()?;
+    known.sort_unstable_by_key(|keys| *keys.start());
+    let firsts = [Some(0)].into_iter().chain(known.iter().map(|keys| keys.end().checked_add(1)));
+    let lasts = known.iter().map(|keys| keys.start().checked_sub(1)).chain([Some(u64::MAX)]);
+    let gaps = firsts.zip(lasts).filter_map(|(first, last)| Some(first?..=last?));
+    let mut empty = Vec::from_iter(gaps.filter(|gap| !gap.is_empty()));
+    let gaps = empty.len();
+    for witness in witnesses {
+        let file = open(witness)?;
+        empty.retain(|gap| !file.entries(gap.clone()).flatten().any(|it| it.born <= merged));
+    }
+    if gaps - empty.len() == lost {
+        known.append(&mut empty);
+    }
+    Ok(known)
+}
+
 /// A file's entries in a range of keys. Its index is checked first, since damage there could hide some.
 fn entries(file: &SortedFile, keys: RangeInclusive<u64>) -> Result<Entries<'_>, Damage> {
     file.check_index()?;

@@ -87,6 +87,17 @@ const KINDS: [(Kind, &str); 17] = [
 ];
 
 impl Kind {
+    /// The kinds of file that a stripe of neighbor lists is made of.
+    pub const OF_STRIPE: [Self; 7] = [
+        Self::Starts,
+        Self::Neighbors,
+        Self::EdgeTimes,
+        Self::EdgeData,
+        Self::Members,
+        Self::PastStarts,
+        Self::PastDegrees,
+    ];
+
     /// The kind of a file, if its name is one that a replica uses. Such a name has no `/` or `..`, so
     /// it is safe to join to a path.
     pub fn of(name: &str) -> Option<Self> {
@@ -191,6 +202,11 @@ impl FileEntry {
     /// Whether it is a file of the replica's log.
     pub fn is_log(&self) -> bool {
         self.is(Kind::Log)
+    }
+
+    /// Whether it is one of the files of a stripe of neighbor lists.
+    pub fn is_of_stripe(&self) -> bool {
+        Kind::OF_STRIPE.into_iter().any(|kind| self.is(kind))
     }
 
     pub(crate) fn is(&self, kind: Kind) -> bool {

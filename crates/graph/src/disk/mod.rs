@@ -8,6 +8,7 @@ pub(crate) mod loaded;
 pub(crate) mod log;
 pub(crate) mod manifest;
 mod parity;
+mod splice;
 
 pub use folder::FileEntry;
 pub use manifest::Manifest;

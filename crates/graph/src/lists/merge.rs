@@ -107,16 +107,30 @@ impl<'a> Merge<'a> {
         let first = old.stripe.layout.first;
         for node in 0..end - first {
             old.tails.of(node + AHEAD).entry_word(0).inspect(|&first| prefetch(first));
-            writer.begin_list(|| merger.next_files())?;
-            let list = old.list(node, self.epoch);
-            self.write_list(old, node, &list, writer, merger)?;
-            if self.plan.schema.repeats == Repeats::Merge {
-                self.write_members(&list, writer)?;
-            }
-            self.count_expired(&list, || merger.handle(first + node));
-            writer.end_list(&self.marks, &self.recent)?;
-            merger.pace(16 + 4 * self.recent.len());
+            self.add_list(old, node, writer, merger)?;
         }
+        Ok(())
+    }
+
+    /// Writes the `node`th list of an old stripe as the writer's next. The stripe may be of a later epoch, if
+    /// it can answer for that of the merge.
+    #[inline]
+    pub fn add_list(
+        &mut self,
+        old: &LiveStripe,
+        node: u32,
+        writer: &mut ListsWriter,
+        merger: &mut impl Merger,
+    ) -> Result<(), StoreError> {
+        writer.begin_list(|| merger.next_files())?;
+        let list = old.list(node, self.epoch);
+        self.write_list(old, node, &list, writer, merger)?;
+        if self.plan.schema.repeats == Repeats::Merge {
+            self.write_members(&list, writer)?;
+        }
+        self.count_expired(&list, || merger.handle(writer.slot()));
+        writer.end_list(&self.marks, &self.recent)?;
+        merger.pace(16 + 4 * self.recent.len());
         Ok(())
     }
 
@@ -159,6 +173,7 @@ impl<'a> Merge<'a> {
         let in_tail = list.tail.count_at(horizon)..list.len - list.in_stripe;
         let of_tail = in_tail.map(|position| old.tails.epoch(list.tail.address(position)));
         let of_stripe = stripe.past.of(node).after(horizon, &stripe.layout.kept);
+        let of_stripe = of_stripe.take_while(|&epoch| epoch <= self.epoch);
         self.recent.extend(of_stripe.chain(of_tail).map(|epoch| (epoch.0 - horizon.0) as u32));
         // A *mark* stores the list's degree at a pin. For a pin with no mark at or after it, a reader
         // uses the degree at the oldest retained epoch that is not a pin. So a last mark with that same
@@ -215,11 +230,13 @@ impl<'a> Merge<'a> {
     /// In a graph that merges repeated edges, each list has a sorted copy in which repeats are looked
     /// up. This writes the new copy, by merging the old one with the tail.
     fn write_members(&mut self, list: &List, writer: &mut ListsWriter) -> Result<(), StoreError> {
+        // The copy in a stripe of a later epoch may have entries that the list does not have yet.
+        let sorted = if list.stripe.epoch() <= self.epoch { list.in_stripe } else { 0 };
         self.neighbors.clear();
-        self.neighbors.extend((list.in_stripe..list.len).map(|position| list.neighbor(position)));
+        self.neighbors.extend((sorted..list.len).map(|position| list.neighbor(position)));
         self.neighbors.sort_unstable();
         let mut new = self.neighbors.iter().copied().peekable();
-        let positions = list.start..list.start + list.in_stripe;
+        let positions = list.start..list.start + sorted;
         let mut old = positions.map(|position| list.stripe.member(position)).peekable();
         writer.push_members(std::iter::from_fn(|| match (old.peek(), new.peek()) {
             (Some(earlier), Some(later)) if earlier < later => old.next(),

@@ -80,17 +80,6 @@ fn total_bytes<const N: usize>(columns: [&Loaded; N]) -> u64 {
 }
 
 impl Stripe {
-    /// The kinds of file that a stripe is made of.
-    pub const KINDS: [Kind; 7] = [
-        Kind::Starts,
-        Kind::Neighbors,
-        Kind::EdgeTimes,
-        Kind::EdgeData,
-        Kind::Members,
-        Kind::PastStarts,
-        Kind::PastDegrees,
-    ];
-
     /// Reads the stripe's files, which are among `files`, and checks them.
     pub fn load(
         dir: &Path,

@@ -90,6 +90,20 @@ impl Nodes {
         }
     }
 
+    /// In a graph that drops idle nodes, the handle of the node in a slot, if it has been there since `epoch`.
+    pub fn handle_since(&self, slot: u32, epoch: Epoch) -> Option<Handle> {
+        let life = self.slots.life(slot);
+        (life.born <= epoch).then_some(life.handle)
+    }
+
+    /// Whether every node's slot is its row number, as it is until a slot is used again.
+    pub fn has_slots_in_order(&self) -> bool {
+        let is_in_order = |(slot, born): (u32, Epoch)| {
+            born == VACANT.born || self.handle(slot) == self.handle_of_row(slot.into())
+        };
+        self.timeline.last().nodes == u64::from(self.slot_count) && self.births().all(is_in_order)
+    }
+
     pub fn handle_of_row(&self, row: u64) -> Handle {
         self.owners.handle(self.partition, row)
     }

@@ -21,9 +21,7 @@ use crate::{Damage, Epoch, Manifest, StoreError};
 const MOST_SHARES: usize = 8;
 
 pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender), StoreError> {
-    let log = manifest.files_of(Kind::Log).map(|file| LogFile::read(dir, file));
-    let loader =
-        Loader { dir, manifest, log: log.collect::<Result<_, _>>()?, turn: Mutex::default() };
+    let loader = Loader::new(dir, manifest)?;
     let count = manifest.lists.stripes.len();
     let each = count.div_ceil(MOST_SHARES);
     let shares =
@@ -37,6 +35,11 @@ pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender),
     Ok((nodes?, Appender::join(shares.into_iter().collect::<Result<_, _>>()?)))
 }
 
+/// Loads the nodes alone.
+pub(super) fn load_nodes(dir: &Path, manifest: &Manifest) -> Result<Nodes, StoreError> {
+    Loader::new(dir, manifest)?.nodes()
+}
+
 struct Loader<'a> {
     dir: &'a Path,
     manifest: &'a Manifest,
@@ -45,7 +48,12 @@ struct Loader<'a> {
     turn: Mutex<()>,
 }
 
-impl Loader<'_> {
+impl<'a> Loader<'a> {
+    fn new(dir: &'a Path, manifest: &'a Manifest) -> Result<Self, StoreError> {
+        let log = manifest.files_of(Kind::Log).map(|file| LogFile::read(dir, file));
+        Ok(Self { dir, manifest, log: log.collect::<Result<_, _>>()?, turn: Mutex::default() })
+    }
+
     fn nodes(&self) -> Result<Nodes, StoreError> {
         let (layout, mut nodes) = (&self.manifest.lists, Nodes::load(self.dir, self.manifest)?);
         self.replay(layout.nodes.epoch, |record| {

@@ -172,7 +172,8 @@ impl Replica {
         // wait while the kernel clears a huge page for nearly every entry.
         appender.lists.stripes.iter().for_each(|live| live.tails.reserve(live.stripe.layout.nodes));
 
-        let names = |live: &LiveStripe| Stripe::KINDS.map(|kind| live.stripe.layout.files.of(kind));
+        let names =
+            |live: &LiveStripe| Kind::OF_STRIPE.map(|kind| live.stripe.layout.files.of(kind));
         let layout =
             self.commit_step(&Vec::from_iter(old.iter().flat_map(names)), files, |layout| {
                 let new = new_layouts.into_iter().map(|stripe| (stripe, source.progress));

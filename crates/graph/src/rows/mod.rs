@@ -65,5 +65,5 @@ pub(crate) use gather::{Gathered, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;
 pub use residency::RowMemory;
-pub(crate) use salvage::RowSalvage;
+pub(crate) use salvage::{RowSalvage, each_version};
 pub(crate) use store::{NewRow, RowStore};

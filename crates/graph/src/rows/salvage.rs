@@ -15,7 +15,7 @@ use super::output::{Output, file_bytes};
 use super::store::{imported_shape, step_of};
 use super::version::{HorizonAt, Version, is_needed};
 use crate::disk::folder::{FileEntry, FileSet, Folder, Kind};
-use crate::{Damage, Epoch, Manifest, NodeId, StoreError};
+use crate::{Damage, Epoch, Manifest, NodeId, Schema, StoreError};
 
 /// A version of a lost file.
 struct Lost {
@@ -143,6 +143,25 @@ impl RowSalvage {
     pub fn finish(self) -> Option<Result<Vec<FileEntry>, StoreError>> {
         (self.missing == 0).then(|| self.output.finish())
     }
+}
+
+/// Calls `each` with the node's id, the epoch and the slot of every version in a sound file.
+pub(crate) fn each_version(
+    folder: &Folder,
+    schema: &Schema,
+    entry: &FileEntry,
+    mut each: impl FnMut(NodeId, Epoch, u32),
+) -> Result<(), StoreError> {
+    let file = Files::new(folder.clone()).open(entry, Shape::new(schema.row_bytes(), true), &[])?;
+    let mut buffer = Vec::new();
+    for block in file.blocks() {
+        for (key, cell) in
+            file.keys(block.clone())?.into_iter().zip(file.cells(block, &mut buffer)?)
+        {
+            each(cell.id, key.stamp.epoch(), key.slot);
+        }
+    }
+    Ok(())
 }
 
 /// Tells the last of `versions` before `key` that it may be the next of the same node. They must be in

@@ -276,3 +276,40 @@ fn an_archive_is_salvaged_only_if_each_of_its_epochs_is_in_sound_files() {
         }
     }
 }
+
+#[test]
+fn an_archive_is_salvaged_although_every_replica_has_lost_a_stripe() {
+    let table = |saved_every: usize| {
+        let mut table = Table::new(NameTable { width: 64, ..TABLE }, 8 << 10, 1);
+        table.replica.archive_names();
+        for write in 1..=6 {
+            table.write(400);
+            if write % saved_every == 0 {
+                table.compact();
+            }
+            while write % saved_every == 0 && table.replica.wants_compaction() {
+                table.compact();
+            }
+        }
+        table
+    };
+    let own = table(2);
+    let goal = Goal { epoch: Epoch(7), horizon: Epoch::IMPORT, pins: Vec::new() };
+    // The first peer has divided the keys in the same places, and the second in others.
+    for peer in [table(2), table(3)] {
+        let (ours, theirs, mut salvaged) = (own.files("strings."), peer.files("strings."), 0);
+        for (lost, lost_there) in ours.iter().flat_map(|it| theirs.iter().map(move |to| (it, to))) {
+            let left = remains(&own.replica, &own.dir, |file| file == lost);
+            let lent = remains(&peer.replica, &peer.dir, |file| file == lost_there);
+            let result = salvage(&left, &[lent], &goal, |_| ());
+            assert!(lost != lost_there || result.is_err());
+            if let Ok(dir) = result {
+                let replica = Replica::open(dir.path()).unwrap();
+                replica.compact(&mut |_| ()).unwrap();
+                own.check(&replica.view(goal.epoch).unwrap()).unwrap();
+                salvaged += 1;
+            }
+        }
+        assert!(ours.len() > 4 && salvaged > ours.len() * theirs.len() / 2, "{salvaged}");
+    }
+}

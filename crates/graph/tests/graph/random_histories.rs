@@ -46,6 +46,10 @@ enum Step {
 enum Loss {
     /// All of one replica's lists and nodes.
     Lists,
+    /// All of its stripes.
+    Stripes,
+    /// All of its log, and one in eight of the peers' files of theirs.
+    Log,
     /// All of its versions of rows.
     Rows,
     /// One in this many files of every replica.
@@ -208,6 +212,8 @@ impl Run {
         let mut is_lost = |file: &FileEntry, is_own| match loss {
             _ if is_shared(file) => false,
             Loss::Lists => is_own && !file.has_rows(),
+            Loss::Stripes => is_own && file.name.starts_with("starts."),
+            Loss::Log => file.is_log() && (is_own || random.below(8) == 0),
             Loss::Rows => is_own && file.has_rows(),
             Loss::OneIn(files) => random.below(files) == 0,
         };
@@ -231,8 +237,8 @@ impl Run {
             Err(error) => {
                 let may_fail = match loss {
                     Loss::Lists => is_ahead || model.schema.drops_idle(),
-                    Loss::Rows => is_ahead && self.horizon > epoch,
-                    Loss::OneIn(_) => true,
+                    Loss::Rows | Loss::Stripes => is_ahead && self.horizon > epoch,
+                    Loss::Log | Loss::OneIn(_) => true,
                 };
                 assert!(may_fail, "{error}");
             }
@@ -289,7 +295,8 @@ proptest! {
         run.check();
         run.pair.replica.scrub_memory(&mut |_| ()).unwrap();
         run.pair.replica.scrub(&mut |_| ()).unwrap();
-        for loss in [Loss::OneIn(4 + seed as usize % 40), [Loss::Lists, Loss::Rows][seed as usize % 2]] {
+        let of_lists = [Loss::Log, Loss::Stripes][seed as usize / 2 % 2];
+        for loss in [Loss::OneIn(4 + seed as usize % 40), [Loss::Lists, Loss::Rows][seed as usize % 2], of_lists] {
             run.salvage(import.path(), loss);
         }
         run.take(Step::Write { skipped: 0, parts: 1, created: 2, rows: 5, entries: 20 });

@@ -187,3 +187,239 @@ fn epochs_that_a_replica_passed_over_neither_hide_a_lost_write_nor_stop_a_salvag
         assert_eq!(salvaged.is_ok(), peer_has_entries);
     }
 }
+
+/// Salvages a replica without the files whose names begin with `lost`, and compares it with the model from the
+/// epoch `horizon` on.
+fn check_salvage(pair: &mut Pair, lost: &str, peers: &[Remains], horizon: Epoch) {
+    let own = remains(&pair.replica, &pair.dir, |file| file.name.starts_with(lost));
+    assert!(own.lost().next().is_some());
+    let goal = Goal { epoch: own.manifest.epoch, horizon, pins: Vec::new() };
+    let dir = salvage(&own, peers, &goal, destroy).unwrap();
+    (pair.replica, pair.dir) = (Replica::open(dir.path()).unwrap(), dir);
+    (horizon.0..=goal.epoch.0).for_each(|epoch| pair.check(Epoch(epoch)));
+}
+
+/// Three replicas of a graph that drops idle nodes. Each has compacted at other times, and so has given the new
+/// nodes other slots. The peers have saved the last six writes after every second and every third.
+fn with_reused_slots() -> (Pair, [(Replica, TempDir); 2], Epoch) {
+    let mut pair = Pair::with_stripes_of(600, timed_schema(Some(1000), true), &[20; 40], 1);
+    let peers = [(); 2].map(|()| {
+        let dir = copy(&pair.replica.checkpoint());
+        (Replica::open(dir.path()).unwrap(), dir)
+    });
+    pair.wait(10_000);
+    let horizon = pair.replica.applied();
+    for replica in [&pair.replica, &peers[0].0, &peers[1].0] {
+        if replica.applied() < horizon {
+            replica.apply_at(horizon, pair.model.clock(horizon), []).unwrap();
+        }
+        replica.retain(horizon, &[]);
+    }
+    pair.replica.compact_fully(&mut |_| ()).unwrap();
+    for write in 0..=6 {
+        // Each write is much smaller than the last, so that a checkpoint does not absorb an earlier log.
+        let part = pair.write(if write < 2 { 15 } else { 1 }, 2, 16_384 >> (2 * write));
+        let epoch = pair.replica.applied();
+        for ((peer, _), step) in peers.iter().zip([2, 3]) {
+            peer.apply_at(epoch, pair.model.clock(epoch), [&part]).unwrap();
+            if (write, step) == (0, 2) {
+                peer.compact_fully(&mut |_| ()).unwrap();
+            } else if write % step == 0 {
+                peer.compact(&mut |_| ()).unwrap();
+            }
+        }
+    }
+    pair.replica.compact(&mut |_| ()).unwrap();
+    (pair, peers, horizon)
+}
+
+#[test]
+fn records_of_the_log_are_translated_from_peers_with_other_slots() {
+    let (mut pair, [first, second], horizon) = with_reused_slots();
+    // Only the second has the first write in its log, and only the first has the last three.
+    let peers = [
+        remains(&first.0, &first.1, |_| false),
+        remains(&second.0, &second.1, |file| file.name.starts_with("log.9.")),
+    ];
+    assert_eq!(peers[1].lost().count(), 1);
+    check_salvage(&mut pair, "log.", &peers, horizon);
+    pair.write(20, 5, 100);
+    pair.replica.compact_fully(&mut |_| ()).unwrap();
+    pair.check(pair.replica.applied());
+}
+
+#[test]
+fn records_after_a_gap_in_a_log_with_other_slots_are_not_used() {
+    let (pair, [_, second], horizon) = with_reused_slots();
+    let own = remains(&pair.replica, &pair.dir, FileEntry::is_log);
+    let peer = remains(&second.0, &second.1, |file| file.name.starts_with("log.6."));
+    assert_eq!(peer.lost().count(), 1);
+    let goal = Goal { epoch: own.manifest.epoch, horizon, pins: Vec::new() };
+    assert!(salvage(&own, &[peer], &goal, destroy).is_err());
+}
+
+#[test]
+fn a_stripe_is_written_again_from_peers_with_other_slots() {
+    let (mut pair, [first, second], horizon) = with_reused_slots();
+    for replica in [&pair.replica, &first.0] {
+        replica.compact_fully(&mut |_| ()).unwrap();
+    }
+    let mut starts = 0;
+    let every_second = |file: &FileEntry| {
+        starts += usize::from(file.name.starts_with("starts."));
+        file.name.starts_with("starts.") && starts % 2 == 0
+    };
+    let peers =
+        [remains(&first.0, &first.1, every_second), remains(&second.0, &second.1, |_| false)];
+    assert!(peers[0].lost().next().is_some());
+    check_salvage(&mut pair, "neighbors.", &peers, horizon);
+}
+
+#[test]
+fn a_stripe_of_a_later_epoch_is_written_again_without_its_last_epochs() {
+    for schema in [schema(8, Repeats::Merge), timed_schema(Some(30), false)] {
+        let Two { mut pair, peer, peer_dir } = Two::new(schema, 10);
+        let (later, epoch) = (pair.model.part(&mut pair.random, 0, 0, 2000), Epoch(8));
+        let clock = later.edges.times.last().copied().unwrap_or(Time::MIN);
+        peer.apply_at(epoch, clock, [&later]).unwrap();
+        peer.compact_fully(&mut |_| ()).unwrap();
+        let peers = [remains(&peer, &peer_dir, |_| false)];
+        check_salvage(&mut pair, "neighbors.", &peers, Epoch::IMPORT);
+        // Its entries must not be taken for repeats when the write is applied again.
+        pair.apply(&later);
+        pair.check_all();
+
+        // Once that epoch has expired there, a stripe can no longer tell its lists.
+        peer.retain(epoch, &[]);
+        peer.compact_fully(&mut |_| ()).unwrap();
+        let own = remains(&pair.replica, &pair.dir, |file| file.name.starts_with("neighbors."));
+        let goal = Goal { epoch: Epoch(7), horizon: Epoch::IMPORT, pins: Vec::new() };
+        assert!(salvage(&own, &[remains(&peer, &peer_dir, |_| false)], &goal, destroy).is_err());
+    }
+}
+
+#[test]
+fn two_copies_are_spliced_only_if_one_is_right_in_each_place() {
+    let two = Two::new(schema(8, Repeats::Keep), 10);
+    let checkpoint = two.pair.replica.checkpoint();
+    let file = checkpoint.manifest().files.iter().find(|file| file.is_log()).unwrap();
+    let sound = fs::read(checkpoint.path(file)).unwrap();
+    let damaged = |starts: &[usize]| {
+        let mut bytes = sound.clone();
+        starts.iter().for_each(|&start| destroy(&mut bytes[start..start + 100]));
+        bytes
+    };
+    let last = sound.len() - 100;
+    let spliced = file.splice(damaged(&[0, 2000, 4000, 6000]), &damaged(&[1000, 3000, 5000, last]));
+    assert_eq!(spliced.as_ref(), Some(&sound));
+    assert_eq!(file.splice(damaged(&[0, 2000]), &damaged(&[2050])), None);
+}
+
+#[test]
+fn stripes_of_different_epochs_are_mended_if_they_are_damaged_in_different_places() {
+    let schemas = [schema(8, Repeats::Merge), timed_schema(Some(1 << 40), false)];
+    for (schema, is_same_place) in schemas.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let mut pair = Pair::with_stripes_of(1 << 20, schema, &[200; 40], 1);
+        let peer_dir = copy(&pair.replica.checkpoint());
+        let peer = Replica::open(peer_dir.path()).unwrap();
+        for replica_merges in [false, true] {
+            let (part, epoch) = (pair.write(1, 1, 100), pair.replica.applied());
+            peer.apply_at(epoch, pair.model.clock(epoch), [&part]).unwrap();
+            let [merger, other] =
+                if replica_merges { [&pair.replica, &peer] } else { [&peer, &pair.replica] };
+            merger.compact_fully(&mut |_| ()).unwrap();
+            other.compact(&mut |_| ()).unwrap();
+        }
+        let damage = |replica, dir: &TempDir, third: usize| {
+            remains(replica, dir, |file| {
+                let path = dir.path().join(&file.name);
+                let mut bytes = fs::read(&path).unwrap();
+                let start = bytes.len() * third / 3;
+                let is_lost = file.is_of_stripe() && bytes.len() > 20_000;
+                if is_lost {
+                    destroy(&mut bytes[start..start + 4000]);
+                    fs::write(path, bytes).unwrap();
+                }
+                is_lost
+            })
+        };
+        let mut own = damage(&pair.replica, &pair.dir, 1);
+        let peers = [damage(&peer, &peer_dir, if is_same_place { 1 } else { 2 })];
+        let goal = Goal { epoch: Epoch(3), horizon: Epoch::IMPORT, pins: Vec::new() };
+        assert!(salvage(&own, &peers, &goal, destroy).is_err());
+
+        let scratch = tempfile::tempdir().unwrap();
+        own.mend_stripes(pair.dir.path(), &peers, &scratch.path().join("guess")).unwrap();
+        let salvaged = salvage(&own, &peers, &goal, destroy);
+        assert_eq!(salvaged.is_ok(), !is_same_place);
+        if let Ok(dir) = salvaged {
+            check_all(&pair.model, &Replica::open(dir.path()).unwrap()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn a_new_node_is_not_given_the_slot_of_an_earlier_one_with_its_id() {
+    for seed in 0..40 {
+        let mut pair = Pair::with_stripes_of(600, timed_schema(Some(0), true), &[], seed);
+        let peer_dir = copy(&pair.replica.checkpoint());
+        let peer = Replica::open(peer_dir.path()).unwrap();
+        // The first part of an epoch moves the clock, so the second may use one of its ids again.
+        for epoch in (2..=4).map(Epoch) {
+            let parts = [(); 2].map(|()| {
+                let part = pair.model.part(&mut pair.random, 4, 4, 0);
+                pair.model.apply(epoch, &part);
+                part
+            });
+            for replica in [&pair.replica, &peer] {
+                replica.apply_at(epoch, pair.model.clock(epoch), &parts).unwrap();
+            }
+        }
+        // The peer is ahead, so it cannot be known to have the same slots.
+        peer.apply_at(Epoch(5), pair.model.clock(Epoch(4)) + 1, []).unwrap();
+        [&pair.replica, &peer].iter().for_each(|it| it.compact(&mut |_| ()).unwrap());
+        let own = remains(&pair.replica, &pair.dir, FileEntry::is_log);
+        let goal = Goal { epoch: Epoch(4), horizon: Epoch::IMPORT, pins: Vec::new() };
+        if let Ok(dir) = salvage(&own, &[remains(&peer, &peer_dir, |_| false)], &goal, destroy) {
+            check_all(&pair.model, &Replica::open(dir.path()).unwrap()).unwrap();
+        }
+    }
+}
+
+#[test]
+fn garbage_in_a_peers_stripes_is_never_taken_for_lists() {
+    for seed in 0..60 {
+        let window = [None, Some(5), Some(1 << 40)][seed as usize % 3];
+        let schema =
+            if seed % 4 == 0 { schema(1, Repeats::Merge) } else { timed_schema(window, false) };
+        let mut pair = Pair::with_stripes_of(6000, schema, &[20; 40], seed);
+        let peer_dir = copy(&pair.replica.checkpoint());
+        let peer = Replica::open(peer_dir.path()).unwrap();
+        for write in 0..4 {
+            let (part, epoch) = (pair.write(1, 1, 100), pair.replica.applied());
+            peer.apply_at(epoch, pair.model.clock(epoch), [&part]).unwrap();
+            for replica in [&pair.replica, &peer] {
+                replica.retain(Epoch(epoch.0 - 1), &[Epoch(2)]);
+                match write == 0 || pair.random.below(2) == 0 {
+                    true => replica.compact_fully(&mut |_| ()).unwrap(),
+                    false => replica.compact(&mut |_| ()).unwrap(),
+                }
+            }
+        }
+        let [mut own, peer] = [(&pair.replica, &pair.dir), (&peer, &peer_dir)].map(|(it, dir)| {
+            remains(it, dir, |file| {
+                let (path, random) = (dir.path().join(&file.name), &mut pair.random);
+                let is_lost = file.is_of_stripe() && random.below(4) == 0;
+                let mut bytes = fs::read(&path).unwrap();
+                let start = random.below(bytes.len());
+                let garbage = random.bytes(if is_lost { 40.min(bytes.len() - start) } else { 0 });
+                bytes[start..][..garbage.len()].copy_from_slice(&garbage);
+                fs::write(path, bytes).unwrap();
+                is_lost
+            })
+        });
+        let (scratch, peers) = (tempfile::tempdir().unwrap(), [peer]);
+        own.mend_stripes(pair.dir.path(), &peers, &scratch.path().join("guess")).unwrap();
+        own.sound.iter().for_each(|file| file.verify(&own.dir).unwrap());
+    }
+}

@@ -4,6 +4,7 @@
 //! All its work is in one folder, which is deleted after each attempt. The peers' files of lists are
 //! stored there. Their files of rows are only searched as they arrive.
 
+use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
@@ -75,23 +76,62 @@ impl Copier<'_> {
         wanted: fn(&FileEntry) -> bool,
         goal: &Goal,
     ) -> Result<(Salvage, Arc<Claim>), String> {
-        let (home, mut peers) = (self.slot.home.salvage(), Vec::new());
+        let (home, mut peers, mut stagings) = (self.slot.home.salvage(), Vec::new(), Vec::new());
         for peer in sources.iter().filter(|peer| own.wants_lists_of(&peer.manifest)) {
             let (mut lists, dir) = (peer.manifest.clone(), home.join(peer.server.to_string()));
             lists.files.retain(wanted);
             let staged = self.stage(dir.clone(), lists, std::slice::from_ref(&own.dir)).await?;
             let fetched = self.remains(&staged, dir, &[]).await?;
             peers.push(Remains { manifest: peer.manifest.clone(), ..fetched });
+            stagings.push((peer.server, staged));
         }
         let need = Need { disk: own.salvage_disk_bytes(), memory: own.salvage_memory_bytes() };
         let claim = self.replicas.headroom.claim(need, Margin::Narrow)?;
-        let (draft, tables, remains, goal) =
-            (home.join("draft"), donors.to_vec(), own.clone(), goal.clone());
-        let begin = move || {
-            folder::remove(&draft);
-            Salvage::begin(&draft, (&remains, &tables), &peers, &goal)
+        let attempt = |mends_stripes: bool| {
+            let (draft, guess) = (home.join("draft"), home.join("guess"));
+            let (mut own, donors, peers, goal) =
+                (own.clone(), donors.to_vec(), peers.clone(), goal.clone());
+            move || {
+                folder::remove(&draft);
+                if let Some(damaged) = donors.first().filter(|_| mends_stripes) {
+                    own.mend_stripes(damaged, &peers, &guess)?;
+                }
+                Salvage::begin(&draft, (&own, &donors), &peers, &goal)
+            }
         };
-        Ok((self.on_disk(&claim, own.manifest.bytes(), begin).await?, claim))
+        let mut begun = self.on_disk(&claim, own.manifest.bytes(), attempt(false)).await;
+        if begun.is_err() && own.lost().any(FileEntry::is_of_stripe) {
+            // Nothing is staged in the peers' folders after this, so these files are never taken to be sound.
+            for (peer, (server, staged)) in peers.iter().zip(&stagings) {
+                self.fetch_damaged_stripes(peer, *server, staged).await?;
+            }
+            begun = self.on_disk(&claim, own.manifest.bytes(), attempt(true)).await;
+        }
+        Ok((begun?, claim))
+    }
+
+    /// Puts the damaged files of a peer's stripes beside its sound ones, as far as it can send them.
+    async fn fetch_damaged_stripes(
+        &self,
+        peer: &Remains,
+        server: ServerId,
+        staged: &Staged,
+    ) -> Result<(), String> {
+        let lost = Vec::from_iter(peer.lost().filter(|file| file.is_of_stripe()).cloned());
+        for file in lost {
+            let Some(source) = self.replicas.offer_of(self.slot, server).await else { break };
+            let need = Need { disk: file.bytes, memory: file.bytes };
+            let claim = self.replicas.headroom.claim(need, Margin::Narrow)?;
+            if let Ok(bytes) = self.transfer(staged, &[], &[]).same_file(&source, &file).await {
+                let path = peer.dir.join(&file.name);
+                let write = move || {
+                    let _ = fs::remove_file(&path);
+                    fs::write(&path, bytes).map_err(|source| StoreError::Io { path, source })
+                };
+                self.on_disk(&claim, file.bytes, write).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Fetches as much of a checkpoint that is staged in `dir` as can be had.
@@ -109,7 +149,9 @@ impl Copier<'_> {
             (self.transfer(staged, &sources, donors), &staged.staging.manifest);
         let mut sound = manifest.files.clone();
         for (file, _) in &staged.lacking {
-            if transfer.run(file, &claim).await.is_err() {
+            if transfer.run(file, &claim).await.is_err()
+                && transfer.splice(file, &claim).await.is_err()
+            {
                 sound.retain(|it| it != file);
             }
         }

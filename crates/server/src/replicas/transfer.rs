@@ -30,7 +30,7 @@ use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replicas;
-use super::headroom::{Claim, Margin};
+use super::headroom::{Claim, Margin, Need};
 use super::messages::ReadFile;
 use super::slot::Slot;
 use super::staging::{PIECE_BYTES, Staging};
@@ -43,6 +43,9 @@ const YIELD: u32 = 2;
 /// The longest pause between pieces, so that a copy finishes however busy its peers are. It still
 /// allows 40 MiB/s from each.
 const LONGEST_PAUSE: Duration = Duration::from_millis(50);
+
+/// Two copies of a file are held in memory to be spliced, so a larger file is not.
+const MOST_SPLICED_BYTES: u64 = 64 << 20;
 
 /// A peer that has offered its checkpoint, and keeps its files while they are being copied.
 pub(super) struct Source {
@@ -90,6 +93,8 @@ pub(super) enum Plan<'a> {
     Vote([&'a Source; 2], PathBuf),
     /// From the damaged file in this folder, and its parity.
     Parity(PathBuf),
+    /// From the whole file in memory.
+    Spliced(Bytes),
 }
 
 impl Transfer<'_> {
@@ -166,6 +171,9 @@ impl Transfer<'_> {
                 }
                 Plan::Vote(peers, own) => self.vote(*peers, own.clone(), file, offset).await,
                 Plan::Parity(dir) => self.mend(dir.clone(), file.clone(), offset).await,
+                Plan::Spliced(whole) => {
+                    Ok(whole.slice(offset as usize..file.bytes.min(offset + PIECE_BYTES) as usize))
+                }
             }
         };
         let at_once = if let Plan::Turns(sources) = plan { sources.len() } else { 1 };
@@ -188,11 +196,10 @@ impl Transfer<'_> {
         file: &FileEntry,
         offset: u64,
     ) -> Result<Bytes, String> {
-        let ballot = async |peer: &Source| match peer.has(file) {
-            true => self.piece(peer, file, offset).await,
-            false => self.piece_of_log(peer, file, offset).await,
-        };
-        let (first, second) = futures::try_join!(ballot(first), ballot(second))?;
+        let (first, second) = futures::try_join!(
+            self.same_bytes(first, file, offset),
+            self.same_bytes(second, file, offset)
+        )?;
         let job = move || {
             let mut piece = vec![0; first.len()];
             File::open(own)?.read_exact_at(&mut piece, offset)?;
@@ -204,6 +211,50 @@ impl Transfer<'_> {
         let voted = self.replicas.ports.disk.behind_reads(PIECE_BYTES, job).await;
         voted
             .map_err(|error| format!("no peer sent a sound {}, nor is it here: {error}", file.name))
+    }
+
+    /// Completes a file by [splicing](FileEntry::splice) this server's damaged copy with one peer's. That takes
+    /// a search, so it is left to a salvage.
+    pub async fn splice(&self, file: &FileEntry, claim: &Claim) -> Result<(), String> {
+        let failure = || format!("no two copies of {} add up to it", file.name);
+        let donor = self.donors.first().filter(|_| file.bytes <= MOST_SPLICED_BYTES);
+        let donor = donor.ok_or_else(failure)?;
+        let _memory = self
+            .replicas
+            .headroom
+            .claim(Need { disk: 0, memory: 2 * file.bytes }, Margin::Narrow)?;
+        for peer in self.sources {
+            let Ok(theirs) = self.same_file(peer, file).await else { continue };
+            let (donor, entry) = (donor.clone(), file.clone());
+            let job = move || entry.splice(entry.read_damaged(&donor), &theirs);
+            if let Some(whole) = self.replicas.ports.disk.behind_reads(file.bytes, job).await {
+                return self.follow(&Plan::Spliced(whole.into()), file, claim).await;
+            }
+        }
+        Err(failure())
+    }
+
+    /// All of a file as a peer has it. It is not checked.
+    pub async fn same_file(&self, peer: &Source, file: &FileEntry) -> Result<Vec<u8>, String> {
+        let mut bytes = Vec::new();
+        while (bytes.len() as u64) < file.bytes {
+            bytes.extend_from_slice(&self.same_bytes(peer, file, bytes.len() as u64).await?);
+        }
+        Ok(bytes)
+    }
+
+    /// A piece of a file as a peer has it, in the same file or in its own log. It is not checked.
+    async fn same_bytes(
+        &self,
+        peer: &Source,
+        file: &FileEntry,
+        offset: u64,
+    ) -> Result<Bytes, String> {
+        match peer.has(file) {
+            true => self.piece(peer, file, offset).await,
+            false if file.is_log() => self.piece_of_log(peer, file, offset).await,
+            false => Err(format!("server {} does not have {}", peer.server, file.name)),
+        }
     }
 
     /// The bytes of a peer's log that are as far from its end as a piece of `file` is from the end of its own

@@ -1,11 +1,13 @@
 //! Puts the [archive](crate::archive) of a table of string ids together from the sound files of several replicas.
 //!
-//! The stripes come from one replica. The entries that are later than those may be in any replica's files,
-//! and are written to one new run.
+//! The stripes come from one replica, if any has them all. The other entries may be in any replica's files, and
+//! are written to one new run.
+
+use std::ops::RangeInclusive;
 
 use super::spans::Spans;
 use super::{Remains, Role, role};
-use crate::archive::saving::write_run;
+use crate::archive::saving::{known_keys, write_run};
 use crate::disk::folder::{FileSet, Kind};
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
@@ -24,18 +26,27 @@ pub(super) fn gather(
         return Ok(());
     }
 
-    // Only all of a replica's stripes together are known to have every key.
-    let has_stripes = |it: &Remains| stripes(it).all(|file| it.sound.contains(file));
-    let mut spans = Spans::default();
+    let (mut spans, mut sound) = (Spans::default(), Vec::new());
     for from in replicas {
-        if has_stripes(from) {
-            spans.add(Epoch::IMPORT, merged(from));
-        }
         spans.add_files(from, Kind::NewStrings, merged(from));
+        sound.extend(from.sound.iter().filter(is_archive).map(|file| (&*from.dir, file)));
     }
-    if !spans.cover(Epoch::IMPORT, own.manifest.epoch) {
+    let mut known = Vec::new();
+    for from in replicas.iter().filter(|it| spans.cover(merged(it), own.manifest.epoch)) {
+        let left = stripes(from).filter(|file| from.sound.contains(file));
+        let left = Vec::from_iter(left.map(|file| (&*from.dir, file)));
+        let lost = stripes(from).count() - left.len();
+        known.extend(known_keys((&left, lost), merged(from), &sound, manifest)?);
+    }
+    known.sort_unstable_by_key(|keys| *keys.start());
+    let extend = |next: u64, keys: &RangeInclusive<u64>| match keys.contains(&next) {
+        true => keys.end().checked_add(1),
+        false => Some(next),
+    };
+    if known.iter().try_fold(0, extend).is_some() {
         return Err(Damage::new(dir, "no replica has some of its archived string ids").into());
     }
+    let has_stripes = |it: &Remains| stripes(it).all(|file| it.sound.contains(file));
     let is_past = |it: &Remains| stripes(it).all(|file| file.set().epoch <= set.epoch);
     let lenders = replicas.iter().filter(|it| has_stripes(it) && is_past(it));
     let mut after = Epoch::IMPORT;
@@ -45,11 +56,7 @@ pub(super) fn gather(
             manifest.files.push(lender.lend(file, dir)?);
         }
     }
-    let sources = replicas.iter().flat_map(|from| {
-        let later = from.sound.iter().filter(is_archive).filter(|it| it.set().epoch > after);
-        later.map(|file| (&*from.dir, file))
-    });
-    write_run(sources, after, set, manifest)
+    write_run(sound.into_iter().filter(|(_, file)| file.set().epoch > after), after, set, manifest)
 }
 
 fn stripes(of: &Remains) -> impl Iterator<Item = &FileEntry> {

@@ -6,14 +6,19 @@
 //! complete, there is no result.
 
 mod archive;
+mod guess;
 mod lists;
+mod log;
+mod slots;
 mod spans;
+mod stripes;
 
 use std::fs;
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
+use self::slots::Stranger;
 use super::load::load;
 use crate::disk::folder::{FileSet, Folder, Kind, next_serial};
 use crate::nodes::life::Readable;
@@ -65,17 +70,24 @@ impl Remains {
     }
 
     /// Whether a salvage of this checkpoint has a use for a peer's files other than those of rows.
-    ///
-    /// Two replicas may keep their nodes in different places. Where idle nodes are dropped, a new node's slot
-    /// depends on when its replica last compacted. And each replica of a table of string ids begins its
-    /// archive in its own time. Such replicas must have the same totals. They have then archived the same
-    /// nodes, and either both have reused a slot or neither has, which [`Salvage::begin`] finds out.
     pub fn wants_lists_of(&self, peer: &Manifest) -> bool {
+        self.has_lost_lists() && (self.manifest.schema.drops_idle() || self.may_share_slots(peer))
+    }
+
+    fn has_lost_lists(&self) -> bool {
+        self.lost().any(|file| !file.has_rows())
+    }
+
+    /// Whether a peer may keep its nodes in the same places.
+    ///
+    /// Where idle nodes are dropped, a new node's slot depends on when its replica last compacted. And each
+    /// replica of a table of string ids begins its archive in its own time. Such replicas must have the same
+    /// totals. They have then archived the same nodes, and either both have reused a slot or neither has,
+    /// which [`Salvage::begin`] finds out.
+    fn may_share_slots(&self, peer: &Manifest) -> bool {
         let own = &self.manifest;
         let has_archive = own.files.iter().chain(&peer.files).any(|it| role(it) == Role::Archive);
-        let may_differ = own.schema.drops_idle() || has_archive;
-        self.lost().any(|file| !file.has_rows())
-            && (!may_differ || own.lists.totals == peer.lists.totals)
+        !(own.schema.drops_idle() || has_archive) || own.lists.totals == peer.lists.totals
     }
 
     /// About how much a salvage of this checkpoint writes. That is what the lost files held, the log and the
@@ -92,7 +104,10 @@ impl Remains {
     pub fn salvage_memory_bytes(&self) -> u64 {
         let rows = self.lost().filter(|file| file.has_versions());
         let rows = rows.map(|file| RowSalvage::memory_bytes(&self.manifest, file));
-        self.manifest.fixed_bytes() + rows.sum::<u64>()
+        // Translating slots may load the nodes and lists of two peers beside its own.
+        let replicas =
+            if self.manifest.schema.drops_idle() && self.has_lost_lists() { 3 } else { 1 };
+        replicas * self.manifest.fixed_bytes() + rows.sum::<u64>()
     }
 
     /// Links a sound file into another folder.
@@ -139,9 +154,28 @@ impl Salvage {
             )
             .into());
         }
-        fs::create_dir(dir).map_err(StoreError::at(dir))?;
         let peers = peers.iter().filter(|peer| own.wants_lists_of(&peer.manifest));
-        let all = Vec::from_iter([own].into_iter().chain(peers));
+        let alike = peers.clone().filter(|peer| own.may_share_slots(&peer.manifest));
+        let all = Vec::from_iter([own].into_iter().chain(alike));
+        let begun = Self::assemble(dir, (&all, &[]), tables, goal);
+        if begun.is_ok() || !own.manifest.schema.drops_idle() || !own.has_lost_lists() {
+            return begun;
+        }
+        fs::remove_dir_all(dir).map_err(StoreError::at(dir))?;
+        let epoch = goal.epoch.max(own.manifest.epoch);
+        let strangers = peers.filter_map(|peer| Stranger::load(peer, epoch).transpose());
+        Self::assemble(dir, (&[own], &strangers.collect::<Result<Vec<_>, _>>()?), tables, goal)
+    }
+
+    /// Begins to salvage the first of `all`. The others are taken to keep their nodes in the same slots.
+    fn assemble(
+        dir: &Path,
+        (all, strangers): (&[&Remains], &[Stranger]),
+        tables: &[PathBuf],
+        goal: &Goal,
+    ) -> Result<Self, StoreError> {
+        fs::create_dir(dir).map_err(StoreError::at(dir))?;
+        let own = all[0];
         let (schema, epoch) = (own.manifest.schema, goal.epoch.max(own.manifest.epoch));
         let folder = Folder::new(dir, &schema, own.manifest.partition);
         let mut serial = all.iter().map(|it| it.manifest.serial).fold(0, u64::max);
@@ -154,13 +188,13 @@ impl Salvage {
         let set = next_set();
         let mut manifest =
             Manifest { epoch, files: Vec::new(), serial: set.serial, ..own.manifest.clone() };
-        lists::gather(&all, &set, &mut manifest)?;
-        archive::gather(&all, &set, &mut manifest)?;
         for file in
             own.sound.iter().filter(|it| [Role::Imported, Role::Versions].contains(&role(it)))
         {
             manifest.files.push(own.lend(file, dir)?);
         }
+        lists::gather((all, strangers), (&set, &mut next_set), &mut manifest)?;
+        archive::gather(all, &set, &mut manifest)?;
         let wanted = Retention::new(goal.horizon, goal.pins.iter().copied());
         let kept =
             manifest.lists.kept.narrowed(&manifest.rows_kept, epoch).narrowed(&wanted, epoch);
@@ -169,7 +203,7 @@ impl Salvage {
             return Err(Damage::new(dir, "the replicas' files do not fit together").into());
         }
         let (nodes, appender) = load(dir, &manifest)?;
-        if all.len() > 1 && nodes.timeline.last().nodes != u64::from(nodes.slot_count) {
+        if all.len() > 1 && !nodes.has_slots_in_order() {
             return Err(Damage::new(dir, "the peers may keep its nodes in other slots").into());
         }
         lists::recount(dir, &appender.lists, &nodes, &mut manifest)?;

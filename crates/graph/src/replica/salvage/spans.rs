@@ -28,9 +28,19 @@ impl Spans {
         self.add(after, of.manifest.epoch);
     }
 
+    /// Adds the epochs of `other` up to `last`.
+    pub fn add_all(&mut self, other: &Self, last: Epoch) {
+        other.0.iter().for_each(|span| self.add(span.0, span.1.min(last)));
+    }
+
+    /// The last epoch up to which they have every one after `after`.
+    pub fn reach(&self, after: Epoch) -> Epoch {
+        let extend = |end: Epoch, span: &(_, _)| if span.0 <= end { end.max(span.1) } else { end };
+        self.0.iter().fold(after, extend)
+    }
+
     /// Whether they have every epoch after `after` and up to `last`.
     pub fn cover(&self, after: Epoch, last: Epoch) -> bool {
-        let extend = |end: Epoch, span: &(_, _)| if span.0 <= end { end.max(span.1) } else { end };
-        self.0.iter().fold(after, extend) >= last
+        self.reach(after) >= last
     }
 }
