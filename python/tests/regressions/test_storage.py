@@ -264,6 +264,16 @@ def test_written_files_that_are_damaged_on_every_server_are_mended_from_their_pa
     assert values(cluster.up(), ack) == {5}
 
 
+def stop_without_parts(cluster, ack):
+    """Stops the servers once all have saved a write, and leaves them only their checkpoints."""
+    for data in map(cluster.data, cluster.all):
+        eventually(lambda data=data: any(data.glob(f"graphs/*/earlier/0.{ack.epoch}.*")))
+    cluster.kill(*cluster.all)
+    # The parts are needless now, but a server that has restarted keeps them for another minute.
+    for path in list(cluster.folder.glob("data-*/graphs/*/parts/*")):
+        path.unlink()
+
+
 def save_in_different_steps(cluster):
     """Gives six ranges of nodes a value each, and stops the servers once their parts are gone.
 
@@ -279,12 +289,7 @@ def save_in_different_steps(cluster):
             time.sleep(2)
         cluster.up(away)
     before = cluster.connect().sample([1], [100], seed=0)
-    for data in map(cluster.data, cluster.all):
-        eventually(lambda data=data: any(data.glob(f"graphs/*/earlier/0.{last.epoch}.*")))
-    cluster.kill(*cluster.all)
-    # The parts are needless now, but a server that has restarted keeps them for another minute.
-    for path in list(cluster.folder.glob("data-*/graphs/*/parts/*")):
-        path.unlink()
+    stop_without_parts(cluster, last)
 
     def check():
         cluster.up()
@@ -316,6 +321,102 @@ def test_rows_are_salvaged_from_files_that_are_damaged_on_every_server(servers):
                 contents = contents.replace(np.full(4, value, np.float32).tobytes(), b"?" * 16)
             path.write_bytes(contents)
     check()
+
+
+def destroy(path, start=0.0, count=None):
+    """Overwrites a file with zeros from this share of it on, and empties its parity."""
+    size = path.stat().st_size
+    with path.open("r+b") as file:
+        file.seek(int(size * start))
+        file.write(bytes(count or size))
+    path.with_name(f"parity.{path.name}").write_bytes(b"")
+
+
+def write_edges(cluster, src, dst, **more):
+    """Adds edges in a write that is sent until it is acknowledged."""
+
+    def attempt():
+        try:
+            return cluster.connect().write(src=src, dst=dst, **more)
+        except (shoal.Unavailable, shoal.WriteInDoubt):
+            return None
+
+    return eventually(attempt)
+
+
+def test_two_logs_that_are_damaged_in_different_places_are_spliced(servers):
+    cluster = servers(3, "--retention", "1s")
+    graph = cluster.up().load(1000, 5000, 4, "--partitions", 1).connect()
+    ack = graph.write(src=np.resize(NODES, 20_000), dst=np.arange(20_000) // 20)
+    before = graph.sample(NODES, [100], seed=0)
+    stop_without_parts(cluster, ack)
+    for server, damage in enumerate([(), (0.25, 100), (0.75, 100)]):
+        (log,) = files(cluster, server, "log")
+        destroy(log, *damage)
+    after = cluster.up().connect().sample(NODES, [100], seed=0)
+    assert np.array_equal(after.edge_index, before.edge_index)
+
+
+def test_stripes_of_different_epochs_that_are_damaged_on_every_server_are_mended(servers):
+    cluster = servers(3, "--retention", "1s")
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+
+    def has_merged(server):
+        return all(".1." not in path.name for path in files(cluster, server, "neighbors"))
+
+    # The server that was away merges the large write together with the next.
+    cluster.kill(2)
+    write_edges(cluster, *np.random.default_rng(0).integers(0, 1000, (2, 300_000)))
+    eventually(lambda: has_merged(0) and has_merged(1))
+    ack = write_edges(cluster, NODES, NODES[::-1])
+    cluster.up(2)
+    eventually(lambda: has_merged(2))
+    before = cluster.connect().sample(NODES, [1000], seed=0)
+    stop_without_parts(cluster, ack)
+    for server, damage in enumerate([(), (0.25, 100_000), (0.75, 100_000)]):
+        for path in files(cluster, server, "neighbors"):
+            destroy(path, *damage)
+    after = cluster.up().connect().sample(NODES, [1000], seed=0)
+    assert np.array_equal(after.edge_index, before.edge_index)
+
+
+def test_a_log_is_salvaged_after_the_slots_of_dropped_nodes_were_used_again(servers):
+    cluster = servers(3, "--retention", "1s")
+    nodes = {"id": NODES, "x": np.zeros((1000, 4), np.float32)}
+    edges = {"src": NODES, "dst": (NODES + 1) % 1000, "t": NODES * 0}
+    how = {"time": "t", "window": 10, "drop_idle": True, "partitions": 1}
+    shoal.import_graph(cluster.up().address, nodes, edges, scratch=cluster.folder, **how)
+    eventually(cluster.is_healthy)
+
+    def write(ids):
+        return write_edges(
+            cluster, ids, ids[::-1], ids=ids, x=np.ones((len(ids), 4), "f4"), time=100
+        )
+
+    def has_dropped(server):
+        return all(".1." not in path.name for path in files(cluster, server, "slots"))
+
+    write(np.array([5000]))
+    eventually(lambda: all(map(has_dropped, cluster.all)))
+    # A server that was away saves in one step what its peers saved in two.
+    cluster.kill(0)
+    new = NODES + 10_000
+    first = write(new)
+    for data in map(cluster.data, (1, 2)):
+        eventually(lambda data=data: any(data.glob(f"graphs/*/earlier/0.{first.epoch}.*")))
+    ack = write(np.array([5001]))
+    cluster.up(0)
+    before = cluster.connect().sample(new, [10], seed=0)
+    stop_without_parts(cluster, ack)
+    # Only the first keeps its rows, so it must translate the log of a peer.
+    for path in files(cluster, 0, "log"):
+        destroy(path)
+    for server in (1, 2):
+        for path in cluster.data(server).glob("graphs/**/*versions.*"):
+            path.write_bytes(b"")
+    after = cluster.up().connect().sample(new, [10], seed=0)
+    assert np.array_equal(after.n_id, before.n_id)
+    assert np.array_equal(after.edge_index, before.edge_index)
 
 
 @pytest.mark.isolated
