@@ -11,6 +11,7 @@ import resource
 import shutil
 import subprocess
 import time
+from contextlib import suppress
 from pathlib import Path
 
 import numpy as np
@@ -393,23 +394,24 @@ def test_a_log_is_salvaged_after_the_slots_of_dropped_nodes_were_used_again(serv
             cluster, ids, ids[::-1], ids=ids, x=np.ones((len(ids), 4), "f4"), time=100
         )
 
-    def has_dropped(server):
-        return all(".1." not in path.name for path in files(cluster, server, "slots"))
+    def has_saved(server, count):
+        """Whether a server has saved its nodes, with only this many left."""
+        with suppress(FileNotFoundError):
+            return [it.stat().st_size for it in files(cluster, server, "names")] == [32 * count]
 
-    write(np.array([5000]))
-    eventually(lambda: all(map(has_dropped, cluster.all)))
-    # A server that was away saves in one step what its peers saved in two.
+    # The server that is away usually creates nodes before it drops any, in other slots.
     cluster.kill(0)
-    new = NODES + 10_000
-    first = write(new)
-    for data in map(cluster.data, (1, 2)):
-        eventually(lambda data=data: any(data.glob(f"graphs/*/earlier/0.{first.epoch}.*")))
-    ack = write(np.array([5001]))
+    write(np.array([5000]))
+    eventually(lambda: has_saved(1, 1) and has_saved(2, 1))
+    write(NODES + 10_000)
     cluster.up(0)
+    eventually(lambda: has_saved(0, 1) or has_saved(0, 1001))
+    new = NODES + 10_500
+    ack = write(new)
     before = cluster.connect().sample(new, [10], seed=0)
     stop_without_parts(cluster, ack)
     # Only the first keeps its rows, so it must translate the log of a peer.
-    for path in files(cluster, 0, "log"):
+    for path in files(cluster, 0, "log") + files(cluster, 2, "log"):
         destroy(path)
     for server in (1, 2):
         for path in cluster.data(server).glob("graphs/**/*versions.*"):
