@@ -29,7 +29,7 @@ These cases are still open. In each, nothing is deleted and the log says why. On
 - *The only sound copy of a list is in a stripe for which the checkpoint's epoch had expired,* in a graph with a window, and the merge has dropped entries of that epoch. Those are in no sound file. If it has dropped none, the length of each list
   could perhaps be worked out from that peer's log, which has not been tried.
 - *A slot has been reused, and a table of slots cannot be had.* The translation needs the replica's own files of nodes, and a row of each node that a lost record created. It needs the peer's files of nodes, and its log up to the record in question.
-  A peer that is behind lends records, but no single lists. With one file lost on each replica, this leaves a partition down if two have lost files of nodes and the third lists. Making a table of nodes from a peer's and from the rows has not been tried.
+  A peer that is behind lends records, but no single lists, and one that has compacted the lost records away cannot lend its nodes in their place. With one file lost on each replica, this leaves a partition down if two have lost files of nodes and the third lists. Making a table of nodes from a peer's and from the rows has not been tried.
 - *The same list is in a damaged file on all three, and no two copies can be spliced.* That is so if they differ in more than eight places, or if a peer's `starts` or `past-` file is damaged too. It is so for the log if the checkpoints hold different writes or slots,
   since logs are lined up by their ends, and for a log or a shared file of more than 64 MiB. With a window, a stripe lines up only if the clock of its oldest epoch is still known and the peer has kept the same entries. Lining up by contents has not been tried.
 - *The replicas have lost stripes of the archive whose ranges of keys touch.* A manifest does not say which keys a stripe had, so the keys between the two cannot be told from keys that nobody used. It would take a change of format.
