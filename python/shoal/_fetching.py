@@ -188,6 +188,7 @@ class Loop(Steps[LoaderBatch]):
 
     def peek(self) -> LoaderBatch:
         self.begin()
+        self.planned.moved_at = time.monotonic()
         if self.planned.is_finished:
             self._ahead, self.planned.has_ended = None, True
             raise StopIteration
@@ -204,9 +205,9 @@ class Loop(Steps[LoaderBatch]):
         self._peeked = step, batch.batch_size, batch.skipped, timing
         return batch
 
-    def is_too_stale(self) -> bool:
-        """Whether the lag of the batch that `peek` last returned has since passed `max_lag`."""
-        return _lag.is_over_limit(self.graph, self._read)
+    def is_too_stale(self, share: float = 1.0) -> bool:
+        """Whether the lag of the batch that `peek` last returned is past a share of `max_lag`."""
+        return _lag.is_over_limit(self.graph, self._read, share)
 
     def report_lag(self, batch: Any) -> None:
         """Updates the lag of `batch`, which was made from the one that `peek` last returned."""

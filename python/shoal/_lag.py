@@ -6,6 +6,7 @@ The batch may then still wait: for a transform, for the other ranks, or in a wor
 
 import time
 from collections.abc import Sequence
+from contextlib import suppress
 from typing import Any, NamedTuple
 
 from . import _native
@@ -32,10 +33,10 @@ class Read(NamedTuple):
         return _now() - self.complete_at
 
 
-def is_over_limit(graph: Graph | Snapshot, read: Read) -> bool:
-    """Whether `max_lag` forbids handing the answer over now."""
+def is_over_limit(graph: Graph | Snapshot, read: Read, share: float = 1.0) -> bool:
+    """Whether the answer's lag is now over `max_lag`, or over a share of it."""
     most = limit(graph)
-    return most is not None and read.lag > most
+    return most is not None and read.lag > share * most
 
 
 def limit(graph: Graph | Snapshot) -> float | None:
@@ -62,7 +63,8 @@ def update(batch: Any, reads: Sequence[Read]) -> None:
     elif lags := [read.lag for own in reads_of(batch) for read in reads if read.epoch == own.epoch]:
         # A `Batch` is frozen for its user, who has not had it yet.
         assign: Any = object.__setattr__ if isinstance(batch, Batch) else setattr
-        assign(batch, "lag", max(lags))
+        with suppress(AttributeError):  # A transform may return a frozen type of the user's.
+            assign(batch, "lag", max(lags))
 
 
 def reads_of(batch: Any) -> list[Read]:

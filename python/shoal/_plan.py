@@ -97,13 +97,16 @@ class Course(NamedTuple):
 
     @property
     def current(self) -> "Pass | None":
-        """The pass that the script is in: the outer one, if the latest loop was only a look."""
+        """The pass that the script is in. Either of two loops may be the one that only looks."""
         if self.outer is None:
             return self.latest
         (outer, step), latest = self.outer, self.latest
-        was_a_look = latest is None or (latest.is_left and latest.handed <= latest.start.step + 1)
-        has_gone_on = outer.handed > step or outer.has_ended
-        return outer if has_gone_on or (was_a_look and not outer.is_left) else latest
+        outer_steps = outer.handed - step + outer.has_ended
+        if latest is None or (latest.is_left and latest.handed <= latest.start.step + 1):
+            return outer if outer_steps or not outer.is_left else latest
+        if latest.is_left or latest.has_ended:
+            return outer if outer.moved_at > latest.moved_at else latest
+        return outer if outer_steps >= max(latest.handed - latest.start.step, 1) else latest
 
     def with_latest(self, latest: "Pass | None", next: Place) -> "Course":
         """The course once another loop has begun, or is about to."""
@@ -200,7 +203,7 @@ class Plan:
         number, latest = _checks.integer("the number of a pass", number), self._course.latest
         if number == self._course.next.number:
             self._course = self._course._replace(is_chosen=True)
-        elif latest is not None and latest.start.number == number and not latest.has_ended:
+        elif latest is not None and latest.start.number == number and not latest.was_gone_through:
             # If that loop was only a look into a resumed pass, the other ranks will resume it too.
             self.move_to(latest.start)
         else:
@@ -368,6 +371,7 @@ class Pass:
         self.handed = start.step  # The first step that has not been handed over.
         self.has_ended = False  # Whether the loop has asked for a batch after the last one.
         self.is_left = False  # Whether the loop's iterator has been dropped.
+        self.moved_at = 0.0  # When the loop last asked for a batch.
         self.drawn: str | None = None  # A digest of the order, if a sampler drew it.
         self.deal = 0  # See `Plan._identify_deal`.
 

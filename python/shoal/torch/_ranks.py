@@ -145,10 +145,13 @@ class Comparison:
         if self._verdict == "shared" and self._whole_passes:
             keys = {rank: self._key(rank, f"{self._loader}/progress") for rank in self._lives}
             with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
-                for rank, text in _presence.read(keys).items():
-                    other = Progress(*json.loads(text))
-                    if other.state != "begun" and other.loops <= self._whole_passes:
-                        self._absent[rank] = other.loops
+                told = {r: Progress(*json.loads(it)) for r, it in _presence.read(keys).items()}
+                # A loop that a rank is still in may go with this one, and not with an earlier one.
+                ended = [it.loops - 1 for it in told.values() if it.state == "begun"]
+                self._whole_passes = min([self._whole_passes, *ended])
+                self._absent = {
+                    rank: it.loops for rank, it in told.items() if it.loops <= self._whole_passes
+                }
 
     def report(self, current: Pass) -> None:
         """Tells the other ranks that this one is taking its share of a pass, or has taken it."""
@@ -165,8 +168,9 @@ class Comparison:
             return Progress(*told).loops > self._absent.get(rank, 0)
 
         try:
+            is_later = self._is_used_by_all
             told, obstacles = self._wait_for(
-                "progress", "used this loader", has_joined, is_in_training=self._is_used_by_all
+                "progress", "used this loader", has_joined, is_later, outlasts_silence=is_later
             )
         except RuntimeError:
             if self._is_used_by_all:  # Rank 0 hosted the store, and has exited.
@@ -248,12 +252,14 @@ class Comparison:
         done: str,
         is_enough: Callable[[int, Any], bool] = lambda *_: True,
         is_in_training: bool = False,
+        outlasts_silence: bool = False,
     ) -> tuple[dict[int, Any], dict[int, str]]:
         """Waits until every rank has told enough about a topic, and returns what each has told.
 
         If some ranks turn out to be unable to, it also returns those ranks, each with the reason.
         `done` says in words what is being waited for. In training, another rank may be evaluating
         or saving, so this waits as long as a collective would, unless that rank is surely blocked.
+        With `outlasts_silence`, a rank that gives no sign of life has `PATIENCE_SECONDS` to return.
         """
         allowed = store().timeout.total_seconds() if is_in_training else 0
         first_beats: dict[int, int] = {}
@@ -284,6 +290,8 @@ class Comparison:
                 r: presence.obstacle(others.get(r), is_in_training) for r in missing if is_long
             }
             obstacles = {rank: reason for rank, reason in reasons.items() if reason}
+            if outlasts_silence and waited < PATIENCE_SECONDS:
+                obstacles = {rank: it for rank, it in obstacles.items() if it == _presence.BLOCKED}
             if obstacles or not missing:
                 return told, obstacles
             doing = {

@@ -87,7 +87,9 @@ class _Together(Steps[T]):
                 break
             if attempt == MAX_REFETCHES:
                 raise _lag.too_late("the ranks wait longer than that for each other")
-            batch, _ = self._meet(None if is_too_stale else batch)
+            # A batch that is near the limit would pass it while the others are fetched again.
+            is_old = loop is not None and loop.is_too_stale(share=0.5)
+            batch, _ = self._meet(None if is_old else batch)
         if loop is not None:
             loop.report_lag(batch[0])
         elif isinstance(self._steps, _Held):

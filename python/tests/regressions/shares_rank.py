@@ -16,7 +16,8 @@ import torch.distributed as dist
 from torch.nn.parallel import DistributedDataParallel
 
 import shoal
-from shoal.torch import NeighborLoader, _presence, _ranks, in_step
+from shoal import _lag
+from shoal.torch import NeighborLoader, _presence, _ranks, distributed, in_step
 
 COUNT, BATCH, MISSING = 120, 5, 5000
 address, port, rank, ranks, case = sys.argv[1:]
@@ -216,6 +217,31 @@ def a_whole_loop_of_one_rank_while_the_other_waits():
     return refusal, passes
 
 
+def a_pass_without_collectives_after_a_whole_loop_of_one_rank():
+    loader = loader_of()
+    if rank == 0:
+        list(loader)
+    first = train(loader)
+    if rank == 0:
+        _presence.store().wait(["done"])
+    second = [data.input_id.tolist() for data in loader]
+    _presence.store().set("done", "")
+    dist.barrier()
+    return [first, second]
+
+
+def a_rank_that_is_silent_between_passes():
+    loader = loader_of()
+    first = train(loader)
+    if rank == 0:
+        _presence.SILENT_SECONDS = 0
+    else:
+        time.sleep(5)
+    second = [data.input_id.tolist() for data in loader]
+    dist.barrier()
+    return [first, second]
+
+
 def all_ranks_leave_a_pass():
     loader = loader_of(shuffle=True)
     return [next(iter(loader)).input_id.tolist() for _ in range(2)]
@@ -338,6 +364,16 @@ def a_wait_for_a_busy_rank_limited():
 
 def a_wait_for_a_busy_rank_wrapped():
     return a_wait_for_a_busy_rank(lambda loader: (data for data in loader))
+
+
+def batches_that_pass_the_limit_in_turn():
+    """On a clock that stands still between meetings, one more rank is too stale after each."""
+    meetings, meet = [], distributed._Together._meet
+    distributed._Together._meet = lambda *given: (meet(*given), meetings.append(None))[0]
+    _lag._now = lambda: 100.0 * len(meetings)
+    _lag.Read.of = lambda epoch, _: _lag.Read(epoch, _lag._now() if meetings else 100 * rank - 950)
+    reader = shoal.connect(address, timeout=60, max_lag=1000)
+    return next(iter(in_step(NeighborLoader(reader, [2], np.arange(ranks))))).input_id.tolist()
 
 
 def random_mishaps():

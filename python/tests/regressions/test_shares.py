@@ -4,6 +4,8 @@ shares_rank.py is what each rank of a job runs.
 """
 
 import collections
+import dataclasses
+import itertools
 import json
 import subprocess
 import sys
@@ -60,6 +62,8 @@ def assert_whole(ranks, count=COUNT):
         ("a_look_at_the_last_batch_of_a_resumed_pass", 2),
         ("a_look_before_set_epoch_resumes_a_pass", 2),
         ("a_look_before_training_in_another_group", 2),
+        ("a_pass_without_collectives_after_a_whole_loop_of_one_rank", 2),
+        ("a_rank_that_is_silent_between_passes", 2),
         ("a_long_pause_after_half_a_pass", 2),
         ("a_pause_after_sends_to_the_first_rank", 3),
         ("given_ranks_in_forked_workers", 2),
@@ -270,6 +274,37 @@ def test_a_look_within_a_pass_leaves_the_state_alone(server, kind):
         assert place() == (number, 1)
 
 
+def test_an_iterator_that_is_kept_for_examples_leaves_the_state_alone(server):
+    loader = shoal.Loader(server.connect(), [2], range(40), batch_size=4, shuffle=True)
+
+    def place():
+        return loader.state_dict()["pass"], loader.state_dict()["batch"]
+
+    examples = iter(loader)
+    next(examples)
+    for number in (1, 2):
+        for step, _ in enumerate(loader):
+            if step % 4 == 1:
+                next(examples)
+            assert place() == (number, step + 1)
+        assert place() == (number + 1, 0)
+
+
+def test_set_epoch_gives_a_whole_pass_after_the_last_batch_of_a_resumed_one(server):
+    loader = shoal.Loader(server.connect(), [2], range(40), batch_size=4)
+    list(itertools.islice(loader, 6))
+    loader.load_state_dict(loader.state_dict())
+    list(itertools.islice(loader, 4))
+    loader.set_epoch(0)
+    assert len(list(loader)) == 10
+
+
+def test_a_transform_may_return_a_frozen_object_with_a_lag(server):
+    frozen = dataclasses.make_dataclass("Frozen", ["epoch", "lag"], frozen=True)
+    transform = lambda data: frozen(data.epoch, data.lag)  # noqa: E731
+    assert len(list(NeighborLoader(server.connect(), [2], [7], transform=transform))) == 1
+
+
 def test_a_pass_is_not_resumed_in_another_order(server):
     loader, resumed = (
         shoal.Loader(server.connect(), [], [5, 6, 7], sampler=order)
@@ -327,3 +362,7 @@ def test_the_lag_counts_the_wait_for_another_rank(server, kind):
     elif waited["epoch"] < busy["written"]:
         assert waited["lag"] >= 6
         assert waited["warned"] or kind == "wrapped"
+
+
+def test_ranks_whose_batches_pass_the_limit_in_turn_go_on(server):
+    assert job(server, "batches_that_pass_the_limit_in_turn", 4) == [[0], [1], [2], [3]]
