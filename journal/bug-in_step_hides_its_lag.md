@@ -19,4 +19,6 @@ again, and only gets its true `lag`.
 **Cost.** With `max_lag`, a second all-reduce in each step, and `Unavailable` if a transform alone takes longer than that limit. A batch that is fetched again is
 transformed again. `loader.skipped` now counts a batch when it is handed over, and so only once.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix ran six ranks with different depths of prefetch on a healthy cluster. They passed `max_lag` in turn, each while another
+fetched again, until all raised `Unavailable`. Now every batch that is past half of the limit is fetched again with the stale one
+(`test_ranks_whose_batches_pass_the_limit_in_turn_go_on`).

@@ -16,4 +16,6 @@ others have left a loop early.
 
 **Cost.** One read of the store as a loop begins. Without collectives, a rank ends its pass only once the others have begun theirs.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix found that a real pass raised if another rank had been silent for 30 s before it, or if this rank had once made an extra
+loop. Both are mended, with two cases in `test_every_pass_is_whole`, so a lone pass after the other ranks have exited now warns after 10 s and raises after ten minutes.
+Ranks that take turns at a pass, with a barrier between them, look like lone ranks and are refused, as they already were in a first pass.

@@ -15,4 +15,5 @@ rank. One step before the end of a resumed pass, it made a whole pass while the 
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix ran two ranks through loops like Lightning's, which never ask for a batch after the last. They had passes of one step and
+of ten, with and without shuffling, and a slow rank. Every pass was whole.

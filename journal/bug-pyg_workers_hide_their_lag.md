@@ -16,4 +16,6 @@ its present lag, warns if that is due, and is made again from the newest epoch i
 
 **Cost.** With `max_lag`, a batch that waited too long is made twice. Loaders whose workers read a snapshot are now wrapped as well.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix paused a trainer on `NodeLoader` and `ZipLoader`, with live graphs and snapshots, and with persistent workers that filter
+their own batches. Every lag included the pause, and with `max_lag` every batch was fresh. Setting the lag raised if a transform returned a frozen object with an
+`epoch` and a `lag`, which is now left as it is (`test_a_transform_may_return_a_frozen_object_with_a_lag`).

@@ -16,4 +16,5 @@ they are more than were given.
 
 **Cost.** One request after each change of servers or replicas.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix grew a cluster under clients that wrote old and new strings, and then killed or paused the first server. Busy clients and
+pickled copies went on. A client that was idle during the growth still failed, although it had been given all addresses.

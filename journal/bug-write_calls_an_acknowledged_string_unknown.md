@@ -15,4 +15,4 @@ such node.
 
 **Cost.** Such a refusal takes one more question and one more read. Without a catalog it is `Unavailable`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, and ran the first script again, which passed. No other variant was tried.

@@ -15,4 +15,5 @@ clock's time (T4). It is then committed, with a warning.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix wrote rows with a single time, with 0, with arrays, with `row_time` and with empty edges. Each write was refused, warned
+of or accepted as described.

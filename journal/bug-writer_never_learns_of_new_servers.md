@@ -18,4 +18,5 @@ cluster grows.
 **Cost.** Protocol: acknowledgements have the header `shoal-map`, which earlier clients ignore. After a change of servers or replicas, one write a second in each process
 returns later by one request, and by at most a quarter of its remaining time.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix grew a cluster under busy and idle clients, and then killed or paused the first server. Every busy client went on, and so
+did idle ones that wrote integer ids. An idle client that was given all addresses still failed to read, and so to write string ids.
