@@ -21,6 +21,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, GraphId};
 
+/// The graphs that one is known or presumed to be a copy of, each with the epoch up to which it is.
+type Ancestors = BTreeMap<GraphId, Epoch>;
+
 /// What the catalog knows of plain writes and of copies.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Renewals {
@@ -51,9 +54,9 @@ impl Presumptions {
     }
 
     /// Notes that the import of `copy` has begun.
-    pub fn note_import(&mut self, copy: GraphId) {
-        self.copied
-            .extend(self.exported.iter().map(|(&original, &epoch)| ((original, copy), epoch)));
+    pub fn note_import(&mut self, copy: GraphId, exists: impl Fn(&GraphId) -> bool) {
+        let originals = self.exported.iter().filter(|(original, _)| exists(original));
+        self.copied.extend(originals.map(|(&original, &epoch)| ((original, copy), epoch)));
     }
 
     /// Notes that `copy` has been loaded with an export of this epoch, which may be of `original`.
@@ -97,26 +100,39 @@ impl Renewals {
         for (ancestor, epoch) in self.ancestors(original).into_iter().filter(|it| it.0 != copy) {
             self.presumptions.note_copy(ancestor, copy, epoch);
         }
-        let ancestors = self.ancestors(copy);
+        let ours = self.ancestors(copy);
         for other in others.filter(|&other| other != original && other != copy) {
             let theirs = self.ancestors(other);
-            let mut shared =
-                theirs.iter().filter_map(|(id, &up_to)| Some((id, *ancestors.get(id)?, up_to)));
-            let is_relative = shared.clone().next().is_some();
-            if shared
-                .any(|(id, ours, theirs)| ours < theirs && self.last_plain.get(id) > Some(&ours))
-            {
-                // The other graph was imported with plain writes that the copy lacks.
-                self.note_plain_write(other, Epoch::IMPORT);
-                self.presumptions.note_copy(other, copy, Epoch(0));
-            } else if is_relative && !ancestors.contains_key(&other) {
-                self.presumptions.note_copy(other, copy, Epoch::IMPORT);
+            self.relate((other, &theirs), (copy, &ours));
+            if !ours.contains_key(&other) {
+                self.relate((copy, &ours), (other, &theirs));
             }
         }
     }
 
-    /// The graphs that `copy` is known or presumed to be a copy of, each with the epoch up to which it is.
-    fn ancestors(&self, copy: GraphId) -> BTreeMap<GraphId, Epoch> {
+    /// If two graphs have an ancestor in common, presumes which plain writes of the first the second has.
+    /// Each is given with its ancestors.
+    fn relate(
+        &mut self,
+        (first, of_first): (GraphId, &Ancestors),
+        (second, of_second): (GraphId, &Ancestors),
+    ) {
+        let shared =
+            of_first.iter().filter_map(|(id, &more)| Some((id, more, *of_second.get(id)?)));
+        let shared = Vec::from_iter(shared);
+        if shared
+            .iter()
+            .any(|&(id, more, less)| less < more && self.last_plain.get(id) > Some(&less))
+        {
+            // The first was imported with plain writes that the second lacks.
+            self.note_plain_write(first, Epoch::IMPORT);
+            self.presumptions.note_copy(first, second, Epoch(0));
+        } else if !shared.is_empty() && !of_second.contains_key(&first) {
+            self.presumptions.note_copy(first, second, Epoch::IMPORT);
+        }
+    }
+
+    fn ancestors(&self, copy: GraphId) -> Ancestors {
         let all = self.presumptions.copied.iter().chain(&self.copied);
         all.filter(|((_, of), _)| *of == copy)
             .map(|(&(original, _), &epoch)| (original, epoch))
@@ -151,14 +167,19 @@ impl Renewals {
         self.copied.contains_key(&(one, other)) && self.copied.contains_key(&(other, one))
     }
 
-    /// Forgets the graphs that have been dropped, or whose imports were given up, except as ancestors.
+    /// Forgets the graphs that have been dropped, or whose imports were given up, except as ancestors. One that
+    /// was exported keeps its own ancestors until it is the ancestor of a graph, since its export may yet be
+    /// imported.
     pub fn retain(&mut self, exists: impl Fn(&GraphId) -> bool) {
+        let Presumptions { exported, copied: presumed } = &mut self.presumptions;
+        let pairs = || self.copied.keys().chain(presumed.keys());
+        let succeeded = BTreeSet::from_iter(pairs().filter(|it| exists(&it.1)).map(|it| it.0));
+        exported.retain(|graph, _| exists(graph) || !succeeded.contains(graph));
         let mut ancestors = BTreeSet::new();
-        for by_pair in [&mut self.copied, &mut self.presumptions.copied] {
-            by_pair.retain(|(_, copy), _| exists(copy));
+        for by_pair in [&mut self.copied, presumed] {
+            by_pair.retain(|(_, copy), _| exists(copy) || exported.contains_key(copy));
             ancestors.extend(by_pair.keys().map(|&(original, _)| original));
         }
         self.last_plain.retain(|graph, _| exists(graph) || ancestors.contains(graph));
-        self.presumptions.exported.retain(|graph, _| exists(graph));
     }
 }

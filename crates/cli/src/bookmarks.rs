@@ -15,6 +15,8 @@ use serde::Deserialize;
 use shoal_client::{Bookmark, Call, Client, Options, Write};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::patience::patiently;
+
 const AGAIN: &str = "the graph lacks some of its bookmarks: run this again before you write to it";
 /// The name of the bookmark that says which export's bookmarks an empty graph is waiting for.
 const AWAITED: &str = "the bookmarks of an export, once it is ingested";
@@ -52,6 +54,17 @@ impl Bookmarks {
     fn decode(bookmarks: impl IntoIterator<Item = (String, String)>) -> Result<Self> {
         let decode = |(name, value)| Ok((name, hex::decode(value)?));
         bookmarks.into_iter().map(decode).collect::<Result<_>>().map(Self)
+    }
+
+    /// Fails if the graph awaits an export's bookmarks, without which a feed would write its records again.
+    pub fn require_present(client: &Client, patience: Duration) -> Result<()> {
+        let awaited = || patiently(patience, || client.bookmark(AWAITED, &Call::default()));
+        ensure!(
+            client.schema().imported_nodes > 0 || awaited()?.is_empty(),
+            "this graph was made to be loaded with an export and its bookmarks: ingest that export \
+             first, or import the graph again without --bookmarks"
+        );
+        Ok(())
     }
 
     /// Sets the bookmarks of an export that has just been ingested, if the graph was made to await them.

@@ -188,14 +188,28 @@ impl Cluster {
         }
     }
 
-    /// Those of the user's addresses that `map` does not have.
-    pub fn addresses_beyond(&self, map: &ClusterMap) -> Vec<&str> {
-        let is_new = |given: &&str| !map.servers.values().any(|known| known == given);
-        self.addresses.split(',').map(str::trim).filter(is_new).collect()
+    /// The addresses that the user gave.
+    pub fn given_addresses(&self) -> impl Iterator<Item = &str> + Clone {
+        self.addresses.split(',').map(str::trim)
     }
 
-    /// Adopts the map of one of these servers, if one answers soon. Otherwise the present one stays.
-    pub fn ask_for_map(&self, addresses: &[&str], deadline: Deadline) {
+    /// If every server of `map` has lately failed, asks for a newer map at those of the user's addresses that
+    /// it lacks: the cluster may have grown while this client was idle. Returns whether it asked.
+    pub fn look_beyond(&self, map: &ClusterMap, deadline: Deadline) -> bool {
+        let (process, now) = (self.process.get(), Instant::now());
+        if !map.servers.keys().all(|&server| lock(&process.health).avoids(server, now)) {
+            return false;
+        }
+        let is_new = |given: &&str| !map.servers.values().any(|known| known == given);
+        let others = Vec::from_iter(self.given_addresses().filter(is_new));
+        if !others.is_empty() {
+            self.ask_for_map(&others, deadline);
+        }
+        !others.is_empty()
+    }
+
+    /// Adopts the map of one of these servers, and returns whether one answered soon enough.
+    pub fn ask_for_map(&self, addresses: &[&str], deadline: Deadline) -> bool {
         // The mark finds the graph by its history, which a swap of names does not change.
         let options = Options { mark: Some(self.seen.mark()), ..self.options.clone() };
         let deadline = deadline.within(MAP_PATIENCE.min(deadline.left() / 4));
@@ -203,9 +217,7 @@ impl Cluster {
         let (connections, dialer) = (&process.connections, &self.dialer);
         let found =
             net::discover(&addresses, &options, connections, dialer, Proof::Guess, deadline);
-        if let Ok(Found { map, .. }) = found {
-            self.offer_map(map);
-        }
+        found.map(|found| self.offer_map(found.map)).is_ok()
     }
 
     /// Runs a read of `epoch`, and remembers that the epoch has been seen.

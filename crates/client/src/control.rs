@@ -13,9 +13,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_protocol::hedging::Attempts;
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{
-    Channel, ClusterMap, Error, GRAPH_HEADER, MARK_HEADER, PATIENCE_HEADER, ServerId, proto,
-};
+use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, PATIENCE_HEADER, ServerId, proto};
 use shoal_types::{Epoch, Time};
 use tonic::{Request, Response, Status};
 
@@ -155,16 +153,15 @@ impl Cluster {
         let mut attempts = Attempts::new(hedge_delay, Instant::now());
         let mut progress = Progress::new(kind, map.servers.len(), Instant::now(), allowed);
         let (mut pings, mut copies) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let mut has_looked_further = false;
+        let mut has_looked_beyond = false;
         runtime.block_on(async {
             while !(deadline.passed() || progress.is_over(Instant::now())) {
                 deadline.check_interrupted().map_err(not_sent)?;
-                if !has_looked_further && route.has_only_failing_servers() {
-                    has_looked_further = true;
-                    if let Some(wider) = self.widen(&map, deadline) {
-                        map = wider;
-                        route = Route::new(&process, &map, None);
-                    }
+                if !has_looked_beyond && self.look_beyond(&map, deadline) {
+                    has_looked_beyond = true;
+                    // The servers of the old map stay, since they may have a copy.
+                    Arc::make_mut(&mut map).servers.extend(self.map.load().servers.clone());
+                    route = Route::new(&process, &map, None);
                 }
                 let now = Instant::now();
                 if route.is_left_behind() {
@@ -221,16 +218,6 @@ impl Cluster {
             }
             Err(progress.conclude(attempts.sent(), deadline.timeout))
         })
-    }
-
-    /// Adds to `map` the servers that are found through the user's other addresses, if there are any. The
-    /// cluster may have grown while this client was idle. Those of `map` stay, since they may have a copy.
-    fn widen(&self, map: &ClusterMap, deadline: Deadline) -> Option<Arc<ClusterMap>> {
-        let others = Some(self.addresses_beyond(map)).filter(|it| !it.is_empty())?;
-        self.ask_for_map(&others, deadline);
-        let mut wider = map.clone();
-        wider.servers.extend(self.map.load().servers.clone());
-        Some(Arc::new(wider))
     }
 
     /// Wraps a message in a request that names the graph and its history. The caller waits for as long as

@@ -9,10 +9,11 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use foldhash::HashMap;
 use shoal_protocol::Error;
+use shoal_types::PartitionId;
 use shoal_types::names::{NameTable, candidate};
 
 use crate::options::Deadline;
-use crate::{Call, Client, Options, Write};
+use crate::{At, Call, Client, Options, Write};
 
 /// The most rows, in bytes, that one call to the table reads or writes.
 const PAGE_BYTES: usize = 2 << 20;
@@ -53,7 +54,11 @@ impl Client {
         self.cluster.confirm_name(deadline)?;
         let call = &Call { timeout: Some(deadline.left()), ..*call };
         let map = self.cluster.map.load_full();
-        let addresses = Vec::from_iter(map.servers.values().cloned());
+        // If the user gave more addresses than the map has, the map may be of before the cluster grew.
+        let (given, mut addresses) = (self.cluster.given_addresses(), self.addresses());
+        if given.clone().count() > addresses.len() {
+            addresses = given.map(str::to_owned).collect();
+        }
         let Options { timeout, token, tls_ca, same_host, .. } = self.options().clone();
         let (companion_of, cache_bytes) = (Some(self.history()), Some(0));
         let options = Options {
@@ -93,6 +98,23 @@ impl Names {
     /// Asks the catalog, so that later look-ups find every name that has an id by now.
     pub fn catch_up(&self, call: &Call) -> Result<(), Error> {
         self.client.catch_up(call)
+    }
+
+    /// Every name that did not get its first candidate, with its id. This reads the whole table.
+    pub fn displaced(&self, call: &Call) -> Result<Vec<(i64, String)>, Error> {
+        let (table, mut displaced) = (self.client.snapshot(At::Newest, call)?, Vec::new());
+        for partition in (0..self.client.schema().partitions).map(PartitionId) {
+            for page in table.nodes(partition) {
+                let page = page?;
+                for (&id, row) in page.ids.iter().zip(page.x.chunks(self.table.width as usize)) {
+                    let name = String::from_utf8_lossy(NameTable::name_in(row));
+                    if id != candidate(&name, 0) {
+                        displaced.push((id, name.into_owned()));
+                    }
+                }
+            }
+        }
+        Ok(displaced)
     }
 
     /// Fails if a name is too long to be given an id.
@@ -241,8 +263,9 @@ impl Names {
         let map = self.named.cluster.map.load_full();
         if self.followed.load(Ordering::Relaxed) != map.version {
             let addresses = Vec::from_iter(map.servers.values().map(String::as_str));
-            self.client.cluster.ask_for_map(&addresses, deadline);
-            self.followed.store(map.version, Ordering::Relaxed);
+            if self.client.cluster.ask_for_map(&addresses, deadline) {
+                self.followed.store(map.version, Ordering::Relaxed);
+            }
         }
     }
 

@@ -51,12 +51,6 @@ impl<'a> Route<'a> {
         Some(server)
     }
 
-    /// Whether every server has lately failed to answer.
-    pub fn has_only_failing_servers(&self) -> bool {
-        let (health, now) = (lock(&self.process.health), Instant::now());
-        self.servers.iter().all(|&server| health.avoids(server, now))
-    }
-
     /// Returns true, once, if the process's other writes have given up on the server that has the
     /// latest copy.
     pub fn is_left_behind(&mut self) -> bool {

@@ -298,6 +298,8 @@ def test_an_ingest_of_lines_reads_the_fields_that_it_is_told_to(server, load):
     assert batch.edge_attr.tolist() == [[4, 5]]
     more = [*records, {"account": 1, "age": 1, "ts": 70}]
     assert 'line 3: it has no "risks"' in ingest(server, "renamed", more, *options).stderr
+    more = [*records, {"account": 1, "age": 1, "risks": [2, 3], "time": 70}]
+    assert 'line 3: it has no "ts"' in ingest(server, "renamed", more, *options).stderr
 
 
 def test_a_time_that_is_finer_than_the_graphs_needs_round(server, load, file, tmp_path):

@@ -13,6 +13,7 @@ from cluster import PATIENCE, eventually
 from hazards import Links
 from restores import restore
 from servers import command
+from test_backups import LARGER, SMALLER
 from test_outcomes import cut_off, freeze, two_graphs
 
 
@@ -165,7 +166,9 @@ def test_a_client_does_not_take_the_word_of_most_servers_if_few_are_members(serv
 
 
 @pytest.mark.parametrize("is_missed", [False, True])
-@pytest.mark.parametrize("source", ["ancestor", "older ancestor", "copy", "sibling"])
+@pytest.mark.parametrize(
+    "source", ["ancestor", "older ancestor", "copy", "dropped copy", "sibling", "earlier twin"]
+)
 def test_a_renewal_from_the_export_of_a_relative_is_guarded(servers, tmp_path, source, is_missed):
     cluster = servers(1).up().load(100, 500)
 
@@ -183,16 +186,21 @@ def test_a_renewal_from_the_export_of_a_relative_is_guarded(servers, tmp_path, s
     backup = export_of("default", "backup")
     if source == "older ancestor":
         write()
-    if source != "copy":
-        load(export_of("default", "renewal"), "next")
-        cluster.must("swap", "default", "next")
-        cluster.must("drop", "next")
-    if source in ("copy", "sibling"):
+    if source == "earlier twin":
+        load(backup, "next")
+    if "copy" not in source:
+        load(export_of("default", "renewal"), "renewed")
+        cluster.must("swap", "default", "renewed")
+        cluster.must("drop", "renewed")
+    if source in ("copy", "dropped copy", "sibling"):
         load(backup, "trial")
         backup = export_of("trial", "second")
+    if source == "dropped copy":
+        cluster.must("drop", "trial")
     if source != "older ancestor":
         write()
-    load(backup, "next")
+    if source != "earlier twin":
+        load(backup, "next")
     assert is_swap_refused(cluster) == is_missed
 
 
@@ -225,9 +233,28 @@ def test_an_ingested_export_brings_its_bookmarks_if_they_were_asked_for(servers,
     tables = ["--nodes", out / "nodes", "--edges", out / "edges"]
     cluster.must("import", *tables, "--graph", "plain", "--empty", "--scratch", tmp_path)
     assert not cluster.connect(graph="next").bookmark("feed")
+    early = cluster.command("ingest", "--graph", "next", "--name", "feed", input="")
+    assert "ingest that export first" in early.stderr
     for graph, bookmark in [("next", b"1"), ("next", b"1"), ("plain", b"")]:
         assert "602 records" in cluster.must("ingest", "--graph", graph, "--name", "load", *tables)
         assert cluster.connect(graph=graph).bookmark("feed") == bookmark
+
+
+def test_an_export_that_is_ingested_table_by_table_brings_its_bookmarks(servers, tmp_path):
+    cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
+    cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
+    cluster.must(*printed_import(cluster, out), "--empty", "--scratch", tmp_path)
+    for table in ("nodes", "edges"):
+        cluster.must("ingest", "--graph", "next", "--name", table, f"--{table}", out / table)
+    assert cluster.connect(graph="next").bookmark("feed") == b"1"
+
+
+def test_the_export_of_a_graph_whose_nodes_have_gone_keeps_its_clock(servers, tmp_path):
+    cluster, edges = servers(1).up(), {"src": [1], "dst": [2], "time": [0]}
+    shoal.import_graph(cluster.address, edges=edges, time="time", window=10, drop_idle=True)
+    cluster.must("clock", "--move-to", 500, "--force")
+    cluster.must(*printed_import(cluster, tmp_path / "backup"), "--scratch", tmp_path)
+    assert cluster.connect(graph="next").clock == 500
 
 
 def test_the_export_of_an_empty_graph_is_imported_with_its_bookmarks(servers, tmp_path):
@@ -241,6 +268,7 @@ def test_a_feed_that_is_read_again_brings_back_no_dropped_string(servers, tmp_pa
     cluster, first = servers(1).up(), {"src": ["a"], "dst": ["a"], "time": [0]}
     shoal.import_graph(cluster.address, edges=first, time="time", window=10, drop_idle=True)
     lines = [json.dumps({"src": f"s{at}", "dst": f"d{at}", "time": at}) + "\n" for at in range(501)]
+    lines[0] = json.dumps({"src": LARGER, "dst": SMALLER, "time": 0}) + "\n"
     feed = ["ingest", "--name", "feed", "--create-missing"]
     cluster.must(*feed, input="".join(lines[:500]))
     cluster.must(*printed_import(cluster, tmp_path / "renewal"), "--scratch", tmp_path)

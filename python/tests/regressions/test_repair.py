@@ -109,22 +109,27 @@ def test_a_server_whose_reads_are_stale_is_not_healthy(servers):
     eventually(cluster.is_healthy)
 
 
+def has_grown(cluster):
+    """Whether a cluster that began with one server has put its two new ones to use."""
+    status = cluster.status()
+    counts = [len(status["catalog"]["members"]), len(status["partitions"][0]["replicas"])]
+    return status["healthy"] and counts == [3, 3]
+
+
 @pytest.mark.parametrize("was_idle", [False, True])
 def test_a_client_that_only_writes_learns_of_new_servers(servers, was_idle):
     cluster = servers(3, founders=1).up(0).load()
     writer = shoal.connect(cluster.address if was_idle else cluster.addresses[0], timeout=PATIENCE)
     cluster.start(1, 2)
 
-    def has_grown():
+    def write_and_look():
         if not was_idle:
             writer.write(src=[0], dst=[1])
-        status = cluster.status()
-        counts = [len(status["catalog"]["members"]), len(status["partitions"][0]["replicas"])]
-        return status["healthy"] and counts == [3, 3]
+        return has_grown(cluster)
 
-    eventually(has_grown)
+    eventually(write_and_look)
     time.sleep(1)
-    eventually(has_grown)
+    eventually(write_and_look)
     cluster.kill(0)
     writer.write(src=[0], dst=[1])
 
@@ -135,13 +140,20 @@ def test_string_ids_and_copies_of_a_client_learn_of_new_servers(servers):
     graph = shoal.connect(cluster.addresses[0], timeout=PATIENCE)
     ids = graph.ids_of(["a"])
     cluster.start(1, 2)
-
-    def has_grown():
-        status = cluster.status()
-        counts = [len(status["catalog"]["members"]), len(status["partitions"][0]["replicas"])]
-        return status["healthy"] and counts == [3, 3]
-
-    eventually(has_grown)
+    eventually(lambda: has_grown(cluster))
     graph.degree(ids)
     cluster.kill(0)
     assert graph.names(ids) == pickle.loads(pickle.dumps(graph)).names(ids) == ["a"]
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_client_that_was_idle_falls_back_on_its_other_addresses(servers, fault):
+    cluster = servers(3, founders=1).up(0)
+    shoal.import_graph(cluster.addresses[0], edges={"src": ["a"], "dst": ["b"]})
+    graphs = [cluster.connect() for _ in range(3)]
+    ids = graphs[0].ids_of(["a"])
+    cluster.start(1, 2)
+    eventually(lambda: has_grown(cluster))
+    getattr(cluster, fault)(0)
+    assert graphs[0].degree(["a"]) == graphs[1].degree(ids) == 1
+    graphs[2].write(src=["a"], dst=["b"])

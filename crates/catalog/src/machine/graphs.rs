@@ -325,7 +325,8 @@ impl Catalogs {
             self.graphs.insert(id, graph);
             if known != Some(id) {
                 self.root.edit().names.insert(name, id);
-                self.renewals.iter_mut().for_each(|it| it.presumptions.note_import(id));
+                let exists = |id: &GraphId| self.graphs.contains_key(id);
+                self.renewals.iter_mut().for_each(|it| it.presumptions.note_import(id, exists));
             }
         }
         verdict

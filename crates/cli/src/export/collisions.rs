@@ -31,6 +31,18 @@ impl Collisions {
         }
     }
 
+    /// Adds the strings whose nodes have been dropped. A feed that is read again from its start names them,
+    /// and checks its records by their integer ids.
+    pub fn note_dropped(&self, names: &Names) {
+        match names.displaced(&Call::default()) {
+            Ok(displaced) => self.0.lock().extend(displaced),
+            Err(error) => eprintln!(
+                "warning: the strings of dropped nodes could not be read ({error}). If two of them \
+                 collide, an ingest into the new graph can go on only with --after"
+            ),
+        }
+    }
+
     /// The strings of those nodes, each after the strings that had taken its earlier hashes.
     pub fn in_order(self, names: &Names) -> Result<Vec<String>> {
         let mut ordered = Vec::new();

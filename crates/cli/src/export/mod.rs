@@ -240,6 +240,9 @@ fn write(snapshot: &Snapshot, bookmarks: &Bookmarks, out: &Folder) -> Result<[u6
     let (nodes, edges) = (nodes?, edges?);
     bar.finish_and_clear();
 
+    if schema.timed.is_some_and(|rules| rules.drop_idle) {
+        writer.names.iter().for_each(|names| writer.collisions.note_dropped(names));
+    }
     let colliding = writer.names.map(|names| writer.collisions.in_order(&names)).transpose()?;
     let bookmarks = if let Bookmarks::Exact(all) = bookmarks { Some(all) } else { None };
     let about = serde_json::json!({

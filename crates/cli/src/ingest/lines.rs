@@ -76,6 +76,10 @@ impl<'a> Renames<'a> {
             let value = match (own, is_edge) {
                 ("x", true) | ("edge_attr", false) => None,
                 ("x" | "edge_attr", _) => Some(side_by_side(&given, names)?),
+                // A row needs no time, so nothing else would show that the name is wrong.
+                ("time", _) => Some(given.get(&names[0]).cloned().with_context(|| {
+                    format!("it has no {:?}: give a row null to use the clock's time", names[0])
+                })?),
                 _ => given.get(&names[0]).cloned(),
             };
             fields.insert(own.into(), value.unwrap_or_default());

@@ -166,6 +166,9 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let origin = edges.as_deref().map(Origin::beside).transpose()?.flatten();
+    if origin.is_none() && nodes.as_deref().map(Origin::beside).transpose()?.flatten().is_none() {
+        Bookmarks::require_present(&ingest.client, patience)?;
+    }
     ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());
     // The graph of an export may have had a later clock than any of its records.
     let is_whole = nodes.is_some() && edges.is_some() && ingest.client.schema().timed.is_some();
@@ -201,7 +204,7 @@ pub fn run(args: Args) -> Result<()> {
         ingest.move_clock(last, clock)?;
     }
     if let Some(origin) = origin {
-        if let Some(exported) = origin.bookmarks.as_ref().filter(|_| nodes.is_some()) {
+        if let Some(exported) = &origin.bookmarks {
             let is_own = |name: &str| name == ingest.name || name.starts_with(&ingest.prefix());
             Bookmarks::set_if_awaited(&ingest.client, exported, is_own, patience)?;
         }

@@ -208,6 +208,7 @@ impl<'a> Session<'a> {
         let (mut calls, mut leases) = (Vec::<Call>::new(), VecDeque::new());
         // How long the round has been waiting for a connection since it last got one.
         let mut starved = Duration::ZERO;
+        let mut has_looked_beyond = false;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacks_connection) = (connections.leases_ended(), false);
@@ -241,6 +242,11 @@ impl<'a> Session<'a> {
                 Action::Cancel(server) => {
                     let at = calls.iter().position(|call| call.lease.server == server);
                     at.into_iter().for_each(|at| self.cancel(calls.swap_remove(at)));
+                }
+                Action::Wait(_)
+                    if !has_looked_beyond && self.cluster.look_beyond(&self.map, self.deadline) =>
+                {
+                    (self.map, has_looked_beyond) = (self.cluster.map.load_full(), true);
                 }
                 Action::Wait(timeout) => {
                     let lacking = lacks_connection.then_some(leases_ended);

@@ -215,9 +215,11 @@ impl Tables {
             tables.columns.time_unit = time_unit(time, &tables.edges, &tables.nodes)?;
         }
         if is_empty {
+            let has_no_rows = tables.nodes.rows() + tables.edges.rows() == 0;
             tables.nodes.clear();
             tables.edges.clear();
-            tables.description.clock = None;
+            // The clock is left to the ingest of the export's records, if it has any.
+            tables.description.clock = tables.description.clock.filter(|_| has_no_rows);
         }
         let Columns { id, src, dst, string_ids, name_bytes, .. } = &tables.columns;
         let (table, titles) = match nodes {
