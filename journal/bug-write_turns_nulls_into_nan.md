@@ -12,6 +12,7 @@
 
 **Test.** `python/tests/regressions/test_input_values.py::test_a_write_turns_no_null_into_nan`.
 
-**Cost.** A frame is searched for NaN, and if it has any it is read once more, value by value.
+**Cost.** A frame or a list is searched for NaN, and if it has any it is read once more, value by value.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix tried twenty kinds of container, and found that nulls were still stored from an Arrow table or batch, from a Polars struct,
+and from a list of Arrow, Polars or pandas columns. The tester mended that, and the test now has four such cases. Nobody else has reviewed that change.

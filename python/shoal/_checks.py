@@ -46,7 +46,8 @@ def array(name: str, value: Any) -> NDArray[Any]:
         given: NDArray[Any] = np.asarray(value.detach().cpu() if _is_tensor(value) else value)
     except (TypeError, ValueError, OverflowError) as error:
         raise InvalidArgument(f"{name} must be an array, a tensor or a list: {error}") from None
-    if given.dtype.kind == "f" and _had_nulls(value, given):
+    is_converted = given.dtype.kind == "f" and not (given is value or _is_tensor(value))
+    if is_converted and np.isnan(given).any() and _has_nulls(value):
         raise InvalidArgument(f"{name} has nulls: replace them, with NaN if that is what you mean")
     if given.dtype.kind == "M" and isinstance(value, list | tuple):
         # NumPy has given all these times the finest of their units, in which some may wrap around.
@@ -62,14 +63,18 @@ def array(name: str, value: Any) -> NDArray[Any]:
     return given
 
 
-def _had_nulls(value: Any, given: NDArray[Any]) -> bool:
-    """Whether a NaN in `given` was a null in `value`, which may be of Arrow, Polars or pandas."""
-    library = type(value).__module__.partition(".")[0]
-    if library not in ("pyarrow", "polars", "pandas") or not np.isnan(given).any():
-        return False
-    lister = next(filter(lambda it: hasattr(type(value), it), ["to_pylist", "rows", "to_list"]), "")
-    objects = np.array(getattr(value, lister)() if lister else value.astype(object), object)
-    return any(it is None or type(it).__name__ == "NAType" for it in objects.flat)
+def _has_nulls(value: Any) -> bool:
+    """Whether `value` holds a null of Arrow, Polars or pandas, which NumPy turns into NaN."""
+    kind = type(value)
+    if kind.__module__.partition(".")[0] in ("pyarrow", "polars", "pandas"):
+        for lister in ("to_pylist", "rows", "to_list", "tolist"):
+            if hasattr(kind, lister):
+                return _has_nulls(getattr(value, lister)())
+        if kind.__name__ == "DataFrame":
+            return _has_nulls(value.astype(object).to_numpy().tolist())
+    if isinstance(value, dict | list | tuple):
+        return any(map(_has_nulls, value.values() if isinstance(value, dict) else value))
+    return value is None or value is np.ma.masked or kind.__name__ == "NAType"
 
 
 def ids(name: str, value: Any) -> Ids:
