@@ -17,4 +17,4 @@ writes wait, and why.
 
 **Cost.** If such a target was only restarting, its copy begins again.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, and played the script that showed the bug, which now says `ok`. The tester tried no other fault.

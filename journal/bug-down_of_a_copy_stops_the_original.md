@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix stopped a copy before and after a failed `shoal up` of it, and the original kept running. A cluster was still stopped
+through a link to its folder, and after its folder had been moved.

@@ -16,4 +16,6 @@ On a cluster of an earlier format version they are still set afterwards, so stop
 
 **Cost.** Format version 10: the catalog's command `ImportBookmarks`, and the call `Import/SetBookmarks`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix made ten renewals while a feed kept retrying on the new graph, and killed the import, the feed and the servers meanwhile.
+Each edge was there once. An import that is run again after its commit, when a feed has already gone on, still ends with the error that records may be there twice,
+although they are not.

@@ -16,4 +16,5 @@ the same.
 
 **Cost.** One `fstat` for each read. A file that is touched or appended to meanwhile also stops the command, which can be run again.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix touched a CSV file of three million edges during six runs of an ingest, and removed a file that another had not reached.
+Each run stopped with an error, no line was cut apart, and the last run on the touched file left each edge there once.

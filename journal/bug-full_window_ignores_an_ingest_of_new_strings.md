@@ -16,4 +16,5 @@ The script that showed the bug says `ok`.
 
 **Cost.** None while the cluster takes writes. When it does not, the error names the record, and no longer the file and row.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix ingested two million records with new strings from lines, CSV and Parquet, with one or two copies of the command, which were
+killed 169 times, through 53 kills and pauses of servers. Each record was there once, with its own ids and time. A full server was tried only through the fix's own test.

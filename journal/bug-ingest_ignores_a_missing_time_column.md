@@ -15,4 +15,5 @@ saw the row of day 60.
 
 **Cost.** A script that gives `--time` for rows that have none must leave it out.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix named such a folder with a closing slash, with `..` and as a URL, and each was refused. A path that itself ends in `time=60`
+is still accepted, and its rows get the clock's time. So do rows on standard input that lack the named field.

@@ -16,4 +16,5 @@ direction. The command succeeded.
 **Cost.** Lines with other names are parsed twice, which was not measured. An ingest that was begun with such options now reads other records, and refuses to go on until
 they are left out.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix tried renamed ends, and two objects in one line, and both were handled rightly. A row that lacks the field which `--time`
+names still gets the clock's time in silence. With renamed fields, a field that a line gives twice takes its last value.

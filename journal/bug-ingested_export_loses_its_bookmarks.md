@@ -17,4 +17,5 @@ warned. The export of a graph whose nodes had all gone could not be imported wit
 
 **Cost.** One more look-up at the end of an ingest of an export. `--empty` now stops, as any import does, at `--bookmarks` that the export could not record.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix repeated the import and the ingest, and the bookmarks were right. The tester found that an export whose tables are ingested
+by two commands never gets them, and that the export of a graph without nodes is imported without its clock.

@@ -16,4 +16,5 @@ for the digest, the id that it would get, which is the one that it had.
 
 **Cost.** Such strings are looked up twice.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix made ten renewals under kills, and the strings were shed each time. The tester found that the feed is refused if two shed
+strings had the same hash, since the second then had another id than it would get. That had worked before the fix.

@@ -16,4 +16,6 @@ in NumPy.
 
 **Cost.** Format: the bookmark of a new ingest into a graph of 16-bit rows begins with a 3, and an earlier release refuses to go on with it.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix compared every tie of float16, and the values on either side of it, with NumPy, and found no difference. Ingests of both
+16-bit types that the last release began went on under either release, and after a renewal. The last release refuses one that this release began, even before `shoal
+upgrade`.

@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix added a file with one more column to a folder that had been ingested already. The next run was refused, and named the
+column.

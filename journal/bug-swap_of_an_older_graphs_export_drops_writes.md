@@ -17,4 +17,5 @@ graph's writes are not known here.
 
 **Cost.** The catalog keeps some tens of bytes for each past renewal. Such a swap needs `--force`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix found two more relations in which the swap is accepted and a write is lost. One is a copy that was imported before the graph
+in service, and the other is the export of a copy that has been dropped since.

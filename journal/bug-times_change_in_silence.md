@@ -18,4 +18,4 @@ graphs. docs/time.md now says so.
 
 **Cost.** An import or an ingest of such files stops until it is given `--round`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, and checked that the test of `--round` fails with the programs of the last release. The tester found nothing wrong.
