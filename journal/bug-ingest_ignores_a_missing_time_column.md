@@ -17,3 +17,4 @@ saw the row of day 60.
 
 **Review.** A tester who had not seen the fix named such a folder with a closing slash, with `..` and as a URL, and each was refused. A path that itself ends in `time=60`
 is still accepted, and its rows get the clock's time. So do rows on standard input that lack the named field.
+A line that lacks the named time is [now refused](bug-lines_ignore_a_missing_time_field.md).

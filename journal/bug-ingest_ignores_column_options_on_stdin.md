@@ -18,3 +18,4 @@ they are left out.
 
 **Review.** A tester who had not seen the fix tried renamed ends, and two objects in one line, and both were handled rightly. A row that lacks the field which `--time`
 names still gets the clock's time in silence. With renamed fields, a field that a line gives twice takes its last value.
+A line that lacks the named time is [now refused](bug-lines_ignore_a_missing_time_field.md).

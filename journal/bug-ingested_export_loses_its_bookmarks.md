@@ -19,3 +19,4 @@ warned. The export of a graph whose nodes had all gone could not be imported wit
 
 **Review.** A tester who had not seen the fix repeated the import and the ingest, and the bookmarks were right. The tester found that an export whose tables are ingested
 by two commands never gets them, and that the export of a graph without nodes is imported without its clock.
+[The first](bug-export_ingested_table_by_table_loses_its_bookmarks.md) and [the second](bug-export_without_nodes_loses_its_clock.md) are fixed.

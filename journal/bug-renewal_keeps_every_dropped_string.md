@@ -18,3 +18,4 @@ for the digest, the id that it would get, which is the one that it had.
 
 **Review.** A tester who had not seen the fix made ten renewals under kills, and the strings were shed each time. The tester found that the feed is refused if two shed
 strings had the same hash, since the second then had another id than it would get. That had worked before the fix.
+It is [fixed](bug-renewed_feed_stops_at_shed_colliding_strings.md).

@@ -18,3 +18,4 @@ they are more than were given.
 
 **Review.** A tester who had not seen the fix grew a cluster under clients that wrote old and new strings, and then killed or paused the first server. Busy clients and
 pickled copies went on. A client that was idle during the growth still failed, although it had been given all addresses.
+That is [fixed](bug-idle_client_ignores_its_other_addresses.md).

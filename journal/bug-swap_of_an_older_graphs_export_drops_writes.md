@@ -19,3 +19,4 @@ graph's writes are not known here.
 
 **Review.** A tester who had not seen the fix found two more relations in which the swap is accepted and a write is lost. One is a copy that was imported before the graph
 in service, and the other is the export of a copy that has been dropped since.
+Both are [fixed](bug-swap_of_an_earlier_copy_drops_writes.md).

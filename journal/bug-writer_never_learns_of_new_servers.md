@@ -20,3 +20,4 @@ returns later by one request, and by at most a quarter of its remaining time.
 
 **Review.** A tester who had not seen the fix grew a cluster under busy and idle clients, and then killed or paused the first server. Every busy client went on, and so
 did idle ones that wrote integer ids. An idle client that was given all addresses still failed to read, and so to write string ids.
+That is [fixed](bug-idle_client_ignores_its_other_addresses.md).

@@ -7,11 +7,10 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes does not come back within a minute | no |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
-| [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
-| [reads_fail_while_memory_is_short](bug-reads_fail_while_memory_is_short.md) | A read that waited for disks blamed a lost majority | yes |
+| [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
+| [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client is told to try again | no |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
 ## Shown impossible
@@ -47,18 +46,26 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [damaged_logs_are_not_pieced_together](bug-damaged_logs_are_not_pieced_together.md) | Damage in every member's log stops the cluster, although each entry is intact elsewhere | yes |
 | [dead_idle_connections_fail_reads](bug-dead_idle_connections_fail_reads.md) | Calls failed after a firewall had forgotten idle connections | yes |
 | [dead_partition_starves_other_writes](bug-dead_partition_starves_other_writes.md) | Writes to a dead partition shut out those to healthy ones | yes |
+| [degraded_while_a_move_stops_writes](bug-degraded_while_a_move_stops_writes.md) | A move to a dead server stopped writes, and the status said that they worked | yes |
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
 | [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
+| [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | no |
+| [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
+| [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
 | [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
 | [export_forgets_the_clock](bug-export_forgets_the_clock.md) | An export forgot the clock | yes |
+| [export_ingested_table_by_table_loses_its_bookmarks](bug-export_ingested_table_by_table_loses_its_bookmarks.md) | An export whose tables were ingested by two commands lost its bookmarks | no |
 | [export_overwrites_a_description](bug-export_overwrites_a_description.md) | An export overwrote an earlier `export.json` | yes |
+| [export_without_nodes_loses_its_clock](bug-export_without_nodes_loses_its_clock.md) | The export of a graph without nodes was imported without its clock | no |
 | [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
 | [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
 | [failed_stat_empties_the_only_copy](bug-failed_stat_empties_the_only_copy.md) | A repair emptied a replica's file through its own hard link | yes |
+| [feed_overtakes_imported_bookmarks](bug-feed_overtakes_imported_bookmarks.md) | A running feed overtook the bookmarks of an import, and wrote its input twice | yes |
 | [file_names_collide_and_jam_ingest](bug-file_names_collide_and_jam_ingest.md) | Two file names with the same short hash jammed an ingest | yes |
+| [file_replaced_during_ingest_invents_an_edge](bug-file_replaced_during_ingest_invents_an_edge.md) | A file that was replaced during an ingest gave an edge that was in neither version | yes |
 | [flipped_bit_hides_later_parts](bug-flipped_bit_hides_later_parts.md) | One damaged record hid every later part in its file | yes |
 | [flipped_bit_is_never_repaired](bug-flipped_bit_is_never_repaired.md) | One flipped bit was never repaired on a disk that was half full | yes |
 | [flipped_bits_erase_the_catalog](bug-flipped_bits_erase_the_catalog.md) | Members overwrote their damaged logs of the catalog | yes |
@@ -70,7 +77,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [four_servers_in_three_zones_stop](bug-four_servers_in_three_zones_stop.md) | The catalog did not survive the largest of three zones | yes |
 | [frozen_reader_fills_a_servers_memory](bug-frozen_reader_fills_a_servers_memory.md) | A frozen trainer filled a server's memory | yes |
 | [frozen_sender_holds_up_large_writes](bug-frozen_sender_holds_up_large_writes.md) | A frozen sender stopped the large writes of the whole cluster | yes |
-| [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | no |
+| [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | yes |
 | [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
@@ -85,16 +92,21 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [hub_is_unreadable_while_memory_is_full](bug-hub_is_unreadable_while_memory_is_full.md) | Every neighbor of a very large hub could not be read while memory was full | yes |
 | [hub_with_attributes_cannot_be_exported](bug-hub_with_attributes_cannot_be_exported.md) | A hub with wide attributes could not be exported | yes |
 | [huge_length_in_a_snapshot_stops_a_member](bug-huge_length_in_a_snapshot_stops_a_member.md) | A snapshot that claimed a huge length stopped its reader | yes |
+| [idle_client_ignores_its_other_addresses](bug-idle_client_ignores_its_other_addresses.md) | A client that was idle while the cluster grew ignored its other addresses | no |
 | [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes filled memory and disk | yes |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
+| [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
+| [ingest_ignores_a_missing_time_column](bug-ingest_ignores_a_missing_time_column.md) | Rows whose column of times was missing got the clock's time | yes |
+| [ingest_ignores_column_options_on_stdin](bug-ingest_ignores_column_options_on_stdin.md) | An ingest of standard input ignored the names of its fields | yes |
 | [ingest_stops_before_the_bad_record](bug-ingest_stops_before_the_bad_record.md) | An ingest left out good records before a bad one | yes |
 | [ingest_takes_timestamps_for_integer_times](bug-ingest_takes_timestamps_for_integer_times.md) | An ingest wrote timestamps into a graph whose times are integers | yes |
 | [ingest_writes_a_cut_line](bug-ingest_writes_a_cut_line.md) | An ingest wrote a line that was cut off | yes |
+| [ingested_export_loses_its_bookmarks](bug-ingested_export_loses_its_bookmarks.md) | An export that was ingested lost its bookmarks | yes |
 | [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
 | [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | yes |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
@@ -103,6 +115,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | no |
 | [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
+| [lines_ignore_a_missing_time_field](bug-lines_ignore_a_missing_time_field.md) | Rows on standard input that lacked the field named by `--time` got the clock's time | no |
 | [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
 | [live_backup_copied_in_place_keeps_the_history](bug-live_backup_copied_in_place_keeps_the_history.md) | A backup of running servers that is copied back in place keeps the history | yes |
 | [loader_goes_back_an_epoch](bug-loader_goes_back_an_epoch.md) | A loader went back to an older epoch | yes |
@@ -114,12 +127,17 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [lone_founder_runs_a_rogue_catalog](bug-lone_founder_runs_a_rogue_catalog.md) | A founder that knew its cluster still founded a Raft group | yes |
 | [lone_loader_waits_for_ranks_without_one](bug-lone_loader_waits_for_ranks_without_one.md) | A loader of one rank waited if the other ranks had made no loader at all | yes |
 | [lone_loader_waits_ten_minutes](bug-lone_loader_waits_ten_minutes.md) | A loader of one rank waited ten minutes | yes |
+| [lone_pass_has_part_of_the_seeds](bug-lone_pass_has_part_of_the_seeds.md) | A later pass that one rank made alone had only its share, with no error | yes |
 | [long_log_keeps_servers_from_starting](bug-long_log_keeps_servers_from_starting.md) | A long log kept every server from starting | yes |
+| [look_after_resume_restarts_one_rank](bug-look_after_resume_restarts_one_rank.md) | After a look at a resumed pass, `set_epoch` began it again on that rank alone | yes |
+| [look_at_a_last_step_splits_the_ranks](bug-look_at_a_last_step_splits_the_ranks.md) | One rank's look at the last batch of a pass counted as that pass | yes |
+| [look_within_a_pass_spoils_the_state](bug-look_within_a_pass_spoils_the_state.md) | After a look at a batch within a pass, a resumed run skipped seeds | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
 | [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |
 | [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
+| [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
@@ -141,6 +159,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [passing_error_strands_a_replica_short_of_memory](bug-passing_error_strands_a_replica_short_of_memory.md) | A passing read error kept a replica closed while memory was tight | yes |
 | [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | yes |
 | [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | yes |
+| [pyg_workers_hide_their_lag](bug-pyg_workers_hide_their_lag.md) | PyG's workers handed over stale batches with a false lag | yes |
 | [pyg_workers_miss_the_trainers_write](bug-pyg_workers_miss_the_trainers_write.md) | PyG's workers hand over batches from before the trainer's own write | yes |
 | [ranks_deal_by_different_graphs](bug-ranks_deal_by_different_graphs.md) | Ranks dealt their seeds by different states of the graph | yes |
 | [read_error_after_restore_deletes_every_catalog](bug-read_error_after_restore_deletes_every_catalog.md) | One read error after a restore deleted every catalog | yes |
@@ -151,6 +170,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [read_token_exhausts_memory_over_grpc](bug-read_token_exhausts_memory_over_grpc.md) | A read token could exhaust memory over gRPC | yes |
 | [read_token_takes_every_descriptor](bug-read_token_takes_every_descriptor.md) | A read token could take every file descriptor | yes |
 | [reads_crawl_on_a_disk_with_a_long_delay](bug-reads_crawl_on_a_disk_with_a_long_delay.md) | Readers crawled on a disk that takes over 5 ms for any read | yes |
+| [reads_fail_while_memory_is_short](bug-reads_fail_while_memory_is_short.md) | A read that waited for disks timed out, and did not say why | yes |
 | [reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md) | Reads took memory that nothing counted | yes |
 | [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
 | [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | yes |
@@ -158,7 +178,9 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | yes |
 | [renewal_doubles_every_edge](bug-renewal_doubles_every_edge.md) | A renewal doubled every edge of a feed | yes |
 | [renewal_from_bare_frames_loses_writes](bug-renewal_from_bare_frames_loses_writes.md) | A renewal from bare data frames could lose writes at the swap | yes |
+| [renewal_keeps_every_dropped_string](bug-renewal_keeps_every_dropped_string.md) | A renewal kept every dropped string | yes |
 | [renewal_swaps_colliding_ids](bug-renewal_swaps_colliding_ids.md) | A renewal swapped the integers of two colliding strings | yes |
+| [renewed_feed_stops_at_shed_colliding_strings](bug-renewed_feed_stops_at_shed_colliding_strings.md) | After a renewal, a feed was refused if two shed strings had the same hash | no |
 | [repair_deletes_the_only_copy](bug-repair_deletes_the_only_copy.md) | A repair replaced the only copy of a write by an older checkpoint | yes |
 | [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stopped writes on disks that were two thirds full | yes |
 | [repair_waits_for_ever_on_a_failing_disk](bug-repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
@@ -177,6 +199,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [retired_founders_stop_restarts](bug-retired_founders_stop_restarts.md) | Servers could not start once the founders were retired | yes |
 | [retries_outlive_their_key](bug-retries_outlive_their_key.md) | A committed write was refused until its key expired | yes |
 | [returning_replica_shares_its_folder](bug-returning_replica_shares_its_folder.md) | A replica that moved away and back shared a folder with its predecessor | yes |
+| [round_misses_the_nearest_value](bug-round_misses_the_nearest_value.md) | Rounding to 16 bits missed the nearest value | yes |
 | [same_host_read_outlives_its_timeout](bug-same_host_read_outlives_its_timeout.md) | A first large read on a server's host outlasted its timeout | yes |
 | [same_seeds_are_not_shared](bug-same_seeds_are_not_shared.md) | The same seeds at different times were taken for a split | yes |
 | [sampler_resumes_in_another_order](bug-sampler_resumes_in_another_order.md) | A sampler resumed a pass in another order | yes |
@@ -199,6 +222,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [small_server_is_killed_by_larger_peers](bug-small_server_is_killed_by_larger_peers.md) | A small server was killed by new nodes that its larger peers accepted | yes |
 | [squeeze_refuses_no_write](bug-squeeze_refuses_no_write.md) | The audit's shortage of memory got no write refused in `churn-three` | yes |
 | [stale_file_of_rows_is_served](bug-stale_file_of_rows_is_served.md) | A file of rows from a lost history was served | yes |
+| [star_drops_columns_of_later_files](bug-star_drops_columns_of_later_files.md) | A `*` in the features left out columns that the first file lacked | yes |
 | [start_hides_the_folder_that_fails](bug-start_hides_the_folder_that_fails.md) | A server that could not list a folder said that it waited for the catalog | yes |
 | [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | yes |
 | [stored_parts_outstay_their_time](bug-stored_parts_outstay_their_time.md) | Stored parts stayed for longer than the promised 90 s | yes |
@@ -206,16 +230,20 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [strangers_evict_readers](bug-strangers_evict_readers.md) | Strangers took the places of readers | yes |
 | [strangers_exhaust_memory](bug-strangers_exhaust_memory.md) | Strangers could get a server killed for memory | yes |
 | [stray_quote_swallows_rows](bug-stray_quote_swallows_rows.md) | A stray quote swallowed the rows after it | yes |
+| [string_ids_miss_new_servers](bug-string_ids_miss_new_servers.md) | The connection for string ids did not learn of new servers | yes |
 | [string_ids_outlast_the_deadline](bug-string_ids_outlast_the_deadline.md) | Calls with string ids outlasted their deadline | yes |
 | [string_import_is_not_replaced](bug-string_import_is_not_replaced.md) | An unfinished import with string ids had to be dropped by hand | yes |
 | [suspended_server_understates_lag](bug-suspended_server_understates_lag.md) | A suspended server understated its lag | yes |
 | [swap_drops_keyed_writes_in_silence](bug-swap_drops_keyed_writes_in_silence.md) | A renewal lost the writes that had no bookmark | yes |
 | [swap_in_doubt_says_to_try_again](bug-swap_in_doubt_says_to_try_again.md) | A swap in doubt said that it was safe to try again | yes |
+| [swap_of_an_earlier_copy_drops_writes](bug-swap_of_an_earlier_copy_drops_writes.md) | A swap lost writes if the copy was older than the graph in service, or came from a dropped copy | no |
+| [swap_of_an_older_graphs_export_drops_writes](bug-swap_of_an_older_graphs_export_drops_writes.md) | A swap lost writes if the export was of an ancestor or a copy of the graph in service | yes |
 | [swap_of_an_unrelated_import_drops_writes](bug-swap_of_an_unrelated_import_drops_writes.md) | A swap lost writes when the import did not say what it had copied | yes |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lost a partition whose replicas had different files | yes |
 | [three_flipped_bits_lose_a_partition](bug-three_flipped_bits_lose_a_partition.md) | Three flipped bits in different files lost a partition | yes |
 | [timed_batch_outlives_its_timeout](bug-timed_batch_outlives_its_timeout.md) | A large batch outlived its timeout | yes |
 | [timed_batch_refused_under_the_limits](bug-timed_batch_refused_under_the_limits.md) | A batch as of a time was refused at a third of the limit | yes |
+| [times_change_in_silence](bug-times_change_in_silence.md) | Times were rounded in silence, and a date in a list wrapped around | yes |
 | [tls_records_without_data_hold_read_threads](bug-tls_records_without_data_hold_read_threads.md) | TLS records without data held the read threads | yes |
 | [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | yes |
 | [two_exports_leave_a_partial_backup](bug-two_exports_leave_a_partial_backup.md) | Two exports to one folder left a partial backup | yes |
@@ -230,4 +258,8 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [web_page_drops_the_graph](bug-web_page_drops_the_graph.md) | A web page could drop the graph of a local cluster | yes |
 | [wide_edge_attr_refused_under_the_limits](bug-wide_edge_attr_refused_under_the_limits.md) | A batch with wide edge attributes was refused far under the limits | yes |
 | [wiped_founder_locks_out_the_data](bug-wiped_founder_locks_out_the_data.md) | A wiped founder made the servers with the data exit | yes |
+| [write_calls_an_acknowledged_string_unknown](bug-write_calls_an_acknowledged_string_unknown.md) | A write was refused for a string id that had been acknowledged | yes |
+| [write_drops_the_time_of_rows](bug-write_drops_the_time_of_rows.md) | A write without edges dropped its time in silence | yes |
 | [write_that_fits_later_is_refused_for_good](bug-write_that_fits_later_is_refused_for_good.md) | A write was refused for good, and committed ten seconds later | yes |
+| [write_turns_nulls_into_nan](bug-write_turns_nulls_into_nan.md) | A write stored nulls as NaN, and masked values as they lay | yes |
+| [writer_never_learns_of_new_servers](bug-writer_never_learns_of_new_servers.md) | A client that only wrote never learned of new servers | yes |
