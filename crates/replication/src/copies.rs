@@ -9,6 +9,9 @@
 //!
 //! The name also counts how often that has happened, so that the finding outlives the next start.
 //!
+//! A backup may have no mark, as when an earlier release wrote the folder, and putting it back may delete
+//! the present one. So the folder itself has the count too, as an extended attribute.
+//!
 //! The mark is replaced at every start. A backup may also be taken of a running server, so the mark is
 //! replaced before the next write once its time of access shows that something has listed it. Not every
 //! backup leaves that trace, so it is also replaced at a certain age. Replacing it before every write
@@ -21,10 +24,15 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant, UNIX_EPOCH};
 use std::{fs, io};
 
+use rustix::fs::{XattrFlags, getxattr, setxattr};
+use rustix::io::Errno;
+
 use crate::durable::sync_parent;
 
 /// The age at which a mark is replaced even though nothing seems to have copied it.
 const MARK_LIFE: Duration = Duration::from_secs(60);
+/// The extended attribute of a folder that has had a mark.
+const COUNT: &str = "user.shoal.copies";
 
 struct Mark {
     path: PathBuf,
@@ -48,8 +56,10 @@ impl Marker {
     /// Looks for the mark of a backup in the folder, and replaces all marks with a new one.
     pub fn open(folder: &Path) -> io::Result<Self> {
         let marks = marks(folder)?;
-        let counted = marks.iter().map(|mark| mark.copies).max().unwrap_or(0);
-        let copies = counted.wrapping_add(marks.iter().any(|mark| mark.is_copied).into());
+        let copies = match marks.iter().map(|mark| mark.copies).max() {
+            Some(counted) => counted.wrapping_add(marks.iter().any(|mark| mark.is_copied).into()),
+            None => last_count(folder)?.map_or(0, |counted| counted.wrapping_add(1)),
+        };
         let present = marks.into_iter().map(|mark| mark.path).collect();
         let mut marker = Self { folder: folder.to_owned(), copies, present, made: None };
         match marker.renew() {
@@ -97,6 +107,11 @@ impl Marker {
         self.present.retain(|old| *old != new);
         self.present.push(new.clone());
         sync_parent(&new)?;
+        // Not every file system has extended attributes.
+        let count = self.copies.to_le_bytes();
+        if let Err(error) = setxattr(&self.folder, COUNT, &count, XattrFlags::empty()) {
+            tracing::debug!(%error, "cannot note that the folder has a mark");
+        }
         for old in self.present.iter().filter(|old| **old != new) {
             match fs::remove_dir_all(old) {
                 Err(error) if error.kind() == io::ErrorKind::NotFound => {}
@@ -106,6 +121,17 @@ impl Marker {
         sync_parent(&new)?;
         (self.present, self.made) = (vec![new], Some((Instant::now(), accessed)));
         Ok(())
+    }
+}
+
+/// The count in the folder's last mark, if the folder is known to have had one.
+fn last_count(folder: &Path) -> io::Result<Option<u64>> {
+    let mut count = [0; size_of::<u64>()];
+    match getxattr(folder, COUNT, &mut count) {
+        Ok(_) => Ok(Some(u64::from_le_bytes(count))),
+        Err(Errno::IO) => Err(Errno::IO.into()),
+        // The attribute is missing, or this file system or user cannot have any.
+        Err(_) => Ok(None),
     }
 }
 

@@ -234,6 +234,27 @@ fn so_has_a_folder_into_which_a_backup_was_copied() {
     }
 }
 
+#[test]
+fn so_has_one_whose_mark_gave_way_to_a_backup_without_any() {
+    let folder = TempDir::new().unwrap();
+    if rustix::fs::setxattr(folder.path(), "user.trial", b"", rustix::fs::XattrFlags::empty())
+        .is_err()
+    {
+        return eprintln!("skipped: needs a file system with extended attributes");
+    }
+    let disk_id = || Folder::open(folder.path()).unwrap().disk_id();
+    let mut seen = vec![disk_id()];
+    for _ in 0..2 {
+        fs::read_dir(folder.path())
+            .unwrap()
+            .for_each(|it| fs::remove_dir(it.unwrap().path()).unwrap());
+        let copied = disk_id();
+        assert!(!seen.contains(&copied));
+        assert_eq!(disk_id(), copied);
+        seen.push(copied);
+    }
+}
+
 /// Whether listing a temporary folder changes its time of access, which it does not with `noatime`.
 fn is_listing_noted() -> bool {
     let (folder, long_ago) = (TempDir::new().unwrap(), std::time::UNIX_EPOCH);
