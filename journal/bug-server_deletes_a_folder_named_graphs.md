@@ -10,6 +10,6 @@
 
 **Test.** python/tests/regressions/test_restore.py::test_a_server_deletes_only_the_graphs_that_were_dropped. Before, the user's file was gone.
 
-**Cost.** A graph that is dropped while a server is down stays on its disk if that server last ran an earlier release, or misses more than 64 elections.
+**Cost.** A graph that is dropped while a server is down stays on its disk if that server last ran an earlier release, or misses more than 16,384 elections.
 
 **Review.** An independent review found a sibling: a restore deleted the user's own folder `next` in the data folder. It now deletes only `next/catalog`, and links only the graphs' own folders (test_restore_interrupted.py::test_a_restore_leaves_the_users_own_files_alone).

@@ -6,10 +6,12 @@ use shoal_types::{Epoch, GraphId, mix};
 use super::Catalog;
 use crate::{ClusterId, Outcome, Verdict};
 
-/// The catalog remembers this many of its latest leaders. A mirror is known to follow another history
-/// if it disagrees about which leader made an entry, so that cannot be told of a mirror that has missed
-/// more elections than this.
-const MAX_LEADERS: usize = 64;
+/// The cluster's catalog remembers this many of its latest leaders. A member or a mirror is known to
+/// follow another history if it disagrees about which leader made an entry, so that cannot be told of one
+/// that has missed more elections than this.
+const MAX_LEADERS: usize = 16_384;
+/// A graph's catalog needs fewer, since it is in the same history as the cluster's.
+const MAX_LEADERS_OF_A_GRAPH: usize = 64;
 
 impl Catalog {
     /// Notes which leader made the Raft entry that is being applied. `leader` is the random number that
@@ -17,9 +19,10 @@ impl Catalog {
     pub(super) fn note_leader(&mut self, leader: u64) {
         if self.state.layout.leader() != leader {
             let revision = self.state.revision;
+            let most = self.state.schema().map_or(MAX_LEADERS, |_| MAX_LEADERS_OF_A_GRAPH);
             let leaders = &mut self.edit().leaders;
             leaders.push((revision, leader));
-            if leaders.len() > MAX_LEADERS {
+            if leaders.len() > most {
                 leaders.remove(0);
             }
         }

@@ -9,6 +9,9 @@
 //! the entries that its sender has applied. A message that disagrees with the receiver's own entries is
 //! dropped. The side without a majority then sets its log aside and restarts.
 //!
+//! A message names only the latest leaders. A receiver that has applied no entry of theirs cannot tell,
+//! and has the message sent again with all of them.
+//!
 //! A restore stops the old group in the same place: a member that it [holds](Hold) drops every message.
 
 use std::io;
@@ -20,11 +23,14 @@ use serde::{Deserialize, Serialize};
 use shoal_catalog::{State, States};
 use shoal_protocol::proto::Envelope;
 use tokio::sync::watch;
-use tonic::Status;
+use tonic::{Code, Status};
 
 use super::moment::Moment;
-use super::wire::{self, Newest, STALE};
+use super::wire::{self, Appended, Newest, STALE};
 use super::{Hold, Peers};
+
+/// How many leaders a message names, unless its receiver needs more.
+const LATEST_LEADERS: usize = 64;
 
 /// What a Raft message says about its sender's history.
 #[derive(Serialize, Deserialize)]
@@ -35,14 +41,37 @@ pub(crate) struct Past {
     leaders: Vec<(u64, u64)>,
     /// Whether a majority has just confirmed the sender's leader.
     has_majority: bool,
+    /// Whether the sender remembers earlier leaders than these.
+    knows_more: Appended<bool>,
 }
 
 impl Past {
     /// Encodes this sender's history. `root` is the state of the catalog that is for the whole cluster,
     /// rather than for one graph.
     pub fn encode(root: &State, has_majority: bool) -> Bytes {
-        let leaders = root.layout.leaders.clone();
-        wire::encode(&Self { revision: root.revision, leaders, has_majority })
+        Self::encode_since(root.revision, root, has_majority)
+    }
+
+    /// As [`Past::encode`], for a receiver that may have applied nothing after the revision `since`.
+    fn encode_since(since: u64, root: &State, has_majority: bool) -> Bytes {
+        let all = &root.layout.leaders;
+        let needless = all.partition_point(|&(first, _)| first <= since).saturating_sub(1);
+        let skipped = needless.min(all.len().saturating_sub(LATEST_LEADERS));
+        let (leaders, knows_more) = (all[skipped..].to_vec(), Appended(skipped > 0));
+        wire::encode(&Self { revision: root.revision, leaders, has_majority, knows_more })
+    }
+
+    /// The last revision that the sender of a message has applied, if it says.
+    pub fn revision_in(envelope: &Envelope) -> Option<u64> {
+        wire::decode::<Self>(&envelope.past).ok().map(|past| past.revision)
+    }
+
+    /// Whether a message leaves out the leader that made the receiver's last entry.
+    fn is_too_short(envelope: &Envelope, root: &State) -> bool {
+        wire::decode::<Self>(&envelope.past).is_ok_and(|past| {
+            let is_later = past.leaders.first().is_some_and(|&(first, _)| first > root.revision);
+            past.knows_more.0 && is_later && root.revision > 0
+        })
     }
 
     /// Returns the sender's history from a message, if that differs from the receiver's, whose state is
@@ -74,18 +103,24 @@ pub(crate) struct Fence {
 }
 
 impl Fence {
-    /// Wraps a Raft message for sending.
-    pub fn seal(&self, message: Bytes) -> Envelope {
+    /// Wraps a Raft message for a receiver that has applied the revision `applied`, if that is known.
+    pub fn seal(&self, message: Bytes, applied: Option<u64>) -> Envelope {
         let has_majority = self.round.borrow().as_ref().is_some_and(|it| it.1.elapsed() < STALE);
-        let past = Past::encode(&self.state.borrow().root, has_majority);
+        let since = applied.unwrap_or(u64::MAX);
+        let past = Past::encode_since(since, &self.state.borrow().root, has_majority);
         Envelope { past, ..self.peers.seal(message) }
     }
 
     /// Unwraps a Raft message, unless it comes from another history.
     pub fn unseal(&self, envelope: Envelope) -> Result<Bytes, Status> {
         self.hold.check()?;
-        let foreign = Past::if_foreign(&envelope, &self.state.borrow().root);
+        let root = self.state.borrow().root.clone();
+        let (foreign, is_too_short) =
+            (Past::if_foreign(&envelope, &root), Past::is_too_short(&envelope, &root));
         let message = self.peers.unseal(envelope, false)?;
+        if is_too_short {
+            return Err(Status::out_of_range("the message names too few of the catalog's leaders"));
+        }
         let Some(past) = foreign else { return Ok(message) };
         if past.has_majority {
             self.diverged.send_replace(true);
@@ -97,10 +132,57 @@ impl Fence {
 impl shoal_replication::Transport for Fence {
     fn call(&self, address: &str, request: Bytes) -> BoxFuture<'static, io::Result<Bytes>> {
         let (fence, client) = (self.clone(), self.peers.client(address));
-        let call =
-            async move { fence.unseal(client?.raft(fence.seal(request)).await?.into_inner()) };
+        let call = async move {
+            let mut client = client?;
+            let reply = match client.raft(fence.seal(request.clone(), None)).await {
+                Err(status) if status.code() == Code::OutOfRange => {
+                    client.raft(fence.seal(request, Some(0))).await
+                }
+                reply => reply,
+            };
+            fence.unseal(reply?.into_inner())
+        };
         Box::pin(async {
             call.await.map_err(|status| io::Error::other(status.message().to_owned()))
         })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use shoal_catalog::{Catalogs, Entry};
+
+    use super::*;
+
+    /// The state after one entry from each of these leaders.
+    fn after(leaders: impl Iterator<Item = u64>) -> State {
+        let mut catalogs = Catalogs::default();
+        for leader in leaders {
+            let (elapsed, retention) = (Duration::ZERO, Duration::MAX);
+            catalogs.apply(Entry { elapsed, retention, leader, commands: Vec::new() });
+        }
+        State::clone(&catalogs.states().root)
+    }
+
+    #[test]
+    fn histories_are_told_apart_however_many_leaders_one_has_had_since() {
+        let (lost, lagging, restored) =
+            (after(1..1000), after(1..5), after([1, 2, 5000].into_iter()));
+        let from = |sender: &State, since| Envelope {
+            past: Past::encode_since(since, sender, true),
+            ..Envelope::default()
+        };
+        for (other, is_foreign) in [(&lagging, false), (&restored, true)] {
+            assert_eq!(Past::if_foreign(&from(other, u64::MAX), &lost).is_some(), is_foreign);
+            assert!(Past::is_too_short(&from(&lost, u64::MAX), other));
+            for since in [0, other.revision] {
+                assert!(!Past::is_too_short(&from(&lost, since), other));
+                assert_eq!(Past::if_foreign(&from(&lost, since), other).is_some(), is_foreign);
+            }
+        }
+        assert!(!Past::is_too_short(&from(&lost, u64::MAX), &State::default()));
+        assert!(!Past::is_too_short(&from(&lost, u64::MAX), &after(1..990)));
     }
 }

@@ -20,7 +20,7 @@ use tonic::Status;
 use super::Peers;
 use super::agreement::{self, LogEnd, Recent};
 use super::committer::Committer;
-use super::fence::Fence;
+use super::fence::{Fence, Past};
 use super::hold::Hold;
 use super::machine::Machine;
 use super::moment::Moment;
@@ -85,10 +85,11 @@ impl Member {
         if is_waiting && request.cluster.is_none() && Group::is_admission(&request.body) {
             return Err(Status::failed_precondition("this server's cluster exists already"));
         }
+        let applied = Past::revision_in(&request);
         let reply = self.group.handle(self.fence.unseal(request)?).await;
         // A restore that began meanwhile may have read the log before this message's entries came.
         self.fence.hold.check()?;
-        Ok(self.fence.seal(reply))
+        Ok(self.fence.seal(reply, applied))
     }
 
     pub fn hold(&self) -> &Hold {
