@@ -31,7 +31,11 @@ pub struct Args {
 pub fn run(args: Args) -> Result<()> {
     let dialer = Dialer::new(None, None)?;
     let admin = Admin::new(&args.cluster.addresses, &dialer)?;
-    let plan = admin.plan_restore()?;
+    // Servers that run on copies may be restarting in a new history just now.
+    let plan = admin.plan_restore().or_else(|_| {
+        std::thread::sleep(POLL);
+        admin.plan_restore()
+    })?;
     if plan.answering.is_empty() {
         bail!(
             "nothing was changed: the servers run an earlier release, so start them with this one"

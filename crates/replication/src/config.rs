@@ -22,6 +22,10 @@ pub struct Config {
     /// Measures the bytes of memory that are free. If it is given, a member that is short of them falls
     /// behind while the others go on committing commands without it.
     pub free_memory: Option<fn() -> u64>,
+    /// Whether a member waits, as [`Waiting::Copies`](crate::Waiting::Copies), when every voter runs on a
+    /// copy of its disk. The caller can then [found a new group](crate::SavedLog::refound), which no later
+    /// member of the old one can mistake for its own. Otherwise the group goes on from the copies.
+    pub waits_on_copies: bool,
     /// Seeds the random member ids and election timeouts. It must differ at every start.
     pub seed: u64,
 }
@@ -36,6 +40,7 @@ impl Config {
             snapshot_every_entries: 4096,
             snapshot_delay: Duration::ZERO,
             free_memory: None,
+            waits_on_copies: false,
             seed: rand::random(),
         }
     }

@@ -146,6 +146,16 @@ impl Group {
             && !since.any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
     }
 
+    /// Whether this member runs on a copy of its disk, and has not caught up since.
+    pub fn is_copy(&self) -> bool {
+        self.member.state().is_some_and(|state| state.is_copy)
+    }
+
+    /// Ends [`Waiting::Copies`] without a new group: this one goes on from the copies.
+    pub fn go_on_from_copies(&self) {
+        self.member.memory.lock().goes_on_from_copies = true;
+    }
+
     /// This server's view of the group, as it changes.
     pub fn watch(&self) -> watch::Receiver<Status> {
         self.member.status.subscribe()

@@ -55,6 +55,8 @@ pub struct Memory {
     /// Equal to `required_log` if every voter was running on a copy of its disk when this member
     /// started, and otherwise `None`.
     pub put_back_to: Option<LogId>,
+    /// Whether it has been told to go on although every voter runs on a copy of its disk.
+    pub goes_on_from_copies: bool,
     /// Whether its state machine has applied all of the required log.
     pub caught_up: bool,
     pub raft: Option<Raft>,

@@ -30,7 +30,7 @@ const MAX_HOPS: usize = 4;
 /// Returns once this member has its vote and knows its required log.
 pub async fn rejoin(member: &Member) {
     loop {
-        match ask_members(member).await {
+        match ask_members(member).await.and_then(|survey| survey.unless_copies(member)) {
             Ok(survey) => {
                 let votes = survey.members().filter_map(|other| other.vote);
                 let highest = votes.max_by_key(|vote| (vote.leader_id, vote.committed));
@@ -178,6 +178,19 @@ impl Survey {
     fn all_are_copies(&self) -> bool {
         let copies = self.voters().filter(|voter| voter.is_copy);
         copies.count() == self.best().membership.voter_ids().count()
+    }
+
+    /// Fails if every voter runs on a copy, and the member is to wait in that case.
+    fn unless_copies(self, member: &Member) -> Result<Self, Waiting> {
+        let waits = member.config.waits_on_copies && !member.memory.lock().goes_on_from_copies;
+        // A log that has only its first entry is of a group in which nothing has happened yet.
+        match self.best().last_log_id.filter(|last| last.index > 0) {
+            Some(last) if waits && self.all_are_copies() => Err(Waiting::Copies {
+                log_end: (last.leader_id.term, last.index),
+                is_first: self.voters().map(|voter| voter.member).min() == Some(self.own.member),
+            }),
+            _ => Ok(self),
+        }
     }
 
     /// Whether this member is one of two voters, and somebody else answers at the other's address.

@@ -82,6 +82,18 @@ pub enum Waiting {
          acknowledged writes may be lost: start every server, then run `shoal restore`"
     )]
     Restore,
+    /// Every voter runs on a copy of its disk. See
+    /// [`Config::waits_on_copies`](crate::Config::waits_on_copies).
+    #[error(
+        "every member of the catalog runs on a copy of its folder, so a new history is to begin; if \
+         this lasts, see the servers' logs, or start every server and run `shoal restore`"
+    )]
+    Copies {
+        /// The term and index at which the longest of the members' logs ends.
+        log_end: (u64, u64),
+        /// True for just one of the members.
+        is_first: bool,
+    },
     /// Its disk was empty or unreadable, so it is a new member, and must wait for a leader to give it a
     /// seat.
     #[error(

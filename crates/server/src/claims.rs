@@ -82,7 +82,7 @@ impl Server {
         if charter.cluster == own.cluster {
             return self.peers.note_claimant(from);
         }
-        if charter.succeeds(own) {
+        if charter.succeeds(own) || charter.is_sibling_of(own) {
             return self.peers.hear_of_restore(from, charter);
         }
         let layout = self.mirror.state().layout.clone();

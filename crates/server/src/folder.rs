@@ -47,6 +47,12 @@ impl ClusterIdentity {
         self.predecessors.contains(&other.cluster)
     }
 
+    /// Whether the two came from the same cluster by different restores, and neither from the other.
+    pub fn is_sibling_of(&self, other: &Self) -> bool {
+        !self.is_related_to(other)
+            && self.predecessors.iter().any(|it| other.predecessors.contains(it))
+    }
+
     /// Whether the two are the same cluster, before or after restores.
     pub fn is_related_to(&self, other: &Self) -> bool {
         self.cluster == other.cluster || self.succeeds(other) || other.succeeds(self)

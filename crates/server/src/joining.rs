@@ -53,14 +53,16 @@ pub(crate) async fn greet(
     let mut strangers = BTreeMap::new();
     while let Some((greeting, peer)) = greetings.next().await {
         let Some(Greeting { charter: Some(other), started: true, .. }) = greeting else { continue };
-        if peers.adopt(other.clone()).is_related_to(&other) {
+        let charter = peers.adopt(other.clone());
+        if charter.is_related_to(&other) {
             return match says_yes(peers.ask(&peer, &Request::IsRemoved(own.to_owned()))).await {
                 true => Err(StartError::Removed(own.to_owned())),
                 false => Ok(()),
             };
         }
         // The founders of a cluster that was founded by mistake leave it one by one (see `claims`).
-        if folder.has_never_left(other.cluster) {
+        // The module `restore::copies` decides about a sibling.
+        if folder.has_never_left(other.cluster) && !charter.is_sibling_of(&other) {
             strangers.insert(peer, other);
         }
     }

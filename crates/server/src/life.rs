@@ -145,6 +145,7 @@ impl Server {
         let mut group = shoal_replication::Config::new(&address, first_members);
         group.snapshot_delay = restore::REACH.min(config.retention);
         group.free_memory = Some(|| Memory::now().available_bytes.unwrap_or(u64::MAX));
+        group.waits_on_copies = true;
         group.peers = [&seats[..], &roster].concat();
         let (member, working) = Member::start(group, disk, config.retention, &peers, hold);
         tasks.spawn(working);
@@ -168,7 +169,7 @@ impl Server {
         tasks.spawn(steward.run());
 
         let proposer = Proposer::new(mirror.clone(), peers.clone(), member.clone(), &address);
-        let (vitals, restoring, deciding, opening_error, serving) = Default::default();
+        let (vitals, restoring, deciding, attended, opening_error, serving) = Default::default();
         let server = Arc::new(Self {
             address,
             zone: config.zone.clone(),
@@ -182,11 +183,13 @@ impl Server {
             founders,
             restoring,
             deciding,
+            attended,
             opening_error,
             serving,
         });
         tasks.spawn(server.clone().call_the_roll());
         tasks.spawn(server.clone().watch_seal());
+        tasks.spawn(server.clone().restore_from_copies());
         tasks.spawn(server.clone().remember_roster());
         tasks.spawn(server.clone().remember_version());
         tasks.spawn(server.clone().remember_last_write());

@@ -4,6 +4,7 @@ use std::sync::OnceLock;
 
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::catalog::{Member, Mirror, Peers, Proposer};
 use crate::folder::DataFolder;
@@ -30,6 +31,8 @@ pub(crate) struct Server {
     pub restoring: Notify,
     /// This is locked while this server is making a restore, from before it seals the others' holds.
     pub deciding: tokio::sync::Mutex<()>,
+    /// When `shoal restore` last called this server, or was last answered by it.
+    pub attended: Mutex<Option<Instant>>,
     /// Why the last attempt to open the graphs' folders failed, if it did.
     pub opening_error: Mutex<Option<String>>,
     /// This is set once the catalog has let this process start.

@@ -130,14 +130,15 @@ impl Peers {
         });
         let greeting = greeting.ok()?;
         if let (Some(theirs), Some(own)) = (&greeting.charter, self.charter())
-            && theirs.succeeds(own)
+            && (theirs.succeeds(own) || theirs.is_sibling_of(own))
         {
             self.hear_of_restore(address.to_owned(), theirs.clone());
         }
         Some(greeting)
     }
 
-    /// Notes that the server at `address` is in a cluster that was restored from this one.
+    /// Notes that the server at `address` is in a cluster that was restored from this one, or from one
+    /// of its predecessors.
     pub fn hear_of_restore(&self, address: String, restored: ClusterIdentity) {
         self.news.send_replace(Some((address, restored)));
     }

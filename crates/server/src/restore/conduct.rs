@@ -14,6 +14,7 @@ use shoal_protocol::proto::{PlanRestoreReply, RestoredGraph};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Step;
+use super::copies::Copies;
 use super::decide::{Brief, Decision, Made};
 use super::survey::Account;
 use crate::catalog::Hold;
@@ -32,6 +33,8 @@ struct Attempt<'a> {
     server: &'a Server,
     /// The random number of the restore. A plan has none.
     restore: Option<u64>,
+    /// What the members have found, if the restore is automatic.
+    copies: Option<Copies>,
     /// The servers that it holds out of their Raft group.
     held: Mutex<BTreeSet<String>>,
 }
@@ -49,14 +52,24 @@ impl Server {
         &self,
         addresses: Vec<String>,
     ) -> Result<PlanRestoreReply, Error> {
-        let attempt = Attempt { server: self, restore: None, held: Mutex::default() };
-        attempt.run(addresses).await.map_err(Error::from)
+        let attempt = Attempt { server: self, restore: None, copies: None, held: Mutex::default() };
+        self.attend(attempt.run(addresses)).await.map_err(Error::from)
     }
 
     /// Starts a new history, and says where each graph goes on.
     pub(crate) async fn restore(&self, addresses: Vec<String>) -> Result<PlanRestoreReply, Error> {
+        self.attend(self.make_restore(addresses, None)).await
+    }
+
+    /// As [`Server::restore`]. With `copies` the restore is automatic, and keeps all of their log.
+    pub(super) async fn make_restore(
+        &self,
+        addresses: Vec<String>,
+        copies: Option<Copies>,
+    ) -> Result<PlanRestoreReply, Error> {
         let restore = rand::random();
-        let attempt = Attempt { server: self, restore: Some(restore), held: Mutex::default() };
+        let attempt =
+            Attempt { server: self, restore: Some(restore), copies, held: Mutex::default() };
         let done = tokio::select! {
             done = attempt.run(addresses) => done,
             never = attempt.renew_holds(restore) => match never {},
@@ -82,8 +95,11 @@ impl Attempt<'_> {
     async fn run(&self, addresses: Vec<String>) -> Result<PlanRestoreReply, Failure> {
         // If the catalog works, this is an entry that it has committed. A member with the log of a lost
         // history may have a later term than all the others, and must not be chosen for that.
-        let working = self.server.proposer.newest_state(Instant::now() + PROMPT).await;
-        let working = working.ok().filter(|root| root.layout.cluster.is_some());
+        let working = match self.copies {
+            None => self.server.proposer.newest_state(Instant::now() + PROMPT).await.ok(),
+            Some(_) => None,
+        };
+        let working = working.filter(|root| root.layout.cluster.is_some());
         let (accounts, mut silent) = self.survey(addresses).await.map_err(Failure::Refused)?;
         let logs = accounts.iter().filter_map(|(address, account)| {
             let log = account.log.as_ref()?;
@@ -99,7 +115,11 @@ impl Attempt<'_> {
             })?;
         silent.retain(|address| !log.has_removed(address));
 
-        let servers = accounts.iter().map(|(address, it)| (address.clone(), it.graphs.clone()));
+        // An automatic restore looks at no replica, and so takes no write out of the log. A partition's
+        // only replicas may be on servers that have not started yet.
+        let is_automatic = self.copies.is_some();
+        let graphs = |it: &Account| if is_automatic { Vec::new() } else { it.graphs.clone() };
+        let servers = accounts.iter().map(|(address, it)| (address.clone(), graphs(it)));
         let in_doubt = accounts.values().filter_map(|it| it.in_doubt).collect();
         let brief = Brief {
             restore: self.restore,
@@ -107,7 +127,11 @@ impl Attempt<'_> {
             end: log.end,
             servers: servers.collect(),
             in_doubt,
+            is_automatic,
         };
+        if let Some(copies) = &self.copies {
+            copies.check(chosen, log.end).map_err(Failure::Refused)?;
+        }
         let decision = match self.server.ask_step(chosen, Step::Decide(brief), DECIDING).await {
             Ok(decision) => decision.map_err(Failure::Refused)?,
             Err(why) if self.restore.is_some() => return Err(Failure::InDoubt(why)),

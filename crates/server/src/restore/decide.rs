@@ -40,6 +40,8 @@ pub(crate) struct Brief {
     pub(super) servers: Vec<(String, Vec<GraphId>)>,
     /// The earlier restores that may have been made, by servers that have been silent since.
     pub(super) in_doubt: Vec<ClusterId>,
+    /// See [`Terms::is_automatic`].
+    pub(super) is_automatic: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -109,6 +111,7 @@ impl Server {
             weighed,
             kept,
             is_reported: false,
+            is_automatic: brief.is_automatic,
         };
         terms.save(&next).map_err(cannot_write)?;
         log.refound(disk, &self.address, entries).await.map_err(cannot_write)?;

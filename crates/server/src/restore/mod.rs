@@ -8,6 +8,7 @@
 //! when they *greet* a peer, which means asking it which cluster it belongs to. They give up their own
 //! copies of the catalog, and join. The leader then adds members again. But servers that the restore did
 //! not reach may have gone on taking writes, and then they do not follow it (`succession`).
+//! If every member runs on a copy of its folder, the servers make a restore by themselves (`copies`).
 //!
 //! A server changes history by noting in its folder what has to be done, and then starting again as a
 //! new process. Nothing of the old history stays in memory, and a crash on the way does no harm. The new
@@ -17,6 +18,7 @@
 mod change;
 mod choice;
 mod conduct;
+mod copies;
 mod decide;
 mod last_write;
 mod succession;

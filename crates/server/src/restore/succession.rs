@@ -13,6 +13,10 @@
 //! Otherwise all that is lost is what `shoal restore` has reported: the later epochs of a catalog that
 //! had stopped by then. A rejection is durable, and the other servers adopt it.
 //!
+//! An automatic restore (`copies`) has reported nothing. So writes that it lacks count however old they
+//! are. If too few members have them to go on by themselves, those members *object*: they have the restore
+//! given up if it has taken no write, and follow it only if it has.
+//!
 //! A rejected restore that has taken no write is *given up*: its servers set their files aside and
 //! return to the old cluster. A majority of its members is first held and asked, since any one server may
 //! not have heard of a write yet. If it has taken writes, neither side can do without its own. Both keep
@@ -46,20 +50,32 @@ const PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
 /// Where one server stands. It tells this to servers of any history.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct Stance {
-    cluster: Option<ClusterId>,
+    pub cluster: Option<ClusterId>,
     terms: Vec<Terms>,
     /// Its machine's clock as it answered.
     now: Uptime,
     rejection: Option<Rejection>,
     /// The end of its log, unless its hold is sealed. A leader that is held still adds entries to its
     /// own log, which can never be committed.
-    log_end: Option<(u64, u64)>,
+    pub log_end: Option<(u64, u64)>,
     /// The epochs of its catalog, if that has a majority.
-    working: Option<Epochs>,
+    pub working: Option<Epochs>,
     /// Whether its catalog has one member and several servers. It then takes no writes.
     is_alone: bool,
     /// The members of its catalog.
     members: Vec<String>,
+    /// Whether `shoal restore` has just called it.
+    pub is_attended: bool,
+    /// Whether it did not understand the question.
+    #[serde(skip)]
+    pub is_earlier_release: bool,
+}
+
+impl Stance {
+    /// Whether the server has left the cluster `old` for a restore of it.
+    pub fn is_restored_from(&self, old: ClusterId) -> bool {
+        self.cluster != Some(old) && self.terms.iter().any(|it| it.replaces.contains(&old))
+    }
 }
 
 /// The writes that the server which asks has seen in its own history.
@@ -71,6 +87,8 @@ struct Writes {
     age: Duration,
     /// The members of its catalog.
     seats: Vec<String>,
+    /// Whether it has a log of the catalog.
+    has_log: bool,
 }
 
 /// The stances of the servers that answer, on a restore of the cluster `old`.
@@ -81,13 +99,17 @@ struct Poll {
     line: Vec<ClusterId>,
     stances: Vec<(String, Stance)>,
     own: Writes,
+    /// Whether the server that asks runs on a copy of its folder.
+    is_copy: bool,
 }
 
 #[derive(Debug, PartialEq)]
 enum Ruling {
     Follow,
     Reject,
-    /// The old catalog works, and no server that answers can say what the restore has weighed.
+    /// The restore is to be given up, but may yet be followed if it takes a write first.
+    Object,
+    /// The servers that answer cannot say enough about the restore.
     Wait,
 }
 
@@ -107,18 +129,36 @@ impl Poll {
         fitting.filter(|it| place(it).is_some()).max_by_key(|it| (place(it), it.is_reported))
     }
 
-    /// Whether the server that asks has writes that the restore lacks, and that may be later than it.
+    /// Whether the server that asks has writes that the restore lacks, and that no operator has given up.
     fn has_later_writes(&self, terms: &Terms) -> bool {
-        let Writes { epochs, age, seats } = &self.own;
+        let Writes { epochs, age, seats, has_log } = &self.own;
         let is_older_than = |stance: &Stance| {
             let same = stance.terms.iter().filter(|it| it.restore == terms.restore);
             same.filter_map(|it| stance.now.since(&it.made)).any(|restored| *age > restored)
         };
         // While members are added or replaced, half of the seats can be a majority.
         let unreached = seats.iter().filter(|it| !terms.reached.contains(it)).count();
+        let may_count = match terms.is_automatic {
+            // A server without a log may not know who the members are, and leaves the matter to them.
+            true => *has_log,
+            false => !self.stances.iter().any(|(_, stance)| is_older_than(stance)),
+        };
         epochs.iter().any(|it| it.exceed(&terms.weighed))
             && 2 * unreached >= seats.len()
-            && !self.stances.iter().any(|(_, stance)| is_older_than(stance))
+            && may_count
+    }
+
+    /// The ruling on an automatic restore that the server which asks has no ground to reject.
+    fn ruling_on_copies(&self, terms: &Terms) -> Ruling {
+        let mut working = self.within(self.restore).flat_map(|(_, stance)| &stance.working);
+        let is_used = working.any(|it| it.exceed(&terms.kept));
+        let has_more =
+            self.own.has_log && self.own.epochs.iter().any(|it| it.exceed(&terms.weighed));
+        match self.unused_since() {
+            _ if is_used || !has_more => Ruling::Follow,
+            Some(_) => Ruling::Object,
+            None => Ruling::Wait,
+        }
     }
 
     fn rejections(&self) -> impl Iterator<Item = Rejection> {
@@ -129,14 +169,21 @@ impl Poll {
 
     fn ruling(&self) -> Ruling {
         let old = || self.within(self.old).map(|(_, stance)| stance);
-        let mut working = old().filter(|it| !it.is_alone).filter_map(|it| it.working.as_ref());
+        let working = || old().filter(|it| !it.is_alone).filter_map(|it| it.working.as_ref());
+        // The restore's members may have gone back to a backup from before it, and be the ones who ask.
+        let may_be_undone = self.within(self.restore).all(|(_, it)| it.log_end.is_none())
+            && (self.is_copy || working().next().is_some());
         let goes_further = |terms: &Terms| old().any(|it| it.log_end > Some(terms.log_end));
         match self.terms() {
             _ if self.rejections().next().is_some() => Ruling::Reject,
             Some(terms) if !terms.is_reported && goes_further(terms) => Ruling::Reject,
-            Some(terms) if working.any(|it| it.exceed(&terms.weighed)) => Ruling::Reject,
+            Some(terms) if working().any(|it| it.exceed(&terms.weighed)) => Ruling::Reject,
             Some(terms) if self.has_later_writes(terms) => Ruling::Reject,
-            None if working.next().is_some() => Ruling::Wait,
+            _ if may_be_undone => Ruling::Wait,
+            Some(terms) if terms.is_automatic && terms.restore == self.restore => {
+                self.ruling_on_copies(terms)
+            }
+            None if working().next().is_some() => Ruling::Wait,
             _ => Ruling::Follow,
         }
     }
@@ -169,6 +216,8 @@ impl Server {
             working: self.proposer.has_majority().then(|| self.mirrored_epochs()),
             is_alone: members.len() == 1 && self.mirror.map().servers.len() > 1,
             members,
+            is_attended: self.is_attended(),
+            is_earlier_release: false,
         })
     }
 
@@ -197,6 +246,9 @@ impl Server {
     async fn weigh(&self, source: String, restored: &ClusterIdentity) -> io::Result<bool> {
         let (restore, began) = (restored.cluster, Uptime::now());
         let Some(own) = self.peers.charter() else { return Ok(false) };
+        if !restored.succeeds(own) {
+            return Ok(self.is_left_behind(&source, restored).await);
+        }
         let hold = self.member.hold();
         let has_rejected = self.folder.rejection()?.is_some_and(|it| it.restore == restore);
         // Members that come back together must not set the old catalog going while they ask.
@@ -205,7 +257,8 @@ impl Server {
         }
         let line = [&restored.predecessors[..], &[restore]].concat();
         let stances = self.stances(&source).await;
-        let mut poll = Poll { old: own.cluster, restore, line, stances, own: Writes::default() };
+        let (old, is_copy) = (own.cluster, self.member.group().is_copy());
+        let mut poll = Poll { old, restore, line, stances, own: Writes::default(), is_copy };
         // The source may be the only server that knows the terms.
         if poll.stances.iter().all(|(address, _)| *address != source) {
             return Ok(false);
@@ -224,6 +277,7 @@ impl Server {
                 return Ok(hold.renew(restore.0));
             }
             Ruling::Wait => return Ok(false),
+            Ruling::Object => {}
             Ruling::Reject if has_rejected => {}
             Ruling::Reject => self.folder.reject(Rejection { restore, is_given_up: false })?,
         }
@@ -242,7 +296,7 @@ impl Server {
             age = age.min(grown.and_then(|it| asked.since(&it)).unwrap_or_default());
         }
         let epochs = [logged].into_iter().chain(noted.map(|it| it.epochs)).collect();
-        Ok(Writes { epochs, age, seats })
+        Ok(Writes { epochs, age, seats, has_log: self.log_end().is_some() })
     }
 
     /// The epochs and the members at the end of this server's log, or in its mirror if it has no log.
@@ -256,7 +310,7 @@ impl Server {
     }
 
     /// Asks the servers that this one knows of, and then any further members that those name.
-    async fn stances(&self, source: &str) -> Vec<(String, Stance)> {
+    pub(super) async fn stances(&self, source: &str) -> Vec<(String, Stance)> {
         let mut known = self.everyone();
         known.insert(source.to_owned());
         let ask = async |address: String| {
@@ -264,7 +318,9 @@ impl Server {
             let answer = self.peers.ask_anyone::<Result<Stance, String>>(&address, &request);
             match timeout(PATIENCE, answer).await.ok()? {
                 Ok(stance) => Some((address, stance.ok()?)),
-                Err(error) => error.is_not_understood.then(|| (address, Stance::default())),
+                Err(error) => error
+                    .is_not_understood
+                    .then(|| (address, Stance { is_earlier_release: true, ..Stance::default() })),
             }
         };
         let others = known.iter().filter(|it| **it != self.address).cloned();
@@ -386,9 +442,11 @@ mod tests {
             weighed: at(10),
             kept: at(10),
             is_reported,
+            is_automatic: false,
         }];
         let now = uptime("first", 160);
-        Stance { cluster: Some(RESTORE), terms, now, working, ..Stance::default() }
+        let log_end = Some((2, 52));
+        Stance { cluster: Some(RESTORE), terms, now, working, log_end, ..Stance::default() }
     }
 
     fn uptime(boot: &str, seconds: u64) -> Uptime {
@@ -401,14 +459,15 @@ mod tests {
 
     fn poll<const N: usize>(stances: [Stance; N]) -> Poll {
         let (line, stances) = (vec![OLD, RESTORE], stances.map(|it| (String::new(), it)).into());
-        Poll { old: OLD, restore: RESTORE, line, stances, own: Writes::default() }
+        Poll { old: OLD, restore: RESTORE, line, stances, own: Writes::default(), is_copy: false }
     }
 
     #[test]
     fn writes_are_given_up_only_if_they_cannot_be_later_than_the_restore() {
         let ruling = |epoch, seconds, boot, seats: &str| {
             let (age, seats) = (Duration::from_secs(seconds), seats.chars().map(String::from));
-            let own = Writes { epochs: vec![at(epoch)], age, seats: seats.collect() };
+            let own =
+                Writes { epochs: vec![at(epoch)], age, seats: seats.collect(), has_log: true };
             Poll { own, ..poll([Stance { now: uptime(boot, 160), ..maker(true, None) }]) }.ruling()
         };
         assert_eq!(ruling(11, 59, "first", "abc"), Ruling::Reject);
@@ -427,6 +486,34 @@ mod tests {
         assert_eq!(ruling(true, unreached(60, Some(at(10)))), Ruling::Follow);
         assert_eq!(ruling(true, unreached(60, Some(at(11)))), Ruling::Reject);
         assert_eq!(poll([unreached(60, Some(at(10)))]).ruling(), Ruling::Wait);
+    }
+
+    #[test]
+    fn an_automatic_restore_costs_writes_only_of_a_minority_and_only_once_it_is_in_use() {
+        let ruling = |epoch, seats: &str, working| {
+            let (age, seats) =
+                (Duration::from_secs(999), seats.chars().map(String::from).collect());
+            let own = Writes { epochs: vec![at(epoch)], age, seats, has_log: true };
+            let mut maker = maker(true, working);
+            maker.terms[0].is_automatic = true;
+            Poll { own, ..poll([maker]) }.ruling()
+        };
+        assert_eq!(ruling(11, "abc", Some(at(11))), Ruling::Reject);
+        assert_eq!(ruling(11, "aab", Some(at(11))), Ruling::Follow);
+        assert_eq!(ruling(11, "aab", Some(at(10))), Ruling::Object);
+        assert_eq!(ruling(11, "aab", None), Ruling::Wait);
+        assert_eq!(ruling(10, "abc", None), Ruling::Follow);
+    }
+
+    #[test]
+    fn neither_a_copy_nor_a_working_catalog_follows_a_restore_whose_log_nobody_has() {
+        let ruling = |is_copy, working| {
+            let straggler = Stance { log_end: None, ..maker(true, None) };
+            Poll { is_copy, ..poll([straggler, unreached(5, working)]) }.ruling()
+        };
+        assert_eq!(ruling(true, None), Ruling::Wait);
+        assert_eq!(ruling(false, Some(at(2))), Ruling::Wait);
+        assert_eq!(ruling(false, None), Ruling::Follow);
     }
 
     #[test]

@@ -54,6 +54,9 @@ pub(crate) struct Terms {
     pub kept: Epochs,
     /// Whether `shoal restore` got as far as to report it. Otherwise it ended in doubt.
     pub is_reported: bool,
+    /// Whether the servers made it by themselves, so that no operator has agreed to lose any write.
+    #[serde(default)]
+    pub is_automatic: bool,
 }
 
 impl Terms {

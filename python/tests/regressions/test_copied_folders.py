@@ -1,0 +1,130 @@
+"""Servers that go back to copies of their folders meet servers that have not gone back."""
+
+import shutil
+from contextlib import suppress
+
+import numpy as np
+import pytest
+
+import shoal
+from cluster import PATIENCE, eventually
+
+
+def write(graph, value):
+    graph.write(ids=[7], x=np.full((1, 4), value, np.float32))
+    return value, str(graph.history)
+
+
+def addresses(cluster, servers):
+    return ",".join(cluster.addresses[server] for server in servers)
+
+
+def connect(cluster, servers):
+    return shoal.connect(addresses(cluster, servers), timeout=PATIENCE)
+
+
+def read(cluster, servers):
+    """Node 7's value and the history, as these servers give them. It is None while they cannot."""
+    with suppress(shoal.Unavailable, shoal.OtherHistory):
+        graph = shoal.connect(addresses(cluster, servers), timeout=3, cache_bytes=0)
+        return graph.features([7]).x[0, 0], str(graph.history)
+    return None
+
+
+def is_whole(cluster):
+    """Whether the cluster is healthy, with all its servers and all the members that it can have."""
+    status, count = cluster.status(), len(cluster.all)
+    if not (status and status["healthy"]):
+        return False
+    return (len(status["servers"]), len(status["catalog"]["members"])) == (count, min(count, 5))
+
+
+def back_up(cluster, servers):
+    for server in servers:
+        shutil.copytree(cluster.data(server), cluster.folder / f"backup-{server}")
+
+
+def go_back(cluster, servers):
+    cluster.wipe(*servers)
+    for server in servers:
+        shutil.copytree(cluster.folder / f"backup-{server}", cluster.data(server))
+    cluster.start(*servers)
+
+
+def grown_and_taken_back(servers, first, total):
+    """The first servers run alone, on backups from before the others joined and a write was made."""
+    cluster, old, added = servers(total, founders=first), range(first), range(first, total)
+    cluster.up(*old).load(100, 300).kill(*old)
+    back_up(cluster, old)
+    cluster.up(*old).start(*added)
+    eventually(lambda: is_whole(cluster))
+    graph = cluster.connect()
+    written, snapshot = write(graph, 1), graph.snapshot()
+    # The pin needs all the members that are left, so each of the added ones then has the write.
+    cluster.kill(*range(total // 2))
+    snapshot.pin("written")
+    cluster.kill(*cluster.all)
+    go_back(cluster, old)
+    assert eventually(lambda: read(cluster, old))[1] != written[1]
+    return cluster, old, added, written
+
+
+@pytest.mark.parametrize(("first", "total"), [(1, 3), (2, 5)])
+def test_old_folders_of_a_minority_give_way_to_the_majority(servers, first, total):
+    cluster, old, added, written = grown_and_taken_back(servers, first, total)
+    cluster.start(*added)
+    eventually(lambda: read(cluster, old) == written)
+    eventually(lambda: is_whole(cluster))
+
+
+def test_a_majority_keeps_its_log_though_the_old_folders_have_taken_a_write(servers):
+    cluster, old, added, written = grown_and_taken_back(servers, 2, 5)
+    since = write(connect(cluster, old), 2)
+    cluster.start(*added)
+    for server in added:
+        eventually(lambda server=server: "does not follow the restore" in cluster.log(server))
+    assert read(cluster, old) == since
+
+    cluster.kill(*old)
+    cluster.wipe(*old)
+    cluster.start(*old)
+    eventually(lambda: read(cluster, cluster.all) == written)
+
+
+def test_old_folders_of_a_majority_leave_the_choice_to_a_restore(servers):
+    cluster, old, added, written = grown_and_taken_back(servers, 3, 5)
+    cluster.start(*added)
+    for server in old:
+        eventually(lambda server=server: "given up" in cluster.log(server))
+    eventually(lambda: cluster.command("restore", "--yes").returncode == 0)
+    assert eventually(lambda: read(cluster, cluster.all))[0] == written[0]
+
+
+def test_servers_that_were_added_after_a_backup_join_its_new_history(servers):
+    cluster, old, added, _ = grown_and_taken_back(servers, 3, 5)
+    since = write(connect(cluster, old), 2)
+    cluster.start(*added)
+    eventually(lambda: is_whole(cluster))
+    assert eventually(lambda: read(cluster, added)) == since
+    assert all("goes on from another catalog" in cluster.log(server) for server in added)
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+def test_a_server_without_a_seat_is_left_behind_in_a_restored_history(servers, is_running):
+    cluster, members = servers(6, founders=5), range(5)
+    cluster.up(*members).start(5)
+    eventually(lambda: is_whole(cluster))
+    cluster.load(100, 300).kill(*members)
+    back_up(cluster, members)
+    graph = cluster.up(*members).connect()
+    lost = [write(graph, 1) for _ in range(5)][-1]
+    cluster.must("restore", "--yes")
+    eventually(lambda: read(cluster, [5]) not in (None, lost) and is_whole(cluster))
+
+    cluster.kill(*(members if is_running else cluster.all))
+    go_back(cluster, members)
+    written = write(connect(cluster, members), 2)
+    if not is_running:
+        cluster.start(5)
+    eventually(lambda: read(cluster, [5]) == written)
+    eventually(lambda: is_whole(cluster))
