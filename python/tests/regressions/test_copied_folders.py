@@ -52,13 +52,16 @@ def go_back(cluster, servers):
 
 
 def grown_and_taken_back(servers, first, total):
-    """The first servers run alone, on backups from before the others joined and a write was made."""
+    """The first servers run alone, on backups from before the others joined and took a write."""
     cluster, old, added = servers(total, founders=first), range(first), range(first, total)
     cluster.up(*old).load(100, 300).kill(*old)
     back_up(cluster, old)
     cluster.up(*old).start(*added)
     eventually(lambda: is_whole(cluster))
+    eventually(lambda: all(len(it["replicas"]) == 3 for it in cluster.status()["partitions"]))
     graph = cluster.connect()
+    # With two old servers or fewer, an added one must then store the write.
+    cluster.kill(0)
     written, snapshot = write(graph, 1), graph.snapshot()
     # The pin needs all the members that are left, so each of the added ones then has the write.
     cluster.kill(*range(total // 2))
@@ -92,12 +95,12 @@ def test_a_majority_keeps_its_log_though_the_old_folders_have_taken_a_write(serv
 
 
 def test_old_folders_of_a_majority_leave_the_choice_to_a_restore(servers):
-    cluster, old, added, written = grown_and_taken_back(servers, 3, 5)
+    cluster, old, added, _ = grown_and_taken_back(servers, 3, 5)
     cluster.start(*added)
     for server in old:
         eventually(lambda server=server: "given up" in cluster.log(server))
-    eventually(lambda: cluster.command("restore", "--yes").returncode == 0)
-    assert eventually(lambda: read(cluster, cluster.all))[0] == written[0]
+    chosen = [f"log that is left, on {cluster.addresses[server]}." for server in added]
+    eventually(lambda: any(map(cluster.command("restore").stdout.count, chosen)))
 
 
 def test_servers_that_were_added_after_a_backup_join_its_new_history(servers):

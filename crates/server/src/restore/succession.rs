@@ -89,6 +89,8 @@ struct Writes {
     seats: Vec<String>,
     /// Whether it has a log of the catalog.
     has_log: bool,
+    /// Whether that log is in a copy of its folder.
+    is_copy: bool,
 }
 
 /// The stances of the servers that answer, on a restore of the cluster `old`.
@@ -99,8 +101,6 @@ struct Poll {
     line: Vec<ClusterId>,
     stances: Vec<(String, Stance)>,
     own: Writes,
-    /// Whether the server that asks runs on a copy of its folder.
-    is_copy: bool,
 }
 
 #[derive(Debug, PartialEq)]
@@ -131,7 +131,7 @@ impl Poll {
 
     /// Whether the server that asks has writes that the restore lacks, and that no operator has given up.
     fn has_later_writes(&self, terms: &Terms) -> bool {
-        let Writes { epochs, age, seats, has_log } = &self.own;
+        let Writes { epochs, age, seats, has_log, .. } = &self.own;
         let is_older_than = |stance: &Stance| {
             let same = stance.terms.iter().filter(|it| it.restore == terms.restore);
             same.filter_map(|it| stance.now.since(&it.made)).any(|restored| *age > restored)
@@ -172,7 +172,7 @@ impl Poll {
         let working = || old().filter(|it| !it.is_alone).filter_map(|it| it.working.as_ref());
         // The restore's members may have gone back to a backup from before it, and be the ones who ask.
         let may_be_undone = self.within(self.restore).all(|(_, it)| it.log_end.is_none())
-            && (self.is_copy || working().next().is_some());
+            && (self.own.is_copy || working().next().is_some());
         let goes_further = |terms: &Terms| old().any(|it| it.log_end > Some(terms.log_end));
         match self.terms() {
             _ if self.rejections().next().is_some() => Ruling::Reject,
@@ -257,8 +257,7 @@ impl Server {
         }
         let line = [&restored.predecessors[..], &[restore]].concat();
         let stances = self.stances(&source).await;
-        let (old, is_copy) = (own.cluster, self.member.group().is_copy());
-        let mut poll = Poll { old, restore, line, stances, own: Writes::default(), is_copy };
+        let mut poll = Poll { old: own.cluster, restore, line, stances, own: Writes::default() };
         // The source may be the only server that knows the terms.
         if poll.stances.iter().all(|(address, _)| *address != source) {
             return Ok(false);
@@ -296,7 +295,8 @@ impl Server {
             age = age.min(grown.and_then(|it| asked.since(&it)).unwrap_or_default());
         }
         let epochs = [logged].into_iter().chain(noted.map(|it| it.epochs)).collect();
-        Ok(Writes { epochs, age, seats, has_log: self.log_end().is_some() })
+        let (has_log, is_copy) = (self.log_end().is_some(), self.member.group().is_copy());
+        Ok(Writes { epochs, age, seats, has_log, is_copy })
     }
 
     /// The epochs and the members at the end of this server's log, or in its mirror if it has no log.
@@ -459,15 +459,20 @@ mod tests {
 
     fn poll<const N: usize>(stances: [Stance; N]) -> Poll {
         let (line, stances) = (vec![OLD, RESTORE], stances.map(|it| (String::new(), it)).into());
-        Poll { old: OLD, restore: RESTORE, line, stances, own: Writes::default(), is_copy: false }
+        Poll { old: OLD, restore: RESTORE, line, stances, own: Writes::default() }
     }
 
     #[test]
     fn writes_are_given_up_only_if_they_cannot_be_later_than_the_restore() {
         let ruling = |epoch, seconds, boot, seats: &str| {
             let (age, seats) = (Duration::from_secs(seconds), seats.chars().map(String::from));
-            let own =
-                Writes { epochs: vec![at(epoch)], age, seats: seats.collect(), has_log: true };
+            let own = Writes {
+                epochs: vec![at(epoch)],
+                age,
+                seats: seats.collect(),
+                has_log: true,
+                is_copy: false,
+            };
             Poll { own, ..poll([Stance { now: uptime(boot, 160), ..maker(true, None) }]) }.ruling()
         };
         assert_eq!(ruling(11, 59, "first", "abc"), Ruling::Reject);
@@ -493,7 +498,7 @@ mod tests {
         let ruling = |epoch, seats: &str, working| {
             let (age, seats) =
                 (Duration::from_secs(999), seats.chars().map(String::from).collect());
-            let own = Writes { epochs: vec![at(epoch)], age, seats, has_log: true };
+            let own = Writes { epochs: vec![at(epoch)], age, seats, has_log: true, is_copy: false };
             let mut maker = maker(true, working);
             maker.terms[0].is_automatic = true;
             Poll { own, ..poll([maker]) }.ruling()
@@ -509,7 +514,8 @@ mod tests {
     fn neither_a_copy_nor_a_working_catalog_follows_a_restore_whose_log_nobody_has() {
         let ruling = |is_copy, working| {
             let straggler = Stance { log_end: None, ..maker(true, None) };
-            Poll { is_copy, ..poll([straggler, unreached(5, working)]) }.ruling()
+            let own = Writes { is_copy, ..Writes::default() };
+            Poll { own, ..poll([straggler, unreached(5, working)]) }.ruling()
         };
         assert_eq!(ruling(true, None), Ruling::Wait);
         assert_eq!(ruling(false, Some(at(2))), Ruling::Wait);
