@@ -10,7 +10,7 @@ destroyed each other's catalogs.
 [missed a restore](bug-reported_restore_loses_later_writes.md) applied, and the logs of the two histories met in Raft.
 
 **Fix.** The members no longer start Raft in that case. One of them makes a restore, as `shoal restore` would (server/src/restore/copies.rs), unless any server has a longer log. It takes no
-write out of the log, since servers with replicas may not have started yet. Its terms say that it is automatic. So members with later writes reject it however old those are, and a minority of them has it given up for as long as it
+write out of the log, since servers with replicas may not have started yet. Its terms say that it is automatic. So a working catalog rejects it, as does a member with a longer log whose majority it did not reach. A minority with later writes has it given up for as long as it
 has taken no write (succession.rs). docs/restoring.md has the table.
 
 An operator's `shoal restore` goes first, for ten seconds after each call. Without that, the restarts cut off the command in 9 of 12 tries when it was run within three seconds of the start.

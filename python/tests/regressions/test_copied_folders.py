@@ -131,3 +131,21 @@ def test_a_server_without_a_seat_is_left_behind_in_a_restored_history(servers, i
         cluster.start(5)
     eventually(lambda: read(cluster, [5]) == written)
     eventually(lambda: is_whole(cluster))
+
+
+def test_a_backup_that_is_tried_on_retired_founders_leaves_the_cluster_alone(servers):
+    cluster, old, new = servers(4, founders=1), [0], [1, 2, 3]
+    cluster.up(*old).load(100, 300).kill(*old)
+    back_up(cluster, old)
+    cluster.up(*old).start(*new)
+    eventually(lambda: cluster.is_healthy() and len(cluster.status()["servers"]) == 4)
+    cluster.must("server", "remove", cluster.addresses[0])
+    cluster.processes[0].wait(PATIENCE)
+    live = eventually(lambda: read(cluster, new))
+    go_back(cluster, old)
+    write(connect(cluster, old), 2)
+
+    cluster.kill(*new)
+    cluster.start(*new)
+    eventually(lambda: any("does not follow the restore" in cluster.log(it) for it in new))
+    assert eventually(lambda: read(cluster, new)) == live

@@ -104,6 +104,12 @@ impl Server {
         self.attended.lock().is_some_and(|at| at.elapsed() < OPERATORS_TURN)
     }
 
+    /// The servers of this one's cluster, from its mirror or else from its folder.
+    pub(super) fn last_roster(&self) -> Vec<String> {
+        let mirrored = Vec::from_iter(self.mirror.map().servers.values().cloned());
+        if mirrored.is_empty() { self.folder.roster() } else { mirrored }
+    }
+
     /// Whether this server is to change over to `sibling`, which the server at `source` is in. It does if
     /// that history works, and has so many of the servers of this one that the rest can have no majority.
     /// A server with a log of the catalog leaves the choice to the operator.
@@ -116,10 +122,7 @@ impl Server {
         if !stances.iter().any(|(_, stance)| has_moved(stance) && stance.working.is_some()) {
             return false;
         }
-        let mut others = Vec::from_iter(self.mirror.map().servers.values().cloned());
-        if others.is_empty() {
-            others = self.folder.roster();
-        }
+        let mut others = self.last_roster();
         let seats = others.len().min(SEATS);
         others.retain(|address| *address != self.address);
         let stance_of =

@@ -13,9 +13,9 @@
 //! Otherwise all that is lost is what `shoal restore` has reported: the later epochs of a catalog that
 //! had stopped by then. A rejection is durable, and the other servers adopt it.
 //!
-//! An automatic restore (`copies`) has reported nothing. So writes that it lacks count however old they
-//! are. If too few members have them to go on by themselves, those members *object*: they have the restore
-//! given up if it has taken no write, and follow it only if it has.
+//! An automatic restore (`copies`) has reported nothing. So it is rejected by any catalog that works, and
+//! by any member with a longer log whose majority it did not reach. A minority of members with further writes
+//! *object*: they have the restore given up if it has taken no write, and follow it only if it has.
 //!
 //! A rejected restore that has taken no write is *given up*: its servers set their files aside and
 //! return to the old cluster. A majority of its members is first held and asked, since any one server may
@@ -29,6 +29,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::ClusterId;
+use shoal_catalog::repair::SEATS;
 use tokio::task::spawn_blocking;
 use tokio::time::{sleep, timeout};
 
@@ -87,10 +88,21 @@ struct Writes {
     age: Duration,
     /// The members of its catalog.
     seats: Vec<String>,
-    /// Whether it has a log of the catalog.
-    has_log: bool,
+    /// The servers of its cluster.
+    roster: Vec<String>,
+    /// The end of its log of the catalog, if it has one.
+    log_end: Option<(u64, u64)>,
     /// Whether that log is in a copy of its folder.
     is_copy: bool,
+}
+
+impl Writes {
+    /// Whether the members that a restore did not reach can be a majority.
+    fn has_unreached_majority(&self, terms: &Terms) -> bool {
+        let unreached = self.seats.iter().filter(|it| !terms.reached.contains(it)).count();
+        // While members are added or replaced, half of the seats can be a majority.
+        2 * unreached >= self.seats.len()
+    }
 }
 
 /// The stances of the servers that answer, on a restore of the cluster `old`.
@@ -129,33 +141,36 @@ impl Poll {
         fitting.filter(|it| place(it).is_some()).max_by_key(|it| (place(it), it.is_reported))
     }
 
-    /// Whether the server that asks has writes that the restore lacks, and that no operator has given up.
+    /// Whether the server that asks has writes that the restore lacks, and that may be later than it.
     fn has_later_writes(&self, terms: &Terms) -> bool {
-        let Writes { epochs, age, seats, has_log, .. } = &self.own;
+        let Writes { epochs, age, .. } = &self.own;
         let is_older_than = |stance: &Stance| {
             let same = stance.terms.iter().filter(|it| it.restore == terms.restore);
             same.filter_map(|it| stance.now.since(&it.made)).any(|restored| *age > restored)
         };
-        // While members are added or replaced, half of the seats can be a majority.
-        let unreached = seats.iter().filter(|it| !terms.reached.contains(it)).count();
-        let may_count = match terms.is_automatic {
-            // A server without a log may not know who the members are, and leaves the matter to them.
-            true => *has_log,
-            false => !self.stances.iter().any(|(_, stance)| is_older_than(stance)),
-        };
         epochs.iter().any(|it| it.exceed(&terms.weighed))
-            && 2 * unreached >= seats.len()
-            && may_count
+            && self.own.has_unreached_majority(terms)
+            && !self.stances.iter().any(|(_, stance)| is_older_than(stance))
     }
 
-    /// The ruling on an automatic restore that the server which asks has no ground to reject.
+    /// The ruling on an automatic restore, if the old catalog does not work.
     fn ruling_on_copies(&self, terms: &Terms) -> Ruling {
+        let Writes { epochs, log_end, roster, .. } = &self.own;
+        if log_end.is_none() {
+            // This server does not know the members. Unless the restore has enough of the roster to be a
+            // majority of them, it waits for their word.
+            let reached = roster.iter().filter(|it| terms.reached.contains(it)).count();
+            let may_follow = roster.is_empty() || 2 * reached > roster.len().min(SEATS);
+            return if may_follow { Ruling::Follow } else { Ruling::Wait };
+        }
+        if *log_end > Some(terms.log_end) && self.own.has_unreached_majority(terms) {
+            return Ruling::Reject;
+        }
         let mut working = self.within(self.restore).flat_map(|(_, stance)| &stance.working);
-        let is_used = working.any(|it| it.exceed(&terms.kept));
-        let has_more =
-            self.own.has_log && self.own.epochs.iter().any(|it| it.exceed(&terms.weighed));
+        // An operator may have restored the new history again, and so has chosen it.
+        let is_chosen = terms.restore != self.restore || working.any(|it| it.exceed(&terms.kept));
         match self.unused_since() {
-            _ if is_used || !has_more => Ruling::Follow,
+            _ if is_chosen || !epochs.iter().any(|it| it.exceed(&terms.weighed)) => Ruling::Follow,
             Some(_) => Ruling::Object,
             None => Ruling::Wait,
         }
@@ -178,11 +193,10 @@ impl Poll {
             _ if self.rejections().next().is_some() => Ruling::Reject,
             Some(terms) if !terms.is_reported && goes_further(terms) => Ruling::Reject,
             Some(terms) if working().any(|it| it.exceed(&terms.weighed)) => Ruling::Reject,
-            Some(terms) if self.has_later_writes(terms) => Ruling::Reject,
+            Some(terms) if terms.is_automatic && working().next().is_some() => Ruling::Reject,
+            Some(terms) if !terms.is_automatic && self.has_later_writes(terms) => Ruling::Reject,
             _ if may_be_undone => Ruling::Wait,
-            Some(terms) if terms.is_automatic && terms.restore == self.restore => {
-                self.ruling_on_copies(terms)
-            }
+            Some(terms) if terms.is_automatic => self.ruling_on_copies(terms),
             None if working().next().is_some() => Ruling::Wait,
             _ => Ruling::Follow,
         }
@@ -295,8 +309,8 @@ impl Server {
             age = age.min(grown.and_then(|it| asked.since(&it)).unwrap_or_default());
         }
         let epochs = [logged].into_iter().chain(noted.map(|it| it.epochs)).collect();
-        let (has_log, is_copy) = (self.log_end().is_some(), self.member.group().is_copy());
-        Ok(Writes { epochs, age, seats, has_log, is_copy })
+        let (log_end, is_copy) = (self.log_end(), self.member.group().is_copy());
+        Ok(Writes { epochs, age, seats, roster: self.last_roster(), log_end, is_copy })
     }
 
     /// The epochs and the members at the end of this server's log, or in its mirror if it has no log.
@@ -470,8 +484,7 @@ mod tests {
                 epochs: vec![at(epoch)],
                 age,
                 seats: seats.collect(),
-                has_log: true,
-                is_copy: false,
+                ..Writes::default()
             };
             Poll { own, ..poll([Stance { now: uptime(boot, 160), ..maker(true, None) }]) }.ruling()
         };
@@ -493,21 +506,37 @@ mod tests {
         assert_eq!(poll([unreached(60, Some(at(10)))]).ruling(), Ruling::Wait);
     }
 
+    fn automatic(working: Option<Epochs>) -> Stance {
+        let mut maker = maker(true, working);
+        maker.terms[0].is_automatic = true;
+        maker
+    }
+
     #[test]
     fn an_automatic_restore_costs_writes_only_of_a_minority_and_only_once_it_is_in_use() {
-        let ruling = |epoch, seats: &str, working| {
-            let (age, seats) =
-                (Duration::from_secs(999), seats.chars().map(String::from).collect());
-            let own = Writes { epochs: vec![at(epoch)], age, seats, has_log: true, is_copy: false };
-            let mut maker = maker(true, working);
-            maker.terms[0].is_automatic = true;
-            Poll { own, ..poll([maker]) }.ruling()
+        let ruling = |epoch, entries, seats: &str, working| {
+            let (epochs, seats) = (vec![at(epoch)], seats.chars().map(String::from).collect());
+            let own = Writes { epochs, seats, log_end: Some((1, entries)), ..Writes::default() };
+            Poll { own, ..poll([automatic(working)]) }.ruling()
         };
-        assert_eq!(ruling(11, "abc", Some(at(11))), Ruling::Reject);
-        assert_eq!(ruling(11, "aab", Some(at(11))), Ruling::Follow);
-        assert_eq!(ruling(11, "aab", Some(at(10))), Ruling::Object);
-        assert_eq!(ruling(11, "aab", None), Ruling::Wait);
-        assert_eq!(ruling(10, "abc", None), Ruling::Follow);
+        assert_eq!(ruling(11, 60, "abc", Some(at(11))), Ruling::Reject);
+        assert_eq!(ruling(10, 60, "abc", Some(at(11))), Ruling::Reject);
+        assert_eq!(ruling(10, 40, "abc", None), Ruling::Follow);
+        assert_eq!(ruling(11, 60, "aab", Some(at(11))), Ruling::Follow);
+        assert_eq!(ruling(11, 60, "aab", Some(at(10))), Ruling::Object);
+        assert_eq!(ruling(11, 60, "aab", None), Ruling::Wait);
+        let working = unreached(60, Some(at(10)));
+        assert_eq!(poll([automatic(None), working]).ruling(), Ruling::Reject);
+    }
+
+    #[test]
+    fn a_server_without_a_log_follows_no_automatic_restore_of_a_few_servers() {
+        let ruling = |roster: &str| {
+            let roster = roster.chars().map(String::from).collect();
+            let own = Writes { roster, ..Writes::default() };
+            Poll { own, ..poll([automatic(None)]) }.ruling()
+        };
+        assert_eq!(["aaabcdefg", "aabcdefg"].map(ruling), [Ruling::Follow, Ruling::Wait]);
     }
 
     #[test]
