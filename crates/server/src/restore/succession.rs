@@ -73,6 +73,12 @@ pub(super) struct Stance {
 }
 
 impl Stance {
+    /// Whether the server is a member of a catalog that works. Any other server goes on believing in a
+    /// majority for a few seconds, in which the members can have gone back to copies.
+    fn is_at_work(&self) -> bool {
+        self.working.is_some() && self.log_end.is_some()
+    }
+
     /// Whether the server has left the cluster `old` for a restore of it.
     pub fn is_restored_from(&self, old: ClusterId) -> bool {
         self.cluster != Some(old) && self.terms.iter().any(|it| it.replaces.contains(&old))
@@ -192,11 +198,12 @@ impl Poll {
         match self.terms() {
             _ if self.rejections().next().is_some() => Ruling::Reject,
             Some(terms) if !terms.is_reported && goes_further(terms) => Ruling::Reject,
-            Some(terms) if working().any(|it| it.exceed(&terms.weighed)) => Ruling::Reject,
-            Some(terms) if terms.is_automatic && working().next().is_some() => Ruling::Reject,
-            Some(terms) if !terms.is_automatic && self.has_later_writes(terms) => Ruling::Reject,
-            _ if may_be_undone => Ruling::Wait,
+            Some(terms) if terms.is_automatic && old().any(Stance::is_at_work) => Ruling::Reject,
+            Some(terms) if terms.is_automatic && may_be_undone => Ruling::Wait,
             Some(terms) if terms.is_automatic => self.ruling_on_copies(terms),
+            Some(terms) if working().any(|it| it.exceed(&terms.weighed)) => Ruling::Reject,
+            Some(terms) if self.has_later_writes(terms) => Ruling::Reject,
+            _ if may_be_undone => Ruling::Wait,
             None if working().next().is_some() => Ruling::Wait,
             _ => Ruling::Follow,
         }
@@ -527,6 +534,8 @@ mod tests {
         assert_eq!(ruling(11, 60, "aab", None), Ruling::Wait);
         let working = unreached(60, Some(at(10)));
         assert_eq!(poll([automatic(None), working]).ruling(), Ruling::Reject);
+        let bystander = Stance { log_end: None, ..unreached(60, Some(at(11))) };
+        assert_eq!(poll([automatic(None), bystander]).ruling(), Ruling::Follow);
     }
 
     #[test]
