@@ -98,8 +98,9 @@ impl Manifest {
         self.files.iter().map(|file| file.bytes).sum()
     }
 
-    /// An estimate of the memory that opening these files takes, without the feature rows.
-    pub fn fixed_bytes(&self) -> u64 {
+    /// An estimate of the memory that opening these files takes, without the feature rows and their
+    /// versions.
+    pub(crate) fn list_and_node_bytes(&self) -> u64 {
         /// The memory that a node takes besides what is in its files: its entry in the index of rows,
         /// and the record of its list's tail.
         const NODE_BYTES: u64 = 64;

@@ -12,6 +12,7 @@ mod apply;
 mod archive;
 mod checkpoint;
 mod compact;
+mod footprint;
 mod load;
 mod merge;
 mod owed;
@@ -30,6 +31,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
+pub use self::footprint::Footprint;
 pub use self::owed::Owed;
 pub use self::salvage::{Goal, Remains, Salvage};
 use crate::archive::Archive;

@@ -16,6 +16,9 @@
 //! use.
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::MutexGuard;
 
 use super::file::{Key, RowFile};
 use super::index::History;
@@ -38,6 +41,8 @@ const JOINED_FILES: usize = 4;
 /// Files are joined if they are smaller than this, or if there are more than `MANY_FILES`.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 const MANY_FILES: usize = 64;
+/// Pruning waits this long for readers to leave the arrays that it has replaced. Checkpoints wait meanwhile.
+const READERS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A change to the row files that has been written, and takes effect once its manifest is committed.
 #[must_use]
@@ -149,7 +154,8 @@ impl RowStore {
             let start = file.locations.start;
             let keys = left.split_off(..file.locations.len()).expect("each version has a key");
             let newest = keys.iter().map(|key| key.stamp.epoch()).max().unwrap_or_default();
-            self.publish_file(&mut self.ledger.lock(), FileUse { file, live: 0, newest });
+            let live = keys.len() as u32;
+            self.publish_file(&mut self.ledger.lock(), FileUse { file, live, newest });
             for (first, keys) in (start..).step_by(GROUP).zip(keys.chunks(GROUP)) {
                 self.index.prefetch_histories(keys.iter().map(|key| key.slot));
                 let mut ledger = self.ledger.lock();
@@ -157,13 +163,15 @@ impl RowStore {
                     let history = self.index.history(key.slot);
                     // The version is missing only if a new node has taken its slot since the file was
                     // written.
-                    let Some((at, version)) = history.find(key.stamp) else { continue };
+                    let Some((at, version)) = history.find(key.stamp) else {
+                        ledger.files.get_mut(&start).expect("it was just added").live -= 1;
+                        continue;
+                    };
                     self.index.update(
                         key.slot,
                         at,
                         Version { location: Some(location), ..version },
                     );
-                    ledger.files.get_mut(&start).expect("it was just added").live += 1;
                 }
             }
         }
@@ -212,23 +220,30 @@ impl RowStore {
                 && (horizon.saturating_sub(last.horizon) >= distance || horizon == newest_horizon)
         });
         let has_lost_pin = last.kept.pins().iter().any(|&pin| !kept.holds(pin));
-        old > 0 && ((ripe > 0 && ripe * PRUNING_SHARE >= old) || has_moved || has_lost_pin)
+        old > 0
+            && ((ripe > 0 && ripe * PRUNING_SHARE >= old) || has_moved || has_lost_pin)
+            && ledger.garbage.has_freed(ledger.pruning_awaits)
     }
 
     /// Drops the versions that no present or future reader can ask for, if that is due or
     /// `is_thorough`.
+    ///
+    /// A pruned history is a new array, and the old one is reused once its readers have finished. So that
+    /// there is never a second index, pruning waits for that after every few. If a reader is too slow, it
+    /// stops and stays due, and next time begins where it stopped.
     pub fn prune(
         self: &Arc<Self>,
         is_thorough: bool,
         horizon_at: HorizonAt,
         pace: &mut dyn FnMut(usize),
     ) {
-        let (nodes, kept) = {
+        let (nodes, first, kept, most_copied) = {
             let ledger = self.ledger.lock();
             if !is_thorough && !self.is_pruning_due(&ledger, horizon_at) {
                 return;
             }
-            (ledger.nodes, ledger.garbage.readable().clone())
+            let kept = ledger.garbage.readable().clone();
+            (ledger.nodes, ledger.pruning_hand, kept, ledger.heap.most_copied_records())
         };
         while self.evict_replaced(kept.horizon(), &kept) {}
         // Nearly every look-up of the window's start is for one of these few epochs, so they are worked
@@ -239,8 +254,9 @@ impl RowStore {
             Ok(at) => horizons[at].1,
             Err(_) => horizon_at(epoch),
         };
-        let mut pinned = vec![0; kept.pins().len()];
-        let mut slots = (0..nodes).filter(|&slot| self.index.has_old_versions(slot)).peekable();
+        let (mut pinned, mut copied) = (vec![0; kept.pins().len()], 0);
+        let slots = (first..nodes).chain(0..first);
+        let mut slots = slots.filter(|&slot| self.index.has_old_versions(slot)).peekable();
         while slots.peek().is_some() {
             let (mut group, lease): (Vec<_>, _) =
                 (slots.by_ref().take(GROUP).collect(), Lease::for_upkeep(self));
@@ -255,15 +271,38 @@ impl RowStore {
             });
             drop(lease);
             let mut ledger = self.ledger.lock();
-            group
-                .into_iter()
-                .for_each(|slot| self.prune_node(&mut ledger, slot, &kept, horizon_at));
+            for slot in group {
+                if !self.wait_for_readers(&mut ledger) {
+                    ledger.pruning_hand = slot;
+                    return;
+                }
+                self.prune_node(&mut ledger, slot, &kept, horizon_at);
+                copied += self.index.room(slot);
+                if copied > most_copied {
+                    (copied, ledger.pruning_awaits) = (0, ledger.garbage.added_records());
+                }
+            }
             drop(ledger);
             pace(GROUP * 16);
         }
         let ledger = &mut *self.ledger.lock();
         ledger.last_pruning = Pruning { horizon: horizon_at(kept.horizon()), kept, pinned };
         self.recycle(ledger);
+    }
+
+    /// Waits a while until the arrays that pruning awaits have been freed, and says whether they have.
+    fn wait_for_readers(&self, ledger: &mut MutexGuard<Ledger>) -> bool {
+        let mut since = None;
+        while !ledger.garbage.has_freed(ledger.pruning_awaits) {
+            if since.is_some() {
+                MutexGuard::unlocked(ledger, || std::thread::sleep(Duration::from_millis(1)));
+            }
+            if since.get_or_insert_with(Instant::now).elapsed() > READERS_PATIENCE {
+                return false;
+            }
+            self.recycle(ledger);
+        }
+        true
     }
 
     /// Moves the histories out of the [sparsest parts](super::heap) of the index's memory, if that is

@@ -20,7 +20,7 @@ use arc_swap::ArcSwap;
 
 use super::file::RowFile;
 use super::files::Files;
-use super::heap::{Array, Heap};
+use super::heap::{Allocation, Heap};
 use crate::Epoch;
 use crate::machine::{Frame, Frames};
 use crate::retention::Retention;
@@ -43,7 +43,7 @@ impl Generation {
 #[derive(Default)]
 struct Removed {
     frames: Vec<Frame>,
-    arrays: Vec<Array>,
+    arrays: Vec<Allocation>,
     files: Vec<Arc<RowFile>>,
 }
 
@@ -53,18 +53,24 @@ pub(super) struct Garbage {
     /// These are the earlier generations, oldest first, each with what waits for its readers to finish.
     retired: VecDeque<(Arc<Retention>, Removed)>,
     readable: Retention,
+    /// The room of all the arrays that have ever been added, and of those that have been freed. They are
+    /// freed in the order in which they were added.
+    added_records: u64,
+    freed_records: u64,
 }
 
 impl Garbage {
     pub fn new(readable: Retention) -> Self {
-        Self { current: Removed::default(), retired: VecDeque::new(), readable }
+        let (current, retired) = Default::default();
+        Self { current, retired, readable, added_records: 0, freed_records: 0 }
     }
 
     pub fn add_frame(&mut self, frame: Frame) {
         self.current.frames.push(frame);
     }
 
-    pub fn add_array(&mut self, array: Option<Array>) {
+    pub fn add_array(&mut self, array: Option<Allocation>) {
+        self.added_records += array.map_or(0, |array| array.room);
         self.current.arrays.extend(array);
     }
 
@@ -76,6 +82,16 @@ impl Garbage {
     pub fn frames(&self) -> u32 {
         let all = self.retired.iter().map(|(_, removed)| removed).chain([&self.current]);
         all.map(|removed| removed.frames.len() as u32).sum()
+    }
+
+    /// How many of the index's records have ever been added.
+    pub fn added_records(&self) -> u64 {
+        self.added_records
+    }
+
+    /// Whether the first so many of those have been freed.
+    pub fn has_freed(&self, records: u64) -> bool {
+        self.freed_records >= records
     }
 
     /// The epochs that any reader may be reading. Versions that none of them needs can be dropped.
@@ -110,6 +126,7 @@ impl Garbage {
             // SAFETY: these frames left the index before their generation ended, and the readers of that
             // generation and of all earlier ones have finished.
             unsafe { frames.free(&removed.frames) };
+            self.freed_records += removed.arrays.iter().map(|array| array.room).sum::<u64>();
             removed.arrays.into_iter().for_each(|array| heap.free(array));
             files.withdraw(&removed.files);
         }

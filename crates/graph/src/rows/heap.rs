@@ -1,11 +1,11 @@
 //! The allocator of the [index](super::index)'s arrays of versions.
 //!
 //! An array has room for a power of two of records, and one that is freed waits for another node that
-//! needs the same size. That alone would keep the memory of the longest histories there have ever been.
+//! needs that size or less. That alone would keep the memory of the longest histories there have ever been.
 //! So the records are divided into *chunks*, and once many have been freed, the sparsest chunks are
 //! *emptied*: their remaining arrays are moved elsewhere, and their memory goes back to the kernel.
 
-use std::ops::Range;
+use std::ops::{Add, Range, Sub};
 
 /// A word describes an array of versions: this many bits hold its length, and the rest hold its start.
 /// The start can then address eight times as many records as the 2^30 versions that a partition may
@@ -23,9 +23,10 @@ const GAIN_SHARE: u64 = 8;
 /// The arrays that are moved at one time take up to a chunk, or the whole heap divided by this. Until
 /// their readers have finished, they take that memory twice.
 const MOVED_SHARE: u64 = 16;
+/// The same for the arrays that are pruned at one time.
+const PRUNED_SHARE: u64 = 32;
 
-/// The range of records that holds one node's versions. Its room is its length rounded up to a power of
-/// two.
+/// The range of records that holds one node's versions.
 #[derive(Clone, Copy)]
 pub(super) struct Array {
     pub start: u64,
@@ -42,9 +43,28 @@ impl Array {
     pub fn chunk(self) -> usize {
         (self.start / CHUNK) as usize
     }
+}
 
-    fn room(self) -> u64 {
-        self.length.next_power_of_two().into()
+/// An array with the number of records that are set aside for it. That *room* is its length rounded up to
+/// a power of two, or [twice that](Allocation::shrunk_room).
+#[derive(Clone, Copy)]
+pub(super) struct Allocation {
+    pub array: Array,
+    pub room: u64,
+}
+
+impl Allocation {
+    /// The least room for this many versions.
+    pub fn least_room(length: u32) -> u64 {
+        length.next_power_of_two().into()
+    }
+
+    /// The room for the `length` versions that stay of this array. A smaller array that is nearly full
+    /// would [owe](Heap::owed_records) more than it saves, and expiry could then stop a server's writes.
+    pub fn shrunk_room(self, length: u32) -> u64 {
+        let least = Self::least_room(length);
+        let is_nearly_full = least >= 4 && u64::from(length) > least / 4 * 3;
+        if is_nearly_full && least < self.room { 2 * least } else { least }
     }
 }
 
@@ -68,14 +88,48 @@ pub(super) struct Heap {
     free: [Vec<u64>; 32],
     /// At `k`, how many records the arrays with room for `2^k` hold beyond half of their room.
     past_half: [u64; 32],
+    /// At `k`, how many nodes have an array with room for `2^k`.
+    arrays: [u64; 32],
 }
 
 impl Heap {
-    pub fn allocate(&mut self, length: u32) -> Array {
-        let room = u64::from(length.next_power_of_two());
-        let start = self.free[room.ilog2() as usize].pop();
-        start.inspect(|start| self.chunks[(start / CHUNK) as usize].freed -= room);
-        Array { start: start.unwrap_or_else(|| self.take_unused(room)), length }
+    /// Makes an array that is to be a node's history.
+    pub fn allocate(&mut self, length: u32, room: u64) -> Allocation {
+        let start = self.take_free(room).unwrap_or_else(|| self.take_unused(room));
+        let new = Allocation { array: Array { start, length }, room };
+        self.count(new, u64::add);
+        new
+    }
+
+    /// Notes that an array is no longer a node's history. It is [freed](Heap::free) later.
+    pub fn retire(&mut self, old: Allocation) {
+        self.count(old, u64::sub);
+    }
+
+    /// Adds a record to an array that has room for it.
+    pub fn lengthen(&mut self, old: Allocation) -> Allocation {
+        let new = Allocation { array: Array { length: old.array.length + 1, ..old.array }, ..old };
+        self.count(old, u64::sub);
+        self.count(new, u64::add);
+        new
+    }
+
+    fn count(&mut self, Allocation { array, room }: Allocation, change: fn(u64, u64) -> u64) {
+        let size = room.ilog2() as usize;
+        let past_half = u64::from(array.length).saturating_sub(room / 2);
+        self.past_half[size] = change(self.past_half[size], past_half);
+        self.arrays[size] = change(self.arrays[size], 1);
+    }
+
+    /// Takes the beginning of the smallest free array that is large enough, and leaves the rest of it
+    /// free. So histories that shrink together move into each other's old arrays.
+    fn take_free(&mut self, room: u64) -> Option<u64> {
+        let size = room.ilog2() as usize;
+        let (found, start) =
+            (size..self.free.len()).find_map(|size| Some((size, self.free[size].pop()?)))?;
+        (size..found).for_each(|rest| self.free[rest].push(start + (1 << rest)));
+        self.chunks[(start / CHUNK) as usize].freed -= room;
+        Some(start)
     }
 
     /// Takes records that take no memory yet, and returns the first.
@@ -103,8 +157,8 @@ impl Heap {
     }
 
     /// Frees an array that no reader can be in any more.
-    pub fn free(&mut self, array: Array) {
-        let (first, room) = (array.chunk(), array.room());
+    pub fn free(&mut self, Allocation { array, room }: Allocation) {
+        let first = array.chunk();
         if room >= CHUNK {
             let empty = Chunk { given: CHUNK, freed: CHUNK, is_emptying: true };
             return self.chunks[first..][..(room / CHUNK) as usize].fill(empty);
@@ -162,25 +216,31 @@ impl Heap {
         }
     }
 
-    /// Notes that a node's history has changed from one length to another.
-    pub fn recount(&mut self, from: u32, to: u32) {
-        let place = |length: u32| {
-            let room = length.next_power_of_two();
-            (room.ilog2() as usize, u64::from(length - room / 2))
-        };
-        let ((old_size, old), (new_size, new)) = (place(from), place(to));
-        self.past_half[new_size] += new;
-        self.past_half[old_size] -= old;
-    }
-
     /// How many records the arrays will take when they next double, as far as past versions have
     /// brought them towards that. Nodes that are rewritten together all double in the same write.
     ///
     /// An array that is full has half of its room past the half, and will take twice its room. So with
     /// four records for each further version, the heap never grows by more than this foretells.
+    ///
+    /// An array also takes its memory twice while it is pruned. That matters only for a very long one.
     pub fn owed_records(&self) -> u64 {
         let reusable = |size: usize| (self.free[size].len() as u64) << size;
-        (2..31).map(|size| (4 * self.past_half[size]).saturating_sub(reusable(size + 1))).sum()
+        let doubling = |size: usize| {
+            // Of many chunks, those at the end take no memory until they are written.
+            let records = if 1 << size >= 8 * CHUNK { 2 } else { 4 };
+            (records * self.past_half[size]).saturating_sub(reusable(size + 1))
+        };
+        let longest = (CHUNK.ilog2() as usize..31).rfind(|&size| self.arrays[size] > 0);
+        let copying = longest.map_or(0, |size| {
+            let half = 1 << (size - 1);
+            (half + self.past_half[size].min(half)).saturating_sub(doubling(size))
+        });
+        (2..31).map(doubling).sum::<u64>() + copying
+    }
+
+    /// How many records pruning may give to new arrays before it waits for the old ones to be freed.
+    pub fn most_copied_records(&self) -> u64 {
+        CHUNK.max(self.records() / PRUNED_SHARE)
     }
 
     /// How many records take memory, whether or not they are free.

@@ -13,6 +13,8 @@ use crate::{Epoch, NodeId, Schema, StoreError};
 
 /// A file of older versions ends at about this size, so that rewriting one does not take long.
 const FILE_BYTES: u64 = 512 << 20;
+/// It also ends at this many versions, since a rewrite keeps their keys in memory.
+const FILE_VERSIONS: u64 = 1 << 21;
 
 pub(crate) struct RowsWriter {
     row_bytes: usize,
@@ -93,9 +95,9 @@ impl RowsWriter {
     }
 
     fn push_older(&mut self, key: Key, cell: Cell) -> Result<(), StoreError> {
-        if self.older.bytes() >= FILE_BYTES {
+        let shape = Shape::new(self.row_bytes, true);
+        if self.older.bytes() >= FILE_BYTES.min(FILE_VERSIONS * shape.version_bytes()) {
             self.set.serial += 1;
-            let shape = Shape::new(self.row_bytes, true);
             let next = RowFileWriter::new(self.set.create(Kind::Versions), shape);
             self.files.extend(std::mem::replace(&mut self.older, next).finish()?);
         }

@@ -14,7 +14,7 @@ use std::num::NonZeroU32;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
-use super::heap::{Array, Heap, LENGTH_BITS};
+use super::heap::{Allocation, Array, Heap, LENGTH_BITS};
 use super::version::{Stamp, Version};
 use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
 use crate::{Epoch, NodeId};
@@ -33,6 +33,8 @@ pub(super) struct Index {
     heads: Words,
     /// For each slot: `start << LENGTH_BITS | length` of its array.
     arrays: Words,
+    /// A bit for each slot, which says that its array has twice the least room. Readers do not need it.
+    roomy: Words,
     /// For each record of an array: the stamp, then `location << 32 | frame`.
     records: Words,
     /// The time of each record, if the graph has times.
@@ -206,12 +208,16 @@ impl Index {
     pub const NODE_BYTES: u64 = 24;
 
     pub fn new(imported: u32, is_timed: bool) -> Self {
-        let (heads, arrays, records, times) = Default::default();
-        Self { imported, is_timed, heads, arrays, records, times }
+        let (heads, arrays, roomy, records, times) = Default::default();
+        Self { imported, is_timed, heads, arrays, roomy, records, times }
     }
 
     pub fn record_bytes(&self) -> u64 {
-        if self.is_timed { 24 } else { 16 }
+        Self::record_bytes_if(self.is_timed)
+    }
+
+    pub fn record_bytes_if(is_timed: bool) -> u64 {
+        if is_timed { 24 } else { 16 }
     }
 
     #[inline(always)]
@@ -271,6 +277,11 @@ impl Index {
         self.array(slot).length > 1
     }
 
+    /// How many records are set aside for a node's array.
+    pub fn room(&self, slot: u32) -> u64 {
+        self.allocation(slot).map_or(0, |it| it.room)
+    }
+
     pub fn set_id(&self, slot: u32, id: NodeId) {
         self.heads.set(2 * u64::from(slot), id.0 as u64);
     }
@@ -288,39 +299,90 @@ impl Index {
 
     /// Adds a node's newest version. If its array had to move, returns the old one, which may be reused
     /// only after present readers have finished.
-    pub fn push(&self, heap: &mut Heap, slot: u32, version: Version) -> Option<Array> {
-        let history = self.history(slot);
-        let Array { start, length } = history.array;
-        if length == 0 || length.is_power_of_two() {
-            let versions: Vec<_> = history.versions().chain([version]).collect();
-            return self.replace(heap, slot, &versions);
-        }
-        heap.recount(length, length + 1);
-        self.write(history.array.record(length), version);
-        self.set_array(slot, Array { start, length: length + 1 });
+    pub fn push(&self, heap: &mut Heap, slot: u32, version: Version) -> Option<Allocation> {
+        let has_room = |it: &Allocation| u64::from(it.array.length) < it.room;
+        let Some(old) = self.allocation(slot).filter(has_room) else {
+            let history = self.history(slot);
+            return self.replace(
+                heap,
+                slot,
+                history.len() + 1,
+                history.versions().chain([version]),
+            );
+        };
+        self.write(old.array.record(old.array.length), version);
+        self.set_allocation(slot, heap.lengthen(old));
         self.set_head(slot, version);
         None
     }
 
-    /// Replaces a node's history. Returns the old array, which may be reused only after present readers
-    /// have finished.
-    pub fn replace(&self, heap: &mut Heap, slot: u32, versions: &[Version]) -> Option<Array> {
-        let old = self.history(slot).array;
-        heap.recount(old.length, versions.len() as u32);
-        if let Some(&newest) = versions.last() {
-            let new = heap.allocate(versions.len() as u32);
-            (new.start..).zip(versions).for_each(|(record, &version)| self.write(record, version));
-            self.set_array(slot, new);
-            self.set_head(slot, newest);
-        } else {
+    /// Replaces a node's history with this many `versions`, which may be read from the old array
+    /// meanwhile. Returns that array, which may be reused only after present readers have finished.
+    pub fn replace(
+        &self,
+        heap: &mut Heap,
+        slot: u32,
+        length: u32,
+        versions: impl Iterator<Item = Version>,
+    ) -> Option<Allocation> {
+        let old = self.allocation(slot).inspect(|&old| heap.retire(old));
+        if length == 0 {
             assert!(
                 slot >= self.imported,
                 "without an array, it would have its imported row again"
             );
-            self.set_array(slot, Array { start: 0, length: 0 });
+            self.arrays.set(slot.into(), 0);
             self.heads.set(2 * u64::from(slot) + 1, 0);
+            return old;
         }
-        Some(old).filter(|old| old.length > 0)
+        let room = old.map_or(Allocation::least_room(length), |old| old.shrunk_room(length));
+        let new = heap.allocate(length, room);
+        let written = (0..length).zip(versions);
+        let written = written.inspect(|&(at, version)| self.write(new.array.record(at), version));
+        let (_, newest) = written.last().filter(|it| it.0 + 1 == length).expect("it has that many");
+        self.set_allocation(slot, new);
+        self.set_head(slot, newest);
+        old
+    }
+
+    /// The first step of loading a node's history, while the index has no readers. It makes an array with
+    /// places for `count` versions, besides an imported one that needs none.
+    pub fn reserve(&self, heap: &mut Heap, slot: u32, count: u32) {
+        let imported = self.history(slot).newest();
+        let length = count + u32::from(imported.is_some());
+        let new = heap.allocate(length, Allocation::least_room(length));
+        imported.into_iter().for_each(|version| self.write(new.array.start, version));
+        self.set_allocation(slot, new);
+    }
+
+    /// The second step fills the first of the last `vacant` places.
+    pub fn fill(&self, slot: u32, vacant: u32, version: Version) {
+        let array = self.array(slot);
+        self.write(array.record(array.length - vacant), version);
+    }
+
+    /// The last step puts the versions in order where they lie, which takes four bytes for each.
+    pub fn sort(&self, slot: u32) {
+        let history = self.history(slot);
+        let (array, places) = (history.array, 0..history.array.length);
+        if places.is_empty() {
+            return;
+        }
+        if !places.clone().is_sorted_by_key(|at| history.stamp(at)) {
+            // At each place, where the version lies that belongs there.
+            let mut sources = Vec::from_iter(places.clone());
+            sources.sort_unstable_by_key(|&at| history.stamp(at));
+            for first in places {
+                let (displaced, mut at) = (history.get(first), first);
+                while sources[at as usize] != at {
+                    let source = std::mem::replace(&mut sources[at as usize], at);
+                    let version = if source == first { displaced } else { history.get(source) };
+                    self.write(array.record(at), version);
+                    at = source;
+                }
+            }
+        }
+        self.set_head(slot, history.get(array.length - 1));
     }
 
     /// Whether a node's array is in one of the `chosen` chunks of the heap.
@@ -353,7 +415,17 @@ impl Index {
         Array { start: word >> LENGTH_BITS, length: (word & ((1 << LENGTH_BITS) - 1)) as u32 }
     }
 
-    fn set_array(&self, slot: u32, array: Array) {
+    fn allocation(&self, slot: u32) -> Option<Allocation> {
+        let (array, roomy) = (self.array(slot), self.roomy.get((slot / 64).into()) >> (slot % 64));
+        let room = Allocation::least_room(array.length) << (roomy & 1);
+        (array.length > 0).then_some(Allocation { array, room })
+    }
+
+    fn set_allocation(&self, slot: u32, Allocation { array, room }: Allocation) {
+        let (word, bit) = (self.roomy.get((slot / 64).into()), 1 << (slot % 64));
+        if (word & bit != 0) != (room > Allocation::least_room(array.length)) {
+            self.roomy.set((slot / 64).into(), word ^ bit);
+        }
         self.arrays.set(slot.into(), array.start << LENGTH_BITS | u64::from(array.length));
     }
 
@@ -395,7 +467,7 @@ mod tests {
             }
             assert!(heap.records() <= foretold, "at {epoch} versions");
         }
-        (0..100).for_each(|slot| _ = index.replace(&mut heap, slot, &[]));
+        (0..100).for_each(|slot| _ = index.replace(&mut heap, slot, 0, [].into_iter()));
         assert_eq!(heap.owed_records(), 0);
     }
 
@@ -411,7 +483,7 @@ mod tests {
                 frame: None,
             };
             let versions = Vec::from_iter((0..count).map(version));
-            index.replace(&mut heap, count, &versions);
+            index.replace(&mut heap, count, count, versions.iter().copied());
             for time in (i64::from(count) - 200).max(-1)..=i64::from(count) {
                 let mut search = index.history(count).search(time);
                 while search.is_wide() {

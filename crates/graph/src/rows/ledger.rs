@@ -39,6 +39,10 @@ pub(super) struct Ledger {
     pub last_pruning: Pruning,
     /// Eviction goes round the slots in order. This is where it last stopped.
     pub hand: u32,
+    /// So does pruning. This is where it last had to stop for a slow reader.
+    pub pruning_hand: u32,
+    /// Pruning goes on only once the garbage [has freed](Garbage::has_freed) this many records.
+    pub pruning_awaits: u64,
 }
 
 pub(super) struct FileUse {
@@ -73,16 +77,18 @@ impl Ledger {
             garbage: Garbage::new(readable),
             last_pruning: Pruning { kept, horizon: i64::MIN, pinned: Vec::new() },
             hand: 0,
+            pruning_hand: 0,
+            pruning_awaits: 0,
         }
     }
 
     /// Keeps only those of a node's versions whose index, oldest first, passes `stays`. The others must
     /// have been saved to disk.
     pub fn keep_only(&mut self, index: &Index, slot: u32, stays: impl Fn(usize) -> bool) {
-        let mut staying = Vec::new();
-        for (at, version) in index.history(slot).versions().enumerate() {
+        let (versions, mut length) = (index.history(slot).versions().enumerate(), 0);
+        for (at, version) in versions.clone() {
             if stays(at) {
-                staying.push(version);
+                length += 1;
                 continue;
             }
             let location = version.location.expect("only saved versions are dropped");
@@ -91,7 +97,13 @@ impl Ledger {
             self.versions -= 1;
             version.frame.into_iter().for_each(|frame| self.garbage.add_frame(frame));
         }
-        self.garbage.add_array(index.replace(&mut self.heap, slot, &staying));
+        let staying = versions.filter(|&(at, _)| stays(at)).map(|(_, version)| version);
+        self.garbage.add_array(index.replace(&mut self.heap, slot, length, staying));
+    }
+
+    /// How many versions have been dropped from the index and are still in the files.
+    pub fn dropped_versions(&self) -> u64 {
+        self.files.values().map(|it| it.file.locations.len() as u64 - u64::from(it.live)).sum()
     }
 
     /// Gives back the memory that the queues needed only at a past peak.

@@ -31,6 +31,7 @@
 //! | module | does |
 //! | --- | --- |
 //! | `import`, `store` | writing an import, opening the store, and appending rows |
+//! | `loading` | building the index from the files, and how large it will be |
 //! | `lease`, `gather` | finding many rows at once, and fetching those that are on disk |
 //! | `residency` | loading, evicting, moving and scrubbing the rows in memory |
 //! | `compaction` | checkpoints, dropping expired versions, and rewriting sparse files |
@@ -50,6 +51,7 @@ mod import;
 mod index;
 mod lease;
 mod ledger;
+mod loading;
 mod output;
 mod packing;
 mod plan;

@@ -16,7 +16,7 @@ use super::arena::SLACK;
 use super::file::{Cell, Key};
 use super::index::Index;
 use super::lease::Lease;
-use super::ledger::GROUP;
+use super::ledger::{GROUP, Ledger};
 use super::store::RowStore;
 use super::version::{Stamp, Version};
 use crate::machine::{HUGE_PAGE_BYTES, Vacant};
@@ -26,6 +26,9 @@ use crate::{Damage, Epoch, mix};
 /// This many nodes are sampled to estimate the count of reads below which a row is cold, and to tell
 /// whether evicted rows have come back.
 const SAMPLES: u64 = 2048;
+
+/// Upkeep lists this many versions at a time, since one node may have millions.
+const LISTED_VERSIONS: usize = 1 << 14;
 
 /// The memory that a replica's feature rows use.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -56,9 +59,12 @@ impl RowStore {
         }
     }
 
-    /// The memory that the index will take when its arrays next grow.
+    /// The memory that the index will take when its arrays next grow, or when it is loaded again.
     pub fn owed_bytes(&self) -> u64 {
-        self.ledger.lock().heap.owed_records() * self.index.record_bytes()
+        let ledger = self.ledger.lock();
+        // A restart loads the dropped versions that are still in the files. With the rounding of their
+        // arrays, they take up to two records each besides what the heap foretells.
+        (ledger.heap.owed_records() + 2 * ledger.dropped_versions()) * self.index.record_bytes()
     }
 
     /// Sets how much memory the rows may take. [`RowStore::evict`] gives back what is over.
@@ -201,17 +207,25 @@ impl RowStore {
                 {
                     victims.push((hand, version.stamp));
                     count = count.saturating_sub(1);
+                    if victims.len() == LISTED_VERSIONS {
+                        self.unload_all(&mut self.ledger.lock(), &mut victims);
+                    }
                 }
             }
             drop(lease);
             let ledger = &mut *self.ledger.lock();
-            for (slot, stamp) in victims.drain(..) {
-                if let Some((at, version)) = self.index.history(slot).find(stamp) {
-                    ledger.unload(&self.index, slot, at, version);
-                }
-            }
+            self.unload_all(ledger, &mut victims);
             ledger.hand = hand;
             self.recycle(ledger);
+        }
+    }
+
+    /// Evicts those of the `victims` that have not been dropped meanwhile, and empties the list.
+    fn unload_all(&self, ledger: &mut Ledger, victims: &mut Vec<(u32, Stamp)>) {
+        for (slot, stamp) in victims.drain(..) {
+            if let Some((at, version)) = self.index.history(slot).find(stamp) {
+                ledger.unload(&self.index, slot, at, version);
+            }
         }
     }
 
@@ -274,10 +288,9 @@ impl RowStore {
             let versions = self.index.history(slot).versions();
             versions.filter(is_high).map(move |version| (slot, version.stamp))
         };
-        let moving = Vec::from_iter(slots.flat_map(high));
-        for moving in moving.chunks(GROUP) {
+        for moving in batches(slots.flat_map(high), GROUP) {
             let ledger = &mut *self.ledger.lock();
-            for &(slot, stamp) in moving {
+            for (slot, stamp) in moving {
                 // The version may have been dropped or evicted before the lock was taken.
                 let Some((at, version)) = self.index.history(slot).find(stamp) else { continue };
                 let Some(old) = version.frame else { continue };
@@ -303,9 +316,11 @@ impl RowStore {
                 let of_slot = |slot| self.index.history(slot).versions().map(move |it| (slot, it));
                 let in_memory = slots.flat_map(of_slot).filter(|(_, it)| it.frame.is_some());
                 let mut check = || {
-                    lease.check_all(&Vec::from_iter(in_memory.clone()), |_, cell| {
-                        bytes += cell.row.len() as u64;
-                        Ok::<_, Damage>(())
+                    batches(in_memory.clone(), LISTED_VERSIONS).try_for_each(|versions| {
+                        lease.check_all(&versions, |_, cell| {
+                            bytes += cell.row.len() as u64;
+                            Ok::<_, Damage>(())
+                        })
                     })
                 };
                 // A row's checksum covers its node's id, and a lease does not keep a slot from passing
@@ -320,4 +335,10 @@ impl RowStore {
         }
         Ok(())
     }
+}
+
+/// Divides `items` into lists of up to `size`.
+fn batches<T>(mut items: impl Iterator<Item = T>, size: usize) -> impl Iterator<Item = Vec<T>> {
+    let next = move || Some(Vec::from_iter(items.by_ref().take(size))).filter(|it| !it.is_empty());
+    std::iter::from_fn(next)
 }

@@ -4,16 +4,16 @@
 //! a *lease* on one epoch, which keeps what it finds there from being freed. The *ledger* is the
 //! bookkeeping that only writers need, and whoever changes the index holds its lock.
 
-use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use parking_lot::Mutex;
 
 use super::arena::Arena;
 use super::cold::ColdBlocks;
-use super::file::{Cell, Key, RowFile, Shape};
+use super::file::{Cell, Key, Shape};
 use super::files::Files;
 use super::garbage::Generation;
+use super::heap::CHUNK;
 use super::heat::Heat;
 use super::index::Index;
 use super::ledger::{FileUse, GROUP, Ledger};
@@ -22,7 +22,7 @@ use super::version::{Stamp, Step, Version};
 use crate::disk::folder::{Folder, Kind};
 use crate::machine::{Frame, Vacant};
 use crate::retention::Retention;
-use crate::{Damage, Epoch, Manifest, NodeId, Schema, StoreError, mix};
+use crate::{Epoch, Manifest, NodeId, Schema, StoreError, mix};
 
 pub(super) fn step_of(schema: &Schema) -> Option<Step> {
     schema.timed.map(|timed| Step(timed.row_step.max(1)))
@@ -30,6 +30,20 @@ pub(super) fn step_of(schema: &Schema) -> Option<Step> {
 
 pub(super) fn imported_shape(schema: &Schema) -> Shape {
     Shape::new(schema.row_bytes(), step_of(schema).is_some())
+}
+
+/// Opens and publishes the files of rows that a manifest names, the imported one first.
+pub(super) fn open_files(files: &Files, manifest: &Manifest) -> Result<(), StoreError> {
+    let (schema, imported) = (&manifest.schema, manifest.lists.imported);
+    let open = |kind, shape| {
+        let open = |entry| files.open(entry, shape, &[]).map(|file| files.publish(file));
+        manifest.files_of(kind).try_for_each(open)
+    };
+    open(Kind::Rows, imported_shape(schema))?;
+    if files.current().last().map_or(0, |file| file.locations.end) != imported {
+        return Err(files.damage("its nodes and its rows do not agree").into());
+    }
+    open(Kind::Versions, Shape::new(schema.row_bytes(), true))
 }
 
 /// A row that a write gives to a node.
@@ -86,23 +100,14 @@ impl RowStore {
             packing: Mutex::default(),
             ledger: Mutex::new(Ledger::new(nodes, manifest.epoch, kept.clone())),
         };
-        let mut ledger = store.ledger.lock();
-        for entry in manifest.files_of(Kind::Rows) {
-            let file = store.files.open(entry, imported_shape(schema), &[])?;
-            store.add_file(&mut ledger, file, step.is_some())?;
-        }
-        if ledger.versions != u64::from(imported) {
-            return Err(store.files.damage("its nodes and its rows do not agree").into());
-        }
+        open_files(&store.files, manifest)?;
         for entry in manifest.files_of(Kind::Versions) {
             // The rows' own checksums would pass in another file of the same name.
             if entry.has_ambiguous_name() {
                 entry.verify(&folder.dir)?;
             }
-            store.add_file(&mut ledger, store.files.open(entry, store.shape, &[])?, true)?;
         }
-        store.sort_histories(&mut ledger);
-        drop(ledger);
+        store.load_index()?;
         store.cold.list(&store.files.current());
         Ok(store)
     }
@@ -113,45 +118,6 @@ impl RowStore {
         ledger.files.insert(usage.file.locations.start, usage);
     }
 
-    /// Enters a file's versions in the index while the store is being opened, in no particular order.
-    fn add_file(
-        &self,
-        ledger: &mut Ledger,
-        file: Arc<RowFile>,
-        has_keys: bool,
-    ) -> Result<(), Damage> {
-        let mut newest = Epoch::IMPORT;
-        for block in file.blocks().filter(|_| has_keys) {
-            let keys = file.keys(block.clone())?;
-            self.index.prefetch_histories(keys.iter().map(|key| key.slot));
-            for (location, Key { slot, stamp, time }) in block.zip(keys) {
-                if slot >= ledger.nodes || stamp.epoch() > ledger.saved {
-                    return Err(file.damage("it holds a row that the replica cannot have"));
-                }
-                let version = Version { stamp, time, location: Some(location), frame: None };
-                let old = self.index.push(&mut ledger.heap, slot, version);
-                old.into_iter().for_each(|array| ledger.heap.free(array));
-                newest = newest.max(stamp.epoch());
-            }
-        }
-        let live = file.locations.len() as u32;
-        ledger.versions += u64::from(live);
-        self.publish_file(ledger, FileUse { file, live, newest });
-        Ok(())
-    }
-
-    /// Puts each node's versions in order.
-    fn sort_histories(&self, ledger: &mut Ledger) {
-        for slot in (0..ledger.nodes).filter(|&slot| self.index.has_old_versions(slot)) {
-            let mut versions: Vec<_> = self.index.history(slot).versions().collect();
-            if !versions.is_sorted_by_key(|version| version.stamp) {
-                versions.sort_unstable_by_key(|version| version.stamp);
-                let old = self.index.replace(&mut ledger.heap, slot, &versions);
-                old.into_iter().for_each(|array| ledger.heap.free(array));
-            }
-        }
-    }
-
     /// A slot may have been reused, and the files may still hold rows of its earlier nodes. This drops
     /// those. `births` gives each slot with the epoch at which its present node was created, or the
     /// greatest epoch if it is vacant.
@@ -160,6 +126,9 @@ impl RowStore {
         for (slot, born) in births.filter(|&(_, born)| born > Epoch::IMPORT) {
             if let earlier @ 1.. = self.index.history(slot).count_at(Epoch(born.0 - 1)) {
                 ledger.keep_only(&self.index, slot, |at| at >= earlier as usize);
+                if !ledger.garbage.has_freed(ledger.garbage.added_records().saturating_sub(CHUNK)) {
+                    self.recycle(ledger);
+                }
             }
         }
     }

@@ -9,6 +9,7 @@ mod drawing;
 mod flips;
 mod hostile;
 mod limits;
+mod many_versions;
 mod model;
 mod parity;
 mod random_histories;

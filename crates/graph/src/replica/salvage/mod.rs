@@ -107,7 +107,7 @@ impl Remains {
         // Translating slots may load the nodes and lists of two peers beside its own.
         let replicas =
             if self.manifest.schema.drops_idle() && self.has_lost_lists() { 3 } else { 1 };
-        replicas * self.manifest.fixed_bytes() + rows.sum::<u64>()
+        replicas * self.manifest.list_and_node_bytes() + rows.sum::<u64>()
     }
 
     /// Links a sound file into another folder.

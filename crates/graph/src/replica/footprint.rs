@@ -1,0 +1,36 @@
+//! The memory that a replica will need, as far as that can be told before it is opened.
+
+use std::path::Path;
+
+use crate::disk::folder::Folder;
+use crate::rows::RowStore;
+use crate::{Manifest, StoreError};
+
+/// An estimate of the memory that a replica needs besides its feature rows.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Footprint {
+    /// What opening it takes.
+    pub fixed_bytes: u64,
+    /// What its index of row versions then [owes](super::Owed) to its next doubling.
+    pub owed_bytes: u64,
+}
+
+impl Manifest {
+    /// An estimate of the memory that opening these files takes, without the feature rows. It counts the
+    /// least that the index of row versions can take. [`Manifest::footprint`] may find up to twice that.
+    pub fn fixed_bytes(&self) -> u64 {
+        self.list_and_node_bytes() + RowStore::least_array_bytes(self)
+    }
+
+    /// What can be told without the files.
+    pub fn least_footprint(&self) -> Footprint {
+        Footprint { fixed_bytes: self.fixed_bytes(), owed_bytes: 0 }
+    }
+
+    /// Counts each node's row versions in the files, which must be in `dir`.
+    pub fn footprint(&self, dir: &Path) -> Result<Footprint, StoreError> {
+        let folder = Folder::new(dir, &self.schema, self.partition);
+        let [array_bytes, owed_bytes] = RowStore::measure_arrays(&folder, self)?;
+        Ok(Footprint { fixed_bytes: self.list_and_node_bytes() + array_bytes, owed_bytes })
+    }
+}

@@ -1,0 +1,104 @@
+//! Builds the [index](super::index) from the keys in the files, and says beforehand how large it will be.
+//!
+//! The keys are read twice: first to count each node's versions, and then to enter them. So each array is
+//! made once, at its final size. Arrays that grew version by version would leave behind as much again.
+
+use std::sync::Arc;
+
+use super::file::{Key, RowFile, Shape};
+use super::files::Files;
+use super::heap::{Allocation, CHUNK, Heap};
+use super::index::Index;
+use super::ledger::FileUse;
+use super::store::{RowStore, open_files};
+use super::version::Version;
+use crate::disk::folder::{Folder, Kind};
+use crate::{Damage, Epoch, Manifest, StoreError};
+
+const FOREIGN_ROW: &str = "it holds a row that the replica cannot have";
+
+impl RowStore {
+    /// The least memory that the arrays of versions take once these files are open. They may take up to
+    /// twice that, depending on how the versions are divided among the nodes.
+    pub fn least_array_bytes(manifest: &Manifest) -> u64 {
+        let is_timed = manifest.schema.timed.is_some();
+        let version_bytes = Shape::new(manifest.schema.row_bytes(), true).version_bytes();
+        let written: u64 = manifest.files_of(Kind::Versions).map(|file| file.bytes).sum();
+        let imported = if is_timed { manifest.lists.imported.into() } else { 0 };
+        (written / version_bytes + imported) * Index::record_bytes_if(is_timed)
+    }
+
+    /// The memory that those arrays will take, and what they will then owe to their next doubling. This
+    /// reads the keys of all the versions.
+    pub fn measure_arrays(folder: &Folder, manifest: &Manifest) -> Result<[u64; 2], StoreError> {
+        if manifest.files_of(Kind::Versions).next().is_none() {
+            return Ok([Self::least_array_bytes(manifest), 0]);
+        }
+        let (files, is_timed) = (Files::new(folder.clone()), manifest.schema.timed.is_some());
+        open_files(&files, manifest)?;
+        let counts = count_versions(&files.current(), is_timed, manifest.lists.totals.slots)?;
+        // A heap only keeps the accounts, so this one takes none of the memory that it gives out.
+        let (mut heap, mut records) = (Heap::default(), 0);
+        for (slot, count) in (0..).zip(counts).filter(|&(_, count)| count > 0) {
+            let length = count + u32::from(!is_timed && slot < manifest.lists.imported);
+            let room = heap.allocate(length, Allocation::least_room(length)).room;
+            // The chunks at the end of a long array take no memory until they are written.
+            records += room.min(u64::from(length).next_multiple_of(CHUNK));
+        }
+        Ok([records, heap.owed_records()].map(|it| it * Index::record_bytes_if(is_timed)))
+    }
+
+    /// Enters the files' versions in the index and the ledger, while the store is being opened.
+    pub(super) fn load_index(&self) -> Result<(), Damage> {
+        let (ledger, files) = (&mut *self.ledger.lock(), self.files.current());
+        let is_timed = self.step.is_some();
+        let mut vacant = count_versions(&files, is_timed, ledger.nodes)?;
+        let slots = vacant.len() as u32;
+        for (slot, &count) in (0..).zip(&vacant).filter(|&(_, &count)| count > 0) {
+            self.index.reserve(&mut ledger.heap, slot, count);
+        }
+        for file in files.iter() {
+            let mut newest = Epoch::IMPORT;
+            for block in file.blocks().filter(|_| has_keys(file, is_timed)) {
+                let keys = file.keys(block.clone())?;
+                self.index.prefetch_histories(keys.iter().map(|key| key.slot));
+                for (location, Key { slot, stamp, time }) in block.zip(keys) {
+                    let left = vacant.get_mut(slot as usize);
+                    let left = left.filter(|left| **left > 0 && stamp.epoch() <= ledger.saved);
+                    let left = left.ok_or_else(|| file.damage(FOREIGN_ROW))?;
+                    let version = Version { stamp, time, location: Some(location), frame: None };
+                    self.index.fill(slot, *left, version);
+                    *left -= 1;
+                    newest = newest.max(stamp.epoch());
+                }
+            }
+            let (file, live) = (file.clone(), file.locations.len() as u32);
+            ledger.versions += u64::from(live);
+            ledger.files.insert(file.locations.start, FileUse { file, live, newest });
+        }
+        drop(vacant);
+        (0..slots).for_each(|slot| self.index.sort(slot));
+        Ok(())
+    }
+}
+
+fn has_keys(file: &RowFile, is_timed: bool) -> bool {
+    is_timed || file.entry.is(Kind::Versions)
+}
+
+/// For each slot, up to the last that has any, how many keys the files have.
+fn count_versions(files: &[Arc<RowFile>], is_timed: bool, nodes: u32) -> Result<Vec<u32>, Damage> {
+    let mut counts = Vec::new();
+    for file in files.iter().filter(|file| has_keys(file, is_timed)) {
+        for block in file.blocks() {
+            for Key { slot, .. } in file.keys(block)? {
+                if slot >= nodes {
+                    return Err(file.damage(FOREIGN_ROW));
+                }
+                counts.resize(counts.len().max(slot as usize + 1), 0);
+                counts[slot as usize] += 1;
+            }
+        }
+    }
+    Ok(counts)
+}
