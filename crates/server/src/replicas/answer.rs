@@ -242,8 +242,13 @@ impl Replicas {
         let held = state.layout.held_by(self.ports.me.server);
         let dirs: Vec<(PartitionId, _)> =
             held.map(|partition| (partition, self.home(graph, partition).uploaded())).collect();
-        let read = |(partition, dir): (_, std::path::PathBuf)| {
-            Some((partition, Manifest::read(&dir).ok()?))
+        let footprints = self.upload_footprints.clone();
+        let read = move |(partition, dir): (_, std::path::PathBuf)| {
+            let manifest = Manifest::read(&dir).ok()?;
+            // A restart has forgotten this. An upload whose keys cannot be read will be copied from a peer,
+            // and it must still be reported, since the importer is told that it need not send it.
+            let _ = footprints.learn(&manifest, || manifest.footprint(&dir));
+            Some((partition, manifest))
         };
         let job = move || Vec::from_iter(dirs.into_iter().filter_map(read));
         let mut uploads = Vec::new();

@@ -23,7 +23,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shoal_catalog::{Digest, State};
-use shoal_graph::{Checkpoint, FileEntry, Manifest, Replica, StoreError};
+use shoal_graph::{Checkpoint, FileEntry, Footprint, Manifest, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
@@ -279,7 +279,7 @@ impl Copier<'_> {
         let mut staged = self.stage(dir.clone(), own.manifest().clone(), donors).await?;
         if staged.lacking.is_empty() {
             // The error has passed. The replica was here before, so like a start this asks for no room.
-            return self.install(staged.staging).await;
+            return self.install(staged.staging, own.manifest().fixed_bytes()).await;
         }
         let are_enough =
             |sources: &[Source]| self.failed.is_empty() && staged.unoffered(sources).count() == 0;
@@ -346,7 +346,9 @@ impl Copier<'_> {
 
     /// Why the disk has no room for what a staged checkpoint lacks.
     fn lack_of_disk(&self, staged: &Staged) -> Option<String> {
-        let shortage = self.claim_room(&staged.staging.manifest, staged.lacking_bytes()).err();
+        let manifest = &staged.staging.manifest;
+        let shortage =
+            self.claim_room(manifest, manifest.least_footprint(), staged.lacking_bytes()).err();
         shortage.filter(|shortage| !shortage.starts_with(MEMORY))
     }
 
@@ -393,7 +395,8 @@ impl Copier<'_> {
         }
         let (replicas, slot, bytes) = (self.replicas, self.slot, staged.lacking_bytes());
         let Staged { staging, lacking, .. } = &staged;
-        let claim = self.claim_room(&staging.manifest, bytes)?;
+        let claim =
+            self.claim_room(&staging.manifest, staging.manifest.least_footprint(), bytes)?;
         let (partition, epoch, files) = (slot.partition, staging.manifest.epoch, lacking.len());
         tracing::info!(%partition, %epoch, files, bytes, "copying a replica");
         let transfer = self.transfer(&staged, sources, donors);
@@ -403,36 +406,56 @@ impl Copier<'_> {
         let recorded =
             replicas.lineage.record(&replicas.ports.state(), &*replicas.ports.disk).await;
         recorded.map_err(|error| self.disk_failed(error))?;
+        // Only the files tell how much memory the versions of rows take.
+        let complete = staging.clone();
+        let job = self.turn.admit(move || complete.footprint()).await;
+        let footprint = replicas.ports.disk.behind_reads(staging.manifest.bytes(), job).await;
+        let footprint = footprint.map_err(|error| self.disk_failed(error))?;
         drop(claim);
-        self.install(staged.staging).await
+        if footprint != staging.manifest.least_footprint() {
+            self.claim_room(&staging.manifest, footprint, 0)?;
+        }
+        self.install(staged.staging, footprint.fixed_bytes).await
     }
 
     /// Reserves disk and memory for the copy. The server normally keeps a reserve of each free. A
     /// replica that belongs here already may use half of that, since it usually replaces an old copy.
     /// One that is being moved here must leave twice the reserve free, or the catalog moves it
     /// elsewhere.
-    fn claim_room(&self, manifest: &Manifest, disk: u64) -> Result<Arc<Claim>, String> {
+    fn claim_room(
+        &self,
+        manifest: &Manifest,
+        footprint: Footprint,
+        disk: u64,
+    ) -> Result<Arc<Claim>, String> {
         self.replicas.upload_claims.lock().remove(&self.slot.partition);
         // If an old copy is open, it is closed before the new one is opened.
-        let freed = self.slot.replica().map_or(0, |old| old.fixed_bytes());
+        let old = self.slot.replica().map(|old| (old.fixed_bytes(), old.owed().memory));
+        let (freed, owed) = old.unwrap_or_default();
         // Its own checkpoint was here before, so like a start a mend of that asks for no memory.
         let is_own =
             self.slot.in_repair.lock().as_ref().is_some_and(|it| it.manifest() == manifest);
-        let memory = if is_own { 0 } else { manifest.fixed_bytes().saturating_sub(freed) };
-        let need = Need { disk, memory };
         let Replicas { ports, headroom, .. } = self.replicas;
+        let claim = |margin: Margin| {
+            let more = if is_own { 0 } else { margin.memory_for(footprint).saturating_sub(freed) };
+            // What the old copy owes has been kept for it, unless the server is full. Asking for a byte
+            // shows which.
+            let memory = more.saturating_sub(owed).max(more.min(1));
+            headroom.claim(Need { disk, memory }, margin)
+        };
         let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
         if moving.is_some_and(|moving| moving.to == ports.me.server) {
-            headroom.claim(need, Margin::Wide).inspect_err(|_| headroom.note_misfit(AFTER_MISFIT))
+            claim(Margin::Wide).inspect_err(|_| headroom.note_misfit(AFTER_MISFIT))
         } else {
-            headroom.claim(need, Margin::Narrow)
+            claim(Margin::Narrow)
         }
     }
 
-    async fn install(&mut self, staging: Arc<Staging>) -> Result<(), String> {
+    /// Puts a complete copy into service. It takes `memory` besides its rows.
+    async fn install(&mut self, staging: Arc<Staging>, memory: u64) -> Result<(), String> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
-        let (bytes, memory) = (staging.manifest.bytes(), staging.manifest.fixed_bytes());
+        let bytes = staging.manifest.bytes();
         let headroom = self.replicas.headroom.clone();
         let job = move || {
             staging.install(&dir)?;

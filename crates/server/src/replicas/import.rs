@@ -8,12 +8,14 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
 use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal};
-use shoal_graph::{Manifest, StoreError};
+use shoal_graph::{Footprint, Manifest, StoreError};
 use shoal_protocol::proto::{
     BeginImportReply, ImportTargets, OfferReply, OfferRequest, UploadChunk,
 };
@@ -36,6 +38,30 @@ const CHUNK_TIMEOUT: Duration = Duration::from_secs(60);
 
 /// What each server said that it has installed, by partition.
 type Uploads = BTreeMap<PartitionId, Vec<(Receipt, Upload)>>;
+
+/// The memory that each partition's upload will need, once its files have been here to tell.
+#[derive(Clone, Default)]
+pub(super) struct Footprints(Arc<Mutex<BTreeMap<PartitionId, (Manifest, Footprint)>>>);
+
+impl Footprints {
+    fn get(&self, manifest: &Manifest) -> Option<Footprint> {
+        let known = self.0.lock();
+        known.get(&manifest.partition).filter(|(of, _)| of == manifest).map(|known| known.1)
+    }
+
+    /// Calls `measure` and remembers its result, unless that has been done for this manifest.
+    pub fn learn<E>(
+        &self,
+        manifest: &Manifest,
+        measure: impl FnOnce() -> Result<Footprint, E>,
+    ) -> Result<(), E> {
+        if self.get(manifest).is_none() {
+            let footprint = measure()?;
+            self.0.lock().insert(manifest.partition, (manifest.clone(), footprint));
+        }
+        Ok(())
+    }
+}
 
 /// Consecutive chunks of one file, which are gathered up to the next multiple of [`PIECE_BYTES`] and
 /// written together.
@@ -164,7 +190,9 @@ impl Replicas {
         // The reservation is needed only until the import is committed. After that, opening the replica
         // accounts for its memory.
         if self.ports.state().newest() < Epoch::IMPORT {
-            let need = Need { disk: missing, memory: manifest.fixed_bytes() };
+            let footprint = self.upload_footprints.get(manifest);
+            let footprint = footprint.unwrap_or_else(|| manifest.least_footprint());
+            let need = Need { disk: missing, memory: margin.memory_for(footprint) };
             claims.insert(manifest.partition, self.headroom.claim(need, margin)?);
         }
         Ok(())
@@ -192,15 +220,27 @@ impl Replicas {
             }
         })
         .await
+        .map(drop)
     }
 
-    /// Checks an upload against its manifest, and makes it durable.
+    /// Checks an upload against its manifest, and makes it durable, if there is memory to open it.
     pub async fn install_upload(
         &self,
         graph: GraphId,
         partition: PartitionId,
     ) -> Result<(), Error> {
-        self.staged(graph, partition, |staging, home| staging.install(&home.uploaded())).await
+        // Only the files tell how much memory the versions of rows take.
+        let footprints = self.upload_footprints.clone();
+        let measure = move |staging: Staging, _| {
+            footprints.learn(&staging.manifest, || staging.footprint()).map(|()| staging.manifest)
+        };
+        if let Some(manifest) = self.staged(graph, partition, measure).await?
+            && self.upload_footprints.get(&manifest) != Some(manifest.least_footprint())
+        {
+            self.claim_for_upload(&manifest, 0).map_err(Error::unavailable)?;
+        }
+        let install = |staging: Staging, home: Home| staging.install(&home.uploaded());
+        self.staged(graph, partition, install).await.map(drop)
     }
 
     /// Commits the import, if a majority of each partition's replicas has installed it.
@@ -262,23 +302,24 @@ impl Replicas {
         })
     }
 
-    async fn staged(
+    /// Runs a job on a partition's upload, unless the import has been committed.
+    async fn staged<T: Send + 'static>(
         &self,
         graph: GraphId,
         partition: PartitionId,
-        job: impl FnOnce(Staging, Home) -> io::Result<()> + Send + 'static,
-    ) -> Result<(), Error> {
+        job: impl FnOnce(Staging, Home) -> io::Result<T> + Send + 'static,
+    ) -> Result<Option<T>, Error> {
         // Once the import is committed, uploads are ignored, since a server that lacks the partition is
         // then copying it from a peer.
         if self.graph(graph).await?.manifests.is_some() {
-            return Ok(());
+            return Ok(None);
         }
         let home = self.home(graph, partition);
         let job = move || {
             let staging = Staging::resume(home.upload())?;
             job(staging.ok_or_else(|| io::Error::other("no upload was offered"))?, home)
         };
-        self.in_turn(partition, job).await.map_err(disk_error)
+        self.in_turn(partition, job).await.map(Some).map_err(disk_error)
     }
 
     /// Runs a job on a partition's upload once no other is running. Otherwise a second offer could

@@ -106,6 +106,7 @@ pub struct Replicas {
     headroom: Arc<Headroom>,
     /// The room that is promised to each partition of an import, until its replica is open.
     upload_claims: Mutex<BTreeMap<PartitionId, Arc<Claim>>>,
+    upload_footprints: import::Footprints,
     /// The room that is promised to stored parts, until they are applied.
     reserved: Reserved,
     copies_made: AtomicU64,
@@ -153,6 +154,7 @@ impl Replicas {
             folder_jobs: Arc::new(Semaphore::new(FOLDER_JOBS)),
             headroom: budget.headroom.clone(),
             upload_claims: Mutex::default(),
+            upload_footprints: import::Footprints::default(),
             reserved: Reserved::default(),
             budget,
             copies_made: AtomicU64::new(0),

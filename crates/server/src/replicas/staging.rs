@@ -12,7 +12,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use shoal_graph::{FileEntry, Manifest, StoreError};
+use shoal_graph::{FileEntry, Footprint, Manifest, StoreError};
 use shoal_replication::durable::sync_parent;
 
 use super::folder;
@@ -99,6 +99,18 @@ impl Staging {
         match file.verify(&self.dir) {
             Err(StoreError::Damaged(_)) => self.discard(file).map(|()| false),
             verified => Ok(verified.map(|()| true)?),
+        }
+    }
+
+    /// The memory that the replica will need. Its files must all be here.
+    pub fn footprint(&self) -> io::Result<Footprint> {
+        match self.manifest.footprint(&self.dir) {
+            Ok(footprint) => Ok(footprint),
+            Err(error) => {
+                // A wrong file is deleted, so that the next attempt fetches it again.
+                self.manifest.files.iter().try_for_each(|file| self.check(file).map(drop))?;
+                Err(error.into())
+            }
         }
     }
 

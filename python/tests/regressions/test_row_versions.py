@@ -1,0 +1,55 @@
+"""A replica is admitted only if the index of its row versions fits in the server's memory.
+
+Each node here has 65 versions, for which the index sets aside 128 records of 24 bytes. So the
+manifest, which only gives their total, shows about half of what they need.
+"""
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+
+from cluster import eventually
+from test_budget import MIB, limited, peak_mib
+
+DAYS = 65
+
+
+def import_history(cluster, name, nodes):
+    rows, folder = np.arange(nodes * DAYS), cluster.folder
+    versions = {"id": rows % nodes, "t": rows // nodes, "x": rows.astype(np.float32)}
+    pq.write_table(pa.table(versions), folder / "versions.parquet")
+    pq.write_table(pa.table({"src": [0], "dst": [1], "t": [DAYS]}), folder / "edge.parquet")
+    files = ["--nodes", folder / "versions.parquet", "--edges", folder / "edge.parquet"]
+    options = ["--graph", name, "--time", "t", "--partitions", 1, "--scratch", folder]
+    return cluster.command("import", *files, *options)
+
+
+def test_an_import_is_refused_only_if_its_row_versions_do_not_fit(servers):
+    cluster = limited(servers(1), 240).load()
+    refused = import_history(cluster, "large", 60_000)
+    assert refused.returncode != 0
+    assert "the graph does not fit" in refused.stderr
+
+    cluster.must("drop", "large")
+    accepted = import_history(cluster, "small", 15_000)
+    assert accepted.returncode == 0, accepted.stderr
+    graph = cluster.connect(graph="small")
+    assert graph.features([7]).x[0, 0] == (DAYS - 1) * 15_000 + 7
+    assert peak_mib(cluster, 0) <= 240
+
+
+def test_a_server_does_not_open_a_copy_whose_row_versions_do_not_fit(servers):
+    cluster = servers(3).up()
+    accepted = import_history(cluster, "default", 60_000)
+    assert accepted.returncode == 0, accepted.stderr
+    eventually(cluster.is_healthy)
+    cluster.kill(2)
+    cluster.wipe(2)
+    cluster.wrappers[2] = ["prlimit", f"--rss={190 * MIB}:unlimited"]
+    cluster.start(2)
+    eventually(lambda: "the memory is nearly full" in cluster.log(2))
+    assert peak_mib(cluster, 2) <= 150
+
+    cluster.kill(2)
+    cluster.wrappers[2] = []
+    cluster.up(2)
