@@ -292,17 +292,16 @@ impl RowStore {
 
     /// Waits a while until the arrays that pruning awaits have been freed, and says whether they have.
     fn wait_for_readers(&self, ledger: &mut MutexGuard<Ledger>) -> bool {
-        let mut since = None;
-        while !ledger.garbage.has_freed(ledger.pruning_awaits) {
-            if since.is_some() {
-                MutexGuard::unlocked(ledger, || std::thread::sleep(Duration::from_millis(1)));
-            }
-            if since.get_or_insert_with(Instant::now).elapsed() > READERS_PATIENCE {
-                return false;
-            }
+        let is_freed = |ledger: &Ledger| ledger.garbage.has_freed(ledger.pruning_awaits);
+        if !is_freed(ledger) {
             self.recycle(ledger);
+            let until = Instant::now() + READERS_PATIENCE;
+            while !is_freed(ledger) && Instant::now() < until {
+                MutexGuard::unlocked(ledger, || std::thread::sleep(Duration::from_millis(1)));
+                self.recycle(ledger);
+            }
         }
-        true
+        is_freed(ledger)
     }
 
     /// Moves the histories out of the [sparsest parts](super::heap) of the index's memory, if that is
