@@ -14,4 +14,6 @@
 
 **Cost.** One look-up as an ingest into a graph that was imported empty begins.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix tried both orders, one name for both commands, an export without edges and one with times. With the nodes first, an early
+feed was refused and no record was written twice, but with times the edges are then late, which a warning says. With the edges first and `--create-missing`, a feed is
+accepted before the nodes are in, and they then overwrite its rows.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix tried integer and string ids, an ingest of the empty tables, and an export of the copy. The clock was kept each time.

@@ -15,4 +15,6 @@ although the other two had taken over.
 
 **Cost.** When all known servers fail, a round of a read spends up to a quarter of its time on the other addresses, if there are any.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix made nine kinds of call on idle clients after their only known server was killed, paused, drained or removed, and all
+succeeded within 4 s. Clients that named the servers `localhost` kept their deadlines, and failed over about as fast as others. A client with more addresses than the
+cluster has servers waits 1 s at its first string.

@@ -21,4 +21,4 @@ transformed again. `loader.skipped` now counts a batch when it is handed over, a
 
 **Review.** A tester who had not seen the fix ran six ranks with different depths of prefetch on a healthy cluster. They passed `max_lag` in turn, each while another
 fetched again, until all raised `Unavailable`. Now every batch that is past half of the limit is fetched again with the stale one
-(`test_ranks_whose_batches_pass_the_limit_in_turn_go_on`).
+(`test_ranks_whose_batches_pass_the_limit_in_turn_go_on`). A second tester only read that change and ran its test.

@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix tried a null time in a row and in an edge, a line with only the usual field, a blank line, `--time time` and a graph without
+times. Each was taken or clearly refused, as the fix intends.

@@ -16,4 +16,5 @@ strings on disk.
 
 **Cost.** That export takes longer, by under 0.7 s for those 300,000 strings.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix ran the first script again, and exported a graph whose nodes had all gone idle, two colliding strings among them. The second
+string kept its id after an import, after an ingest, and after a second export and import. Faults during the export were not tried.

@@ -16,4 +16,6 @@ ancestors.
 
 **Cost.** The catalog keeps some tens of bytes for each exported graph that was dropped without a successor.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix searched 96,000 random sequences of exports, imports, writes, swaps and drops on a model of this code, and played six on a
+real server. A write was still lost by going back to the graph of two renewals ago, by going back after the copy took a write before its swap, and by a second import of a
+dropped copy's export. The model's shortest needless refusals all involved an export that was used after a later write or swap, and none was an ordinary renewal.

@@ -15,4 +15,5 @@
 **Cost.** A frame or a list is searched for NaN, and if it has any it is read once more, value by value.
 
 **Review.** A tester who had not seen the fix tried twenty kinds of container, and found that nulls were still stored from an Arrow table or batch, from a Polars struct,
-and from a list of Arrow, Polars or pandas columns. The tester mended that, and the test now has four such cases. Nobody else has reviewed that change.
+and from a list of Arrow, Polars or pandas columns. The tester mended that, and the test now has four such cases. A second tester tried over thirty containers, and none
+let a null through or took a NaN for one. A nested list of a million numbers with a NaN now takes 0.6 s to check.
