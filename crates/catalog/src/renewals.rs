@@ -14,7 +14,8 @@
 //!
 //! An export need not be of the graph that its copy will replace. It may be a backup from before an earlier
 //! renewal, or the export of another copy. So a copy inherits the *ancestors* of its original, which are the
-//! graphs that that one was copied from, and they are remembered after they have been dropped.
+//! graphs that that one was copied from, and they are remembered after they have been dropped. Of two
+//! related graphs, one lacks a write of the other if it has less of the graph that took that write.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -86,80 +87,65 @@ impl Renewals {
     }
 
     /// Notes that `copy` has been loaded with an export of this epoch of `original`, which the cluster need
-    /// not hold. `others` are the graphs that it holds.
-    pub fn note_copy(
-        &mut self,
-        original: GraphId,
-        copy: GraphId,
-        epoch: Epoch,
-        others: impl Iterator<Item = GraphId>,
-    ) {
-        let copied = self.copied.entry((original, copy)).or_default();
-        *copied = epoch.max(*copied);
+    /// not hold.
+    pub fn note_copy(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {
+        self.raise(original, copy, epoch);
         self.presumptions.end(copy);
         for (ancestor, epoch) in self.ancestors(original).into_iter().filter(|it| it.0 != copy) {
             self.presumptions.note_copy(ancestor, copy, epoch);
         }
-        let ours = self.ancestors(copy);
-        for other in others.filter(|&other| other != original && other != copy) {
-            let theirs = self.ancestors(other);
-            self.relate((other, &theirs), (copy, &ours));
-            if !ours.contains_key(&other) {
-                self.relate((copy, &ours), (other, &theirs));
+    }
+
+    /// Notes a swap of two graphs, each with its newest epoch. If it `is_forced`, the operator has chosen to
+    /// do without whatever either of them lacks.
+    pub fn note_swap(&mut self, one: (GraphId, Epoch), other: (GraphId, Epoch), is_forced: bool) {
+        if self.are_related(one.0, other.0) {
+            for ((from, newest), (to, _)) in [(one, other), (other, one)] {
+                let had = self.ancestors(to).get(&from).copied().unwrap_or(Epoch::IMPORT);
+                self.raise(from, to, if is_forced { newest } else { had });
+                let inherited =
+                    self.ancestors(from).into_iter().filter(|it| is_forced && it.0 != to);
+                for (ancestor, epoch) in inherited {
+                    self.raise(ancestor, to, epoch);
+                }
             }
         }
     }
 
-    /// If two graphs have an ancestor in common, presumes which plain writes of the first the second has.
-    /// Each is given with its ancestors.
-    fn relate(
-        &mut self,
-        (first, of_first): (GraphId, &Ancestors),
-        (second, of_second): (GraphId, &Ancestors),
-    ) {
-        let shared =
-            of_first.iter().filter_map(|(id, &more)| Some((id, more, *of_second.get(id)?)));
-        let shared = Vec::from_iter(shared);
-        if shared
-            .iter()
-            .any(|&(id, more, less)| less < more && self.last_plain.get(id) > Some(&less))
-        {
-            // The first was imported with plain writes that the second lacks.
-            self.note_plain_write(first, Epoch::IMPORT);
-            self.presumptions.note_copy(first, second, Epoch(0));
-        } else if !shared.is_empty() && !of_second.contains_key(&first) {
-            self.presumptions.note_copy(first, second, Epoch::IMPORT);
-        }
+    fn raise(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {
+        let copied = self.copied.entry((original, copy)).or_default();
+        *copied = epoch.max(*copied);
+    }
+
+    /// If `graph` has plain writes that its relative `other` lacks, the last epoch of `graph` that `other` has.
+    pub fn missing(&self, graph: GraphId, other: GraphId) -> Option<Epoch> {
+        let (mut ours, theirs) = (self.ancestors(graph), self.ancestors(other));
+        // A copy that has never been swapped is about to be put to use, and takes its own writes along.
+        let is_new_copy = ours.contains_key(&other)
+            && !theirs.contains_key(&graph)
+            && !ours.keys().any(|&ancestor| self.were_swapped(graph, ancestor));
+        let had = |id| theirs.get(&id).copied().unwrap_or(Epoch::IMPORT);
+        ours.remove(&other);
+        ours.insert(graph, Epoch(u64::MAX));
+        let lacks = |(id, up_to)| had(id) < up_to && self.last_plain.get(&id) > Some(&had(id));
+        let is_checked = !is_new_copy && self.are_related(graph, other);
+        (is_checked && ours.into_iter().any(lacks)).then(|| had(graph))
+    }
+
+    /// Whether one graph is an ancestor of the other, or both have one in common. Two graphs of which neither
+    /// has named its origin are not related by what is presumed of both.
+    fn are_related(&self, one: GraphId, other: GraphId) -> bool {
+        let (ours, theirs) = (self.ancestors(one), self.ancestors(other));
+        let is_known = self.copied.keys().any(|&(_, copy)| copy == one || copy == other);
+        ours.contains_key(&other)
+            || theirs.contains_key(&one)
+            || (is_known && ours.keys().any(|id| theirs.contains_key(id)))
     }
 
     fn ancestors(&self, copy: GraphId) -> Ancestors {
         let all = self.presumptions.copied.iter().chain(&self.copied);
-        all.filter(|((_, of), _)| *of == copy)
-            .map(|(&(original, _), &epoch)| (original, epoch))
-            .collect()
-    }
-
-    /// Notes a swap of two graphs, each with its newest epoch.
-    pub fn note_swap(
-        &mut self,
-        (one, one_at): (GraphId, Epoch),
-        (other, other_at): (GraphId, Epoch),
-    ) {
-        if self.copied(one, other).or(self.copied(other, one)).is_some() {
-            self.copied.extend([((one, other), one_at), ((other, one), other_at)]);
-        }
-    }
-
-    /// If `original` has plain writes that its `copy` lacks, the epoch after which they were committed.
-    pub fn missing(&self, original: GraphId, copy: GraphId) -> Option<Epoch> {
-        let copied = self.copied(original, copy)?;
-        (*self.last_plain.get(&original)? > copied).then_some(copied)
-    }
-
-    /// The epoch up to which `copy` is known or presumed to be a copy of `original`.
-    fn copied(&self, original: GraphId, copy: GraphId) -> Option<Epoch> {
-        let pair = (original, copy);
-        self.copied.get(&pair).or(self.presumptions.copied.get(&pair)).copied()
+        let own = all.filter(|((_, of), _)| *of == copy);
+        own.map(|(&(original, _), &epoch)| (original, epoch)).collect()
     }
 
     /// Whether one graph is a copy of the other, and they have been swapped.
@@ -168,18 +154,14 @@ impl Renewals {
     }
 
     /// Forgets the graphs that have been dropped, or whose imports were given up, except as ancestors. One that
-    /// was exported keeps its own ancestors until it is the ancestor of a graph, since its export may yet be
-    /// imported.
+    /// was exported keeps its own ancestors, since its export may yet be imported.
     pub fn retain(&mut self, exists: impl Fn(&GraphId) -> bool) {
         let Presumptions { exported, copied: presumed } = &mut self.presumptions;
-        let pairs = || self.copied.keys().chain(presumed.keys());
-        let succeeded = BTreeSet::from_iter(pairs().filter(|it| exists(&it.1)).map(|it| it.0));
-        exported.retain(|graph, _| exists(graph) || !succeeded.contains(graph));
-        let mut ancestors = BTreeSet::new();
-        for by_pair in [&mut self.copied, presumed] {
-            by_pair.retain(|(_, copy), _| exists(copy) || exported.contains_key(copy));
-            ancestors.extend(by_pair.keys().map(|&(original, _)| original));
-        }
-        self.last_plain.retain(|graph, _| exists(graph) || ancestors.contains(graph));
+        let matters = |graph: &GraphId| exists(graph) || exported.contains_key(graph);
+        presumed.retain(|(_, copy), _| matters(copy));
+        self.copied.retain(|(original, copy), _| matters(copy) || exists(original));
+        let ancestors =
+            BTreeSet::from_iter(self.copied.keys().chain(presumed.keys()).map(|it| it.0));
+        self.last_plain.retain(|graph, _| matters(graph) || ancestors.contains(graph));
     }
 }

@@ -62,7 +62,7 @@ impl Bookmarks {
         ensure!(
             client.schema().imported_nodes > 0 || awaited()?.is_empty(),
             "this graph was made to be loaded with an export and its bookmarks: ingest that export \
-             first, or import the graph again without --bookmarks"
+             first, beginning with its nodes, or import the graph again without --bookmarks"
         );
         Ok(())
     }

@@ -57,7 +57,9 @@ impl Client {
         // If the user gave more addresses than the map has, the map may be of before the cluster grew.
         let (given, mut addresses) = (self.cluster.given_addresses(), self.addresses());
         if given.clone().count() > addresses.len() {
-            addresses = given.map(str::to_owned).collect();
+            addresses.extend(given.map(str::to_owned));
+            addresses.sort_unstable();
+            addresses.dedup();
         }
         let Options { timeout, token, tls_ca, same_host, .. } = self.options().clone();
         let (companion_of, cache_bytes) = (Some(self.history()), Some(0));

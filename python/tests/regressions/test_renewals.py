@@ -204,6 +204,42 @@ def test_a_renewal_from_the_export_of_a_relative_is_guarded(servers, tmp_path, s
     assert is_swap_refused(cluster) == is_missed
 
 
+RENEWED = "export default 0; import a 0; swap a"
+
+
+@pytest.mark.parametrize(
+    "steps",
+    [
+        f"{RENEWED}; export default 1; import b 1; swap b; write default; swap a",
+        f"{RENEWED}; write default; export default 1; import b 1; swap b; swap a",
+        f"{RENEWED}; import b 0; swap b; drop b; write default; swap a",
+        "export default 0; import a 0; write a; swap a; swap a",
+        "export default 0; import a 0; write a; swap a; import b 0; swap b",
+        "export default 0; import a 0; export a 1; drop a; write default;"
+        " import a 1; import b 1; swap b",
+    ],
+)
+def test_no_series_of_renewals_takes_a_write_out_of_service(servers, tmp_path, steps):
+    cluster = servers(1).up().load(100, 500)
+    *steps, (_, last) = map(str.split, steps.split(";"))
+    for action, graph, *export in steps:
+        folder = tmp_path.joinpath(*export)
+        if action == "write":
+            cluster.connect(graph=graph).write(src=[1], dst=[2])
+        else:
+            tables = ["--nodes", folder / "nodes", "--edges", folder / "edges"]
+            options = {
+                "export": ["--graph", graph, "--out", folder],
+                "import": ["--graph", graph, *tables, "--scratch", tmp_path],
+                "swap": ["default", graph],
+                "drop": [graph],
+            }
+            cluster.must(action, *options[action])
+    assert "writes would be lost" in cluster.command("swap", "default", last).stderr
+    cluster.must("swap", "default", last, "--force")
+    cluster.must("drop", last)
+
+
 def printed_import(cluster, folder):
     """The command that an export prints, for the graph "next"."""
     printed = cluster.must("export", "--out", folder).splitlines()[-1]
@@ -244,6 +280,8 @@ def test_an_export_that_is_ingested_table_by_table_brings_its_bookmarks(servers,
     cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
     cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
     cluster.must(*printed_import(cluster, out), "--empty", "--scratch", tmp_path)
+    early = ["--name", "edges", "--edges", out / "edges", "--create-missing"]
+    assert "with its nodes" in cluster.command("ingest", "--graph", "next", *early).stderr
     for table in ("nodes", "edges"):
         cluster.must("ingest", "--graph", "next", "--name", table, f"--{table}", out / table)
     assert cluster.connect(graph="next").bookmark("feed") == b"1"

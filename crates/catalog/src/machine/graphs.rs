@@ -372,7 +372,7 @@ impl Catalogs {
     fn note_copy(&mut self, name: &str, original: GraphId, epoch: Epoch) -> Verdict {
         let copy = self.id_of(name)?;
         if let Some(renewals) = self.renewals.as_mut().filter(|_| original != copy) {
-            renewals.note_copy(original, copy, epoch, self.graphs.keys().copied());
+            renewals.note_copy(original, copy, epoch);
         }
         Ok(Outcome::Done)
     }
@@ -407,7 +407,7 @@ impl Catalogs {
             None => Ok(()),
             Some(epoch) => invalid(format!(
                 "nothing was changed, since writes would be lost: {original:?} took writes without a \
-                 bookmark after epoch {epoch}, and nothing shows that {copy:?} has them. \
+                 bookmark after epoch {epoch}, or was imported with such writes, and nothing shows that {copy:?} has them. \
                  Stop those writers, and renew the graph again with the export's export.json as its \
                  bookmarks. If {copy:?} does have those writes, add --force"
             )),
@@ -450,7 +450,9 @@ impl Catalogs {
         }
         let newest = |name| Ok((self.id_of(name)?, self.named(name)?.state.newest()));
         let (one, other) = (newest(first)?, newest(second)?);
-        self.renewals.iter_mut().for_each(|renewals| renewals.note_swap(one, other));
+        self.renewals
+            .iter_mut()
+            .for_each(|renewals| renewals.note_swap(one, other, conditions.force));
         let names = &mut self.root.edit().names;
         for pair in [[first.clone(), second.clone()], [companion(first), companion(second)]] {
             let ids = [names.remove(&pair[1]), names.remove(&pair[0])];

@@ -166,7 +166,9 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let origin = edges.as_deref().map(Origin::beside).transpose()?.flatten();
-    if origin.is_none() && nodes.as_deref().map(Origin::beside).transpose()?.flatten().is_none() {
+    // The bookmarks are set with the export's edges, so its nodes must not be left for later.
+    let has_nodes = nodes.as_deref().map(Origin::beside).transpose()?.flatten().is_some();
+    if !has_nodes && (origin.is_none() || create_missing) {
         Bookmarks::require_present(&ingest.client, patience)?;
     }
     ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());
