@@ -57,6 +57,9 @@ pub enum StoreError {
         /// The two versions.
         source: DecodeError,
     },
+    /// A merge was [refused](crate::Replica::ask_before_merging) its memory. The call can be tried again.
+    #[error("a neighbor list cannot be compacted for lack of memory: {0}")]
+    NoMemory(String),
     /// The disk is full or failing. The call can be tried again.
     #[error("{}: {source}: check the disk's space and health", .path.display())]
     Io {
@@ -73,7 +76,7 @@ pub enum StoreError {
 /// the commit, since what one replica cannot apply, none can.
 #[derive(Debug, thiserror::Error)]
 pub enum ApplyError {
-    /// This replica's disk failed in a step of compaction that had to come first.
+    /// A step of compaction that had to come first met a failing disk, or lacked memory.
     #[error(transparent)]
     Disk(#[from] StoreError),
     /// The epoch could only have been committed through a bug.

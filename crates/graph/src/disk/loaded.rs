@@ -27,6 +27,15 @@ impl Loaded {
     /// Reads a file in `dir`. An empty file is never written or listed in the manifest, so `None` gives
     /// no bytes.
     pub fn read(dir: &Path, entry: Option<&FileEntry>) -> Result<Self, StoreError> {
+        Self::read_telling(dir, entry, &|_| ())
+    }
+
+    /// As [`Loaded::read`], and tells `filled` each number of bytes of memory that it has filled.
+    pub fn read_telling(
+        dir: &Path,
+        entry: Option<&FileEntry>,
+        filled: &dyn Fn(usize),
+    ) -> Result<Self, StoreError> {
         let Some(entry) = entry else {
             return Self::filled(0, |_| ()).map_err(StoreError::at(dir));
         };
@@ -37,6 +46,7 @@ impl Loaded {
         for piece in memory[..bytes].chunks_mut(PIECE_BYTES) {
             file.read_exact(piece).map_err(|error| Damage::new(&path, error))?;
             hasher.update(piece);
+            filled(piece.len());
         }
         if hasher.digest() != entry.checksum {
             return Err(Damage::new(&path, "its checksum is wrong").into());

@@ -81,6 +81,12 @@ impl Packing {
     }
 }
 
+/// The bytes that an entry takes among others with times from `earliest` to `latest`.
+fn timed_stride(width: usize, earliest: Time, latest: Time) -> usize {
+    let time_bytes = (latest.abs_diff(earliest) | 1).ilog2() as usize / 8 + 1;
+    WORD_BYTES.max(width + time_bytes)
+}
+
 impl Entries {
     /// Takes a column of neighbors of `width` bytes each, and one that is empty or has a time for each.
     pub fn new(neighbors: Loaded, width: usize, times: &[[u8; 8]]) -> io::Result<Self> {
@@ -91,8 +97,7 @@ impl Entries {
         }
         let (earliest, latest) = (times.clone())
             .fold((Time::MAX, Time::MIN), |(least, most), it| (least.min(it), most.max(it)));
-        let time_bytes = (latest.abs_diff(earliest) | 1).ilog2() as usize / 8 + 1;
-        let stride = WORD_BYTES.max(width + time_bytes);
+        let stride = timed_stride(width, earliest, latest);
         let time_shift = 8 * (WORD_BYTES - (stride - width)) as u32;
         let packing =
             Packing { stride, last_word: stride - WORD_BYTES, time_shift, earliest, ..untimed };
@@ -112,6 +117,19 @@ impl Entries {
     #[inline(always)]
     pub fn stride(&self) -> usize {
         self.packing.stride
+    }
+
+    /// The most that the stride can be, in a graph with times, once entries up to `clock` have been added.
+    pub fn stride_until(&self, clock: Time, width: usize) -> usize {
+        match self.latest {
+            Some(latest) => timed_stride(width, self.packing.earliest, latest.max(clock)),
+            None => timed_stride(width, Time::MIN, Time::MAX),
+        }
+    }
+
+    /// How many there are.
+    pub fn count(&self) -> u64 {
+        self.bytes() / self.stride() as u64
     }
 
     /// Whether they are unchanged in memory.

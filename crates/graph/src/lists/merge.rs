@@ -82,6 +82,21 @@ pub(crate) trait Merger {
     fn pace(&mut self, bytes: usize);
 }
 
+/// The most entries that a merge at `epoch` keeps of the first `nodes` lists of a stripe.
+pub(crate) fn most_kept(old: &LiveStripe, nodes: u32, epoch: Epoch, readable: &Readable) -> u64 {
+    let kept = |node| {
+        let list = old.list(node, epoch);
+        let expired = list.count_before(readable.at_oldest);
+        let pins = readable.epochs.pins().iter().zip(readable.at_pins.iter());
+        let held = pins.filter(|_| expired > 0).map(|(&pin, &start)| {
+            let then = old.list(node, pin);
+            then.len.min(expired).saturating_sub(then.count_before(start))
+        });
+        list.len - expired + held.sum::<u64>().min(expired)
+    };
+    (0..nodes).map(kept).sum()
+}
+
 impl<'a> Merge<'a> {
     pub fn new(epoch: Epoch, plan: &'a Plan, readable: &'a Readable) -> Self {
         Self {

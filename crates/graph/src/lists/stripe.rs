@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::{Arc, OnceLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +13,7 @@ use super::cuts::Ticks;
 use super::entries::Entries;
 use super::past::Past;
 use super::starts::Starts;
+use super::tails::Tails;
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
 use crate::machine::prefetch;
@@ -49,6 +51,9 @@ pub(crate) struct StripeLayout {
 }
 
 pub(crate) struct Stripe {
+    /// Once a merge has replaced it, this has the room that the merge was granted. It is the first field,
+    /// so that the room ends before the stripe's memory shows as free.
+    pub successor: OnceLock<Arc<dyn Send + Sync>>,
     pub layout: StripeLayout,
     pub past: Past,
     pub starts: Starts,
@@ -75,19 +80,30 @@ pub(crate) fn entry_bytes(schema: &Schema, width: u8) -> u64 {
     (copies * usize::from(width) + time_bytes + data_bytes(schema)) as u64
 }
 
+/// The most memory that a node takes while its stripe is loaded: its start in the file and in memory, its
+/// place in the window, and the record of its tail.
+pub(crate) const LOADING_NODE_BYTES: u64 = 3 * 8 + Tails::NODE_BYTES;
+
+/// The same for an entry. If it has a time, it is copied from its columns into `stride` further bytes.
+pub(crate) fn loading_bytes(schema: &Schema, width: u8, stride: usize) -> u64 {
+    entry_bytes(schema, width) + if schema.timed.is_some() { stride as u64 } else { 0 }
+}
+
 fn total_bytes<const N: usize>(columns: [&Loaded; N]) -> u64 {
     columns.iter().map(|column| column.bytes().len() as u64).sum()
 }
 
 impl Stripe {
-    /// Reads the stripe's files, which are among `files`, and checks them.
+    /// Reads the stripe's files, which are among `files`, and checks them. `filled` is told each number
+    /// of bytes that has been read.
     pub fn load(
         dir: &Path,
         schema: &Schema,
         layout: &StripeLayout,
         files: &[FileEntry],
+        filled: &dyn Fn(usize),
     ) -> Result<Self, StoreError> {
-        let load = |kind| Loaded::read(dir, layout.files.find(kind, files));
+        let load = |kind| Loaded::read_telling(dir, layout.files.find(kind, files), filled);
         let past = Past::new(load(Kind::PastStarts)?, load(Kind::PastDegrees)?);
         let (starts, neighbors) = (load(Kind::Starts)?, load(Kind::Neighbors)?);
         let (times, data, members) =
@@ -120,6 +136,7 @@ impl Stripe {
             (schema.timed.and_then(|it| it.window), entries.latest.unwrap_or(layout.horizon));
         let ticks = window.map(|window| Ticks::new(window, latest));
         Ok(Self {
+            successor: OnceLock::new(),
             layout: layout.clone(),
             starts: Starts::new(bounds, ticks).map_err(StoreError::at(dir))?,
             mask: u64::MAX >> (64 - 8 * width),

@@ -98,7 +98,8 @@ impl Replica {
 
     /// Takes every step of compaction, due or not. Afterwards the only data of expired epochs on disk
     /// are rows in the imported file, which is never rewritten. It needs spare room for only one stripe,
-    /// or one file of rows, at a time.
+    /// or one file of rows, at a time. A stripe that is refused its memory is passed over, since the other
+    /// steps may free that.
     pub fn compact_fully(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
         let (pacer, mut next) = (&mut Pacer::new(pace), Some(0));
         self.compact_rows_fully(pacer)?;
@@ -108,7 +109,10 @@ impl Replica {
                 (step, next) = schedule.of_slot(slot);
                 Some(step)
             };
-            self.merge_step(choose, pacer)?;
+            match self.merge_step(choose, pacer) {
+                Ok(_) | Err(StoreError::NoMemory(_)) => {}
+                Err(error) => return Err(error),
+            }
         }
         self.merge_step(|_| Some(Step::Nodes), pacer)?;
         // Dropping idle nodes leaves more rows to be removed.

@@ -24,13 +24,16 @@ impl Manifest {
 
     /// What can be told without the files.
     pub fn least_footprint(&self) -> Footprint {
-        Footprint { fixed_bytes: self.fixed_bytes(), owed_bytes: 0 }
+        Footprint { fixed_bytes: self.fixed_bytes() + self.interleaving_bytes(), owed_bytes: 0 }
     }
 
     /// Counts each node's row versions in the files, which must be in `dir`.
     pub fn footprint(&self, dir: &Path) -> Result<Footprint, StoreError> {
         let folder = Folder::new(dir, &self.schema, self.partition);
         let [array_bytes, owed_bytes] = RowStore::measure_arrays(&folder, self)?;
-        Ok(Footprint { fixed_bytes: self.list_and_node_bytes() + array_bytes, owed_bytes })
+        Ok(Footprint {
+            fixed_bytes: self.list_and_node_bytes() + self.interleaving_bytes() + array_bytes,
+            owed_bytes,
+        })
     }
 }

@@ -70,8 +70,8 @@ impl<'a> Loader<'a> {
     fn stripes(&self, run: std::ops::Range<usize>) -> Result<Appender, StoreError> {
         let Manifest { schema, lists, files, .. } = self.manifest;
         let (own, end) = (&lists.stripes[run.clone()], lists.stripes.get(run.end));
-        let stripes = own.iter().map(|(layout, _)| Stripe::load(self.dir, schema, layout, files));
-        let stripes = stripes.collect::<Result<_, _>>()?;
+        let load = |layout| Stripe::load(self.dir, schema, layout, files, &|_| ());
+        let stripes = own.iter().map(|(layout, _)| load(layout)).collect::<Result<_, _>>()?;
         let mut appender = Appender::new(schema, stripes, end.map(|(next, _)| next.first));
         let held = own.iter().map(|(_, progress)| progress.epoch).min().unwrap_or_default();
         self.replay(held, |record| {

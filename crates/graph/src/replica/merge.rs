@@ -4,7 +4,8 @@
 //! A step reads one epoch as any reader would, and writes its files with no lock held. Meanwhile epochs
 //! are applied and checkpoints are made. It then adds the files to the manifest, and copies what has
 //! been written since into the new stripes' tails. Applying is paused only for the last of that
-//! copying, and to swap the new stripes in.
+//! copying, and to swap the new stripes in. The old and the new are in memory together, so it first asks
+//! for [room](super::room).
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -18,15 +19,15 @@ use super::schedule::{Schedule, Step};
 use crate::disk::folder::{FileSet, Kind};
 use crate::disk::layout::{ListsLayout, Progress};
 use crate::lists::appender::Appender;
-use crate::lists::merge::{EntryCount, Merge, Merger, width_for};
-use crate::lists::stripe::{Stripe, entry_bytes};
+use crate::lists::merge::{EntryCount, Merge, Merger, most_kept, width_for};
+use crate::lists::stripe::{LOADING_NODE_BYTES, Stripe, StripeLayout, entry_bytes, loading_bytes};
 use crate::lists::tails::Filled;
 use crate::lists::writer::{ListsWriter, Plan};
 use crate::lists::{Lists, LiveStripe};
 use crate::nodes::life::Readable;
 use crate::nodes::{self, Nodes};
 use crate::state::State;
-use crate::{Epoch, FileEntry, Handle, StoreError};
+use crate::{Epoch, FileEntry, Handle, Schema, StoreError};
 
 /// The new tails catch up with recent writes at most this many times while applying goes on. Then
 /// applying is paused for the rest.
@@ -42,6 +43,37 @@ struct Source {
     /// How far each stripe's tails were filled then.
     filled: Vec<Filled>,
     nodes: Nodes,
+}
+
+impl Source {
+    /// The bytes that each neighbor takes once these stripes are merged.
+    fn width(&self, run: Range<usize>) -> u8 {
+        let widths = self.lists.stripes[run.clone()].iter().map(|live| live.stripe.layout.width);
+        widths.chain(self.filled[run].iter().map(|it| width_for(it.neighbor_bits))).fold(0, u8::max)
+    }
+
+    /// The first slot after those of a stripe.
+    fn end_of(&self, index: usize) -> u32 {
+        let next = self.lists.stripes.get(index + 1);
+        next.map_or(self.nodes.slot_count, |next| next.stripe.layout.first)
+    }
+
+    /// The memory that it takes to load these stripes once they are merged.
+    fn merged_bytes(&self, run: Range<usize>, readable: &Readable, schema: &Schema) -> u64 {
+        let (width, Progress { epoch, clock, .. }) = (self.width(run.clone()), self.progress);
+        let old = &self.lists.stripes[run.clone()];
+        let strides = old.iter().map(|live| live.stripe.entries.stride_until(clock, width.into()));
+        let entry_bytes = loading_bytes(schema, width, strides.max().unwrap_or(0));
+        let bytes = |(index, live): (usize, &LiveStripe)| {
+            let nodes = self.end_of(index) - live.stripe.layout.first;
+            // An entry of a tail may also need four bytes for its epoch.
+            let past = live.stripe.past.bytes() + 4 * self.filled[index].entries;
+            most_kept(live, nodes, epoch, readable) * entry_bytes
+                + u64::from(nodes) * LOADING_NODE_BYTES
+                + past
+        };
+        run.zip(old).map(bytes).sum()
+    }
 }
 
 /// Gives a merge of stripes the files, node handles and rate limit that it needs.
@@ -164,13 +196,23 @@ impl Replica {
         let slots = source.nodes.slot_count;
         let check = || self.check_lists(&source.lists, run.clone(), &source.filled, epoch, slots);
         check()?;
-        let (stripes, expired) = self.write_stripes(run.clone(), &readable, work, &mut files)?;
+        // The room is not held while the files are written, which takes long. It is asked for beforehand
+        // too, so that they are not written in vain.
+        let bytes = source.merged_bytes(run.clone(), &readable, &self.schema);
+        drop(self.room(bytes)?);
+        let (new_layouts, expired) =
+            self.write_stripes(run.clone(), &readable, work, &mut files)?;
         check()?;
-        let new_layouts = Vec::from_iter(stripes.iter().map(|stripe| stripe.layout.clone()));
+        let room = self.room(bytes)?;
+        let load = |layout| {
+            Stripe::load(&self.folder.dir, &self.schema, layout, &files, &|bytes| room.take(bytes))
+        };
+        let stripes = new_layouts.iter().map(load).collect::<Result<_, _>>()?;
         let appender = Appender::new(&self.schema, stripes, end);
         // Reserve the new tails' memory now. Otherwise the thread that applies writes would have to
         // wait while the kernel clears a huge page for nearly every entry.
         appender.lists.stripes.iter().for_each(|live| live.tails.reserve(live.stripe.layout.nodes));
+        room.take_all();
 
         let names =
             |live: &LiveStripe| Kind::OF_STRIPE.map(|kind| live.stripe.layout.files.of(kind));
@@ -182,25 +224,24 @@ impl Replica {
             })?;
         self.switch_to(run, appender, layout);
         for live in old {
+            live.stripe.successor.get_or_init(|| room.clone());
             self.leave(live.stripe.clone());
             self.leave(live.tails.clone());
         }
         Ok(())
     }
 
-    /// Writes a run of stripes afresh, and loads what it wrote.
+    /// Writes a run of stripes afresh.
     fn write_stripes(
         &self,
         run: Range<usize>,
         readable: &Readable,
         work: &mut Work,
         files: &mut Vec<FileEntry>,
-    ) -> Result<(Vec<Stripe>, EntryCount), StoreError> {
-        let Source { progress, lists, filled, nodes } = work.source;
+    ) -> Result<(Vec<StripeLayout>, EntryCount), StoreError> {
+        let source @ Source { progress, lists, filled, .. } = work.source;
         let (old, filled) = (&lists.stripes[run.clone()], &filled[run.clone()]);
-        let widths = old.iter().map(|live| live.stripe.layout.width);
-        let width =
-            widths.chain(filled.iter().map(|it| width_for(it.neighbor_bits))).fold(0, u8::max);
+        let width = source.width(run.clone());
         let bytes = old.iter().map(|live| live.stripe.bytes).sum::<u64>()
             + filled.iter().map(|it| it.entries * entry_bytes(&self.schema, width)).sum::<u64>();
         // A stripe that has grown to twice the target size is split into equal parts.
@@ -216,13 +257,9 @@ impl Replica {
         let plan = plan();
         let mut merge = Merge::new(progress.epoch, &plan, readable);
         for index in run {
-            let next = lists.stripes.get(index + 1);
-            let end = next.map_or(nodes.slot_count, |next| next.stripe.layout.first);
-            merge.add(&lists.stripes[index], end, &mut writer, work)?;
+            merge.add(&lists.stripes[index], source.end_of(index), &mut writer, work)?;
         }
-        let layouts = writer.finish(files)?;
-        let load = |layout| Stripe::load(&self.folder.dir, &self.schema, layout, files);
-        Ok((layouts.iter().map(load).collect::<Result<_, _>>()?, merge.expired))
+        Ok((writer.finish(files)?, merge.expired))
     }
 
     /// Brings the empty tails of new stripes up to the last epoch applied, and publishes them.

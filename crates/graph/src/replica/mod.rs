@@ -17,6 +17,7 @@ mod load;
 mod merge;
 mod owed;
 mod parallel;
+mod room;
 mod rows;
 mod salvage;
 mod schedule;
@@ -33,6 +34,7 @@ use parking_lot::Mutex;
 use self::compact::{Leftovers, Saver};
 pub use self::footprint::Footprint;
 pub use self::owed::Owed;
+pub use self::room::MergeRoom;
 pub use self::salvage::{Goal, Remains, Salvage};
 use crate::archive::Archive;
 use crate::disk::folder::Folder;
@@ -65,6 +67,7 @@ pub struct Replica {
     /// before `saver`.
     merger: Mutex<()>,
     step_has_failed: AtomicBool,
+    grant: room::Grant,
     /// Whether [`Replica::archive_names`] has been called.
     archives: AtomicBool,
     /// The last serial number that was used in a file's name.
@@ -200,6 +203,7 @@ impl Replica {
             saver: Mutex::default(),
             merger: Mutex::default(),
             step_has_failed: false.into(),
+            grant: Box::new(|_| Ok(())),
             archives: false.into(),
             serial: manifest.serial.into(),
             unswept_from: u64::MAX.into(),

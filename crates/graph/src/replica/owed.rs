@@ -29,8 +29,9 @@ impl Replica {
         let unsaved = self.unsaved_bytes();
         // A restart reads the whole log, and decodes one large record at a time.
         let reopening = sizes(Kind::Log).sum::<u64>() + 2 * sizes(Kind::Log).max().unwrap_or(0);
-        // Compaction builds a new stripe, with records for its tails, before it frees the old. And the
-        // next block of a tail is as large as all before it. Either takes no more than the tails do.
+        // Compaction copies the tails into a new stripe before it frees them. And the next block of a tail
+        // is as large as all before it. Either takes no more than the tails do. The rest of the new stripe
+        // is counted by `largest_merge_bytes`.
         let in_stripes: u64 =
             state.lists.stripes.iter().map(|it| u64::from(it.stripe.layout.nodes)).sum();
         let new_nodes = u64::from(state.totals.slots).saturating_sub(in_stripes);

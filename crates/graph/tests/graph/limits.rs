@@ -1,5 +1,9 @@
 //! Years of writes must not stop a replica, or make its compaction cost more than what is written.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
 use shoal_graph::*;
 
 use crate::model::{PARTITION, Pair, Random, schema};
@@ -144,4 +148,34 @@ fn a_list_grows_past_four_billion_entries() {
     drop(replica);
     replica = Replica::open(dir.path()).unwrap();
     check(&replica);
+}
+
+#[test]
+fn no_stripe_is_merged_without_its_memory() {
+    let mut pair = Pair::new(schema(1, Repeats::Keep), &[0; 100], 5);
+    let has_room = Arc::new(AtomicBool::new(false));
+    let is_granted = has_room.clone();
+    pair.replica.ask_before_merging(move |_| match is_granted.load(Relaxed) {
+        true => Ok(()),
+        false => Err("it is full".into()),
+    });
+    let (replica, pace) = (&pair.replica, &mut |_| ());
+    let is_merged =
+        || replica.checkpoint().manifest().files.iter().any(|it| it.name.starts_with("neighbors"));
+    let entries = vec![(pair.model.handles[0], Handle(7)); 100_000];
+    let part = Part { entries, ..Part::default() };
+
+    // Applying goes on although a merge is overdue, and a full compaction takes the other steps.
+    (2..20).for_each(|epoch| replica.apply(Epoch(epoch), [&part]).unwrap());
+    replica.compact_fully(pace).unwrap();
+    assert!(matches!(replica.merge(pace), Err(StoreError::NoMemory(_))));
+    // The tails cannot hold an epoch that is so much later.
+    let apply_late = || replica.apply(Epoch(1 << 25), [&part]);
+    assert!(matches!(apply_late(), Err(ApplyError::Disk(StoreError::NoMemory(_)))));
+    assert!(!is_merged());
+
+    has_room.store(true, Relaxed);
+    apply_late().unwrap();
+    assert!(is_merged());
+    assert_eq!(replica.stats().entries, 1_900_000);
 }

@@ -72,7 +72,7 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
         && let Ok(generations) = copier.generations().await
         && let Some(latest) = generations.into_iter().next().filter(|it| it.limit.is_none())
         && !matches!(latest.checkpoint, Err(StoreError::Io { .. }))
-        && let Err(error) = copier.open(latest.dir.clone(), latest.fixed_bytes()).await
+        && let Err(error) = copier.open(latest.dir.clone(), latest.opening_bytes()).await
     {
         slot.note(Some(format!("cannot open the replica: {error}")));
         if matches!(error, StoreError::Incompatible { .. }) {
@@ -179,6 +179,7 @@ impl Copier<'_> {
         // would fill it with their rows.
         let claim = self.replicas.headroom.claim_to_open(memory);
         self.replicas.upload_claims.lock().remove(&slot.partition);
+        let (budget, disk) = (self.replicas.budget.clone(), ports.disk.clone());
         let job = move || {
             let manifest = Manifest::read(&dir)?;
             if !is_committed(&manifest, &slot, &state) {
@@ -187,7 +188,8 @@ impl Copier<'_> {
             let _claim = claim;
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
-            let replica = Replica::open(&dir)?;
+            let mut replica = Replica::open(&dir)?;
+            replica.ask_before_merging(move |room| budget.grant_merge(&*disk, room));
             replica.retain(horizon, &pinned);
             Ok((Arc::new(replica), dir))
         };
@@ -279,7 +281,9 @@ impl Copier<'_> {
         let mut staged = self.stage(dir.clone(), own.manifest().clone(), donors).await?;
         if staged.lacking.is_empty() {
             // The error has passed. The replica was here before, so like a start this asks for no room.
-            return self.install(staged.staging, own.manifest().fixed_bytes()).await;
+            return self
+                .install(staged.staging, own.manifest().least_footprint().fixed_bytes)
+                .await;
         }
         let are_enough =
             |sources: &[Source]| self.failed.is_empty() && staged.unoffered(sources).count() == 0;
@@ -420,8 +424,8 @@ impl Copier<'_> {
 
     /// Reserves disk and memory for the copy. The server normally keeps a reserve of each free. A
     /// replica that belongs here already may use half of that, since it usually replaces an old copy.
-    /// One that is being moved here must leave twice the reserve free, or the catalog moves it
-    /// elsewhere.
+    /// One that is being moved here must leave twice the reserve free and be able to merge, or the
+    /// catalog moves it elsewhere.
     fn claim_room(
         &self,
         manifest: &Manifest,
@@ -445,7 +449,10 @@ impl Copier<'_> {
         };
         let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
         if moving.is_some_and(|moving| moving.to == ports.me.server) {
-            claim(Margin::Wide).inspect_err(|_| headroom.note_misfit(AFTER_MISFIT))
+            let more = if is_own { 0 } else { footprint.fixed_bytes.saturating_sub(freed) };
+            let can_merge = headroom.check_merge(more, manifest.largest_merge_bytes());
+            let claim = can_merge.and_then(|()| claim(Margin::Wide));
+            claim.inspect_err(|_| headroom.note_misfit(AFTER_MISFIT))
         } else {
             claim(Margin::Narrow)
         }

@@ -137,7 +137,7 @@ impl<'a> Follower<'a> {
         (result, self.unsaved) = self.replicas.ports.disk.run(job).await;
         match result {
             Ok(Some(Shortage::Busy | Shortage::Rows)) => {}
-            Ok(Some(_)) => {
+            Ok(Some(_)) | Err(ApplyError::Disk(StoreError::NoMemory(_))) => {
                 self.was_stuck = true;
                 self.slot.note(Some(NO_ROOM.to_owned()));
                 sleep(RETRY_FOR_ROOM).await;

@@ -40,8 +40,8 @@ impl Generation {
     }
 
     /// The memory that opening it takes, without the feature rows.
-    pub fn fixed_bytes(&self) -> u64 {
-        self.checkpoint.as_ref().map_or(0, |checkpoint| checkpoint.manifest().fixed_bytes())
+    pub fn opening_bytes(&self) -> u64 {
+        self.checkpoint.as_ref().map_or(0, |it| it.manifest().least_footprint().fixed_bytes)
     }
 
     /// Whether its manifest, now that it can be read, shows it to be of a lost history.

@@ -193,6 +193,9 @@ impl Replicas {
             let footprint = self.upload_footprints.get(manifest);
             let footprint = footprint.unwrap_or_else(|| manifest.least_footprint());
             let need = Need { disk: missing, memory: margin.memory_for(footprint) };
+            if margin == Margin::Wide {
+                self.headroom.check_merge(footprint.fixed_bytes, manifest.largest_merge_bytes())?;
+            }
             claims.insert(manifest.partition, self.headroom.claim(need, margin)?);
         }
         Ok(())

@@ -15,13 +15,14 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_catalog::State;
-use shoal_graph::{Damage, Epoch, Memory, Replica};
+use shoal_graph::{Damage, Epoch, Memory, MergeRoom, Replica};
 use shoal_protocol::limits::MEMORY_FULL;
 use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
 
 use super::backlog::LogBytes;
 use super::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
+use super::merging::{self, Merges};
 use super::turns::Turns;
 use super::upkeep::SmallJobs;
 use super::{Disk, Replicas};
@@ -100,6 +101,7 @@ pub struct Budget {
     pub(crate) headroom: Arc<Headroom>,
     pub(super) log_bytes: LogBytes,
     pub(super) turns: Mutex<Turns>,
+    merges: Merges,
     pub(super) small_checkpoints: SmallJobs,
     pub(super) earlier_checkpoints: SmallJobs,
     /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
@@ -112,7 +114,7 @@ pub struct Budget {
 impl Default for Budget {
     fn default() -> Self {
         let (replicas, headroom, log_bytes, turns, measurements, measuring) = Default::default();
-        let (small_checkpoints, earlier_checkpoints) = Default::default();
+        let (small_checkpoints, earlier_checkpoints, merges) = Default::default();
         let unsaved_bytes = UNSAVED_BYTES.start.into();
         Self {
             replicas,
@@ -120,6 +122,7 @@ impl Default for Budget {
             headroom,
             log_bytes,
             turns,
+            merges,
             small_checkpoints,
             earlier_checkpoints,
             measurements,
@@ -234,6 +237,36 @@ impl Budget {
         }
     }
 
+    /// Grants a merge its room and evicts the rows that are in its way, or says why not. Blocks.
+    pub(super) fn grant_merge(&self, disk: &dyn Disk, room: &Arc<MergeRoom>) -> Result<(), String> {
+        let bytes = room.pending();
+        if bytes <= merging::SMALL_BYTES {
+            return Ok(());
+        }
+        let _turn = self.merges.asking.lock();
+        let require = |further: u64, evictable: u64| {
+            let promised = self.merges.now().pending + self.headroom.memory_about_to_be_taken();
+            let needed = further + promised + merging::MARGIN_BYTES;
+            let available = disk.memory().available_bytes.ok_or("it cannot be measured")?;
+            let free = available.saturating_add(evictable);
+            let why = || format!("{} MiB are free, and {} MiB must be", free >> 20, needed >> 20);
+            (free >= needed).then_some(()).ok_or_else(why)
+        };
+        if require(bytes, 0).is_err() {
+            allocator::release_freed();
+            // No row is evicted for a merge that would not fit anyway.
+            require(bytes, self.replicas().iter().map(|it| it.row_memory().used_bytes).sum())?;
+        }
+        // From this measurement on, requests and rows leave the room alone.
+        self.merges.add(room);
+        let replicas = self.divide(disk);
+        if self.headroom.is_out_of_memory_at_hand() || require(0, 0).is_err() {
+            replicas.iter().for_each(|replica| replica.evict(Epoch(0)));
+            self.divide(disk);
+        }
+        require(0, 0).inspect_err(|_| self.headroom.note_wanted(bytes))
+    }
+
     /// Returns once a [`Budget::divide`] that began after this call has ended. It looks at every replica,
     /// so it runs on the disk's threads, and all callers that wait together share one.
     pub(super) async fn measure(self: &Arc<Self>, disk: &Arc<dyn Disk>) {
@@ -255,7 +288,8 @@ impl Budget {
 
     /// Returns the gauge of memory, and how much can be had without evicting a row.
     fn divide_among(&self, replicas: &[Arc<Replica>], disk: &dyn Disk) -> Option<(Gauge, u64)> {
-        let memory = disk.memory();
+        // Merges are counted first, so that what they allocate meanwhile is counted at least once.
+        let (merging, memory) = (self.merges.now(), disk.memory());
         let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
         if available_bytes < 2 * reserve {
             allocator::release_freed();
@@ -268,7 +302,7 @@ impl Budget {
         let spare = available_bytes.saturating_add(used);
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
-        let budget = spare.saturating_sub(reserve + promised + copies);
+        let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
         let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
         for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
             replica.limit_row_memory(bytes);
@@ -280,11 +314,16 @@ impl Budget {
         // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
         // for, such as the buffers of connections.
         let at_hand = match used > LEAST_EVICTION_BYTES {
-            true => available_bytes.saturating_sub(reserve / 3),
+            true => available_bytes.saturating_sub(reserve / 3 + merging.pending),
             false => u64::MAX,
         };
         let (fixed, settled) = (sum(Replica::fixed_bytes), sum(Replica::settled_bytes));
-        Some((gauge(memory, spare, owed, fixed, settled), at_hand))
+        let largest = replicas.iter().map(|it| it.largest_merge_bytes()).max().unwrap_or(0);
+        let owed = owed + merging.pending;
+        let for_merging = merging.kept_bytes(largest, memory.write_reserve_bytes(fixed));
+        let for_merging = for_merging.min(spare.saturating_sub(owed));
+        let gauge = gauge(memory, spare, owed + for_merging, fixed, settled);
+        Some((Gauge { for_merging, ..gauge }, at_hand))
     }
 }
 

@@ -37,6 +37,7 @@ pub(crate) mod line;
 mod lineage;
 pub(crate) mod live;
 mod memory;
+mod merging;
 pub(crate) mod messages;
 mod offers;
 mod parts;

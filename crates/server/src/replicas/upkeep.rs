@@ -132,6 +132,11 @@ impl Replicas {
                         wants_merge.fetch_or(replica.wants_merge(), Relaxed);
                     }
                     Err(StoreError::Damaged(damage)) => slot.condemn(&replica, &damage),
+                    // Unless another merge has the room for a moment, the status says that memory is full.
+                    Err(error @ StoreError::NoMemory(_)) => {
+                        tracing::warn!(partition = %slot.partition, %error, "cannot compact yet");
+                        sleep(COMPACTION_RETRY).await;
+                    }
                     Err(error) => {
                         slot.note(Some(format!("cannot compact: {error}")));
                         self.decline_move(&slot);

@@ -55,7 +55,7 @@ impl Lender<'_> {
     fn load(&self, index: usize) -> Result<Appender, StoreError> {
         let Remains { manifest, dir, .. } = self.remains;
         let (schema, stripes) = (&manifest.schema, &manifest.lists.stripes);
-        let stripe = Stripe::load(dir, schema, &stripes[index].0, &manifest.files)?;
+        let stripe = Stripe::load(dir, schema, &stripes[index].0, &manifest.files, &|_| ())?;
         let end = stripes.get(index + 1).map(|(next, _)| next.first);
         let mut appender = Appender::new(schema, vec![stripe], end);
         self.log.replay_after(stripes[index].1.epoch, |_, record| {

@@ -11,7 +11,7 @@
 //! | under half the reserve | also stops fetching the writes that its peers accept without it |
 //!
 //! What the replicas [owe](shoal_graph::Owed) to their next checkpoint, compaction or restart does not
-//! count as free. The memory that holds feature rows does, since rows can be read from disk.
+//! count as free, and nor does what [merging](super::merging) the largest stripe takes. The memory that holds feature rows does, since rows can be read from disk.
 //!
 //! Whatever is about to take room first gets a [`Promise`] of it, so that two requests never count on
 //! the same bytes.
@@ -31,6 +31,7 @@ use tokio::time::Instant;
 
 use self::promise::Ledger;
 pub(crate) use self::promise::{BUSY, Promise, Purpose, Shortage};
+use super::merging;
 
 /// After a replica that was being moved here did not fit, the server is given no new one for this long.
 pub(super) const AFTER_MISFIT: Duration = Duration::from_secs(300);
@@ -55,6 +56,8 @@ pub(super) struct Gauge {
     pub reserve: u64,
     /// No write that needs more than this will ever fit.
     pub most: u64,
+    /// The memory that would be free too, were it not kept for [merging](super::merging).
+    pub for_merging: u64,
 }
 
 /// What a replica or a write needs, in bytes.
@@ -145,7 +148,7 @@ impl Margin {
 
 impl Default for Headroom {
     fn default() -> Self {
-        let ample = Gauge { free: 1 << 60, reserve: 0, most: u64::MAX };
+        let ample = Gauge { free: 1 << 60, reserve: 0, most: u64::MAX, for_merging: 0 };
         let (claims, ledger, misfit, refusal) = Default::default();
         Self(Mutex::new(Estimate { disk: ample, memory: ample, claims, ledger, misfit, refusal }))
     }
@@ -232,6 +235,20 @@ impl Headroom {
         Ok(estimate.add_claim(need, false, margin))
     }
 
+    /// Fails unless a replica that takes this much `memory` would leave room for its largest merge.
+    pub(super) fn check_merge(&self, memory: u64, merge_bytes: u64) -> Result<(), String> {
+        let estimate = self.0.lock();
+        let taken = estimate.claimed().memory + estimate.ledger.promised().memory;
+        // All merges share the room that is kept for the largest.
+        let further = merge_bytes.saturating_sub(estimate.memory.for_merging);
+        match merge_bytes <= merging::SMALL_BYTES {
+            true => Ok(()),
+            false => {
+                estimate.memory.require(MEMORY, taken + memory + further + merging::REQUEST_BYTES)
+            }
+        }
+    }
+
     /// Promises memory to a replica that is being opened, whether or not it fits.
     pub(super) fn claim_to_open(&self, memory: u64) -> Arc<Claim> {
         self.0.lock().add_claim(Need { disk: 0, memory }, true, Margin::Narrow)
@@ -281,7 +298,7 @@ impl Gauge {
     /// finds the server full.
     pub fn new(size: u64, held: u64, free: u64, reserve: u64) -> Self {
         let most = size.saturating_sub(held + reserve).max(size / 2).max(ORDINARY_BYTES);
-        Self { free, reserve, most }
+        Self { free, reserve, most, for_merging: 0 }
     }
 
     fn is_short(self) -> bool {
@@ -295,7 +312,13 @@ impl Gauge {
             Margin::Wide => 2 * (self.reserve + bytes / 8),
             Margin::Narrow => self.reserve / 2,
         };
-        if bytes == 0 { Ok(()) } else { self.require(name, bytes + kept) }
+        let gauge = if margin == Margin::Narrow { self.unkept() } else { self };
+        if bytes == 0 { Ok(()) } else { gauge.require(name, bytes + kept) }
+    }
+
+    /// The gauge in which the memory that is kept for merging counts as free.
+    fn unkept(self) -> Self {
+        Self { free: self.free + self.for_merging, for_merging: 0, ..self }
     }
 
     fn require(self, name: &str, bytes: u64) -> Result<(), String> {
@@ -303,6 +326,10 @@ impl Gauge {
             return Ok(());
         }
         let (free, needed) = (self.free >> 20, bytes.div_ceil(1 << 20));
-        Err(format!("{name} {NEARLY_FULL}: {free} MiB are free, and {needed} MiB must be"))
+        let besides = match self.for_merging >> 20 {
+            0 => String::new(),
+            kept => format!(", besides {kept} MiB that are kept for compacting the longest lists"),
+        };
+        Err(format!("{name} {NEARLY_FULL}: {free} MiB are free, and {needed} MiB must be{besides}"))
     }
 }

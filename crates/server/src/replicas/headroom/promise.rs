@@ -135,6 +135,12 @@ impl Ledger {
         may
     }
 
+    fn want(&mut self, bytes: u64) {
+        if bytes >= self.wanted() {
+            self.wanted = Some((bytes, Instant::now()));
+        }
+    }
+
     fn wanted(&self) -> u64 {
         self.wanted.filter(|(_, when)| when.elapsed() < WANTED_FOR).map_or(0, |(bytes, _)| bytes)
     }
@@ -160,6 +166,23 @@ impl Headroom {
     pub(in crate::replicas) fn promised_memory(&self) -> u64 {
         let ledger = &self.0.lock().ledger;
         ledger.promised().memory + ledger.wanted()
+    }
+
+    /// The memory that the steps under way and the replicas that are being opened may yet allocate.
+    pub(in crate::replicas) fn memory_about_to_be_taken(&self) -> u64 {
+        let estimate = self.0.lock();
+        estimate.ledger.steps + estimate.claimed().opening_memory
+    }
+
+    /// Whether no further step can begin until rows have been evicted.
+    pub(in crate::replicas) fn is_out_of_memory_at_hand(&self) -> bool {
+        let ledger = &self.0.lock().ledger;
+        ledger.at_hand <= ledger.unmeasured()
+    }
+
+    /// Has rows leave room for a step of this size for a while.
+    pub(in crate::replicas) fn note_wanted(&self, bytes: u64) {
+        self.0.lock().ledger.want(bytes);
     }
 
     /// Whether the allocator must not keep freed memory, if a step of this size is to begin.
@@ -214,8 +237,8 @@ impl Headroom {
                 |_: &_| purpose != Purpose::Committed || estimate.ledger.overdraw(need.memory);
             allowance.filter(is_allowed).ok_or(shortage)
         });
-        if matches!(account, Err(Shortage::Rows)) && need.memory >= estimate.ledger.wanted() {
-            estimate.ledger.wanted = Some((need.memory, Instant::now()));
+        if matches!(account, Err(Shortage::Rows)) {
+            estimate.ledger.want(need.memory);
         }
         Ok(self.record(estimate, need, account?))
     }
@@ -283,7 +306,8 @@ impl Estimate {
     }
 
     fn check_memory(&self, bytes: u64, purpose: Purpose) -> Result<Account, Shortage> {
-        let (Self { memory, ledger, .. }, unmeasured) = (self, self.ledger.unmeasured());
+        let (ledger, unmeasured) = (&self.ledger, self.ledger.unmeasured());
+        let memory = if purpose == Purpose::Stored { self.memory } else { self.memory.unkept() };
         let opening = self.claimed().opening_memory;
         let (kept, taken) = match purpose {
             Purpose::Request => (memory.reserve / 2, ledger.stored.memory + opening),
@@ -293,7 +317,7 @@ impl Estimate {
         // What the steps under way have allocated so far is missing from the measurement, and will be
         // free again.
         let free = memory.free.saturating_add(ledger.steps - ledger.allowed);
-        Gauge { free, ..*memory }.check(MEMORY, bytes, kept)?;
+        Gauge { free, ..memory }.check(MEMORY, bytes, kept)?;
         if memory.free < bytes + kept + taken + unmeasured {
             return Err(Shortage::Busy);
         }
@@ -352,6 +376,19 @@ mod tests {
         assert_eq!(ask(&headroom, 200, Purpose::Stored).err(), Some(Shortage::Busy));
         assert_eq!(ask(&headroom, 200, Purpose::Request).err(), Some(Shortage::Busy));
         assert!(ask(&headroom, 300, Purpose::Committed).is_ok());
+    }
+
+    #[test]
+    fn the_room_for_a_merge_is_kept_only_from_what_can_be_refused() {
+        let headroom = Arc::<Headroom>::default();
+        let gauge = Gauge { for_merging: 300 * MIB, ..Gauge::new(1000 * MIB, 0, 0, 100 * MIB) };
+        headroom.measure_memory(|| Some((gauge, u64::MAX)));
+        assert!(matches!(ask(&headroom, 1, Purpose::Stored), Err(Shortage::Full(_))));
+        let replica = Need { disk: 0, memory: 100 * MIB };
+        assert!(headroom.claim(replica, Margin::Wide).is_err());
+        assert!(headroom.claim(replica, Margin::Narrow).is_ok());
+        assert!(ask(&headroom, 100, Purpose::Request).is_ok());
+        assert!(ask(&headroom, 100, Purpose::Committed).is_ok());
     }
 
     #[test]
