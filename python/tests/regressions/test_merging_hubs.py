@@ -62,6 +62,7 @@ def test_writes_are_refused_until_the_second_copy_fits(servers, tmp_path):
     cluster = limited(servers(1), 420)
     graph = import_hub(cluster, tmp_path)
     fill(lambda _: graph.write(**batch()), BATCHES_UNTIL_DUE)
+    assert_within(cluster, 420)
     eventually(lambda: "compacting the longest lists" in cluster.command("status").stdout)
     set_limit(cluster, 700)
     write_batches(graph, BATCHES_UNTIL_DUE)
@@ -96,5 +97,5 @@ def test_rows_give_way_to_the_second_copy(servers, tmp_path):
 
 def test_a_further_graph_is_refused_if_it_could_not_be_compacted(servers, tmp_path):
     cluster = limited(servers(1), 420).load()
-    with pytest.raises(shoal.ShoalError, match="memory is nearly full"):
+    with pytest.raises(shoal.Error, match="memory is nearly full"):
         import_hub(cluster, tmp_path, name="hub")

@@ -1,12 +1,12 @@
 //! Years of writes must not stop a replica, or make its compaction cost more than what is written.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use shoal_graph::*;
 
-use crate::model::{PARTITION, Pair, Random, schema};
+use crate::model::{PARTITION, Pair, Random, schema, timed_schema};
 
 #[test]
 fn epochs_may_be_any_distance_apart_with_no_compaction_between() {
@@ -178,4 +178,24 @@ fn no_stripe_is_merged_without_its_memory() {
     apply_late().unwrap();
     assert!(is_merged());
     assert_eq!(replica.stats().entries, 1_900_000);
+}
+
+/// Otherwise a full server could not take the very step that frees its memory.
+#[test]
+fn a_merge_asks_for_no_memory_for_what_has_left_the_window() {
+    let mut pair = Pair::new(timed_schema(Some(1_000_000), false), &[0; 10], 6);
+    let asked = Arc::new(AtomicU64::new(0));
+    let told = asked.clone();
+    pair.replica.ask_before_merging(move |room| {
+        told.store(room.pending(), Relaxed);
+        Ok(())
+    });
+    pair.write(0, 0, 10_000);
+    pair.replica.compact_fully(&mut |_| ()).unwrap();
+    assert!(asked.load(Relaxed) > 100_000);
+
+    pair.wait(10_000_000);
+    pair.replica.retain(pair.replica.applied(), &[]);
+    pair.replica.compact_fully(&mut |_| ()).unwrap();
+    assert!(asked.load(Relaxed) < 100_000);
 }
