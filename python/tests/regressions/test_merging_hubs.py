@@ -3,9 +3,11 @@
 The server is given `ulimit -m`, as in `test_budget.py`.
 """
 
+import os
 import re
 import resource
 from contextlib import suppress
+from pathlib import Path
 
 import numpy as np
 import pyarrow as pa
@@ -31,7 +33,9 @@ def import_hub(cluster, scratch, nodes=NODES, dim=1, **options):
     rows = {"id": np.arange(nodes), "x": np.zeros((nodes, dim), np.float32)}
     edges = pa.table({**to_hub(EDGES), "a": attrs})
     options |= {"edge_attr": "a", "directed": True, "partitions": 1, "scratch": scratch}
-    return shoal.import_graph(cluster.address, rows, edges, **options)
+    shoal.import_graph(cluster.address, rows, edges, **options)
+    eventually(cluster.is_healthy)
+    return cluster.connect()
 
 
 def batch():
@@ -46,7 +50,9 @@ def write_batches(graph, count):
 def is_compacted(cluster):
     """Whether the hub's list has been written again, and loaded."""
     sizes = set()
-    for manifest in cluster.data(0).rglob("manifest"):
+    # Unlike `rglob`, this passes over the folders that the server deletes meanwhile.
+    for folder, _, _ in os.walk(cluster.data(0) / "graphs"):
+        manifest = Path(folder, "manifest")
         with suppress(FileNotFoundError):
             names = re.findall(rb"edge-data\.\d+\.\d+", manifest.read_bytes())
             sizes |= {manifest.with_name(name.decode()).stat().st_size for name in names}
