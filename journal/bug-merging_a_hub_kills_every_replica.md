@@ -18,7 +18,7 @@ the kernel killed all three, and again after each restart.
 **Test.** `python/tests/regressions/test_merging_hubs.py` has a server with no room for the merge, one that restarts with it due, one that is full of rows, and a further graph. All four fail without the fix.
 `crates/graph/tests/graph/limits.rs` covers the three ways into a merge, and the window. No test covers the refusal of a move, or the count for loading times.
 
-The tester's script now ends with no server killed: writes are refused after 24,000 edges, since the two copies and the process leave nothing of 700 MiB. These ran for 50 s on three servers in control groups, with one server restarted, and none was killed:
+The tester's script now ends with no server killed: writes are refused after 4,000 to 56,000 edges, since the two copies and the process leave nothing of 700 MiB. These ran for 50 s on three servers in control groups, with one server restarted, and none was killed:
 
 | limit | graph | edges written | peak |
 | --- | --- | --- | --- |
