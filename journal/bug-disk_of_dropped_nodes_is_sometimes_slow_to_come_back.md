@@ -29,4 +29,6 @@ Each passed twelve runs, four at a time, at a load of 70 to 100 on 32 cores. Bot
 
 **Cost.** None to the service. The suite takes about half a minute more.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix agrees that the old test was wrong: storage.md at 3343da7 already lets the tables keep the size of the most nodes held at once, and the machine's speed decided that number.
+The first new test keeps the limit and adds a check. The second is looser than the old only by what the tables take above 3 MB, and bounds those by themselves, so together they are as strict as a correct server allows.
+Both passed one run. By reading, the pause cannot end too early, since slots are freed before the file that it waits for is written.

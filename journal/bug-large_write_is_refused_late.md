@@ -24,4 +24,8 @@ So do the writes of plain gRPC callers that give no counts. Refusing a waiting w
 
 **Cost.** A new header, which earlier releases ignore. A large write that is invalid, or whose new nodes could never fit, may get `Unavailable` from a full server before it gets `InvalidArgument`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix sent new and repeated writes of 700,000 edges to three servers until they were full, also with a server of 3343da7 among them. As many new writes were taken as before the fix (15, without that server),
+every repeat was acknowledged, and no refused write appeared.
+
+The tester found the new script less strict than the old in two ways: it has another workload, and does not time the first refusals. Leaving those out is fair, since such a write may wait behind others that commit, but the old script still says `BUG` for them (up to 11 s, at a load of about 50).
+With only the later writes timed, the old workload was refused in 1.5 to 1.7 s in both of two runs, which no test now checks. The new script says `BUG`, with up to 4.6 s.

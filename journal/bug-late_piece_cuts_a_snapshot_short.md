@@ -14,4 +14,4 @@
 
 **What is left.** No piece says how long its part is. So a part could still be cut short if the member drops what it has, and then gets a late first piece, both between two parts of one transfer.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix only read it, for late, repeated, empty and last pieces, and found nothing beyond what is said to be left.

@@ -14,4 +14,5 @@ memory to spare (`ulimit -m` of 30 MiB) held a graph of 1,000 nodes. It refused 
 
 **Cost.** The audit's shortage of memory needs its second graph again.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix ran its test, and filled a server of 30 MiB with new nodes, which was first refused at about 105,000. With `--drop-idle`, a graph that never had more than 3,000 nodes took a million new ones at 2fc9eb5.
+[A later fix](bug-needed_member_is_killed_by_new_nodes.md), as first written, refused it after 142,000, and so broke the promise again.

@@ -53,7 +53,11 @@ A second reader found the later changes to `random_histories.rs` and `repairs.rs
 last release ignores the tables. A salvage begins only after other repairs have failed for five seconds. It reads the whole replica, and may fetch all the peers' written files. With `--drop-idle`, a salvage of lists now reserves three times the memory of the replica's lists and nodes, since it may load both peers'.
 A splice reads up to 256 mixtures of a file in memory.
 
-**Review.** The translation of slots, the single lists, the splices and the archive's gaps are not yet reviewed.
+**Review.** A tester who had not seen the fix damaged random files on three real servers in 184 rounds, with pins, windows, `--drop-idle`, string ids, merged repeats, a replica that was behind, and kills during the repair.
+Every answer matched that of an unharmed server from before the new kinds of salvage, both in the 114 rounds that mended themselves (24 by a salvage) and in 66 that stayed down until the damage was undone. Four runs with string ids stayed down even then,
+after the tester's script had deleted parts that the table of ids had not saved; with those put back, the same seeds recovered. The archive's gaps were only read, since no run had a `strings` file to lose.
+
+That tester found `random_histories.rs` as strict as before: it gains a salvage and loses no check. The script in `known_bugs` was rightly replaced, since both cases of the old one now say `ok`, and the new one says `BUG`, and `ok` as a control.
 
 An independent review made the salvage give a wrong answer, and fixed that. The log was proved whole by the sum of its records' weights. But a replica that follows a thinned catalog log passes over epochs that only move
 the clock, so in a graph with times those sums differ. A salvage then either failed for ever or, with a window, took a lost write of just that weight for the difference, and served lists without it
