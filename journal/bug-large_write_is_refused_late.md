@@ -20,7 +20,7 @@ In the audit's scenario, the writes that begin once the servers are full were re
 So do the writes of plain gRPC callers that give no counts. Refusing a waiting write because a like one has just been refused would end that, but would also refuse writes that fit, so it was left out.
 
 **Test.** `test_large_writes.py::test_a_large_write_that_cannot_fit_is_refused_unread_unless_it_is_a_repeat`, and `a_write_that_was_first_refused_as_overloaded_ends_once_enough_gateways_are_full` in `client/src/progress.rs`.
-`python/tests/known_bugs/4-memory-and-disk/large_write_is_refused_late.py` now shows what is left, and is expected to fail. It no longer times the writes that began before the first refusal, since those rightly wait behind writes that commit.
+In `python/tests/known_bugs/4-memory-and-disk`, `large_write_of_new_nodes_is_refused_late.py` shows what is left. `large_write_is_refused_late.py` is unchanged and still fails too, since it also times the writes that wait behind those that commit.
 
 **Cost.** A new header, which earlier releases ignore. A large write that is invalid, or whose new nodes could never fit, may get `Unavailable` from a full server before it gets `InvalidArgument`.
 

@@ -19,7 +19,7 @@ The status names the server that refuses, but its first line still says that wri
 
 **Review.** An independent review wrote the script. A tester who had not seen the fix ran the first scenario, also in the middle of an upgrade from 3343da7. No refused write appeared, no acknowledged one was lost, and repeats and writes without new nodes
 were acknowledged during each of 332 refusals. But a gateway of 3343da7 does not ask the members, so writes through it took a small one to 109 and 116 MiB of its 100.
-The tester also found that the fix, as first written, refuses new nodes to a graph of 3,000 on servers of 30 to 100 MiB, which breaks [the promise to small graphs](bug-small_graph_is_refused_within_its_grant.md).
+The tester also found that the fix, as first written, refuses new nodes to a graph of 3,000 on servers of 30 to 100 MiB, which breaks [the promise to small graphs](bug-small_graph_is_refused_within_its_grant.md). That is [fixed](bug-small_graph_is_refused_new_nodes.md).
 
-The tester judged the change to the simulation's `Ledger` to be less strict than before. The old one was not wrong, and panicked at any command that was not eight bytes long. The new one passes over all such commands,
-where it need only pass over the new test's filler of 1 MiB.
+The tester judged the change to the simulation's `Ledger` to be less strict than before. The old one was not wrong, and panicked at any command that was not eight bytes long. It now does so again,
+except for the new test's filler of 1 MiB, as the tester proposed.

@@ -12,6 +12,8 @@ ancestors.
 
 **Fix.** Relatives are noted in both directions. A dropped graph that was exported keeps its ancestors until it is itself the ancestor of a graph.
 
+[A later fix](bug-going_back_two_renewals_drops_writes.md) has replaced both with one rule.
+
 **Test.** `python/tests/regressions/test_renewals.py::test_a_renewal_from_the_export_of_a_relative_is_guarded`, with `earlier twin` and `dropped copy`.
 
 **Cost.** The catalog keeps some tens of bytes for each exported graph that was dropped without a successor.

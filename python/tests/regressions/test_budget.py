@@ -317,6 +317,17 @@ def test_a_small_server_compacts_early_rather_than_refuse_writes_for_long(server
     assert_within(cluster, 300)
 
 
+def test_a_small_graph_takes_new_nodes_on_a_server_with_no_memory_to_spare(servers):
+    cluster, first = servers(1, "--retention", "1s").up(), {"src": [1], "dst": [2], "t": [0]}
+    shoal.import_graph(cluster.address, edges=first, time="t", window=10, drop_idle=True)
+    graph, rng = cluster.connect(), np.random.default_rng(0)
+    resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (30 * MIB, -1))
+    for turn in range(1, 220):
+        src, dst = rng.integers(1 << 62, size=(2, 500))
+        graph.write(src=src, dst=dst, time=5 * turn, create_missing=True)
+        time.sleep(0.08)
+
+
 def test_a_small_graph_takes_writes_on_a_server_with_no_memory_to_spare(servers):
     cluster = servers(1).up().load(1000, 1000, 4)
     graph = cluster.connect()

@@ -419,8 +419,12 @@ impl Catalogs {
         self.require_histories(conditions)?;
         if let Some(renewals) = self.renewals.as_ref().filter(|_| !conditions.force) {
             let names = self.root.state.layout.names.iter();
-            let mut copies = names.filter(|(_, other)| renewals.were_swapped(id, **other));
-            copies.try_for_each(|(copy, _)| self.require_writes(name, copy))?;
+            let copies = names.filter(|(_, other)| renewals.were_swapped(id, **other));
+            // It is enough that one of them has the writes.
+            copies
+                .map(|(copy, _)| self.require_writes(name, copy))
+                .reduce(Result::or)
+                .transpose()?;
         }
         if let Some(owner) = name.strip_prefix(COMPANION_PREFIX)
             && self.root.state.layout.uses(GUARDED_NAMES)

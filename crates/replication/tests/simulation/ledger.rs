@@ -45,10 +45,11 @@ static UNCHANGING: &[u8] = b"the end of a snapshot";
 
 impl StateMachine for Ledger {
     fn apply(&mut self, _: LogIndex, command: &[u8]) -> io::Result<Bytes> {
-        // A command of another length is only there to fill the log.
-        let Ok(command) = command.try_into().map(u64::from_le_bytes) else {
+        // A command of this length is only there to fill the log.
+        if command.len() == 1 << 20 {
             return Ok(Bytes::new());
-        };
+        }
+        let command = u64::from_le_bytes(command.try_into().unwrap());
         let (mut commands, mut judge) = (self.commands.lock(), self.judge.lock());
         let place = commands.len();
         commands.push(command);

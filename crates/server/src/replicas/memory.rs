@@ -142,9 +142,14 @@ impl Budget {
         self.replicas.lock().push(Arc::downgrade(replica));
     }
 
-    /// Fails while this server's member of the catalog is short of memory, and cannot fall behind.
+    /// Fails while this server's member of the catalog is short of memory, and cannot fall behind. A server
+    /// whose replicas are within [`GRANTED_BYTES`] refuses nothing for that either.
     pub(super) fn check_member(&self) -> Result<(), Shortage> {
         let Some(lack) = self.group.as_ref().and_then(Group::shortfall) else { return Ok(()) };
+        let fixed_bytes = self.replicas().iter().map(|it| it.fixed_bytes()).reduce(|a, b| a + b);
+        if fixed_bytes.is_some_and(|bytes| bytes < GRANTED_BYTES) {
+            return Ok(());
+        }
         Err(Shortage::Full(format!(
             "{MEMORY_FULL}: {} MiB are free, and {} MiB must be for the catalog's log",
             lack.free_bytes >> 20,

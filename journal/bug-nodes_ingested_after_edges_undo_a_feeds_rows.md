@@ -1,0 +1,18 @@
+# An export's nodes that were ingested after its edges replaced a feed's rows
+
+**Status:** fixed
+
+**Found by.** A tester of the latest fixes.
+
+**How it showed.** An export's edges were ingested first, with `--create-missing`. That set the bookmarks, so a feed was accepted, and the export's nodes then replaced
+its rows.
+
+**Cause.** The bookmarks [are set with the edges](bug-export_ingested_table_by_table_loses_its_bookmarks.md).
+
+**Fix.** While a graph awaits its bookmarks, edges alone are refused if they come with `--create-missing`. Without it they need their nodes anyway.
+
+**Test.** `python/tests/regressions/test_renewals.py::test_an_export_that_is_ingested_table_by_table_brings_its_bookmarks`.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.

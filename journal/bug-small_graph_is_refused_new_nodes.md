@@ -1,0 +1,18 @@
+# A small graph on a very small server was refused new nodes
+
+**Status:** fixed
+
+**Found by.** A tester of the latest fixes.
+
+**How it showed.** A graph that never had more than 3,000 nodes was refused new ones on servers of 30 and 100 MiB, for up to 46 s at a time.
+
+**Cause.** [A fix](bug-needed_member_is_killed_by_new_nodes.md) made a member that is short of memory refuse them, and overlooked [the promise to small
+graphs](bug-small_graph_is_refused_within_its_grant.md).
+
+**Fix.** A member that has replicas, and whose lists and nodes take less than 16 MiB, refuses nothing for the catalog's log.
+
+**Test.** `python/tests/regressions/test_budget.py::test_a_small_graph_takes_new_nodes_on_a_server_with_no_memory_to_spare`.
+
+**Cost.** Such a member can outgrow a very small limit, as it could before that fix. That includes one that holds only a small graph while a large one is fed elsewhere.
+
+**Review.** Not yet reviewed.
