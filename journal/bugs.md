@@ -8,7 +8,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
-| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
+| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client is told to try again | no |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
@@ -30,6 +30,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [audit_blames_a_write_for_a_later_owner](bug-audit_blames_a_write_for_a_later_owner.md) | The audit blamed a write for where its node lay later | yes |
 | [audit_raises_false_alarms_after_images](bug-audit_raises_false_alarms_after_images.md) | The audit called right answers wrong after disk images went back | yes |
 | [backup_copied_in_place_keeps_the_history](bug-backup_copied_in_place_keeps_the_history.md) | A backup that was copied into the folders kept the history | yes |
+| [backup_from_before_an_upgrade_keeps_the_history](bug-backup_from_before_an_upgrade_keeps_the_history.md) | A backup from before an upgrade kept the history when it was synced into the folders | no |
 | [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | yes |
 | [batch_fails_on_a_slow_disk_while_memory_is_short](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) | A large batch starved beside smaller readers when rows came from a slow disk | yes |
 | [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | yes |
@@ -50,16 +51,17 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
 | [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
-| [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | no |
+| [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | yes |
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
 | [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
+| [expiring_row_versions_kills_every_replica](bug-expiring_row_versions_kills_every_replica.md) | Expiring one version of every row built a second index, and all three replicas were killed | no |
 | [export_forgets_the_clock](bug-export_forgets_the_clock.md) | An export forgot the clock | yes |
-| [export_ingested_table_by_table_loses_its_bookmarks](bug-export_ingested_table_by_table_loses_its_bookmarks.md) | An export whose tables were ingested by two commands lost its bookmarks | no |
+| [export_ingested_table_by_table_loses_its_bookmarks](bug-export_ingested_table_by_table_loses_its_bookmarks.md) | An export whose tables were ingested by two commands lost its bookmarks | yes |
 | [export_overwrites_a_description](bug-export_overwrites_a_description.md) | An export overwrote an earlier `export.json` | yes |
-| [export_without_nodes_loses_its_clock](bug-export_without_nodes_loses_its_clock.md) | The export of a graph without nodes was imported without its clock | no |
+| [export_without_nodes_loses_its_clock](bug-export_without_nodes_loses_its_clock.md) | The export of a graph without nodes was imported without its clock | yes |
 | [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
 | [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
 | [failed_stat_empties_the_only_copy](bug-failed_stat_empties_the_only_copy.md) | A repair emptied a replica's file through its own hard link | yes |
@@ -79,6 +81,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [frozen_sender_holds_up_large_writes](bug-frozen_sender_holds_up_large_writes.md) | A frozen sender stopped the large writes of the whole cluster | yes |
 | [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | yes |
 | [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
+| [going_back_two_renewals_drops_writes](bug-going_back_two_renewals_drops_writes.md) | Going back to the graph of two renewals ago lost writes | no |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
@@ -92,10 +95,11 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [hub_is_unreadable_while_memory_is_full](bug-hub_is_unreadable_while_memory_is_full.md) | Every neighbor of a very large hub could not be read while memory was full | yes |
 | [hub_with_attributes_cannot_be_exported](bug-hub_with_attributes_cannot_be_exported.md) | A hub with wide attributes could not be exported | yes |
 | [huge_length_in_a_snapshot_stops_a_member](bug-huge_length_in_a_snapshot_stops_a_member.md) | A snapshot that claimed a huge length stopped its reader | yes |
-| [idle_client_ignores_its_other_addresses](bug-idle_client_ignores_its_other_addresses.md) | A client that was idle while the cluster grew ignored its other addresses | no |
+| [idle_client_ignores_its_other_addresses](bug-idle_client_ignores_its_other_addresses.md) | A client that was idle while the cluster grew ignored its other addresses | yes |
 | [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes filled memory and disk | yes |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
+| [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | no |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
 | [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
@@ -113,9 +117,10 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
-| [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | no |
+| [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | yes |
+| [late_server_undoes_a_restored_clusters_writes](bug-late_server_undoes_a_restored_clusters_writes.md) | After more than 64 elections, a server that was not put back could undo later writes | no |
 | [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
-| [lines_ignore_a_missing_time_field](bug-lines_ignore_a_missing_time_field.md) | Rows on standard input that lacked the field named by `--time` got the clock's time | no |
+| [lines_ignore_a_missing_time_field](bug-lines_ignore_a_missing_time_field.md) | Rows on standard input that lacked the field named by `--time` got the clock's time | yes |
 | [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
 | [live_backup_copied_in_place_keeps_the_history](bug-live_backup_copied_in_place_keeps_the_history.md) | A backup of running servers that is copied back in place keeps the history | yes |
 | [loader_goes_back_an_epoch](bug-loader_goes_back_an_epoch.md) | A loader went back to an older epoch | yes |
@@ -137,9 +142,12 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |
 | [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
+| [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | no |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
+| [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | no |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
+| [old_folders_of_a_grown_cluster_overrule_the_majority](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md) | Old folders from before the cluster grew overruled the majority | no |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
 | [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
 | [one_full_gateway_refuses_for_all](bug-one_full_gateway_refuses_for_all.md) | One gateway that lacked memory refused a large write for the whole cluster | yes |
@@ -174,17 +182,19 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md) | Reads took memory that nothing counted | yes |
 | [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
 | [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | yes |
+| [rehearsed_restore_takes_over_the_live_cluster](bug-rehearsed_restore_takes_over_the_live_cluster.md) | A backup that was tried out on the retired founders took over the live cluster | no |
 | [remove_hangs_on_an_abandoned_import](bug-remove_hangs_on_an_abandoned_import.md) | A drain waited for ever for an unfinished import | yes |
 | [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | yes |
 | [renewal_doubles_every_edge](bug-renewal_doubles_every_edge.md) | A renewal doubled every edge of a feed | yes |
 | [renewal_from_bare_frames_loses_writes](bug-renewal_from_bare_frames_loses_writes.md) | A renewal from bare data frames could lose writes at the swap | yes |
 | [renewal_keeps_every_dropped_string](bug-renewal_keeps_every_dropped_string.md) | A renewal kept every dropped string | yes |
 | [renewal_swaps_colliding_ids](bug-renewal_swaps_colliding_ids.md) | A renewal swapped the integers of two colliding strings | yes |
-| [renewed_feed_stops_at_shed_colliding_strings](bug-renewed_feed_stops_at_shed_colliding_strings.md) | After a renewal, a feed was refused if two shed strings had the same hash | no |
+| [renewed_feed_stops_at_shed_colliding_strings](bug-renewed_feed_stops_at_shed_colliding_strings.md) | After a renewal, a feed was refused if two shed strings had the same hash | yes |
 | [repair_deletes_the_only_copy](bug-repair_deletes_the_only_copy.md) | A repair replaced the only copy of a write by an older checkpoint | yes |
 | [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stopped writes on disks that were two thirds full | yes |
 | [repair_waits_for_ever_on_a_failing_disk](bug-repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
 | [reported_restore_loses_later_writes](bug-reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | yes |
+| [restart_outgrows_memory_with_row_versions](bug-restart_outgrows_memory_with_row_versions.md) | A restart needed twice the index of row versions, so full servers never started again | no |
 | [restart_waits_for_every_row](bug-restart_waits_for_every_row.md) | After a restart on a slow disk, replicas waited for their rows far longer than 11 seconds | yes |
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
 | [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | yes |
@@ -209,6 +219,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [second_restore_loses_a_history](bug-second_restore_loses_a_history.md) | A second restore made one of two histories give up its writes | yes |
 | [second_server_lost_at_promotion_stops_writes](bug-second_server_lost_at_promotion_stops_writes.md) | A second server that lost its disk while it was made a voter stopped all writes | yes |
 | [sequence_resent_across_an_upgrade_is_refused](bug-sequence_resent_across_an_upgrade_is_refused.md) | A write with `edges_before` was sent to servers that ignore it | yes |
+| [server_added_after_a_backup_never_gets_a_seat](bug-server_added_after_a_backup_never_gets_a_seat.md) | Servers that were added after a backup refused a seat for ever | no |
 | [server_deletes_a_folder_named_graphs](bug-server_deletes_a_folder_named_graphs.md) | A server deleted whatever was under `graphs/` | yes |
 | [server_hoards_dropped_batches](bug-server_hoards_dropped_batches.md) | A server kept the batches that its clients had dropped | yes |
 | [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
@@ -218,7 +229,8 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [short_timeout_is_never_hedged](bug-short_timeout_is_never_hedged.md) | Reads with a short timeout were never hedged | yes |
 | [slow_replica_is_never_hedged](bug-slow_replica_is_never_hedged.md) | A round's only call was never hedged while bytes came | yes |
 | [slow_write_always_loses](bug-slow_write_always_loses.md) | A write of new nodes that took over ten seconds never committed | yes |
-| [small_graph_is_refused_within_its_grant](bug-small_graph_is_refused_within_its_grant.md) | A small graph is refused writes that 3343da7 promised to take | no |
+| [small_graph_is_refused_new_nodes](bug-small_graph_is_refused_new_nodes.md) | A small graph on a very small server was refused new nodes | no |
+| [small_graph_is_refused_within_its_grant](bug-small_graph_is_refused_within_its_grant.md) | A small graph is refused writes that 3343da7 promised to take | yes |
 | [small_server_is_killed_by_larger_peers](bug-small_server_is_killed_by_larger_peers.md) | A small server was killed by new nodes that its larger peers accepted | yes |
 | [squeeze_refuses_no_write](bug-squeeze_refuses_no_write.md) | The audit's shortage of memory got no write refused in `churn-three` | yes |
 | [stale_file_of_rows_is_served](bug-stale_file_of_rows_is_served.md) | A file of rows from a lost history was served | yes |
@@ -226,6 +238,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [start_hides_the_folder_that_fails](bug-start_hides_the_folder_that_fails.md) | A server that could not list a folder said that it waited for the catalog | yes |
 | [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | yes |
 | [stored_parts_outstay_their_time](bug-stored_parts_outstay_their_time.md) | Stored parts stayed for longer than the promised 90 s | yes |
+| [straggler_of_a_restore_takes_over_a_backup](bug-straggler_of_a_restore_takes_over_a_backup.md) | One server that missed the return to a backup made the cluster discard its catalog | no |
 | [strangers_depose_the_leader](bug-strangers_depose_the_leader.md) | Requests for /ready stopped all writes | yes |
 | [strangers_evict_readers](bug-strangers_evict_readers.md) | Strangers took the places of readers | yes |
 | [strangers_exhaust_memory](bug-strangers_exhaust_memory.md) | Strangers could get a server killed for memory | yes |
@@ -236,7 +249,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [suspended_server_understates_lag](bug-suspended_server_understates_lag.md) | A suspended server understated its lag | yes |
 | [swap_drops_keyed_writes_in_silence](bug-swap_drops_keyed_writes_in_silence.md) | A renewal lost the writes that had no bookmark | yes |
 | [swap_in_doubt_says_to_try_again](bug-swap_in_doubt_says_to_try_again.md) | A swap in doubt said that it was safe to try again | yes |
-| [swap_of_an_earlier_copy_drops_writes](bug-swap_of_an_earlier_copy_drops_writes.md) | A swap lost writes if the copy was older than the graph in service, or came from a dropped copy | no |
+| [swap_of_an_earlier_copy_drops_writes](bug-swap_of_an_earlier_copy_drops_writes.md) | A swap lost writes if the copy was older than the graph in service, or came from a dropped copy | yes |
 | [swap_of_an_older_graphs_export_drops_writes](bug-swap_of_an_older_graphs_export_drops_writes.md) | A swap lost writes if the export was of an ancestor or a copy of the graph in service | yes |
 | [swap_of_an_unrelated_import_drops_writes](bug-swap_of_an_unrelated_import_drops_writes.md) | A swap lost writes when the import did not say what it had copied | yes |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lost a partition whose replicas had different files | yes |
@@ -248,6 +261,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | yes |
 | [two_exports_leave_a_partial_backup](bug-two_exports_leave_a_partial_backup.md) | Two exports to one folder left a partial backup | yes |
 | [two_ingests_jam_the_name](bug-two_ingests_jam_the_name.md) | Two copies of an ingest jammed its name for good | yes |
+| [two_looks_put_ranks_in_different_passes](bug-two_looks_put_ranks_in_different_passes.md) | After two looks at a batch, the ranks dealt different passes | no |
 | [unlistable_folder_stops_a_server](bug-unlistable_folder_stops_a_server.md) | One replica's folder that could not be listed kept its whole server from starting | yes |
 | [unlistable_partition_stops_a_server](bug-unlistable_partition_stops_a_server.md) | One partition's folder that could not be listed kept its whole server from starting | yes |
 | [unopened_copy_replaces_a_newer_folder](bug-unopened_copy_replaces_a_newer_folder.md) | A copy that had failed to open later replaced a newer folder | yes |

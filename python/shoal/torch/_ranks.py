@@ -35,6 +35,10 @@ Verdict = Literal["shared", "own", "alone"]
 """All ranks have the same seeds, or each has its own, or some ranks do not have this loader."""
 
 
+State = Literal["begun", "finished", "abandoned", "paused"]
+"""A rank that begins another loop has abandoned the last, or paused it if it keeps the iterator."""
+
+
 class Findings(NamedTuple):
     """What the graph told one rank as it made a loader."""
 
@@ -50,7 +54,7 @@ class Progress(NamedTuple):
 
     number: int
     deal: int
-    state: Literal["begun", "finished", "abandoned"]
+    state: State
     finished: int | None
     """The last pass that the rank has finished, unless it has begun that one again."""
     loops: int
@@ -128,14 +132,17 @@ class Comparison:
             return other.number > number or (other.number == number and other.state != "begun")
 
         try:
-            self._tell_progress(latest, "finished" if latest.was_gone_through else "abandoned")
+            unfinished: State = "abandoned" if latest.is_left else "paused"
+            self._tell_progress(latest, "finished" if latest.was_gone_through else unfinished)
             told, obstacles = self._wait_for(
                 "progress", f"left pass {number} over this loader", has_left, is_in_training=True
             )
         except RuntimeError:  # Rank 0 hosted the store, and has exited.
             return True
         is_finished_elsewhere = any(Progress(*it).finished == number for it in told.values())
-        is_awaited = _presence.BLOCKED in obstacles.values()
+        # One rank may only have looked at the pass, while another is in it and looks at a batch.
+        states = {Progress(*it).state for it in told.values() if Progress(*it).number == number}
+        is_awaited = _presence.BLOCKED in obstacles.values() or {"abandoned", "paused"} <= states
         return not is_awaited and (latest.was_gone_through or not is_finished_elsewhere)
 
     def begin_loop(self) -> None:
@@ -238,7 +245,7 @@ class Comparison:
     def _tell(self, name: str, value: Any) -> None:
         store().set(self._key(self.presence.rank, name), json.dumps(value))
 
-    def _tell_progress(self, of: Pass, state: Literal["begun", "finished", "abandoned"]) -> None:
+    def _tell_progress(self, of: Pass, state: State) -> None:
         number, finished = of.start.number, self._progress and self._progress.finished
         if state == "finished" or finished == number:
             finished = number if state == "finished" else None

@@ -112,6 +112,19 @@ def a_look_of_all_ranks_within_a_pass():
     return fit(loader, after_step=look, passes=3)
 
 
+def a_look_before_training_and_in_its_first_step():
+    loader, steps = loader_of(shuffle=True), []
+    if rank == 0:
+        next(iter(loader))
+    dist.barrier()
+    for data in loader:
+        if not steps:
+            next(iter(loader))
+        steps.append(data.input_id.tolist())
+        dist.barrier()
+    return [steps, train(loader)]
+
+
 def a_look_before_a_resumed_pass():
     loader = loader_of()
     first, state = train(itertools.islice(loader, 5)), loader.state_dict()

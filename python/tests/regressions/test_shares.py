@@ -57,6 +57,7 @@ def assert_whole(ranks, count=COUNT):
         ("a_look_in_step_with_given_ranks", 2),
         ("a_look_of_one_rank_within_a_pass", 2),
         ("a_look_of_all_ranks_within_a_pass", 2),
+        ("a_look_before_training_and_in_its_first_step", 2),
         ("a_look_before_a_resumed_pass", 2),
         ("a_look_at_the_only_batch", 2),
         ("a_look_at_the_last_batch_of_a_resumed_pass", 2),
