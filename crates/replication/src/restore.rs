@@ -24,6 +24,7 @@ pub struct SavedLog {
     charter: Charter,
     last: LogId,
     seats: Vec<String>,
+    voters: Vec<String>,
     snapshot: Option<SavedSnapshot>,
     records: Vec<Record>,
 }
@@ -37,6 +38,12 @@ impl SavedLog {
             charter: contents.charter()?.clone(),
             last: contents.last_log_id().filter(|last| last.index > 0)?,
             seats: contents.membership().nodes().map(|(_, node)| node.addr.clone()).collect(),
+            voters: Vec::from_iter(
+                contents
+                    .membership()
+                    .voter_ids()
+                    .filter_map(|id| Some(contents.membership().get_node(&id)?.addr.clone())),
+            ),
             snapshot: contents.snapshot.clone(),
             records: contents.records(),
         })
@@ -51,6 +58,11 @@ impl SavedLog {
     /// The addresses of the group's members, as this log has them.
     pub fn seats(&self) -> &[String] {
         &self.seats
+    }
+
+    /// Those of the [seats](Self::seats) that have a vote.
+    pub fn voters(&self) -> &[String] {
+        &self.voters
     }
 
     /// The state machine's snapshot, if the log begins with one.

@@ -1,6 +1,7 @@
 """Servers that go back to copies of their folders meet servers that have not gone back."""
 
 import shutil
+import time
 from contextlib import suppress
 
 import numpy as np
@@ -8,6 +9,7 @@ import pytest
 
 import shoal
 from cluster import PATIENCE, eventually
+from hazards import small_disks
 
 
 def write(graph, value):
@@ -149,3 +151,51 @@ def test_a_backup_that_is_tried_on_retired_founders_leaves_the_cluster_alone(ser
     cluster.start(*new)
     eventually(lambda: any("does not follow the restore" in cluster.log(it) for it in new))
     assert eventually(lambda: read(cluster, new)) == live
+
+
+def move(cluster):
+    """Puts a copy in the place of each stopped server's files."""
+    back_up(cluster, cluster.all)
+    for server in cluster.all:
+        for entry in cluster.data(server).iterdir():
+            shutil.rmtree(entry) if entry.is_dir() else entry.unlink()
+        shutil.copytree(
+            cluster.folder / f"backup-{server}", cluster.data(server), dirs_exist_ok=True
+        )
+
+
+@pytest.mark.parametrize("behind", range(3))
+def test_a_moved_cluster_begins_no_history_while_members_hang(servers, behind):
+    cluster = servers(3).up().load(100, 300)
+    ahead = [server for server in cluster.all if server != behind]
+    cluster.kill(behind)
+    write(cluster.connect(), 1)
+    cluster.kill(*ahead)
+    move(cluster)
+    cluster.start(*cluster.all)
+    # The members find that all run on copies, and the restore begins a second later.
+    time.sleep(0.9)
+    cluster.pause(*ahead)
+    time.sleep(9)
+    cluster.resume(*ahead)
+    assert eventually(lambda: read(cluster, cluster.all))[0] == 1
+    eventually(lambda: is_whole(cluster))
+
+
+@pytest.mark.isolated
+def test_one_full_disk_does_not_keep_a_moved_cluster_down(servers):
+    cluster, full = servers(3), 0
+    small_disks(cluster, 200)
+    # The restore is written on a server with the longest log, which this one then does not have.
+    cluster.up().load(100, 300).kill(full)
+    write(cluster.connect(), 1)
+    cluster.kill(*cluster.all)
+    move(cluster)
+    (cluster.data(full) / "ballast").unlink(missing_ok=True)
+    filler = cluster.data(full) / "filler"
+    filler.write_bytes(bytes(shutil.disk_usage(cluster.data(full)).free))
+    cluster.start(*cluster.all)
+    assert eventually(lambda: read(cluster, cluster.all))[0] == 1
+    write(cluster.connect(), 2)
+    filler.unlink()
+    eventually(lambda: is_whole(cluster))

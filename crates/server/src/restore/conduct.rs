@@ -106,13 +106,14 @@ impl Attempt<'_> {
             let works = working.as_ref().is_some_and(|it| log.has(it.revision, it.layout.leader()));
             Some((works, address, log))
         });
-        let (works, chosen, log) =
-            logs.max_by_key(|(works, _, log)| (*works, log.end)).ok_or_else(|| {
-                let remedy = "put back a copy of a member's folder and start that server";
-                Failure::Refused(format!(
-                    "no server that answers has a copy of the catalog: {remedy}"
-                ))
-            })?;
+        // An automatic restore is tried again if it fails, and then perhaps on a server whose disk works.
+        let chance = || self.copies.as_ref().map(|_| rand::random::<u32>());
+        let (works, chosen, log) = logs
+            .max_by_key(|(works, _, log)| (*works, log.end, chance()))
+            .ok_or_else(|| {
+            let remedy = "put back a copy of a member's folder and start that server";
+            Failure::Refused(format!("no server that answers has a copy of the catalog: {remedy}"))
+        })?;
         silent.retain(|address| !log.has_removed(address));
 
         // An automatic restore looks at no replica, and so takes no write out of the log. A partition's
@@ -130,7 +131,7 @@ impl Attempt<'_> {
             is_automatic,
         };
         if let Some(copies) = &self.copies {
-            copies.check(chosen, log.end).map_err(Failure::Refused)?;
+            copies.check_chosen(chosen, log.end).map_err(Failure::Refused)?;
         }
         let decision = match self.server.ask_step(chosen, Step::Decide(brief), DECIDING).await {
             Ok(decision) => decision.map_err(Failure::Refused)?,

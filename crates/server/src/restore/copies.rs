@@ -32,8 +32,16 @@ pub(super) struct Copies {
 }
 
 impl Copies {
+    /// Fails unless the log that a restore has chosen, at `address`, is the longest of the copies.
+    pub fn check_chosen(&self, address: &str, log_end: (u64, u64)) -> Result<(), String> {
+        if log_end < self.log_end {
+            return Err("the members with the longest log do not answer".to_owned());
+        }
+        self.check(address, log_end)
+    }
+
     /// Fails if the log of the server at `address` goes further than the copies.
-    pub fn check(&self, address: &str, log_end: (u64, u64)) -> Result<(), String> {
+    fn check(&self, address: &str, log_end: (u64, u64)) -> Result<(), String> {
         match log_end > self.log_end {
             true => Err(format!(
                 "{address} has a longer log of the catalog than they have; if the cluster does not \

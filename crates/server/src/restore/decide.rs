@@ -8,7 +8,7 @@
 use std::collections::BTreeSet;
 use std::io;
 
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use serde::{Deserialize, Serialize};
 use shoal_catalog::ClusterId;
 use shoal_replication::{Folder, SavedLog};
@@ -66,6 +66,12 @@ impl Server {
     pub(super) async fn decide(&self, brief: Brief) -> Result<Decision, String> {
         let log = self.own_log().await?.filter(|log| log.end() >= brief.end);
         let log = log.ok_or("its log has changed; try again")?;
+        // Nobody is told what an automatic restore would lose, so it must have seen every member's log.
+        let seats = BTreeSet::from_iter(log.voters().iter().cloned());
+        let is_silent = |seat: &&String| brief.servers.iter().all(|(address, _)| address != *seat);
+        if let Some(seat) = seats.iter().find(is_silent).filter(|_| brief.is_automatic) {
+            return Err(format!("the member {seat} does not answer"));
+        }
         let (old, log) = match self.peers.charter() {
             Some(charter) => (charter.clone(), log),
             None => self.charter_in(log).await?,
@@ -117,9 +123,15 @@ impl Server {
         log.refound(disk, &self.address, entries).await.map_err(cannot_write)?;
         let seals = brief.servers.iter().map(async |(address, _)| {
             let seal = Step::Seal(restore, self.address.clone());
-            self.ask_step::<()>(address, seal, Hold::LEASE).await?
+            self.ask_step::<()>(address, seal, Hold::LEASE).await?.map(|()| address)
         });
-        try_join_all(seals).await?;
+        let seals = join_all(seals).await;
+        // No copy takes part in the old group, so one full disk need not keep the whole cluster down.
+        let sealed = seals.iter().flatten().filter(|address| seats.contains(**address)).count();
+        let is_own_sealed = seals.iter().flatten().any(|address| **address == self.address);
+        if !(brief.is_automatic && is_own_sealed && 2 * sealed > seats.len()) {
+            seals.into_iter().try_for_each(|seal| seal.map(drop))?;
+        }
         let made = self.change_identity(&old, charter, terms).map_err(cannot_write)?;
         if let Made::Yes(..) = made {
             for GraphOutcome { name, epoch, .. } in &graphs {
