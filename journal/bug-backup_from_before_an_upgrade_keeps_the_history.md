@@ -16,4 +16,5 @@
 
 **What else was considered.** Making the folder anew at the first start of this release needs no attribute. But the last release would take it for a copy, so going back to that release would begin a new history.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script, and took clusters of one to seven servers back and forth between this release and the last. The history changed with each copy,
+and with no mere change of release. A file system without extended attributes was not tried.

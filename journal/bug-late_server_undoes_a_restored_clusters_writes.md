@@ -19,4 +19,5 @@ elections caught up with its own log.
 
 **What else was considered.** Dropping every message that cannot be judged would shut out a member that is merely far behind, and a group that needs it would not start.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, and reran the first script once with copies and once with images. Both runs kept the write, but the bug had shown in only half of the runs. The
+tester found that the fence also makes a majority yield to [images from before the cluster grew](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md).

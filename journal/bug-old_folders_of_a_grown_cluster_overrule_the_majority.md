@@ -27,4 +27,6 @@ while the others are down, still go on by themselves.
 **What else was considered.** Only asking more servers does not help, since the others may be down. Letting the old group elect a leader to make the restore would raise its term, and a later
 `shoal restore` would then take the old log for the longest.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script in its three forms, and moved clusters of one to seven servers about 130 times, with kills, pauses, keys, string ids and earlier
+releases, and lost nothing. Aimed faults then showed three bugs of the automatic restore: it went on from a short log if the other members hung as it began, servers without a seat never followed it if
+it had reached only two members, and one full disk held it up. The tester also showed, on real images, that the limit above loses acknowledged writes.

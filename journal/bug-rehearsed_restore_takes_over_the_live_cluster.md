@@ -13,4 +13,4 @@ and forth between the two.
 
 **Cost.** A trial that has taken no write is given up when a live server meets it. Its servers keep their files under `lost-*`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, and reran the first script once and the test twice. The live cluster kept its history and its write. The tester tried no other form of a trial.

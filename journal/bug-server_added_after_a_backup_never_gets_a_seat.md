@@ -13,4 +13,5 @@ left the old cluster, which fails every time without the fix.
 
 **Cost.** None beyond that of the restore.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script and the test, and started further servers on empty folders beside copies of one to seven servers. Every cluster became healthy,
+with all its members.

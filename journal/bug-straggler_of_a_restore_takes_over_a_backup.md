@@ -15,4 +15,5 @@ that it ran on a copy. That is now asked after the log is read.
 
 **Cost.** A straggler that has a log of the catalog keeps it, and stays out until the operator starts it on an empty folder. Its log says so.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, and reran the first script once and the test twice. The tester also took three servers back to a backup from before a restore, under load.
+Nothing was lost.
