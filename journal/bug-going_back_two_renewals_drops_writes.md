@@ -17,4 +17,6 @@ that took it. Only a forced swap waives anything. A graph may be dropped if any 
 
 **Cost.** The catalog keeps the ancestors of every graph that was ever exported: about 20 bytes for each pair, or about a megabyte after a year of daily renewals.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix ran nine ordinary series of renewals, with feeds, forced swaps, backups and restarts, and nothing was wrongly refused.
+A search through a model of the rule found no swap that loses a write, and needless refusals only among several copies or after a forced swap.
+It did find, and a real server confirmed, that the first graph of two renewals could be dropped with a late write once the second was gone, as it could before this fix.

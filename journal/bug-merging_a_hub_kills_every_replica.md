@@ -34,4 +34,6 @@ Keeping the room from the import on made a graph that is only read show as full.
 
 **What is left.** The disk's reserve does not grow with the longest list. A merge that finds the disk full fails, says so in the status, and is tried again.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix fed single servers of 300 MiB to 2 GiB, with and without hubs, times, windows, rows and reads, and compared most runs with the programs from before it.
+No server outgrew its limit through a merge, as the earlier ones did, and where those stayed within it the writes were refused at most 6% earlier, except for one passing refusal in a graph with a window.
+But the tester found that the check of a moved replica, as first written, keeps an idle server from rebuilding a lost replica of a graph that is only read.

@@ -15,4 +15,5 @@ its rows.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script, and edges that come first are refused.
+But as first written, the fix also refused edges with `--create-missing` that come after their nodes, which worked before, and told the user to begin with the nodes.

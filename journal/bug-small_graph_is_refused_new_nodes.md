@@ -15,4 +15,5 @@ graphs](bug-small_graph_is_refused_within_its_grant.md).
 
 **Cost.** Such a member can outgrow a very small limit, as it could before that fix. That includes one that holds only a small graph while a large one is fed elsewhere.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script at 30 and 100 MiB, and no write was refused.
+The tester also showed the cost of the fix as first written: a needed member of 100 MiB that held a graph of 1,000 nodes passed 120 MiB while another graph was fed. With no replica it stayed at 83 MiB.
