@@ -16,4 +16,5 @@ An import beside another graph, and a move, must also leave room for the next do
 
 **Considered.** Asking for twice the least would need no count, but would refuse graphs that fit. The exact figure in the manifest would change its format, and older manifests would still lack it.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, reran the first script, whose import was refused, and saw both tests fail with the programs from before the fix. Wiped servers got all their replicas back at close to the least limit at which their peers were healthy,
+though one was then full, as the review of [the pruning](bug-expiring_row_versions_kills_every_replica.md) explains. Moves were only read, and not run.

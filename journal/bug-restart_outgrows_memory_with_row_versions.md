@@ -20,4 +20,5 @@ in its files. No format changes.
 
 **Considered.** Pruning while opening would make that debt needless. But it takes each node's versions in order, and the files are in order of writing.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, and reran both first scripts, in which no server was killed. Readers then compared 528 million rows with a model, at recent epochs, pins and past times, while histories were pruned, idle nodes were dropped, and servers were killed,
+wiped and upgraded from the folders of 3343da7. No row was wrong.
