@@ -13,10 +13,10 @@ the kernel killed all three, and again after each restart.
   A refused merge is tried again every two seconds, and a full compaction passes over it. The size leaves out what has left the window, so a full server can still take the step that frees its memory.
 - What the largest stripe needs beyond the reserve is kept from writes (`server/src/replicas/merging.rs`). It is kept once for all replicas, so merges that do not fit together take turns.
   It is not kept from reads, committed parts or repairs, nor for an imported stripe that has had no write and has no window.
-- A further graph or a moved replica is refused if its largest stripe could not be merged. A first import may still fill a server, as before. An import, a copy and a start also count the copy of a long list's times that loading makes.
+- A further graph is refused if its largest stripe could not be merged. A first import may still fill a server, as before. An import, a copy and a start also count the copy of a long list's times that loading makes.
 
 **Test.** `python/tests/regressions/test_merging_hubs.py` has a server with no room for the merge, one that restarts with it due, one that is full of rows, and a further graph. All four fail without the fix.
-`crates/graph/tests/graph/limits.rs` covers the three ways into a merge, and the window. No test covers the refusal of a move, or the count for loading times.
+`crates/graph/tests/graph/limits.rs` covers the three ways into a merge, and the window. No test covers the count for loading times.
 
 The tester's script now ends with no server killed: writes are refused after 4,000 to 56,000 edges, since the two copies and the process leave nothing of 700 MiB. These ran for 50 s on three servers in control groups, with one server restarted, and none was killed:
 
@@ -36,4 +36,4 @@ Keeping the room from the import on made a graph that is only read show as full.
 
 **Review.** A tester who had not seen the fix fed single servers of 300 MiB to 2 GiB, with and without hubs, times, windows, rows and reads, and compared most runs with the programs from before it.
 No server outgrew its limit through a merge, as the earlier ones did, and where those stayed within it the writes were refused at most 6% earlier, except for one passing refusal in a graph with a window.
-But the tester found that the check of a moved replica, as first written, keeps an idle server from rebuilding a lost replica of a graph that is only read.
+But the tester found that the check of a moved replica, as first written, keeps an idle server from rebuilding a lost replica of a graph that is only read. That check [is gone](bug-lost_replica_of_a_hub_is_never_rebuilt.md).

@@ -9,7 +9,7 @@
 **Cause.** [A fix](bug-needed_member_is_killed_by_new_nodes.md) made a member that is short of memory refuse them, and overlooked [the promise to small
 graphs](bug-small_graph_is_refused_within_its_grant.md).
 
-**Fix.** A member that has replicas, and whose lists and nodes take less than 16 MiB, refuses nothing for the catalog's log.
+**Fix.** A member that has replicas, and whose lists and nodes take less than 16 MiB, refuses no write [to those graphs](bug-member_with_a_tiny_graph_outgrows_memory.md) for the catalog's log.
 
 **Test.** `python/tests/regressions/test_budget.py::test_a_small_graph_takes_new_nodes_on_a_server_with_no_memory_to_spare`.
 

@@ -148,8 +148,15 @@ impl Renewals {
         own.map(|(&(original, _), &epoch)| (original, epoch)).collect()
     }
 
+    /// Whether `other` has taken the place of `graph`, by one swap or by a series of them.
+    pub fn is_successor(&self, graph: GraphId, other: GraphId) -> bool {
+        let was_swapped =
+            |id| self.ancestors(id).into_keys().any(|with| self.were_swapped(id, with));
+        self.ancestors(other).contains_key(&graph) && was_swapped(graph) && was_swapped(other)
+    }
+
     /// Whether one graph is a copy of the other, and they have been swapped.
-    pub fn were_swapped(&self, one: GraphId, other: GraphId) -> bool {
+    fn were_swapped(&self, one: GraphId, other: GraphId) -> bool {
         self.copied.contains_key(&(one, other)) && self.copied.contains_key(&(other, one))
     }
 

@@ -56,15 +56,10 @@ impl Bookmarks {
         bookmarks.into_iter().map(decode).collect::<Result<_>>().map(Self)
     }
 
-    /// Fails if the graph awaits an export's bookmarks, without which a feed would write its records again.
-    pub fn require_present(client: &Client, patience: Duration) -> Result<()> {
+    /// Whether the graph awaits an export's bookmarks, without which a feed would write its records again.
+    pub fn are_awaited(client: &Client, patience: Duration) -> Result<bool> {
         let awaited = || patiently(patience, || client.bookmark(AWAITED, &Call::default()));
-        ensure!(
-            client.schema().imported_nodes > 0 || awaited()?.is_empty(),
-            "this graph was made to be loaded with an export and its bookmarks: ingest that export \
-             first, beginning with its nodes, or import the graph again without --bookmarks"
-        );
-        Ok(())
+        Ok(client.schema().imported_nodes == 0 && !awaited()?.is_empty())
     }
 
     /// Sets the bookmarks of an export that has just been ingested, if the graph was made to await them.

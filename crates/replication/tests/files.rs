@@ -1,6 +1,7 @@
 //! A group of one on a real folder: what survives a restart, and what damage is noticed.
 #![allow(clippy::unwrap_used)]
 
+use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::Duration;
 use std::{fs, io};
@@ -54,9 +55,17 @@ async fn start(folder: &Path) -> Group {
 async fn recorded(commands: u8) -> TempDir {
     let folder = TempDir::new().unwrap();
     let group = start(folder.path()).await;
+    let first_log = fs::File::open(folder.path().join("log")).unwrap();
     for command in 0..commands {
         group.propose(vec![command].into()).await.unwrap();
     }
+    // Two snapshots make the log due to be replaced by a shorter one, but that is done in the background.
+    let replaced = async {
+        while commands >= 32 && first_log.metadata().unwrap().nlink() > 0 {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    };
+    tokio::time::timeout(Duration::from_secs(60), replaced).await.unwrap();
     group.shutdown().await;
     folder
 }

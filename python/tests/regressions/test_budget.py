@@ -148,11 +148,16 @@ def test_a_smaller_server_falls_behind_until_it_has_room(servers):
     assert graph.features(write["ids"][-1:]).x == 1
 
 
-def test_new_nodes_are_refused_while_the_catalog_needs_a_member_that_is_short(servers):
+@pytest.mark.parametrize("has_tiny_graph", [False, True])
+def test_new_nodes_are_refused_while_the_catalog_needs_a_member_that_is_short(
+    servers, has_tiny_graph
+):
     cluster = servers(5).up().load(1000, 1000, 1, "--partitions", 1)
     graph, rng = cluster.connect(), np.random.default_rng(0)
     replicas = {it["address"]: it["replicas"] for it in cluster.status()["servers"]}
     small = [server for server in cluster.all if not replicas[cluster.addresses[server]]]
+    if has_tiny_graph:
+        cluster.load(1000, 1000, 1, "--graph", "tiny")
     for server in small:
         resource.prlimit(cluster.processes[server].pid, resource.RLIMIT_RSS, (100 * MIB, -1))
     cluster.kill(min(set(cluster.all) - set(small)))

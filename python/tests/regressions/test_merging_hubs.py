@@ -105,3 +105,16 @@ def test_a_further_graph_is_refused_if_it_could_not_be_compacted(servers, tmp_pa
     cluster = limited(servers(1), 420).load()
     with pytest.raises(shoal.Error, match="memory is nearly full"):
         import_hub(cluster, tmp_path, name="hub")
+
+
+def test_a_lost_replica_is_rebuilt_on_a_server_that_could_not_compact_it(servers, tmp_path):
+    cluster = limited(servers(4, "--replace-after", "3s"), *[420] * 4)
+    import_hub(cluster, tmp_path)
+
+    def holders():
+        replicas = cluster.status()["partitions"][0]["replicas"]
+        return {it["server"] for it in replicas if it["state"] == "serving"}
+
+    lost = min(holders())
+    cluster.kill(lost)
+    eventually(lambda: len(holders() - {lost}) == 3)

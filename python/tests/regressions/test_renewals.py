@@ -240,6 +240,18 @@ def test_no_series_of_renewals_takes_a_write_out_of_service(servers, tmp_path, s
     cluster.must("drop", last)
 
 
+def test_the_graph_of_two_renewals_ago_is_not_dropped_with_a_write(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500)
+    first = cluster.connect()
+    for name in ("first", "second"):
+        tables = export(cluster, tmp_path / name)
+        cluster.must("import", "--graph", name, *tables, "--scratch", tmp_path)
+        cluster.must("swap", "default", name)
+    cluster.must("drop", "second")
+    first.write(src=[1], dst=[2])
+    assert "writes would be lost" in cluster.command("drop", "first").stderr
+
+
 def printed_import(cluster, folder):
     """The command that an export prints, for the graph "next"."""
     printed = cluster.must("export", "--out", folder).splitlines()[-1]
@@ -281,9 +293,9 @@ def test_an_export_that_is_ingested_table_by_table_brings_its_bookmarks(servers,
     cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
     cluster.must(*printed_import(cluster, out), "--empty", "--scratch", tmp_path)
     early = ["--name", "edges", "--edges", out / "edges", "--create-missing"]
-    assert "with its nodes" in cluster.command("ingest", "--graph", "next", *early).stderr
-    for table in ("nodes", "edges"):
-        cluster.must("ingest", "--graph", "next", "--name", table, f"--{table}", out / table)
+    assert "cannot write record 1" in cluster.command("ingest", "--graph", "next", *early).stderr
+    cluster.must("ingest", "--graph", "next", "--name", "nodes", "--nodes", out / "nodes")
+    cluster.must("ingest", "--graph", "next", *early)
     assert cluster.connect(graph="next").bookmark("feed") == b"1"
 
 

@@ -419,7 +419,7 @@ impl Catalogs {
         self.require_histories(conditions)?;
         if let Some(renewals) = self.renewals.as_ref().filter(|_| !conditions.force) {
             let names = self.root.state.layout.names.iter();
-            let copies = names.filter(|(_, other)| renewals.were_swapped(id, **other));
+            let copies = names.filter(|(_, other)| renewals.is_successor(id, **other));
             // It is enough that one of them has the writes.
             copies
                 .map(|(copy, _)| self.require_writes(name, copy))

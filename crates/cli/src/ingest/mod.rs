@@ -166,11 +166,15 @@ pub fn run(args: Args) -> Result<()> {
     }
 
     let origin = edges.as_deref().map(Origin::beside).transpose()?.flatten();
-    // The bookmarks are set with the export's edges, so its nodes must not be left for later.
     let has_nodes = nodes.as_deref().map(Origin::beside).transpose()?.flatten().is_some();
-    if !has_nodes && (origin.is_none() || create_missing) {
-        Bookmarks::require_present(&ingest.client, patience)?;
-    }
+    let is_early = !has_nodes && Bookmarks::are_awaited(&ingest.client, patience)?;
+    ensure!(
+        !is_early || origin.is_some(),
+        "this graph was made to be loaded with an export and its bookmarks: ingest that export first, or \
+         import the graph again without --bookmarks"
+    );
+    // The bookmarks are set with the export's edges, so its nodes must not be left for later.
+    let create_missing = create_missing && !is_early;
     ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());
     // The graph of an export may have had a later clock than any of its records.
     let is_whole = nodes.is_some() && edges.is_some() && ingest.client.schema().timed.is_some();

@@ -62,9 +62,14 @@ impl Allocation {
     /// The room for the `length` versions that stay of this array. A smaller array that is nearly full
     /// would [owe](Heap::owed_records) more than it saves, and expiry could then stop a server's writes.
     pub fn shrunk_room(self, length: u32) -> u64 {
+        Self::room(length, Self::least_room(length) < self.room)
+    }
+
+    /// The room for this many versions. If they nearly fill the least, and `may_double`, it is twice that.
+    pub fn room(length: u32, may_double: bool) -> u64 {
         let least = Self::least_room(length);
         let is_nearly_full = least >= 4 && u64::from(length) > least / 4 * 3;
-        if is_nearly_full && least < self.room { 2 * least } else { least }
+        if is_nearly_full && may_double { 2 * least } else { least }
     }
 }
 

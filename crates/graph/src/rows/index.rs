@@ -346,11 +346,11 @@ impl Index {
     }
 
     /// The first step of loading a node's history, while the index has no readers. It makes an array with
-    /// places for `count` versions, besides an imported one that needs none.
-    pub fn reserve(&self, heap: &mut Heap, slot: u32, count: u32) {
+    /// places for `count` versions, besides an imported one that needs none. See [`Allocation::room`].
+    pub fn reserve(&self, heap: &mut Heap, slot: u32, count: u32, may_double: bool) {
         let imported = self.history(slot).newest();
         let length = count + u32::from(imported.is_some());
-        let new = heap.allocate(length, Allocation::least_room(length));
+        let new = heap.allocate(length, Allocation::room(length, may_double));
         imported.into_iter().for_each(|version| self.write(new.array.start, version));
         self.set_allocation(slot, new);
     }

@@ -2,6 +2,9 @@
 //!
 //! The keys are read twice: first to count each node's versions, and then to enter them. So each array is
 //! made once, at its final size. Arrays that grew version by version would leave behind as much again.
+//!
+//! A nearly full history that writes have added to gets the larger array, as it does when it is pruned. It either
+//! had that array before or was owed more, so a restart takes no room away from writes.
 
 use std::sync::Arc;
 
@@ -36,12 +39,13 @@ impl RowStore {
         }
         let (files, is_timed) = (Files::new(folder.clone()), manifest.schema.timed.is_some());
         open_files(&files, manifest)?;
-        let counts = count_versions(&files.current(), is_timed, manifest.lists.totals.slots)?;
+        let (counts, written) =
+            count_versions(&files.current(), is_timed, manifest.lists.totals.slots)?;
         // A heap only keeps the accounts, so this one takes none of the memory that it gives out.
         let (mut heap, mut records) = (Heap::default(), 0);
         for (slot, count) in (0..).zip(counts).filter(|&(_, count)| count > 0) {
             let length = count + u32::from(!is_timed && slot < manifest.lists.imported);
-            let room = heap.allocate(length, Allocation::least_room(length)).room;
+            let room = heap.allocate(length, Allocation::room(length, written[slot as usize])).room;
             // The chunks at the end of a long array take no memory until they are written.
             records += room.min(u64::from(length).next_multiple_of(CHUNK));
         }
@@ -52,10 +56,10 @@ impl RowStore {
     pub(super) fn load_index(&self) -> Result<(), Damage> {
         let (ledger, files) = (&mut *self.ledger.lock(), self.files.current());
         let is_timed = self.step.is_some();
-        let mut vacant = count_versions(&files, is_timed, ledger.nodes)?;
+        let (mut vacant, written) = count_versions(&files, is_timed, ledger.nodes)?;
         let slots = vacant.len() as u32;
         for (slot, &count) in (0..).zip(&vacant).filter(|&(_, &count)| count > 0) {
-            self.index.reserve(&mut ledger.heap, slot, count);
+            self.index.reserve(&mut ledger.heap, slot, count, written[slot as usize]);
         }
         for file in files.iter() {
             let mut newest = Epoch::IMPORT;
@@ -86,19 +90,25 @@ fn has_keys(file: &RowFile, is_timed: bool) -> bool {
     is_timed || file.entry.is(Kind::Versions)
 }
 
-/// For each slot, up to the last that has any, how many keys the files have.
-fn count_versions(files: &[Arc<RowFile>], is_timed: bool, nodes: u32) -> Result<Vec<u32>, Damage> {
-    let mut counts = Vec::new();
+/// For each slot, up to the last that has any, how many keys the files have, and whether any is of a write.
+fn count_versions(
+    files: &[Arc<RowFile>],
+    is_timed: bool,
+    nodes: u32,
+) -> Result<(Vec<u32>, Vec<bool>), Damage> {
+    let (mut counts, mut written) = (Vec::new(), Vec::new());
     for file in files.iter().filter(|file| has_keys(file, is_timed)) {
         for block in file.blocks() {
-            for Key { slot, .. } in file.keys(block)? {
+            for Key { slot, stamp, .. } in file.keys(block)? {
                 if slot >= nodes {
                     return Err(file.damage(FOREIGN_ROW));
                 }
                 counts.resize(counts.len().max(slot as usize + 1), 0);
+                written.resize(counts.len(), false);
                 counts[slot as usize] += 1;
+                written[slot as usize] |= stamp.epoch() > Epoch::IMPORT;
             }
         }
     }
-    Ok(counts)
+    Ok((counts, written))
 }

@@ -137,3 +137,22 @@ fn a_very_long_history_is_owed_one_copy_and_lies_in_files_of_bounded_length() {
         assert!(files.iter().all(|file| file.bytes <= (1 << 21) * 48));
     }
 }
+
+#[test]
+fn a_restart_takes_no_room_from_histories_that_were_pruned() {
+    let daily = Daily::new(20_000, 60);
+    for day in 61..=200 {
+        let rows = (0..daily.nodes.len()).flat_map(|node| row(node, day)).collect();
+        let times = vec![day; daily.nodes.len()];
+        let part = Part { nodes: daily.nodes.clone(), rows, row_times: times, ..Part::default() };
+        daily.replica.apply_at(daily.replica.applied().next(), day, [&part]).unwrap();
+        if day % 20 == 0 {
+            daily.move_clock(day);
+            (0..20).for_each(|_| daily.replica.compact(&mut |_| ()).unwrap());
+        }
+    }
+    let reopened = Replica::open(daily.dir.path()).unwrap();
+    let committed = reopened.row_memory().index_bytes + reopened.owed().memory;
+    assert_eq!(reopened.row_versions(), 20_000 * 62);
+    assert!(committed <= 20_000 * 140 * RECORD_BYTES, "{committed}");
+}

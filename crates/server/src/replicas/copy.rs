@@ -449,10 +449,7 @@ impl Copier<'_> {
         };
         let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
         if moving.is_some_and(|moving| moving.to == ports.me.server) {
-            let more = if is_own { 0 } else { footprint.fixed_bytes.saturating_sub(freed) };
-            let can_merge = headroom.check_merge(more, manifest.largest_merge_bytes());
-            let claim = can_merge.and_then(|()| claim(Margin::Wide));
-            claim.inspect_err(|_| headroom.note_misfit(AFTER_MISFIT))
+            claim(Margin::Wide).inspect_err(|_| headroom.note_misfit(AFTER_MISFIT))
         } else {
             claim(Margin::Narrow)
         }

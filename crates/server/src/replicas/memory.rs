@@ -143,11 +143,11 @@ impl Budget {
     }
 
     /// Fails while this server's member of the catalog is short of memory, and cannot fall behind. A server
-    /// whose replicas are within [`GRANTED_BYTES`] refuses nothing for that either.
-    pub(super) fn check_member(&self) -> Result<(), Shortage> {
+    /// whose replicas are within [`GRANTED_BYTES`] does not refuse a write to one of its own graphs for that.
+    pub(super) fn check_member(&self, holds_graph: bool) -> Result<(), Shortage> {
         let Some(lack) = self.group.as_ref().and_then(Group::shortfall) else { return Ok(()) };
-        let fixed_bytes = self.replicas().iter().map(|it| it.fixed_bytes()).reduce(|a, b| a + b);
-        if fixed_bytes.is_some_and(|bytes| bytes < GRANTED_BYTES) {
+        let fixed_bytes = self.replicas().iter().map(|it| it.fixed_bytes()).sum::<u64>();
+        if holds_graph && fixed_bytes < GRANTED_BYTES {
             return Ok(());
         }
         Err(Shortage::Full(format!(

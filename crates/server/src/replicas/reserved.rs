@@ -101,7 +101,11 @@ impl Replicas {
         if bytes > most {
             return Err(Shortage::Never { name: MEMORY, needed: bytes, most });
         }
-        self.budget.check_member().inspect_err(|shortage| self.headroom.note_refusal(shortage))?;
+        let (state, me) = (self.ports.state(), self.ports.me.server);
+        let holds_graph = state.layout.placements().iter().any(|it| it.replicas.contains(&me));
+        self.budget
+            .check_member(holds_graph)
+            .inspect_err(|shortage| self.headroom.note_refusal(shortage))?;
         let kept = |parts: &Parts| parts.promises.values().map(|it| it.memory()).max();
         let kept = self.reserved.0.lock().get(&write).and_then(kept).unwrap_or(0);
         if bytes <= kept {

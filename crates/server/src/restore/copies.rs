@@ -22,6 +22,8 @@ use crate::server::Server;
 
 /// The pause before each attempt. It lets servers that the copies do not know of make themselves known.
 const PAUSE: Duration = Duration::from_secs(1);
+/// For this many attempts, only the first of the members tries.
+const FIRSTS_ROUNDS: u64 = 5;
 /// No automatic restore begins for this long after a call of `shoal restore`, which it would cut off.
 const OPERATORS_TURN: Duration = Duration::from_secs(10);
 
@@ -56,13 +58,15 @@ impl Server {
     /// Makes a restore whenever this server's member finds that all run on copies.
     pub(crate) async fn restore_from_copies(self: Arc<Self>) {
         let mut statuses = self.member.group().watch();
-        loop {
+        for round in 0.. {
             let on_copies = |role: &Role| matches!(role, Role::Waiting(Waiting::Copies { .. }));
             drop(statuses.wait_for(|status| on_copies(&status.role)).await);
             sleep(PAUSE).await;
             let role = self.member.group().status().role;
             let Role::Waiting(Waiting::Copies { log_end, is_first }) = role else { continue };
-            match self.try_to_restore(Copies { log_end }, is_first).await {
+            // The first member's disk may be full. Chance keeps the others from all trying at once.
+            let has_turn = is_first || (round >= FIRSTS_ROUNDS && rand::random_ratio(1, 4));
+            match self.try_to_restore(Copies { log_end }, has_turn).await {
                 // This process is about to restart.
                 Ok(true) => std::future::pending().await,
                 Ok(false) => {}
@@ -73,15 +77,15 @@ impl Server {
         }
     }
 
-    /// Returns whether this server has made the restore. Only the first of the members does.
-    async fn try_to_restore(&self, copies: Copies, is_first: bool) -> Result<bool, String> {
+    /// Returns whether this server has made the restore. Only one that `has_turn` does.
+    async fn try_to_restore(&self, copies: Copies, has_turn: bool) -> Result<bool, String> {
         let stances = self.stances(&self.address).await;
         // An earlier release takes no part in a restore. It begins the new history within the old group.
         if stances.iter().any(|(_, stance)| stance.is_earlier_release) {
             self.member.group().go_on_from_copies();
             return Ok(false);
         }
-        if !is_first || self.is_attended() || stances.iter().any(|(_, it)| it.is_attended) {
+        if !has_turn || self.is_attended() || stances.iter().any(|(_, it)| it.is_attended) {
             return Ok(false);
         }
         // The restore would find a longer log too, but only after it had stopped that log's members.
