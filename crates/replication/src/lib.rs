@@ -12,6 +12,7 @@
 //! | `lifecycle` | takes a server through the steps below, and runs Raft |
 //! | `founding` | creates the group, once |
 //! | `rejoin`, [`quorum`], [`token`] | make a starting member ask the others what it may have forgotten |
+//! | `voters` | recognizes a log from before the present voters were seated |
 //! | `seats`, `handover` | add and remove members, and pass on the lead before a planned stop |
 //! | `rival` | repeats an election at once if its winner is deposed in vain |
 //! | `trimming` | shortens a log whose entries are few but large |
@@ -56,6 +57,7 @@ mod timing;
 pub mod token;
 mod trimming;
 mod types;
+mod voters;
 mod wire;
 
 pub use abstaining::Shortfall;
@@ -68,3 +70,4 @@ pub use quorum::needed_for_a_start;
 pub use restore::SavedLog;
 pub use status::{Role, Seat, Status, Waiting};
 pub use store::mend;
+pub use voters::Voters;

@@ -59,6 +59,7 @@ async fn live(member: &Arc<Member>, mut admissions: mpsc::Receiver<AdmissionRequ
         wait_because(member, Waiting::Disk(error.to_string()));
         sleep(SLOW_RETRY).await;
     }
+    wait_because(member, Waiting::CatchingUp);
     member.memory.lock().loaded = true;
     loop {
         let (admission, answer) = tokio::select! {

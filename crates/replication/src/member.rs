@@ -93,7 +93,8 @@ impl Member {
     ) -> Self {
         let mut rng = SmallRng::seed_from_u64(config.seed);
         let role = Role::Waiting(Waiting::CatchingUp);
-        let status = Status { role, leader: None, term: 0, seats: vec![], applied: LogIndex(0) };
+        let (seats, applied) = (Vec::new(), LogIndex(0));
+        let status = Status { role, leader: None, term: 0, seats, voters: None, applied };
         Self {
             config,
             store,

@@ -22,7 +22,7 @@ use crate::store::Record;
 use crate::timing::{RETRY, SLOW_RETRY};
 use crate::types::{LogId, MemberId};
 use crate::wire::{MemberState, Request, Response};
-use crate::{Waiting, restore};
+use crate::{Voters, Waiting, restore};
 
 /// An answer may name members that have not been asked yet. They are asked in at most this many rounds.
 const MAX_HOPS: usize = 4;
@@ -108,15 +108,25 @@ impl Survey {
         }
     }
 
-    /// The members of this group that answered, and this one.
+    /// The members of this group that answered, and this one. Those that have gone on from old disks
+    /// are left out, like members that have lost their disks, unless they are most of the voters.
     fn members(&self) -> impl Iterator<Item = &MemberState> {
-        let others = self.answers.values().filter_map(|answer| match answer {
-            Response::Member(other) if other.charter.group == self.own.charter.group => {
-                Some(&**other)
-            }
+        let voters_of = |it: &MemberState| Voters::new(Some(&it.charter), &it.membership);
+        let voters = voters_of(&self.own);
+        let has_gone_on = |other: &MemberState| {
+            other.last_log_id > self.own.last_log_id && voters_of(other).predate(&voters)
+        };
+        let is_outvoted = voters.are_mostly(|it| self.member_at(it).is_some_and(has_gone_on));
+        let others = self.answers.keys().filter_map(|address| self.member_at(address));
+        let counted = Vec::from_iter(others.filter(|other| is_outvoted || !has_gone_on(other)));
+        counted.into_iter().chain([&self.own])
+    }
+
+    fn member_at(&self, address: &str) -> Option<&MemberState> {
+        match self.answers.get(address)? {
+            Response::Member(other) if other.charter.group == self.own.charter.group => Some(other),
             _ => None,
-        });
-        others.chain([&self.own])
+        }
     }
 
     fn process_ids(&self) -> Vec<(MemberId, u64)> {

@@ -8,7 +8,7 @@ use tokio::time::sleep;
 use crate::member::Member;
 use crate::timing::{SILENCE, SLOW_RETRY};
 use crate::types::{MemberId, Membership, Metrics};
-use crate::{LogIndex, Role, Seat, Status, Waiting};
+use crate::{LogIndex, Role, Seat, Status, Voters, Waiting};
 
 /// A member that lacks no more entries than this is keeping up.
 const MAX_LAG_ENTRIES: u64 = 256;
@@ -20,6 +20,7 @@ pub fn wait_because(member: &Member, why: Waiting) {
     status.role = Role::Waiting(why);
     status.leader = None;
     status.seats = seats(membership.membership(), |_| None);
+    status.voters = Some(Voters::new(member.store.contents().charter(), &membership));
     publish(member, status);
 }
 
@@ -69,7 +70,8 @@ pub fn running(member: &Member, metrics: &Metrics) {
     };
     let seats = seats(membership, |id| leads.then(|| is_keeping_up(metrics, id)));
     let applied = LogIndex(metrics.last_applied.index().unwrap_or(0));
-    publish(member, Status { role, leader, term: metrics.current_term, seats, applied });
+    let voters = Some(Voters::new(member.store.contents().charter(), &metrics.membership_config));
+    publish(member, Status { role, leader, term: metrics.current_term, seats, voters, applied });
 }
 
 /// Whether a majority has answered this leader lately.

@@ -158,6 +158,7 @@ impl Server {
             peers: peers.clone(),
             own,
             contacts: contacts.clone(),
+            seniority: member.seniority().clone(),
         };
         let steward = Steward {
             member: member.clone(),

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 
 use super::member::BEAT;
 use super::moment::Moment;
+use super::seniority::Seniority;
 use super::wire::{Feed, STALE};
 use super::{Mirror, Peers};
 
@@ -35,6 +36,7 @@ pub(crate) struct Feeder {
     pub own: String,
     /// Whom to ask when no known member answers.
     pub contacts: Vec<String>,
+    pub seniority: Seniority,
 }
 
 /// A stream that has brought its first message.
@@ -53,6 +55,7 @@ impl Feeder {
     pub async fn run(self) {
         let (mut state, mut last, mut changed) = (States::default(), None, Moment::now());
         let mut failures = 0;
+        self.seniority.known().await;
         loop {
             if failures > 1 {
                 sleep(self.retry_pause()).await;
@@ -157,6 +160,10 @@ impl Feeder {
         let mut rest =
             stream.inspect_err(|error| tracing::debug!(address, %error, "no feed")).ok()?;
         let first = rest.next().await?;
+        if self.seniority.outranks(&first.voters.0) {
+            tracing::debug!(address, "its log is from before the catalog's present members");
+            return None;
+        }
         let went_back = first.confirmed.as_ref().is_some_and(|confirmed| {
             confirmed.newest.revision < state.root.revision && confirmed.asked(sent) > Some(changed)
         });

@@ -7,7 +7,8 @@
 //!
 //! So each leader draws a random number for its term, and every Raft message says which leaders made
 //! the entries that its sender has applied. A message that disagrees with the receiver's own entries is
-//! dropped. The side without a majority then sets its log aside and restarts.
+//! dropped. The side without a majority then sets its log aside and restarts. If both sides have one,
+//! [`Seniority`] decides.
 //!
 //! A message names only the latest leaders. A receiver that has applied no entry of theirs cannot tell,
 //! and has the message sent again with all of them.
@@ -22,10 +23,12 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{State, States};
 use shoal_protocol::proto::Envelope;
+use shoal_replication::Voters;
 use tokio::sync::watch;
 use tonic::{Code, Status};
 
 use super::moment::Moment;
+use super::seniority::Seniority;
 use super::wire::{self, Appended, Newest, STALE};
 use super::{Hold, Peers};
 
@@ -43,22 +46,31 @@ pub(crate) struct Past {
     has_majority: bool,
     /// Whether the sender remembers earlier leaders than these.
     knows_more: Appended<bool>,
+    /// The voters that the sender's log names.
+    voters: Appended<Voters>,
 }
 
 impl Past {
     /// Encodes this sender's history. `root` is the state of the catalog that is for the whole cluster,
     /// rather than for one graph.
     pub fn encode(root: &State, has_majority: bool) -> Bytes {
-        Self::encode_since(root.revision, root, has_majority)
+        Self::encode_since(root.revision, root, has_majority, Voters::default())
     }
 
     /// As [`Past::encode`], for a receiver that may have applied nothing after the revision `since`.
-    fn encode_since(since: u64, root: &State, has_majority: bool) -> Bytes {
+    fn encode_since(since: u64, root: &State, has_majority: bool, voters: Voters) -> Bytes {
         let all = &root.layout.leaders;
         let needless = all.partition_point(|&(first, _)| first <= since).saturating_sub(1);
         let skipped = needless.min(all.len().saturating_sub(LATEST_LEADERS));
         let (leaders, knows_more) = (all[skipped..].to_vec(), Appended(skipped > 0));
-        wire::encode(&Self { revision: root.revision, leaders, has_majority, knows_more })
+        let voters = Appended(voters);
+        wire::encode(&Self { revision: root.revision, leaders, has_majority, knows_more, voters })
+    }
+
+    /// The voters of a message's sender, if a majority of them has just confirmed its leader.
+    fn majority_in(envelope: &Envelope) -> Option<Voters> {
+        let past = wire::decode::<Self>(&envelope.past).ok()?;
+        past.has_majority.then_some(past.voters.0)
     }
 
     /// The last revision that the sender of a message has applied, if it says.
@@ -100,6 +112,7 @@ pub(crate) struct Fence {
     /// Set once this member is known to have applied entries that the majority has lost.
     pub(super) diverged: watch::Sender<bool>,
     pub(super) hold: Hold,
+    pub(super) seniority: Seniority,
 }
 
 impl Fence {
@@ -107,22 +120,49 @@ impl Fence {
     pub fn seal(&self, message: Bytes, applied: Option<u64>) -> Envelope {
         let has_majority = self.round.borrow().as_ref().is_some_and(|it| it.1.elapsed() < STALE);
         let since = applied.unwrap_or(u64::MAX);
-        let past = Past::encode_since(since, &self.state.borrow().root, has_majority);
+        let voters = self.seniority.voters();
+        let past = Past::encode_since(since, &self.state.borrow().root, has_majority, voters);
         Envelope { past, ..self.peers.seal(message) }
     }
 
+    /// Unwraps a Raft request. That of an outranked majority is refused even while this member has
+    /// applied too little to tell the histories apart, since it could overwrite the log.
+    pub fn unseal_request(&self, envelope: Envelope) -> Result<Bytes, Status> {
+        let is_outranked = self.outranks(&envelope);
+        let message = self.unseal(envelope)?;
+        if is_outranked {
+            return Err(Status::failed_precondition("the catalog has had other members since"));
+        }
+        Ok(message)
+    }
+
+    fn outranks(&self, envelope: &Envelope) -> bool {
+        Past::majority_in(envelope).is_some_and(|voters| self.seniority.outranks(&voters))
+    }
+
+    /// Notes on which side the member at `address` is, if its reply shows that.
+    fn note_side(&self, address: &str, reply: Result<&Envelope, &Status>) {
+        let is_apart = match reply.map(Past::majority_in) {
+            Ok(voters) => voters.is_some_and(|it| it.predate(&self.seniority.voters())),
+            Err(status) if status.code() == Code::Aborted => true,
+            Err(_) => return,
+        };
+        self.seniority.note(address, is_apart);
+    }
+
     /// Unwraps a Raft message, unless it comes from another history.
-    pub fn unseal(&self, envelope: Envelope) -> Result<Bytes, Status> {
+    fn unseal(&self, envelope: Envelope) -> Result<Bytes, Status> {
         self.hold.check()?;
         let root = self.state.borrow().root.clone();
         let (foreign, is_too_short) =
             (Past::if_foreign(&envelope, &root), Past::is_too_short(&envelope, &root));
+        let is_outranked = foreign.is_some() && self.outranks(&envelope);
         let message = self.peers.unseal(envelope, false)?;
         if is_too_short {
             return Err(Status::out_of_range("the message names too few of the catalog's leaders"));
         }
         let Some(past) = foreign else { return Ok(message) };
-        if past.has_majority {
+        if past.has_majority && !is_outranked {
             self.diverged.send_replace(true);
         }
         Err(past.refusal())
@@ -132,6 +172,7 @@ impl Fence {
 impl shoal_replication::Transport for Fence {
     fn call(&self, address: &str, request: Bytes) -> BoxFuture<'static, io::Result<Bytes>> {
         let (fence, client) = (self.clone(), self.peers.client(address));
+        let address = address.to_owned();
         let call = async move {
             let mut client = client?;
             let reply = match client.raft(fence.seal(request.clone(), None)).await {
@@ -140,6 +181,7 @@ impl shoal_replication::Transport for Fence {
                 }
                 reply => reply,
             };
+            fence.note_side(&address, reply.as_ref().map(tonic::Response::get_ref));
             fence.unseal(reply?.into_inner())
         };
         Box::pin(async {
@@ -171,7 +213,7 @@ mod tests {
         let (lost, lagging, restored) =
             (after(1..1000), after(1..5), after([1, 2, 5000].into_iter()));
         let from = |sender: &State, since| Envelope {
-            past: Past::encode_since(since, sender, true),
+            past: Past::encode_since(since, sender, true, Voters::default()),
             ..Envelope::default()
         };
         for (other, is_foreign) in [(&lagging, false), (&restored, true)] {

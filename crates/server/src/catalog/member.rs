@@ -24,7 +24,8 @@ use super::fence::{Fence, Past};
 use super::hold::Hold;
 use super::machine::Machine;
 use super::moment::Moment;
-use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
+use super::seniority::Seniority;
+use super::wire::{Appended, Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -59,9 +60,10 @@ impl Member {
     ) -> (Self, impl Future<Output = ()> + use<>) {
         let recent = Recent::default();
         let (machine, state) = Machine::new(recent.clone());
-        let (round, diverged) = Default::default();
-        let fence = Fence { peers: peers.apart(), state, round, diverged, hold };
+        let (round, diverged, seniority) = Default::default();
+        let fence = Fence { peers: peers.apart(), state, round, diverged, hold, seniority };
         let group = Group::start(config, disk, fence.clone(), machine);
+        fence.seniority.follow(&group);
         let (committer, committing) = Committer::new(group.clone(), retention);
         let Fence { state, round, diverged, .. } = fence.clone();
         let comparing = agreement::keep_comparing(group.clone(), state.clone(), peers.clone());
@@ -86,7 +88,7 @@ impl Member {
             return Err(Status::failed_precondition("this server's cluster exists already"));
         }
         let applied = Past::revision_in(&request);
-        let reply = self.group.handle(self.fence.unseal(request)?).await;
+        let reply = self.group.handle(self.fence.unseal_request(request)?).await;
         // A restore that began meanwhile may have read the log before this message's entries came.
         self.fence.hold.check()?;
         Ok(self.fence.seal(reply, applied))
@@ -94,6 +96,10 @@ impl Member {
 
     pub fn hold(&self) -> &Hold {
         &self.fence.hold
+    }
+
+    pub fn seniority(&self) -> &Seniority {
+        &self.fence.seniority
     }
 
     /// What this member has applied.
@@ -177,7 +183,8 @@ impl Member {
         let state = self.state();
         let update = state.updates_for(cursor).filter(|_| status.role.is_serving());
         let diverged = state.root.has_diverged(cursor.root.revision, cursor.root.leader);
-        Feed { seats, update, diverged, confirmed }
+        let voters = Appended(status.voters.unwrap_or_default());
+        Feed { seats, update, diverged, confirmed, voters }
     }
 
     async fn keep_confirming(self, peers: Peers) {

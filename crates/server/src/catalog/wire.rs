@@ -6,6 +6,7 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{ClusterId, Order, Updates};
+use shoal_replication::Voters;
 use shoal_types::{Epoch, GraphId};
 
 use super::moment::Moment;
@@ -129,6 +130,8 @@ pub(crate) struct Feed {
     /// The mirror has seen entries that are not in this member's history.
     pub diverged: bool,
     pub confirmed: Option<Confirmed>,
+    /// The voters that the sender's log names, if it is a member.
+    pub voters: Appended<Voters>,
 }
 
 /// A majority's confirmation of the newest epoch, in a form that can be passed between machines. It

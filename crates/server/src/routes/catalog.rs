@@ -25,7 +25,9 @@ impl Catalog for Server {
         let cursor = wire::decode(&self.peers.unseal(request.into_inner(), false)?)?;
         let messages = self.member.feed(cursor).map(StreamExt::boxed).unwrap_or_else(|| {
             let seats = self.mirror.seats().borrow().clone();
-            stream::iter([Feed { seats, update: None, diverged: false, confirmed: None }]).boxed()
+            let voters = Appended(Default::default());
+            let feed = Feed { seats, update: None, diverged: false, confirmed: None, voters };
+            stream::iter([feed]).boxed()
         });
         let peers = self.peers.clone();
         Ok(Response::new(messages.map(move |feed| Ok(peers.seal(wire::encode(&feed)))).boxed()))
