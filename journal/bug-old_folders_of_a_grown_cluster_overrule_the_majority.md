@@ -22,7 +22,7 @@ the operator deletes it. A server that answers but cannot read its files holds t
 choose between the logs.
 
 **Limits.** While some server runs a release that has no steps of a restore, the history begins within the old group, as before. Images of disks are not recognized as copies. So images of all the members of an earlier time, started
-while the others are down, still go on by themselves.
+while the others are down, still go on by themselves, [until the others return](bug-old_images_of_a_grown_cluster_overrule_the_majority.md).
 
 **What else was considered.** Only asking more servers does not help, since the others may be down. Letting the old group elect a leader to make the restore would raise its term, and a later
 `shoal restore` would then take the old log for the longest.
