@@ -3,10 +3,10 @@
 import shutil
 
 import pytest
-from test_content import put_back_image
-from test_copied_folders import is_whole, read, write
 
 from cluster import eventually
+from test_content import put_back_image
+from test_copied_folders import is_whole, read, write
 
 
 def grown_and_put_back(servers, first, total, restarts=0):
