@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Three million new nodes were acknowledged by servers of 600 MiB, which then passed their limit at every start.
 
 **Cause.** A replica guessed that a part takes four times its size, and forgot even that at its next measurement.

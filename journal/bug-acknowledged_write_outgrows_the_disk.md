@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Three million new nodes were acknowledged on disks of 220 MiB, and no checkpoint succeeded again.
 
 **Cause.** A part was taken to need twice its size on disk. A new node needs six times.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** `shoal server add localhost:PORT` named a server that the roster had by its IP address. The new entry was given replicas that
 nobody held, and one crash then stopped writes.
 

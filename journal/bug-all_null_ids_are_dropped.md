@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With string ids, a file whose `dst` was null in every row was imported or ingested as if it had no rows.
 
 **Cause.** A column of Arrow's type `Null` has no bitmap of nulls, and `first_null` looked only at the bitmap.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With seed 907 the audit said that a write was acknowledged without a majority. The write had not touched the lost partition. This was a fault of the audit, and not of the service.
 
 **Cause.** The checker knew one owner for each node, the one at the end of the run. With `--drop-idle` a node can be dropped and then created anew in another partition.

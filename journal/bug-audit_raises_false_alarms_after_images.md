@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** On a busy machine, `tools/audit/run.py` ended with status 1 in three runs of four with disk images: `--seed 3113 --only restores`, `--seed 3125 --only stragglers` and `--seed 3127 --only undeclared`. Every answer equalled the model.
 
 **Cause.** `tools/audit/histories.py` assumed three things that are only likely.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A backup's files were copied back into the existing data folders. The history stayed the same, and a saved epoch had other bytes.
 
 **Cause.** A copy was recognized only by the inode and the time of creation of the folder itself.

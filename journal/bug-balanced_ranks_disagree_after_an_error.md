@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** When a pass was made again after an error in its last step, the ranks dealt it differently.
 
 **Cause.** The keys of a pass were named by how often each rank had finished it.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** In an independent audit, servers that were short of memory had disks of 3,000 reads a second. Every batch of 1,024 seeds missed its five seconds, while smaller reads went on.
 [memory.md](../docs/memory.md) says that reads go on, and that a server slows down gradually. No answer was wrong.
 

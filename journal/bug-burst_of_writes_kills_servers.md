@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** 96 writers sent writes of 1 MiB to servers of 500 MiB, and the kernel killed all three.
 
 **Cause.** A gateway counted only the bytes on the wire, and each write grows many times over. Feature rows counted as free memory, but left only at the next half-second tick.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** A server of 300 MiB took writes of 20,000 new string ids, in a graph that drops idle nodes. After three million strings the kernel killed it, and again at its next start.
 
 **Cause.** A commit lists the ids of its new nodes, and a member of the catalog holds its whole log in memory. That was shortened only after 4,096 entries, of which 1,024 were kept, whatever their size. Integer ids fill it too, more slowly.

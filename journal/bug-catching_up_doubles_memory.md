@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A server of 327 MiB that had missed one edge passed its limit of 560 MiB while it caught up.
 
 **Cause.** The copy was admitted as if the old replica's memory were free, and then opened beside it.

@@ -1,6 +1,8 @@
 # A checkpoint held activity of later epochs
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With `--drop-idle`, a replica that was kept after a restore went on showing a node that the other replicas had dropped.
 
 **Cause.** Compaction saves the time at which each node was last active, from a table that later epochs keep changing. The files could so hold the effect of an epoch

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With 200 partitions and a limit of 1,024 open files, writes failed after half a minute. The server could not compact or accept a connection, and a restart did not help.
 
 **Cause.** A replica kept every file of rows open, and each checkpoint added one. Joining those files needs a descriptor too.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Where a read took over half a second, it never succeeded, whatever the timeout.
 
 **Cause.** Every attempt was given 500 ms.

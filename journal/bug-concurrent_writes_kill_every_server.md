@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** 32 clients each sent 59 MiB at once to servers of 1 GB.
 
 **Cause.** gRPC gathered every body before the gateway decided whether to admit it. So did the lines between servers.

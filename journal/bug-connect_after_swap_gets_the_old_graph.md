@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** One of three servers was cut off from the others during a swap. A third of the new clients got the old graph, for their whole life and with no lag.
 
 **Cause.** A client took the first server's answer, which came from that server's mirror.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** An independent review imported a file whose first row began with the string id U+FEFF `a`. It became the same node as `a`. In most other rows the two stayed apart.
 
 **Cause.** Each chunk of a file has a decoder of its own, which drops a byte order mark at the start of its input.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** An independent review had three replicas save different epochs, and flipped one bit on each, in its manifest or in a file that it had just
 written. The partition never served again, though each server had a sound earlier checkpoint and the parts of every write since. A replica with a damaged
 manifest also lent nothing, even if it had the only sound copy of a file of the import.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer, by reading.
+
 **How it showed.** It was found by reading, and confirmed by the test below. In a graph that had ever been restored, a flipped bit in a server's `lineage` file
 set aside all its replicas that held a write. With one on each server, nothing served them again.
 

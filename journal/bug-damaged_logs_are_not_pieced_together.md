@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** Two bits were flipped in one frame of each of three stopped members' logs, each in another place. The cluster waited, and `shoal restore` said that no server
 had a copy of the catalog. The damaged files are kept and no wrong answer is given, but only a backup or an export brings the graphs back.
 

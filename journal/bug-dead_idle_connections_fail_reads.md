@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Three reads in a row took their whole timeout, with every server well and accepting new connections.
 
 **Cause.** A late call keeps its server out of the round, which never dialed it again. Writes had the same fault with their gRPC connections.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With two replicas of one partition lost, a thousand writes a second to it took every place at every gateway, and writes to other partitions were refused as overloaded.
 
 **Cause.** A write keeps its place until its deadline, so that it outlasts a restart.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With a lag of seven seconds they gave no warning, and ignored `max_lag`.
 
 **Cause.** Only batches and rows carried their lag, and each call checked it for itself.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With `max_lag=1`, they lacked a write of eleven seconds ago.
 
 **Cause.** Only batches and rows carried their lag, and each call checked it for itself.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** With every sync under `graphs/` failing, as if that folder were on a broken disk of its own, the status of an idle cluster stayed `healthy`.
 
 **Cause.** The trial write was made only at the top of the data folder.

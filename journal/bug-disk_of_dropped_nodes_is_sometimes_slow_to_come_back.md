@@ -2,6 +2,8 @@
 
 **Status:** fixed, in the test. The service was not at fault.
 
+**Found by.** The test suite.
+
 **How it showed.** After 200,000 nodes with string ids had been written and dropped, a server still used over 15 MB of disk a minute later. That happened in one
 of four runs of the whole test suite.
 

@@ -1,6 +1,8 @@
 # A saved epoch got a second content after all disks went back to images
 **Status:** fixed for a result's `history` and for a saved `history.mark`; [open](bug-history_saved_as_text_gets_a_second_content.md) for the bare name of a history
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** All disks were put back from images, and other writes followed. `snapshot(epoch, history=batch.history)` then gave another row than the batch had.
 
 **Cause.** Servers cannot tell images from a restart, so the history keeps its name. The catalog does record which leader committed each epoch, but only live clients checked that.

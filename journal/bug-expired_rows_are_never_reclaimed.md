@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A pin was removed on a disk at its reserve. Every compaction filled the disk to the last byte and failed, and writes never resumed.
 
 **Cause.** The thorough compaction copied the live rows of all sparse files into one new file before it deleted any. An ordinary one copied 256 MiB or more, and one checkpoint or

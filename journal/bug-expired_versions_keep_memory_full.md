@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After a burst of rewrites had expired, a graph of 9 MiB held 299, and writes were refused until a restart.
 
 **Cause.** A freed array of versions could be used again only for a history of the same size, and its memory never went back to the kernel. The queues of unsaved and replaced

@@ -20,3 +20,4 @@ A very long history is owed the copy that pruning it takes. An import's files ho
 
 **Review.** A tester who had not seen the fix found no wrong row among 528 million that were read during pruning, and no server was killed in the first script at 1,480 MiB. At its own 1,400 MiB the servers were nearly full before the trigger.
 The tester found that a restart forgets the doubled room of a pruned history, which then owes its next doubling, so that a rolling restart stopped the writes of a healthy cluster with little memory to spare. Reads of over a second were not tried.
+The restart is [fixed](bug-rolling_restart_stops_writes_with_row_versions.md).

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After `shoal clock --move-to`, the restored graph answered for times whose edges it lacked, and refused the feed's next record.
 
 **Cause.** The new graph's clock was the latest time in the tables.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer, by reading.
+
 **How it showed.** It was found by reading, and confirmed: a folder whose tables had been moved elsewhere lost their description, with its bookmarks.
 
 **Cause.** Only `nodes` and `edges` were checked.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After an error in a transform or in the copy to the GPU, `next` gave the batch after it.
 
 **Cause.** The batch was counted before it was finished.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** One failed fsync made `shoal restore` fail, and a later restart of that server rolled the healthy cluster back.
 
 **Cause.** The order stayed in the `identity` file, and any later start obeyed it.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An open failed, so the replica was rebuilt from hard links to its own files. A stat of one link then failed, and the file was created anew,
 which emptied the original. A failed link left an empty file in its place for good.
 

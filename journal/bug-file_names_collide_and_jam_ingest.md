@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A new file was read in the place of an old one, and every run was refused. The chance was 5% by 30,000 files.
 
 **Cause.** The saved order knew a file by 32 bits.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Two servers held fifty writes. Each had a flipped bit in the header of a different record, and both lost all the records after it.
 
 **Cause.** The reader stopped at the first record whose fields were wrong, since it could not know where the next began.

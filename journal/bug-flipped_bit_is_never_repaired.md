@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With 54% of the disk in use, a replica with one wrong bit in its file of rows stayed out of service.
 
 **Cause.** The repair needed room for a second copy of the file.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** One bit flipped in each of three stopped members' logs, at different places. Each took its log for lost and overwrote it at once,
 so every graph was lost.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** One bit flipped in the last frame of a stopped server's log. The server started healthy without an acknowledged write, and gave its
 epoch to another in the same history.
 

@@ -1,6 +1,8 @@
 # A bit that flipped in a neighbor list was saved under a good checksum
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After one bit of an edge's attribute was flipped in a server's memory, that server served the wrong value for good, also after a merge and a restart.
 
 **Cause.** Lists were checked only as they were loaded. A merge copied them from memory into new files. So did a checkpoint, from its records of recent epochs.

@@ -1,6 +1,8 @@
 # A bit that flipped in a table of nodes was saved under a good checksum
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** After a bit was flipped in memory in a node's id, in the directory, in the time at which a node was last active or in an epoch's clock, the scrub found nothing.
 
 **Cause.** Those tables had no checksum in memory, and compaction copies them into new files.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** In about 5% of such processes, the first call of the child never ended.
 
 **Cause.** Another thread was setting up a global, whose lock the child then found held: the fork handlers, the size of memory, PyO3's names of fields and types

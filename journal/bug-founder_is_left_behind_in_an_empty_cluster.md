@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** Three founders lost their disks and founded an empty cluster while the other servers were down. One of the three was down when the
 other two gave that cluster up. After `shoal restore` it exits, and asks for another folder. With a new folder it rejoins, and no data is at risk.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Four servers were in three zones, and the zone with two failed. Every partition kept its majority, but writes stopped. More servers in that
 zone made no difference.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A trainer was stopped in the middle of a reply of 12 MB, while a writer kept replacing the same 4 MB of rows. A server with a limit of 600 MiB passed 900.
 
 **Cause.** A call held one view of the replica for a whole piece, also while it waited for its client, and nothing that is replaced is freed while a view is held. The call could wait one more second for each 10 kB that it had sent.

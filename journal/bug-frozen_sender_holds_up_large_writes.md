@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** In an independent review, two senders froze after they had given the length of a large write. For 18 s no server of 500 MiB took another writer's 8 MB, and the status blamed the memory.
 
 **Cause.** [Turns](bug-large_writes_stay_in_doubt.md) are given before a write's body is read, and each frozen write kept its turn for ten seconds.

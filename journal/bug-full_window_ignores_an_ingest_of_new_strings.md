@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer, while fixing a related bug.
+
 **How it showed.** A server's memory was full, and the feed went on at a time at which all stored edges were outside the window. With integer ids [the clock
 followed it](bug-full_window_never_frees_itself.md). With new string ids that came through `shoal ingest`, it stayed where it was, and so did the edges.
 

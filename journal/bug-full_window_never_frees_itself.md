@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A burst filled a server's memory. The feed went on with times at which every stored edge was outside the window, and was refused until an operator moved the clock.
 
 **Cause.** Edges expire only when the clock moves, and only a committed write moved it.

@@ -20,3 +20,4 @@ that took it. Only a forced swap waives anything. A graph may be dropped if any 
 **Review.** A tester who had not seen the fix ran nine ordinary series of renewals, with feeds, forced swaps, backups and restarts, and nothing was wrongly refused.
 A search through a model of the rule found no swap that loses a write, and needless refusals only among several copies or after a forced swap.
 It did find, and a real server confirmed, that the first graph of two renewals could be dropped with a late write once the second was gone, as it could before this fix.
+That is [fixed](bug-drop_after_two_renewals_loses_a_write.md).

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Three of five members were paused for ten seconds, among 192 servers on two cores. No leader was elected afterwards.
 
 **Cause.** Without a majority, every server greeted every other once a second, to learn of a restore.

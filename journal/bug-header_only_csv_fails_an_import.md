@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An empty first file made an import with dates fail.
 
 **Cause.** A CSV column without values counted as integers, and the first file decided the type of the times.

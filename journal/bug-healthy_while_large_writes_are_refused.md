@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** In an independent audit, servers of 500 MiB refused large writes while the status said that all reads and writes work. In an idle cluster, one write of 8 MB was refused 13 times in 20 s, with
 "the memory is nearly full" and "see `shoal status`". The status was `healthy` after 12 of those refusals. A feed that repeats such a write is stuck, and nothing alerts its operator. Nothing is lost.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** A server with 115 MiB free and a reserve of 64 refused a write of 40 MB with "the disk is nearly full", and `shoal status` had no problem to report.
 
 **Cause.** Only a refusal [for lack of memory](bug-healthy_while_large_writes_are_refused.md) was remembered, since trouble with the disk also makes a server unready.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Just after the catalog regained its majority, the status was healthy with a small lag, and later reads had a lag of over 5 s. That window is
 short, so the script often missed it. A server that is cut off from the catalog's members, but not from the server that makes the status, shows the same for as
 long as the cut lasts.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A cluster grew from one server to three. Between two moves the status was healthy and listed no problem, while most partitions still had a
 single replica.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With many loaders being made, the thread that publishes a rank's status ended.
 
 **Cause.** It copied a dictionary that the main thread was adding to, and took the error for the end of the group.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The temporary copy `.day=2.parquet.Xk29aB` was imported beside `day=2.parquet`.
 
 **Cause.** Any name with a `=` counted as data, for the sake of folders such as `_day=1`.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With a timeout of 0.1 s on a busy cluster, acknowledged nodes were not beside their hints.
 
 **Cause.** The look-up had a quarter of the write's time, and any failure dropped all the hints. A hint to a node that had just been created could also be

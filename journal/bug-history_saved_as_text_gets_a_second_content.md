@@ -1,6 +1,8 @@
 # A history that was saved as text does not protect an epoch from disk images
 **Status:** open. No fix keeps all three of the premises below. Giving up the first was tried and undone. Giving up the second was built in two ways, and neither keeps every promise.
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** A job saved a result's `epoch` and `history` as JSON. All disks were put back from images, nobody ran `shoal restore`, and other writes followed.
 `snapshot(epoch, history=history)` then gave another row. `str` and `torch.save` lose the mark too. `history.mark`, `pickle` and a loader's state are [safe](bug-epoch_gets_a_second_content.md).
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** One of seven servers was restored while the others were paused, and was then stopped. The others acknowledged a write and were killed. The
 two that were not members of the catalog were given back their earlier note `last-write`, as if they had died before they made the new one. They started before
 the members, and followed the restore. When the members returned 70 s later, the restore was given up, but six partitions waited in vain for that write's parts.

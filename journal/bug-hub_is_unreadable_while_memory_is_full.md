@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** Five servers of 520 MiB were written to until their memory was full. 39 reads of all the neighbors of a hub with three to four million raised
 `InvalidArgument` ("no replica has the memory"), and the same read worked before and after.
 

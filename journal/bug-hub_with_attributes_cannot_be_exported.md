@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The export of a node with 300,000 edges of 172 attributes was refused as too large.
 
 **Cause.** A page asked for a million entries, however wide they were.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A fuzzer.
+
 **How it showed.** The fuzzer `catalog` made the decoder of a snapshot panic. Only a holder of the servers' token could send such bytes with the right checksum.
 
 **Cause.** The `imbl` library reserves memory for a map's length before it has read the entries.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With `--drop-idle`, after 60 turnovers of 20,000 nodes, a graph with string ids took 188 MiB of disk, and one with integer ids took 10. Memory grew likewise, until writes were refused.
 
 **Cause.** The table of strings is a hidden graph without a window. Every string that was ever written stayed a full node of it, with a slot, an entry in the directory and a padded row.

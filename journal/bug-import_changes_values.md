@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A pandas null and a masked value became numbers, `1e400` became infinity, 2^53 + 1 lost its last digit, seconds were read as microseconds
 after a file of dates, a time of day was cut off after a date, and `datetime64[10s]` was read as seconds.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** `import_graph(graph="next")` imported the graph `default`.
 
 **Cause.** The default of `name` overwrote the option.

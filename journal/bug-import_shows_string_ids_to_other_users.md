@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** During an import, any user could read the graph's string ids.
 
 **Cause.** A folder that no later run needs to find was made with the default mode, and the mode 700 applied only to folders that did not exist yet.

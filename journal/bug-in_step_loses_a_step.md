@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** When one rank's batch failed, the others had counted theirs, so a job that resumed from rank 0's state skipped that step.
 
 **Cause.** A batch was counted when it was fetched.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An error in one rank's first batch, or in a transform, left the other ranks waiting.
 
 **Cause.** `iter(loader)` was outside the `try`, and only Shoal's own errors were caught.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** It gave up after five seconds if the cluster was away when it began.
 
 **Cause.** Connecting was the one call outside the retries.

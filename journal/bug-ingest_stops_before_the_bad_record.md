@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** At a null or at a string id that was too long, the thousands of records that were read with it were not written.
 
 **Cause.** Records were converted a run at a time, and an error spoiled the run.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** A file with timestamps was ingested into a graph that counts time in a unit of its own. Its edges got the number of microseconds since 1970,
 and so moved the graph's clock far ahead. Python's `write` refuses such times.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A file that was still being copied ended in `17,1`, of `17,18`. The ingest wrote that edge, and refused every later run.
 
 **Cause.** A last line without a line end was taken for a whole record.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After Ctrl-C, a loop skipped one batch and handed over a later one twice.
 
 **Cause.** The queue and the count of steps were changed at different moments.

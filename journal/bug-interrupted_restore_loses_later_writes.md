@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** A cluster that took writes was restored, and the chosen server was paused or killed as it made the restore, or the command was killed and that server was slow to restart. Five seconds later the others took writes again. When the chosen server returned, they followed it and those writes were gone. If the operator had restored again meanwhile, the server could come back as a second cluster, and gave one new client in twenty the old graph.
 
 **Cause.** The hold on the old Raft group was only a lease, which could end after the restore was made and before the others heard of it. It could also be taken again after it had ended. And a second restore knew nothing of the first.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An export that was killed between its last two renames left `nodes` without `edges`. The next was refused, and the pin stayed.
 
 **Cause.** `nodes` alone was taken for a finished export.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** After some thirty kills, about twenty pages of an ingest's [order of files](bug-two_ingests_jam_the_name.md) were left, and `--forget` did
 not find them. A graph has room for 10,000 bookmarks.
 

@@ -2,6 +2,8 @@
 
 **Status:** open, and fixed in part
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** [memory.md](../docs/memory.md#when-it-is-full) promises a refusal after about two seconds. In an independent audit, small writes got it in
 2.0 to 2.2 s, and writes of 55 MB in 3.8 to 4.6 s of their 5. With a timeout of 30 s and four writers on a busy machine, they took 10 to 15 s. The error is
 true, and nothing is written.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** In an independent audit, four writers each sent writes of about 50 MB to five servers of 500 or 600 MiB, with a timeout of 5 s, and sent them again with their keys. In three runs on a busy machine, such writes
 stayed in doubt for over a minute, and attempts ended up to 1.3 s late. With no limit on memory they took 2 to 3 s at a like load. Small writes and reads went on, and no write was lost or applied twice.
 

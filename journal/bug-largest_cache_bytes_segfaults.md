@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With `cache_bytes=2**64 - 1`, a read as of a time ended in a segmentation fault.
 
 **Cause.** The size of the cache's memory wrapped around to a few bytes.

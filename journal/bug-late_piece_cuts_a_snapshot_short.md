@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A simulation.
+
 **How it showed.** In a simulated storm with snapshots of several MiB, a member that was catching up was given a snapshot that lacked its middle, and could not decode it.
 
 **Cause.** A piece is sent again if its answer is late. If the first copy arrived after later pieces, the member dropped those. It then took the next part without noticing that the last one had lost its end.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** 32 MiB of edges between new nodes became parts of over 256 MiB, which is more than a message between servers could hold.
 
 **Cause.** The limit on those messages was four times a write's, and parts can be over ten times.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** 2,000 calls of `ListBookmarks` took all members past their memory limit, and again at each start.
 
 **Cause.** Every member copied all bookmarks for each such call in a log entry.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** The folders of three idle, running servers were copied. After one write the servers were stopped, and the copies were put back with `cp -a`. The next write
 got the same epoch of the same history, with another row. A saved `history.mark` was refused with `OtherHistory`, so only those who compare or save the name are misled.
 docs/restoring.md calls a backup sound only if the cluster was stopped, but nothing refuses this one.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After a client had written a row and read it, its loader handed over the old row.
 
 **Cause.** A loader kept its own record of the newest epoch, and looked at its client's only when a pass began.

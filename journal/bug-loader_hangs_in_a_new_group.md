@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A loader that was used again after `destroy_process_group` waited ten minutes at the end of its pass.
 
 **Cause.** Its comparison was kept if the rank and the number of ranks were the same.

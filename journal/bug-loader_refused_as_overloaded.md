@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After one stall of 3.5 s, a loader with a shorter timeout than its connection had later batches refused at once.
 
 **Cause.** The estimate of a batch's time was capped by the connection's timeout, and not by the call's.

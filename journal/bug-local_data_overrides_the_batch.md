@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** `data.batch` replaced the vector of subgraphs, and `data.edge_attr` the cluster's attributes.
 
 **Cause.** Only `x` and `edge_index` were protected.

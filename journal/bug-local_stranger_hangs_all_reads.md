@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A local user without a token passed sockets with `SO_LINGER` and unsent data, and reads stopped.
 
 **Cause.** The read threads closed whatever was passed. They also did so implicitly, by discarding extra descriptors or by closing a Unix socket in which some were waiting.

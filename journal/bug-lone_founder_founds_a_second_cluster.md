@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A cluster grew from one server to six. The first lost its disk, was replaced, and was started again. It ran an empty, healthy
 cluster, and every other server exited at its next restart.
 

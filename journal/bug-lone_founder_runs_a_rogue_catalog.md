@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With a second address in `--cluster`, as the documents advised, a wiped founder led a second Raft group, and logged that the
 catalog was lost and that every folder should be emptied.
 

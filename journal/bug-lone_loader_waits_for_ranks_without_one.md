@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** The audit made a loader on rank 0 alone, while rank 1, which had never made one, stood in a barrier. The loader was still waiting after two
 minutes, where [python.md](../docs/python.md#loaders) says that it goes on alone.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** If the other ranks' loaders had been given `rank=`, rank 0's evaluation never learned that they were in a barrier.
 
 **Cause.** Only loaders that compare their seeds gave signs of life.

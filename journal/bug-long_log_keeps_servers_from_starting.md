@@ -2,6 +2,8 @@
 
 **Status:** fixed, in that the servers start. The script's limit of 25 s has not been met yet.
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With 2,048 partitions and a server away for two minutes, no server that was restarted ever started again.
 
 **Cause.** A mirror's update was limited to 5,000 writes for each graph, but not in bytes, and passed the 32 MiB of a message.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A cluster grew from three servers to five, and the first three lost their disks. They ran an empty, healthy cluster, and the two
 survivors exited.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** Two of five servers died just after a write. The log of epochs then kept every later write to the partitions that had a majority, beyond its share of memory.
 A write takes about 800 bytes, so a server with 10 GB to spare lasted for some twelve million, and then all writes were refused. Their stored parts stayed too.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** An independent review put a line with too few fields, an open quote, or a word among integer ids after 70,000 good rows. The ingest stopped
 and named the file, but had written none of them, where [export-and-ingest.md](../docs/export-and-ingest.md) promises all. Nothing was lost or doubled.
 

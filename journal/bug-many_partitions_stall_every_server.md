@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Importing a tiny graph of 4,096 partitions made writes to another graph fail for 40 s.
 
 **Cause.** For each replica that it opened, a server measured all of its replicas twice, on the threads that also run the catalog and answer calls. Four other

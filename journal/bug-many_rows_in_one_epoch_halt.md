@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Three sequences of 5.6 million rows each, all for one node, were committed in one epoch and acknowledged. Every replica of the partition then halted for good.
 
 **Cause.** A replica can number 2^24 - 2 rows of one node in an epoch. One write stays under that, but nothing limited how many writes share an epoch.

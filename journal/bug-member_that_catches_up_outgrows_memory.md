@@ -2,6 +2,8 @@
 
 **Status:** open
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** An independent review found it along with [a related bug](bug-needed_member_is_killed_by_new_nodes.md). Two of five members had 100 MiB, and fell behind at under 50 MiB while the others took 7.8 million new nodes.
 Then one of the others died. Both small members took what they had missed, and held 220 MiB, although one of them would have been enough.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** In an independent review, five servers were all members. Two had 100 MiB and no replica, and one of the others was down. Under writes of 20,000 new nodes each, a small one passed its limit within ten seconds.
 It also happens if the fault comes after the writes. That has another cause, and [is still open](bug-member_that_catches_up_outgrows_memory.md).
 

@@ -9,7 +9,7 @@ its rows.
 
 **Cause.** The bookmarks [are set with the edges](bug-export_ingested_table_by_table_loses_its_bookmarks.md).
 
-**Fix.** While a graph awaits its bookmarks, edges alone are refused if they come with `--create-missing`. Without it they need their nodes anyway.
+**Fix.** While a graph awaits its bookmarks, its edges are ingested without `--create-missing`, and so need their nodes.
 
 **Test.** `python/tests/regressions/test_renewals.py::test_an_export_that_is_ingested_table_by_table_brings_its_bookmarks`.
 
@@ -17,3 +17,4 @@ its rows.
 
 **Review.** A tester who had not seen the fix reran the script, and edges that come first are refused.
 But as first written, the fix also refused edges with `--create-missing` that come after their nodes, which worked before, and told the user to begin with the nodes.
+That is [fixed](bug-edges_of_an_export_are_refused_after_its_nodes.md).

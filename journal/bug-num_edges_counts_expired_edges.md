@@ -1,6 +1,8 @@
 # The count of edges included those that had left the window
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** `graph.num_edges` and `shoal status` said 20,001 when the epoch held 1,968 edges.
 
 **Cause.** Replicas subtracted only the entries that compaction had found to be expired, which it does after the retention time.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** `import_graph` made one node of `bank\0alice` and `bank\0bob`.
 
 **Cause.** Arrow ends each fixed-width NumPy string at its first NUL.

@@ -30,3 +30,5 @@ while the others are down, still go on by themselves, [until the others return](
 **Review.** A tester who had not seen the fix reran the first script in its three forms, and moved clusters of one to seven servers about 130 times, with kills, pauses, keys, string ids and earlier
 releases, and lost nothing. Aimed faults then showed three bugs of the automatic restore: it went on from a short log if the other members hung as it began, servers without a seat never followed it if
 it had reached only two members, and one full disk held it up. The tester also showed, on real images, that the limit above loses acknowledged writes.
+Each now has a fix: [the short log](bug-moved_cluster_goes_on_from_its_shortest_log.md), [the servers without a seat](bug-seatless_servers_never_join_a_moved_cluster.md),
+[the full disk](bug-one_full_disk_keeps_a_moved_cluster_down.md) and [the images](bug-old_images_of_a_grown_cluster_overrule_the_majority.md).

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** In the audit's `restores` with seed 2161, all disks went back to images with no `shoal restore`. One call of an old client's snapshot was answered, where [restoring.md](../docs/restoring.md) says that
 every call fails. Its epoch was from before the images, so both histories hold it, and its bytes were right. 3343da7 does the same. The audit counts it as wrong, so `make audit` can end with status 1.
 

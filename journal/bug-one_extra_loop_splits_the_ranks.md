@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After `next(iter(loader))` on rank 0, every shuffled pass missed a quarter of the seeds.
 
 **Cause.** Each rank counted its own loops.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** In the scenario with four large writers, writes raised `Unavailable` after 2.2 of their 5 s, with "server 4: the memory is nearly full", while the status said that all writes work. No second server had been tried.
 
 **Cause.** The client stops sending copies 1.5 s into a call if memory is full. That was meant for the replicas of a partition, which every gateway needs. But a gateway may find its own memory full only after it has looked up a large write's nodes, which can take that long.

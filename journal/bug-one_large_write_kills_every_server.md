@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Four million edges went to servers of 500 MiB, and the client's retries carried them from one to the next.
 
 **Cause.** Looking up and splitting took over ten times the write's size, and nothing reserved that.

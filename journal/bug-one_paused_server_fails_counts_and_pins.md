@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** On a graph with a window, `num_nodes`, `num_edges` and `pins` failed with a timeout of a second while one server was paused.
 
 **Cause.** The count waited a second for every server's report, and `pins` counted too.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** An audit met it in a storm with I/O errors. A server that waited for the catalog after a restart exited, because one read of its file
 `identity` failed.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With one of three servers dead, the other two refused all writes within a minute, under a limit of 480 MiB.
 
 **Cause.** The catalog kept every write in its log for twenty minutes, for the absent replica. A write takes about 800 bytes there and in the index of stored

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** One of three servers started with an older list of tokens, and reads failed with `Unauthorized`.
 
 **Cause.** The first refusal was taken for the cluster's. Connecting, writes, pins and an operator's commands did the same.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A request of 8 kB, which named one partition 4,096 times and asked for its changes, got a server killed.
 
 **Cause.** Each piece added the list of changes to the reply. Nothing reserved memory for those lists, and a piece without nodes never sent what had gathered.

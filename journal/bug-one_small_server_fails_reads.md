@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A batch with all 5 million neighbors of a hub raised `InvalidArgument` whenever the smallest of three servers was asked first.
 
 **Cause.** A server gave the same refusal for its own lack of memory as for a batch over the limits, and the client took that as every replica's answer.

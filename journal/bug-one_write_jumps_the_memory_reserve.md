@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A job refreshed the features of every node of a graph with times. The 65th write passed the limit on all replicas.
 
 **Cause.** Each node's array of versions doubles, and all did so in the same write.

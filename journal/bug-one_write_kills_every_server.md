@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** 32 MB of edges with `create_missing` went to servers of 1 GB.
 
 **Cause.** Placing and splitting take some 400 bytes for each new node, and only the rows of zeros were counted.

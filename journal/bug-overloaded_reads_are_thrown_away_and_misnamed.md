@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A simulation.
+
 **How it showed.** The simulator's `faults` lost 35 reads in seeds 0 to 63. Eleven had thrown their batch away late, to settle for an older epoch, and 26 said
 "no majority" when there was one.
 

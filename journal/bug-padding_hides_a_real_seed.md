@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** If `skip_unknown` left out the borrowed seed, `padding` was still 1, and a real seed was scored by no rank.
 
 **Cause.** `padding` came from the plan, and not from the batch.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer, by reading.
+
 **How it showed.** Found by reading. In a simulation, a copy took more of the disk than it had been promised.
 
 **Cause.** A claim counted the files in the manifest. Their parity, which is a fiftieth more, is written when they are installed. An empty server keeps only 32 MiB free for a copy, so the parity of a replica of over 1.6 GB could take

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** On one server whose partitions were all written to, files of parts stayed for so many seconds. The machine was busy, and the builds were not optimized.
 
 | partitions | disk | before | now |

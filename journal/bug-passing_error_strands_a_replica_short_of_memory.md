@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** An independent review of the repairs started a server whose replica only just fitted in its memory, and failed one open. The replica never
 opened: "the memory is nearly full: 72 MiB are free, and 78 MiB must be". 3343da7 opened it, so the new way of mending had caused this.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** One server was paused during `shoal swap`. Writes by name that began after the swap were acknowledged in the old graph, which was dropped next.
 
 **Cause.** The server looked the name up in its mirror of the catalog, which may be out of date by any amount.

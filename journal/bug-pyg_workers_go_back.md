@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With PyG's `NodeLoader` and four workers, batches were up to 50 epochs older than ones before them.
 
 **Cause.** Each worker is a client of its own.

@@ -1,6 +1,8 @@
 # PyG's workers hand over batches from before the trainer's own write
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** In a loop over PyG's `NodeLoader` with workers, a trainer wrote a row through the same `graph` and read it. The next batches were from the epoch before.
 
 **Cause.** The workers had made those batches already. They are other processes, and never learn what the trainer's client has seen, nor does it learn what they have.

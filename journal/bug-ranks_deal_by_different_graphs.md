@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Nodes that were written between two ranks' starts gave them unequal steps, and lost a third of the seeds.
 
 **Cause.** Each rank listed the nodes, and asked for their partitions, at its own moment.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Returning servers ran their old log under the new identity, and in the end no log was left.
 
 **Cause.** A failed read of `identity` was taken for "nothing to do".

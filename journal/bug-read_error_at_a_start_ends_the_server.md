@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** While each kind of call on the data folder was failed in turn. If opening, reading or syncing the folder or its `identity` failed for a moment,
 the server exited and advised choosing another folder. If a stat of `catalog/` failed, it exited with "File exists". The later steps of a start wait for the disk.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Two servers held a write as a part. At their start one read of the file of parts failed on each, and ten seconds later the file was deleted.
 If the read of the part itself failed, the partition waited until a restart.
 

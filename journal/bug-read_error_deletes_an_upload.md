@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer, by reading.
+
 **How it showed.** It was found by reading, and confirmed by the test below. A second offer of a partition, during which the manifest could not be read, deleted
 an upload that was installed and might have counted towards the import's commit.
 

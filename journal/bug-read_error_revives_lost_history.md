@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A server returned after a restore, and its first read of one manifest failed. That replica then served the lost rows under the new history's
 epochs.
 

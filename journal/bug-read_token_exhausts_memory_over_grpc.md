@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Calls of `Resolve` with 200 MB each, or of `Status` with a name of 4 MB, got a server killed.
 
 **Cause.** Limits on messages were set for whole services, by their largest method, and nothing counted calls.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Connections for `/metrics` used up the servers' descriptors, and writes failed.
 
 **Cause.** An HTTP connection that had shown a token was counted nowhere.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** In an independent review, a server that was short of memory had a disk that took 8 ms for any number of reads at once, as one behind a network may. Four readers of 400 rows each waited 2.9 s, where it had been 18 ms.
 
 **Cause.** To [share a slow disk](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md), readers submitted fewer reads at a time whenever they had waited 5 ms. On this disk that never helped, so they ended at one read at a time.

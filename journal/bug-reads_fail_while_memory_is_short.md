@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An independent audit gave three servers too little memory for their rows, and disks of 1,000 reads a second. A read of all 200,000 rows failed with "no majority", while every server ran.
 After [a first fix](bug-short_of_memory_reads_fail.md), the audit's script still failed in two runs of five with a release build. The read timed out, and the error named neither memory nor the disk.
 

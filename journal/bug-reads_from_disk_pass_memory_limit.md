@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** 128 trainers read rows from disk at one moment, and a server passed its limit of 400 MiB by half.
 
 **Cause.** Each call read up to 4 MiB of rows ahead into a buffer that was not in its reservation, and each thread kept 2 MiB for direct reads. Large samples had the same fault in two other forms. They could take a quarter of the

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The client's first copy went to a server that was cut off. A second copy was refused for its bookmark, and the client raised `InvalidArgument`. The bookmark then got the expected value, and the first server committed the write.
 
 **Cause.** The client took every `InvalidArgument` of a write without times for final.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An edge to a node that does not exist raised `WriteInDoubt` instead of `UnknownNode`, if the client's first gateway was paused.
 
 **Cause.** The paused server might have woken after the node was created, and committed the write. Nothing could rule that out.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An import had been begun and never finished. `shoal server remove` then never returned, and the status did not say why.
 
 **Cause.** The import's partitions counted as the server's replicas, but nothing could be moved before the import's commit.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** The audit started a server again that had been removed. The start was refused, but `catalog/log` had gained a record. [faults.md](../docs/faults.md#mistakes-that-are-refused) says
 that such a start changes nothing. No data is harmed. 3343da7 does the same.
 

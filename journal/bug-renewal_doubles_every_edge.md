@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With the catalog away for ten seconds, an export printed an import without `--bookmarks`. The feed then began again at its first record.
 
 **Cause.** The export gave up on the catalog after ten seconds, and treated unknown bookmarks as none.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** A graph was exported and then written. The export was imported as data frames, without `bookmarks=`. The swap exited 0 and the write was
 gone, if a second export had been made in between, or if the copy had taken one write.
 

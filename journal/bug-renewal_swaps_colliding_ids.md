@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After an export and import, one node's integer id named another node, and the feed was refused for good.
 
 **Cause.** Of two strings with one hash, the first to arrive keeps it in a live graph, and the smaller in an import.

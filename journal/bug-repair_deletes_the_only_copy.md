@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Two replicas had a write only in their checkpoints, and could not read a file for three seconds. Each copied the third replica's older
 checkpoint, and deleted its own. One flipped bit did the same.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** In an independent audit, one of three servers was away for 50 s, and a server was then repaired from its peers. Those lost over 100 MiB of their 520 for up to half a minute, and writes were refused
 with "the disk is nearly full". The same load with no fault had no write refused. 3343da7 does the same. Nothing was lost, but [faults.md](../docs/faults.md) says that clients see nothing.
 

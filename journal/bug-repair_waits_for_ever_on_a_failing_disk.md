@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** One of eight servers could not write to its disk but still answered, and another died. Its replicas and its seat went to the failing server,
 and never arrived, while healthy spares were idle.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** One of three servers was restored while the others were paused, and the command reported it. The other two went on and acknowledged ten writes, and were then stopped. When they started
 again they heard of the restore before they had a majority, and followed it. The writes were left only under `lost-*`.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** [memory.md](../docs/memory.md#after-a-restart) promises that a replica serves after 11 s, even if its rows are still loading. An independent
 audit restarted servers with three replicas and 390 MiB of rows on disks of 10 MiB a second. The first read was answered after 41 s, when every row had been
 loaded. 3343da7 does the same.

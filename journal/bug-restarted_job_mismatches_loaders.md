@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After `torchrun` restarted the ranks, one took all the seeds and the other failed.
 
 **Cause.** The store outlives the ranks, and held each rank's count of its loaders.

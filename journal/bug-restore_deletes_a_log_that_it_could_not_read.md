@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A server that could not open its log said that it had none, and then deleted it.
 
 **Cause.** The answer had no way to say "I could not tell".

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After a restore from a log older than the cluster's growth, 4 of 10 partitions were on no disk.
 
 **Cause.** A replica that the catalog did not place on its server was deleted on the catalog's word alone.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** The chosen server was killed just after it had made a restore, and the command said that the outcome was not known and that no writer should go on.
 The other four of five servers were restarted, and acknowledged 20 writes. When the chosen server returned they followed it into a new history, without any of those writes.
 The same happened on three servers with no restart, when two were paused during the restore. Two of three that were both restarted took no writes, since they wait for the third before they vote.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The surviving log named a write whose parts were only on the lost disks, so replicas waited for ever.
 
 **Cause.** The restore looked at the logs and not at the replicas.

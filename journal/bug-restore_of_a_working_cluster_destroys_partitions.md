@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With one server down or removed, a restore under writes left partitions with no usable replica.
 
 **Cause.** The new Raft group was founded from one log while the old group went on committing, and replicas checkpointed those epochs.

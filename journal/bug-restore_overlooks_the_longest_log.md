@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** In a cluster that had grown, it chose an old log, and the survivors deleted their whole ones.
 
 **Cause.** Only the servers that the asked server knew of were surveyed, and after a disaster that may be its `--cluster` list alone.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The log of a Raft group that had been founded anew won against the copy that was put back, and all replicas were deleted.
 
 **Cause.** Logs were compared by term and index alone.

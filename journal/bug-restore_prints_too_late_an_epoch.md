@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** It said to resend from epoch 22 when epochs 2 to 11 were lost, and it named only one graph.
 
 **Cause.** The epoch came from the status, once the cluster was healthy and writers had gone on.

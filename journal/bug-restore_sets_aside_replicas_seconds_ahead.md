@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The log ended seconds before a burst of writes, and the partition had no usable replica, although the documents allow a minute.
 
 **Cause.** 16 MB of writes cause a checkpoint at once, and a replica had only its latest.

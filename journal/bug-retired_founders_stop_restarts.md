@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After the founders were removed, a server with an empty folder never rejoined. When their machines went to another cluster, a
 server with data exited at an ordinary restart.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A write was committed and its reply lost. With a nearly full disk, each retry got "nothing was written" for 70 minutes, and the write was then applied a second time.
 
 **Cause.** The gateway stored the parts before anything looked at the key. It asked about the key only after a few kinds of refusal.

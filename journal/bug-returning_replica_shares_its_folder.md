@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The predecessor's checkpoint was stalled in a sync. Its successor opened the same folder and deleted the unfinished file, and the predecessor
 then committed a manifest that named it.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A read of 2 GB with a timeout of 0.1 s took several times that.
 
 **Cause.** The calling thread first moved the whole shared array to huge pages.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With `input_time=graph.clock` on a graph that is being written, every rank got all the seeds.
 
 **Cause.** The times were hashed into the seeds that the ranks compare.

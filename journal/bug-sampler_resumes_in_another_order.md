@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A pass that was resumed repeated some seeds and missed others.
 
 **Cause.** Only PyTorch's global generator was seeded.

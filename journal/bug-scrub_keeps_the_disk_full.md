@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Half of the edges expired on a disk at its reserve. Compaction filled the disk to the last byte, and writes were refused until the scrub had ended.
 
 **Cause.** The scrub held a checkpoint while it read it at 8 MiB/s, and no file of a held checkpoint is deleted. It also held the replica, so one that had been dropped or moved away kept its memory and its open files as long.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A bit flipped on the disk under a cached file of rows, and two rounds of the scrub passed.
 
 **Cause.** The scrub made ordinary reads.

@@ -1,6 +1,8 @@
 # The memory scrub took a reused slot for damage
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** It was suspected from reading, and a test then confirmed it. A sound replica of a graph with `--drop-idle` could be taken out of service and repaired. No answer was wrong.
 
 **Cause.** A row's checksum covers its node's id, which the scrub reads from the slot a moment after it has found the row. Its lease keeps the row's frame, but does not keep the slot

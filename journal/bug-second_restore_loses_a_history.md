@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** A cluster was restored while a majority was paused, took three writes, and was restored again. The old majority then took writes of its own. If it took more, the second restore was
 given up as unused, and the three writes were gone. If it took fewer, it followed the restore, and its own were gone. Both were left only under `lost-*`.
 

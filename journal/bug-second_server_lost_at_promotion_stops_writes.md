@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** No leader was ever elected again, even after a restart of both servers.
 
 **Cause.** The rule that lets one of two voters go on alone ignored a joint membership.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A write with a key and `edges_before=` was acknowledged by servers of format version 8. Sent again after their upgrade, it was refused as a
 reuse of its key.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The user's own files there were deleted, and so were graphs that a restored log did not know.
 
 **Cause.** All that the catalog did not list was taken for a dropped graph.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Short tasks on a server's host each read one batch and dropped it. The server held 2 GiB of their memory within seconds, under a limit of 512 MiB.
 
 **Cause.** A server keeps a client's array mapped for 10 s, since mapping it afresh is slow. It could not tell whether the client still had the array.

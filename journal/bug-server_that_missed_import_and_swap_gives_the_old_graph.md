@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** One of three servers was cut off from the others. A second graph was imported and swapped in, and then the other two were paused. A new client got the old graph.
 It could not read while it reached only one replica. Once the cluster was healthy again it read the old graph's rows, with a lag of 0.1 s and no error.
 

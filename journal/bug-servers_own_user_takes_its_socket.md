@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** A server died while its first report was on its way to a new client. A process with the server's user number took the name of its Unix
 socket, and was sent the client's token. Before Linux 6.9, a client in another container could be misled at any time after the server's death.
 

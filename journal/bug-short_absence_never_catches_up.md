@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A server was away for 45 s, and its peers, which were short of disk, deleted the one part that it missed. It had no room for their checkpoint
 beside its own, and never served again.
 

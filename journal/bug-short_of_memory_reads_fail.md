@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** This is [the audit's](audit.md) finding 16. A read of 40,000 rows that lie side by side on disk made as many disk reads on each replica, missed its deadline, and said that no majority had answered.
 
 **Cause.** Each row had a direct read of its own. And a server fetched 4,096 rows before it sent any, or 16,384 for a client on its host, so it seemed dead and the other replicas were asked to do the same.

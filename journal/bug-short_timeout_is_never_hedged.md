@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With one of three servers paused, 70% of reads with a timeout of 50 ms failed.
 
 **Cause.** The wait before a hedge, of 100 ms at first, took no account of the deadline.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With one server behind a link of 10 Mbit/s, a new client's read ran into its timeout.
 
 **Cause.** A call that crawled was judged only against the other calls of its round.

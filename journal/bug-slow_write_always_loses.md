@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Through a gateway with a slow link, it was refused on every attempt while anyone created any other node.
 
 **Cause.** The catalog remembered new nodes and claims for 10 s, and a write may take 30.

@@ -13,7 +13,8 @@ graphs](bug-small_graph_is_refused_within_its_grant.md).
 
 **Test.** `python/tests/regressions/test_budget.py::test_a_small_graph_takes_new_nodes_on_a_server_with_no_memory_to_spare`.
 
-**Cost.** Such a member can outgrow a very small limit, as it could before that fix. That includes one that holds only a small graph while a large one is fed elsewhere.
+**Cost.** Such a member can outgrow a very small limit, as it could before that fix.
 
 **Review.** A tester who had not seen the fix reran the script at 30 and 100 MiB, and no write was refused.
 The tester also showed the cost of the fix as first written: a needed member of 100 MiB that held a graph of 1,000 nodes passed 120 MiB while another graph was fed. With no replica it stayed at 83 MiB.
+That is [fixed](bug-member_with_a_tiny_graph_outgrows_memory.md).

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** At 3343da7, [memory.md](../docs/memory.md#when-it-is-full) said: "No write is refused for lack of memory while the lists and nodes take less than 16 MiB." In an independent review, a server with no
 memory to spare (`ulimit -m` of 30 MiB) held a graph of 1,000 nodes. It refused writes after 160,000 edges, whose entries take 1.3 MB, and still did ten seconds later. 3343da7 took all 300,000. Rewriting rows of 4 KiB,
 3.5 MiB at a time, it refused the 23rd write, and 3343da7 the 33rd. With a limit of 90 MiB for the edges, or 130 MiB for the rows, neither refused any.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** One server had 400 MiB and its two peers had gigabytes. Under writes of 20,000 new nodes each, the kernel killed the small one within 20 s, and again at its next start.
 
 **Cause.** Its peers had room, so nothing pushed back on the writer. Two things then grew without a bound.

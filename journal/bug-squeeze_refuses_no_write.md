@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer, running the audit.
+
 **How it showed.** `tools/audit/run.py --seed 1 --only churn,churn-three` missed "no write was refused for lack of memory", and sometimes "the status did not show" it. Nothing was wrong, and no read failed.
 
 **Cause.** The test is wrong, and the service is right. The fault hides the machine's memory and demands a refusal, but [memory.md](../docs/memory.md#when-it-is-full) has always promised that none is given while a server's lists and nodes take less than 16 MiB.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A file of the lost history, with the same name and length, was put in a replica's folder. Its rows were served until the scrub reached it.
 
 **Cause.** A row's checksum covers the file's name, names were used again after a restore, and files of rows are not read whole at a start.

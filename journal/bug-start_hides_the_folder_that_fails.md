@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** While a graph's `parts/` or `earlier/` could not be listed, a starting server waited, as it should, and went on once it could. But its log named only the data folder,
 and `shoal status` said `is starting, and waits for the catalog`.
 

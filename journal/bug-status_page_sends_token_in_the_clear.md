@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Over `http://`, the page of a cluster with keys asked for the token and sent it.
 
 **Cause.** The page's files were served without TLS, and its script did not look at the scheme.

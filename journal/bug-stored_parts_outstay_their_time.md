@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** Under continuous writes, parts stayed for up to 150 s, and the page on memory had been changed to say so.
 
 **Cause.** Since a [restore can go back by a minute](bug-restore_sets_aside_replicas_seconds_ahead.md), a part stays until a checkpoint that holds it is a minute old. Checkpoints were made and kept

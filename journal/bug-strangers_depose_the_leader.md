@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** 1 MB of requests for `/ready`, with no token, made writes fail.
 
 **Cause.** Each request built a whole report, on the threads that run Raft, and one connection could make 4,096 at once.

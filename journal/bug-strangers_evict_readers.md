@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With 420 strangers connected, a server closed connections that had shown their token.
 
 **Cause.** A connection counted as a reader from its first byte.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** 250 connections of 48 kB, which never took their answers, took more than 1 GB.
 
 **Cause.** A stranger had the same 4,096 streams as a server has. So did the holder of a read token.

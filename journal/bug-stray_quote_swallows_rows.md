@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An import of 1,000 edges succeeded with 11, because a memo began with a quote.
 
 **Cause.** The CSV decoder accepts any quoting, and takes the end of the file or the next quote for the end of the field.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** With `timeout=2`, a sample took nearly four seconds.
 
 **Cause.** Each array of strings, the call itself and the wording of its error got a whole timeout each.

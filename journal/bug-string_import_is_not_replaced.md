@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An import of other data under the same name was refused.
 
 **Cause.** The hidden table of string ids is committed first, and a committed graph is never replaced.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After its machine had slept for twelve seconds, a server reported a lag of 0.01 s for an epoch that lacked a write.
 
 **Cause.** Lags were measured on the monotonic clock, which stands still in a suspension.

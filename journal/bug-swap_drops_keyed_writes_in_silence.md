@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A plain `graph.write` after the export was in neither graph once the renewal was done, and every step had exited 0.
 
 **Cause.** Only a sentence in docs/renewal.md guarded against it.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The catalog lost its majority during a swap. The command failed with "it is safe to try again", and the swap then took effect. A second one swapped back, and the drop deleted the new graph.
 
 **Cause.** Every command in doubt became `Unavailable`. The client also reported silence, and a failure after the commit, as if nothing had happened.

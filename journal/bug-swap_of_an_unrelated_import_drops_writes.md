@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** A graph was exported and then written. The export was imported as data frames, or had been made by 3343da7. `shoal swap` and `shoal drop` exited 0, and the write was gone.
 
 **Cause.** The [guard of a renewal](bug-swap_drops_keyed_writes_in_silence.md) relied on `export.json` to name the graph and the epoch.

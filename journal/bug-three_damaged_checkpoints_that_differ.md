@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** An independent review had three replicas save the same writes in different steps, waited until the stored parts were gone, and flipped one bit
 on each, in a file that only that replica had. Every row and edge was intact on some server, but the partition stayed down. Under steady writes, most files but those
 of the import are of this kind. The same held for a file that only two replicas had, if both copies were damaged.

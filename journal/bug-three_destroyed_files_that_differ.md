@@ -2,6 +2,8 @@
 
 **Status:** open (fixed but for the cases below)
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** Three replicas saved the same writes in different steps. Once the stored parts were gone, one file of more than 32 KiB was overwritten with zeros on each. Every row and
 edge was intact on some server, but the partition stayed down. Its files were kept, and no wrong answer was given.
 

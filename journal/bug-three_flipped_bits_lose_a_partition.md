@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Every file was intact on two servers, but no replica opened, and the partition never served again.
 
 **Cause.** Only an open replica lent files, and a copy took them only from peers whose whole checkpoint was usable.

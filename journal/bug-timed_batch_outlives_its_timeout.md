@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent audit of the promises.
+
 **How it showed.** In an independent audit on a busy machine, four batches as of a time failed 0.7 to 2.5 s after their deadline. With 16,384 seeds, the calling
 thread used 0.94 s of processor time after its deadline. No answer was wrong.
 

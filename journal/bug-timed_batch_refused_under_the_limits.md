@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A batch of 12 million edges with times was refused as over the limit of 33 million.
 
 **Cause.** A server counted an edge with a time as three edges, for its memory, and compared that count with the limit of a batch. And the 4,096 nodes of a chunk had to fit in a quarter of its memory together.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Four strangers that sent only key updates stopped a server's reads, and were never closed.
 
 **Cause.** Our own record layer lacked rustls's limits, and strangers were served by the read threads.

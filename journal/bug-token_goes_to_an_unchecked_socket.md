@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A process on the client's host listened under the name of a distant server's Unix socket, and was sent an admin token.
 
 **Cause.** The client compared only the listener's user number, which means nothing on another host.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** An export reported 2 million edges, and its files held 1.1 million.
 
 **Cause.** A second export deleted the unfinished files of the first.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A second copy found a new file, saved its own order of the files, and lost the race for the records. Every later run was refused.
 
 **Cause.** The order and the progress were saved apart.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** An independent review failed every call inside one replica's folder for good, as a bad sector in a directory does. The server waited at its
 start for ever, with all its other replicas. The fix for [a revived lost history](bug-read_error_revives_lost_history.md) had caused this.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** Every listing of one of a server's four partition folders failed with EIO. After 40 s the server served none of the four. Its log said to free some space or replace
 the disk, and `shoal status` said that it waited for the catalog.
 

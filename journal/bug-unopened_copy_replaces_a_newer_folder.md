@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** A developer, by reading.
+
 **How it showed.** It was found by reading, and confirmed by the test below. A finished copy failed to open, and the replica in use went on and saved later
 writes. At the next start the copy was opened, and the other folder deleted.
 

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Writes were accepted until an allocation failed, on all servers together.
 
 **Cause.** The limits on mapped memory, `ulimit -d` and `-v`, were not read.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After `shoal server remove` and `shoal down`, every `shoal up` failed and left nothing running.
 
 **Cause.** The removed server refuses to start. `up` took that for a failure, and killed the others.

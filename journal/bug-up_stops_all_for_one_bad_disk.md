@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** One of five servers had a read-only disk. `shoal up` waited two minutes, and then killed the other four, which were serving.
 
 **Cause.** On any failure `up` stopped all the servers that it had started.

@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** An independent review of earlier fixes.
+
 **How it showed.** In an independent review, 90 writes of 8 MB went over gRPC to a server of 500 MiB whose peers were paused. It grew to 887 MiB.
 
 **Cause.** To ask for its [turn](bug-large_writes_stay_in_doubt.md), a large write first looked up its graph, which can need the catalog. Any number of writes could wait for that unread, and each left up to 8 MiB in its connection, uncharged.

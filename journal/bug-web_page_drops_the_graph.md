@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** A cross-site `text/plain` POST over HTTP/1.1, which any page can make a browser send, overwrote a row and dropped the graph.
 
 **Cause.** The gRPC services answered any HTTP version and content type, and no page looked at its `Host`.

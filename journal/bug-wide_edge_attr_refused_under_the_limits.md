@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** The reference batch, with 172 attributes on each of 900,000 edges, raised an `InvalidArgument` that quoted limits which it did not reach.
 
 **Cause.** The client ended a hop at 436 MB of replies. That allows for the neighbors alone, and it counted the copies that hedges brought too.

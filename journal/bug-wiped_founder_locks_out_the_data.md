@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** After a stop of all, the only founder started first, on an empty disk, and founded a new cluster. The four servers with the data
 exited, and advised empty folders.
 

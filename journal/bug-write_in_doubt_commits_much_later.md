@@ -2,6 +2,8 @@
 
 **Status:** shown impossible
 
+**Found by.** The independent review of 3343da7.
+
 **How it showed.** Three of five members were paused for 70 s, with a commit in the logs of the other two. It was committed when they returned, where docs/writing.md said "within a minute".
 
 **Cause.** The minute is catalog time, which stands still without a majority, and Raft commits the entries that it finds in its log.

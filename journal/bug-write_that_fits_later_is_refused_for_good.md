@@ -2,6 +2,8 @@
 
 **Status:** fixed
 
+**Found by.** This was not recorded. It came to light during the work on related bugs.
+
 **How it showed.** Servers of 500 MiB took three writes of 47 MB, and refused the fourth with `InvalidArgument`: "the memory is too small for this write, which needs 274 MiB where 267 MiB can be had".
 The same write committed ten seconds later. A feed that believes the refusal stops.
 

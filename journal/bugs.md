@@ -30,7 +30,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [audit_blames_a_write_for_a_later_owner](bug-audit_blames_a_write_for_a_later_owner.md) | The audit blamed a write for where its node lay later | yes |
 | [audit_raises_false_alarms_after_images](bug-audit_raises_false_alarms_after_images.md) | The audit called right answers wrong after disk images went back | yes |
 | [backup_copied_in_place_keeps_the_history](bug-backup_copied_in_place_keeps_the_history.md) | A backup that was copied into the folders kept the history | yes |
-| [backup_from_before_an_upgrade_keeps_the_history](bug-backup_from_before_an_upgrade_keeps_the_history.md) | A backup from before an upgrade kept the history when it was synced into the folders | no |
+| [backup_from_before_an_upgrade_keeps_the_history](bug-backup_from_before_an_upgrade_keeps_the_history.md) | A backup from before an upgrade kept the history when it was synced into the folders | yes |
 | [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | yes |
 | [batch_fails_on_a_slow_disk_while_memory_is_short](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) | A large batch starved beside smaller readers when rows came from a slow disk | yes |
 | [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | yes |
@@ -53,11 +53,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
 | [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | yes |
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
+| [drop_after_two_renewals_loses_a_write](bug-drop_after_two_renewals_loses_a_write.md) | After two renewals, the first graph was dropped with a write that no other had | no |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
+| [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | no |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
 | [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
-| [expiring_row_versions_kills_every_replica](bug-expiring_row_versions_kills_every_replica.md) | Expiring one version of every row built a second index, and all three replicas were killed | no |
+| [expiring_row_versions_kills_every_replica](bug-expiring_row_versions_kills_every_replica.md) | Expiring one version of every row built a second index, and all three replicas were killed | yes |
 | [export_forgets_the_clock](bug-export_forgets_the_clock.md) | An export forgot the clock | yes |
 | [export_ingested_table_by_table_loses_its_bookmarks](bug-export_ingested_table_by_table_loses_its_bookmarks.md) | An export whose tables were ingested by two commands lost its bookmarks | yes |
 | [export_overwrites_a_description](bug-export_overwrites_a_description.md) | An export overwrote an earlier `export.json` | yes |
@@ -81,7 +83,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [frozen_sender_holds_up_large_writes](bug-frozen_sender_holds_up_large_writes.md) | A frozen sender stopped the large writes of the whole cluster | yes |
 | [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | yes |
 | [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
-| [going_back_two_renewals_drops_writes](bug-going_back_two_renewals_drops_writes.md) | Going back to the graph of two renewals ago lost writes | no |
+| [going_back_two_renewals_drops_writes](bug-going_back_two_renewals_drops_writes.md) | Going back to the graph of two renewals ago lost writes | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
@@ -99,7 +101,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes filled memory and disk | yes |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
-| [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | no |
+| [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
 | [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
@@ -118,7 +120,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | yes |
-| [late_server_undoes_a_restored_clusters_writes](bug-late_server_undoes_a_restored_clusters_writes.md) | After more than 64 elections, a server that was not put back could undo later writes | no |
+| [late_server_undoes_a_restored_clusters_writes](bug-late_server_undoes_a_restored_clusters_writes.md) | After more than 64 elections, a server that was not put back could undo later writes | yes |
 | [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
 | [lines_ignore_a_missing_time_field](bug-lines_ignore_a_missing_time_field.md) | Rows on standard input that lacked the field named by `--time` got the clock's time | yes |
 | [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
@@ -139,17 +141,22 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [look_within_a_pass_spoils_the_state](bug-look_within_a_pass_spoils_the_state.md) | After a look at a batch within a pass, a resumed run skipped seeds | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
+| [lost_replica_of_a_hub_is_never_rebuilt](bug-lost_replica_of_a_hub_is_never_rebuilt.md) | A lost replica with a very long list was never rebuilt | no |
 | [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |
 | [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
-| [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | no |
+| [member_with_a_tiny_graph_outgrows_memory](bug-member_with_a_tiny_graph_outgrows_memory.md) | A needed member that held a tiny graph outgrew its memory | no |
+| [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | yes |
+| [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | no |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
-| [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | no |
+| [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
-| [old_folders_of_a_grown_cluster_overrule_the_majority](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md) | Old folders from before the cluster grew overruled the majority | no |
+| [old_folders_of_a_grown_cluster_overrule_the_majority](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md) | Old folders from before the cluster grew overruled the majority | yes |
+| [old_images_of_a_grown_cluster_overrule_the_majority](bug-old_images_of_a_grown_cluster_overrule_the_majority.md) | Old images from before the cluster grew overruled the majority | no |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
 | [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
+| [one_full_disk_keeps_a_moved_cluster_down](bug-one_full_disk_keeps_a_moved_cluster_down.md) | One full disk kept a moved cluster down | no |
 | [one_full_gateway_refuses_for_all](bug-one_full_gateway_refuses_for_all.md) | One gateway that lacked memory refused a large write for the whole cluster | yes |
 | [one_large_write_kills_every_server](bug-one_large_write_kills_every_server.md) | One write of 61 MiB killed every server | yes |
 | [one_paused_server_fails_counts_and_pins](bug-one_paused_server_fails_counts_and_pins.md) | Counting waited for a paused server | yes |
@@ -182,7 +189,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md) | Reads took memory that nothing counted | yes |
 | [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
 | [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | yes |
-| [rehearsed_restore_takes_over_the_live_cluster](bug-rehearsed_restore_takes_over_the_live_cluster.md) | A backup that was tried out on the retired founders took over the live cluster | no |
+| [rehearsed_restore_takes_over_the_live_cluster](bug-rehearsed_restore_takes_over_the_live_cluster.md) | A backup that was tried out on the retired founders took over the live cluster | yes |
 | [remove_hangs_on_an_abandoned_import](bug-remove_hangs_on_an_abandoned_import.md) | A drain waited for ever for an unfinished import | yes |
 | [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | yes |
 | [renewal_doubles_every_edge](bug-renewal_doubles_every_edge.md) | A renewal doubled every edge of a feed | yes |
@@ -194,7 +201,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stopped writes on disks that were two thirds full | yes |
 | [repair_waits_for_ever_on_a_failing_disk](bug-repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
 | [reported_restore_loses_later_writes](bug-reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | yes |
-| [restart_outgrows_memory_with_row_versions](bug-restart_outgrows_memory_with_row_versions.md) | A restart needed twice the index of row versions, so full servers never started again | no |
+| [restart_outgrows_memory_with_row_versions](bug-restart_outgrows_memory_with_row_versions.md) | A restart needed twice the index of row versions, so full servers never started again | yes |
 | [restart_waits_for_every_row](bug-restart_waits_for_every_row.md) | After a restart on a slow disk, replicas waited for their rows far longer than 11 seconds | yes |
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
 | [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | yes |
@@ -209,6 +216,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [retired_founders_stop_restarts](bug-retired_founders_stop_restarts.md) | Servers could not start once the founders were retired | yes |
 | [retries_outlive_their_key](bug-retries_outlive_their_key.md) | A committed write was refused until its key expired | yes |
 | [returning_replica_shares_its_folder](bug-returning_replica_shares_its_folder.md) | A replica that moved away and back shared a folder with its predecessor | yes |
+| [rolling_restart_stops_writes_with_row_versions](bug-rolling_restart_stops_writes_with_row_versions.md) | A rolling restart stopped the writes of a graph with many versions of rows | no |
 | [round_misses_the_nearest_value](bug-round_misses_the_nearest_value.md) | Rounding to 16 bits missed the nearest value | yes |
 | [same_host_read_outlives_its_timeout](bug-same_host_read_outlives_its_timeout.md) | A first large read on a server's host outlasted its timeout | yes |
 | [same_seeds_are_not_shared](bug-same_seeds_are_not_shared.md) | The same seeds at different times were taken for a split | yes |
@@ -216,10 +224,11 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [scrub_keeps_the_disk_full](bug-scrub_keeps_the_disk_full.md) | The scrub kept replaced files for hours | yes |
 | [scrub_never_reads_the_disk](bug-scrub_never_reads_the_disk.md) | The scrub checked the page cache and not the disk | yes |
 | [scrub_races_with_a_reused_slot](bug-scrub_races_with_a_reused_slot.md) | The memory scrub took a reused slot for damage | yes |
+| [seatless_servers_never_join_a_moved_cluster](bug-seatless_servers_never_join_a_moved_cluster.md) | Servers without a seat never joined a moved cluster | no |
 | [second_restore_loses_a_history](bug-second_restore_loses_a_history.md) | A second restore made one of two histories give up its writes | yes |
 | [second_server_lost_at_promotion_stops_writes](bug-second_server_lost_at_promotion_stops_writes.md) | A second server that lost its disk while it was made a voter stopped all writes | yes |
 | [sequence_resent_across_an_upgrade_is_refused](bug-sequence_resent_across_an_upgrade_is_refused.md) | A write with `edges_before` was sent to servers that ignore it | yes |
-| [server_added_after_a_backup_never_gets_a_seat](bug-server_added_after_a_backup_never_gets_a_seat.md) | Servers that were added after a backup refused a seat for ever | no |
+| [server_added_after_a_backup_never_gets_a_seat](bug-server_added_after_a_backup_never_gets_a_seat.md) | Servers that were added after a backup refused a seat for ever | yes |
 | [server_deletes_a_folder_named_graphs](bug-server_deletes_a_folder_named_graphs.md) | A server deleted whatever was under `graphs/` | yes |
 | [server_hoards_dropped_batches](bug-server_hoards_dropped_batches.md) | A server kept the batches that its clients had dropped | yes |
 | [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
@@ -229,7 +238,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [short_timeout_is_never_hedged](bug-short_timeout_is_never_hedged.md) | Reads with a short timeout were never hedged | yes |
 | [slow_replica_is_never_hedged](bug-slow_replica_is_never_hedged.md) | A round's only call was never hedged while bytes came | yes |
 | [slow_write_always_loses](bug-slow_write_always_loses.md) | A write of new nodes that took over ten seconds never committed | yes |
-| [small_graph_is_refused_new_nodes](bug-small_graph_is_refused_new_nodes.md) | A small graph on a very small server was refused new nodes | no |
+| [small_graph_is_refused_new_nodes](bug-small_graph_is_refused_new_nodes.md) | A small graph on a very small server was refused new nodes | yes |
 | [small_graph_is_refused_within_its_grant](bug-small_graph_is_refused_within_its_grant.md) | A small graph is refused writes that 3343da7 promised to take | yes |
 | [small_server_is_killed_by_larger_peers](bug-small_server_is_killed_by_larger_peers.md) | A small server was killed by new nodes that its larger peers accepted | yes |
 | [squeeze_refuses_no_write](bug-squeeze_refuses_no_write.md) | The audit's shortage of memory got no write refused in `churn-three` | yes |
@@ -238,7 +247,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [start_hides_the_folder_that_fails](bug-start_hides_the_folder_that_fails.md) | A server that could not list a folder said that it waited for the catalog | yes |
 | [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | yes |
 | [stored_parts_outstay_their_time](bug-stored_parts_outstay_their_time.md) | Stored parts stayed for longer than the promised 90 s | yes |
-| [straggler_of_a_restore_takes_over_a_backup](bug-straggler_of_a_restore_takes_over_a_backup.md) | One server that missed the return to a backup made the cluster discard its catalog | no |
+| [straggler_of_a_restore_takes_over_a_backup](bug-straggler_of_a_restore_takes_over_a_backup.md) | One server that missed the return to a backup made the cluster discard its catalog | yes |
 | [strangers_depose_the_leader](bug-strangers_depose_the_leader.md) | Requests for /ready stopped all writes | yes |
 | [strangers_evict_readers](bug-strangers_evict_readers.md) | Strangers took the places of readers | yes |
 | [strangers_exhaust_memory](bug-strangers_exhaust_memory.md) | Strangers could get a server killed for memory | yes |
