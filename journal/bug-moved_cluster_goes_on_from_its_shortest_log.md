@@ -17,4 +17,5 @@ without the fix.
 
 **Cost.** A moved cluster waits for a member that hangs, or for `shoal restore`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix moved clusters of three to seven servers 113 times, most of them with kills, pauses or a lagging server. Each came up unaided
+with every acknowledged write. The first script lost nothing in three turns.

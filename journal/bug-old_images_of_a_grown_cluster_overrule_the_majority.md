@@ -25,4 +25,6 @@ With images of a *majority* that have reached a later term than the servers adde
 **What else was considered.** Comparing the voters only where a member discards its log is not enough, since a starting member has applied too little to tell the histories apart, and its mirror follows any feed. Dropping the old side's replies as well would stop a
 group of three, in which a starting member needs an answer from both of the others.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix played 88 rounds of adding, removing, replacing and wiping members under writes, kills and pauses, some with an unreadable log or
+with servers of 3343da7. No write was lost, and the cluster always became whole. Images of a minority gave way, unless the old side seated another server first: with an image of a running server,
+that limit lost an acknowledged write in 4 of 4 runs, as it did before the fix. With images of exactly half of the voters, the status is healthy and does not list the servers that wait.

@@ -16,4 +16,5 @@ cluster still waits if only the full server has the longest log.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix ran the first script five times, and woke all members at one instant in 27 moves, so that several began a restore at once. One history
+came of it each time, with every write, though a collision delayed it by about seven seconds. A full disk was not tried together with kills.

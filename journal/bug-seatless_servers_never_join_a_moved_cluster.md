@@ -15,4 +15,4 @@ played by hand, six times.
 
 **Cost.** None of its own.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix ran the first script, and the cluster was whole in all six turns. So it was after 23 more moves of seven servers under kills and pauses.
