@@ -64,8 +64,9 @@ def main():
     parser.add_argument("npz", type=Path)
     source = parser.add_mutually_exclusive_group(required=True)
     source.add_argument("--cluster", help="the address of a cluster that holds the graph")
-    # This gives a baseline, and has no measured gain. It is off because it does not use Shoal. Turn
-    # it on to compare the two samplers' scores. It has no journal entry.
+    # This gives a baseline: in benchmarks/training, a mean score of 0.8004 against Shoal's 0.7993.
+    # It is off because it does not use Shoal. Turn it on to compare the two samplers' scores. It
+    # has no journal entry.
     source.add_argument("--pyg", action="store_true", help="needs pyg-lib or torch-sparse")
     parser.add_argument("--seeds", type=int, default=1, help="how many runs, each on its own split")
     parser.add_argument("--passes", type=int, default=40)

@@ -97,7 +97,8 @@ class Loader:
         features: bool = True,
         # On 64 machines, 16-bit rows gave 1.86 times the batches, and on one machine 1.09 times.
         # The examples' scores moved by less than 0.001. It is off because it rounds the stored
-        # values. Set it if the network limits training. See journal/narrow-rows.md.
+        # values. Set it if the network limits training. See journal/narrow-rows.md,
+        # benchmarks/full-size and benchmarks/one-machine.
         dtype: Any = None,
         timeout: float | None = None,
         # Retries let a job outlast an outage. The gain was not measured. They are off so that a

@@ -22,6 +22,8 @@ enum Format {
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Args {
+    // JSON is for log collectors, and no gain was measured. It is off because people read text more
+    // easily. Turn it on when a program reads the logs. It has no journal entry.
     /// The format of the logs. SHOAL_LOG sets their level, as in `debug` or `info,openraft=debug`.
     #[arg(long, global = true, env = "SHOAL_LOG_FORMAT", default_value = "text")]
     log_format: Format,

@@ -57,6 +57,9 @@ pub struct Args {
     /// share.
     #[arg(long, value_name = "SIZE", default_value = "256MiB", help_heading = "Load")]
     cache: ByteSize,
+    // This plans for narrower rows: on 64 machines, 16 bits gave 1.86 times the batches
+    // (benchmarks/full-size). It is off because the loader's `dtype` is. Set it if trainers will
+    // use that. See journal/narrow-rows.md.
     /// The type in which trainers ask for their rows, such as float8_e4m3fn [default: as stored].
     #[arg(long, value_name = "TYPE", help_heading = "Load")]
     dtype: Option<Dtype>,
@@ -79,9 +82,9 @@ pub struct Args {
     /// Servers, each on a machine of its own.
     #[arg(long, value_parser = value_parser!(u32).range(1..), help_heading = "Hardware")]
     servers: u32,
-    // On 64 machines, trainers beside servers made 366 batches a second, and apart about 290. It is
-    // off because it assumes that machines can be shared. Turn it on if yours will be. See
-    // journal/same-host.md.
+    // On 64 machines, trainers beside servers made 366 batches a second, and apart 282 to 301
+    // (benchmarks/full-size). It is off because it assumes that machines can be shared. Turn it on
+    // if yours will be. See journal/same-host.md.
     /// Trainers run on the servers' machines. --server-cores, --server-memory and --server-gbit then
     /// describe the whole machine, and --cache is the cache that the machine's trainers share.
     #[arg(long, conflicts_with_all = ["trainer_cores", "trainer_gbit"], help_heading = "Hardware")]

@@ -7,8 +7,9 @@ use shoal_import::partition::{Span, TimeOptions};
 #[command(next_help_heading = "Time")]
 pub struct Args {
     // A window bounds the memory that edges take under an endless feed. benchmarks/lasting shows it
-    // level over 24 turns, but the gain was not measured against a graph without one. It is off
-    // because it deletes data. Set it if old edges no longer matter. See journal/stripes.md.
+    // level from the 3rd turn to the 24th, with --drop-idle, but the gain was not measured against
+    // a graph without one. It is off because it deletes data. Set it if old edges no longer matter.
+    // See journal/stripes.md.
     /// Keep only the edges that are at most this much older than the latest time. Each length of time
     /// is a number in the unit of the times or, for timestamps, a duration such as 30d.
     #[arg(long, value_name = "N")]

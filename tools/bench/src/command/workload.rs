@@ -54,6 +54,8 @@ pub struct Workload {
     /// Trainer processes [default: 5, 16 or 200, by --size].
     #[arg(long, value_parser = value_parser!(u32).range(1..=4096))]
     trainers: Option<u32>,
+    // This shows what a Python trainer would get, and has no gain of its own. It is off because it
+    // needs a Python with the package. Set it to measure the loader. See journal/loader.md.
     /// Have each trainer take its batches from a `shoal.Loader` in this Python.
     #[arg(long, value_name = "PATH")]
     python: Option<PathBuf>,
@@ -66,6 +68,8 @@ pub struct Workload {
     /// Each trainer's cache, in percent of all feature bytes.
     #[arg(long, default_value_t = 2.0)]
     cache_percent: f64,
+    // This shows what a shared cache saves, and has no gain of its own. It is off because it
+    // depends on how many trainers a host has. Set it to that number. See journal/cache.md.
     /// Have each host's trainers share one cache. The value is the number of trainers on a host.
     #[arg(long, value_name = "TRAINERS", default_value_t = 1, value_parser = value_parser!(u32).range(1..))]
     cache_pool: u32,
@@ -75,11 +79,15 @@ pub struct Workload {
     /// Use sockets even to a server on the same host.
     #[arg(long)]
     sockets_only: bool,
+    // On 64 machines, 16-bit rows gave 1.86 times the batches (benchmarks/full-size). It is off
+    // because the loaders' `dtype` is. Set it to measure narrow rows. See journal/narrow-rows.md.
     /// Have trainers ask for their rows as float16, bfloat16 or float8_e4m3fn.
     #[arg(long, default_value = "float32")]
     dtype: shoal_types::Dtype,
-    // This shows what hedging is worth, and has no measured gain. It is off because one slow server
-    // then holds up batches. Turn it on only for that comparison. See journal/stragglers.md.
+    // This shows what hedging is worth: with one server paused, the p99 was 1.28 times the usual
+    // without it, and 1.05 with it (benchmarks/slowest-trainer/stragglers). It is off because one
+    // slow server then holds up batches. Turn it on only for that comparison. See
+    // journal/stragglers.md.
     /// Never send a slow call to a second replica.
     #[arg(long)]
     no_hedging: bool,
