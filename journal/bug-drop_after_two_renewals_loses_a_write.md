@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script, which passed, and swapped in two imports of one export in turn. The first graph's drop was refused, with and without the graph in between.

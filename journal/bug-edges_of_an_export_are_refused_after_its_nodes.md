@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script, which passed, and tried the edges and a feed before the nodes, which were refused.
+After the nodes, the edges went in, and the feed wrote nothing twice.

@@ -14,4 +14,4 @@
 
 **Cost.** A move that only evens the load can put such a replica on a server that is too small to compact it.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script, which passed, and otherwise only read the fix.

@@ -14,4 +14,4 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script, which passed, and fed a graph of which the small members held nearly empty partitions. Its writes were refused before they reached their limit.

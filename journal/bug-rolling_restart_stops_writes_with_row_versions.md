@@ -16,4 +16,5 @@ which fits can be opened.
 
 **Cost.** Such a history takes at once the memory that it was owed, also in a copy.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script, which passed, and restarted servers that had been written until they refused, with one wipe and with folders of the last release.
+None passed a fixed limit. But a server whose limit had been lowered served reads with 687 MiB of 887, and took 930 as it restarted.

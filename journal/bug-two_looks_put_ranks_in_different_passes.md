@@ -16,4 +16,5 @@ again.
 
 **Cost.** If all ranks leave a pass early and only some keep their iterators, the next loop has the same order.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script, which passed, and fuzzed ranks that leave passes early and keep their iterators.
+That showed [a new bug](bug-kept_iterator_puts_ranks_in_different_passes.md) of this fix, which is fixed.

@@ -59,6 +59,8 @@ class Progress(NamedTuple):
     """The last pass that the rank has finished, unless it has begun that one again."""
     loops: int
     """How many loops the rank has begun."""
+    restarts: int
+    """How often all ranks began this pass again, as some had paused it and some abandoned it."""
 
 
 class Comparison:
@@ -85,6 +87,7 @@ class Comparison:
         self.presence = presence = Presence.current()
         self._verdict: Verdict | None = None
         self._progress: Progress | None = None
+        self._restarts: dict[int, int] = {}  # For each pass. See `Progress.restarts`.
         self._is_used_by_all = False
         self._loops = self._whole_passes = 0
         # The ranks that had yet to join this rank's latest loop as it began, with their `loops`.
@@ -126,10 +129,15 @@ class Comparison:
         if self._verdict != "shared":
             return True
         number = latest.start.number
+        restarts = self._restarts.get(number, 0)
 
         def has_left(_: int, told: Any) -> bool:
             other = Progress(*told)
-            return other.number > number or (other.number == number and other.state != "begun")
+            if other.number != number:
+                return other.number > number
+            if other.restarts != restarts:
+                return other.restarts > restarts or other.state == "finished"
+            return other.state != "begun"
 
         try:
             unfinished: State = "abandoned" if latest.is_left else "paused"
@@ -139,10 +147,16 @@ class Comparison:
             )
         except RuntimeError:  # Rank 0 hosted the store, and has exited.
             return True
-        is_finished_elsewhere = any(Progress(*it).finished == number for it in told.values())
+        ranks = [Progress(*it) for it in told.values()]
+        is_finished_elsewhere = any(it.finished == number for it in ranks)
         # One rank may only have looked at the pass, while another is in it and looks at a batch.
-        states = {Progress(*it).state for it in told.values() if Progress(*it).number == number}
-        is_awaited = _presence.BLOCKED in obstacles.values() or {"abandoned", "paused"} <= states
+        states = {it.state if it.number == number else None for it in ranks}
+        is_mixed = states == {"abandoned", "paused"} and not obstacles
+        # A rank that has seen that may have told something else since, so it counts the restart.
+        if is_mixed or any(it.number == number and it.restarts > restarts for it in ranks):
+            self._restarts[number] = restarts + 1
+            return False
+        is_awaited = _presence.BLOCKED in obstacles.values()
         return not is_awaited and (latest.was_gone_through or not is_finished_elsewhere)
 
     def begin_loop(self) -> None:
@@ -249,7 +263,9 @@ class Comparison:
         number, finished = of.start.number, self._progress and self._progress.finished
         if state == "finished" or finished == number:
             finished = number if state == "finished" else None
-        if (progress := Progress(number, of.deal, state, finished, self._loops)) != self._progress:
+        restarts = self._restarts.get(number, 0)
+        progress = Progress(number, of.deal, state, finished, self._loops, restarts)
+        if progress != self._progress:
             self._tell(f"{self._loader}/progress", progress)
             self._progress = progress
 

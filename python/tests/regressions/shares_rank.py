@@ -260,6 +260,18 @@ def all_ranks_leave_a_pass():
     return [next(iter(loader)).input_id.tolist() for _ in range(2)]
 
 
+def a_late_rank_keeps_the_iterator_of_a_pass_that_all_leave():
+    loader, kept, loops = loader_of(shuffle=True), [], []
+    for turn in range(3):
+        time.sleep(0.5 if turn == rank == 1 else 0)
+        batches = iter(loader)
+        loops.append([data.input_id.tolist() for data in itertools.islice(batches, 2)])
+        if rank == 1 and turn == 0:
+            kept.append(batches)
+        del batches
+    return loops
+
+
 def nodes_written_between_the_ranks():
     def create(first):
         return lambda: graph.write(ids=np.arange(first, first + 30), x=np.ones((30, 4), "f4"))

@@ -94,6 +94,11 @@ def test_a_pass_that_all_ranks_leave_is_followed_by_the_next(server):
     assert all(first != second for first, second in job(server, "all_ranks_leave_a_pass"))
 
 
+def test_ranks_stay_in_one_pass_if_only_some_keep_their_iterators(server):
+    seen = job(server, "a_late_rank_keeps_the_iterator_of_a_pass_that_all_leave")
+    assert all(first == second != third for first, second, third in seen)
+
+
 def test_ranks_deal_by_one_epoch_of_the_graph(server):
     listed, placed = zip(*job(server, "nodes_written_between_the_ranks"), strict=True)
     assert_whole(listed, COUNT + 30)
