@@ -53,9 +53,9 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
 | [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | yes |
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
-| [drop_after_two_renewals_loses_a_write](bug-drop_after_two_renewals_loses_a_write.md) | After two renewals, the first graph was dropped with a write that no other had | no |
+| [drop_after_two_renewals_loses_a_write](bug-drop_after_two_renewals_loses_a_write.md) | After two renewals, the first graph was dropped with a write that no other had | yes |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
-| [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | no |
+| [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
 | [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
@@ -115,6 +115,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [ingested_export_loses_its_bookmarks](bug-ingested_export_loses_its_bookmarks.md) | An export that was ingested lost its bookmarks | yes |
 | [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
 | [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | yes |
+| [kept_iterator_puts_ranks_in_different_passes](bug-kept_iterator_puts_ranks_in_different_passes.md) | One rank's kept iterator put the ranks in different passes | no |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
@@ -141,11 +142,11 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [look_within_a_pass_spoils_the_state](bug-look_within_a_pass_spoils_the_state.md) | After a look at a batch within a pass, a resumed run skipped seeds | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
-| [lost_replica_of_a_hub_is_never_rebuilt](bug-lost_replica_of_a_hub_is_never_rebuilt.md) | A lost replica with a very long list was never rebuilt | no |
+| [lost_replica_of_a_hub_is_never_rebuilt](bug-lost_replica_of_a_hub_is_never_rebuilt.md) | A lost replica with a very long list was never rebuilt | yes |
 | [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |
 | [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
-| [member_with_a_tiny_graph_outgrows_memory](bug-member_with_a_tiny_graph_outgrows_memory.md) | A needed member that held a tiny graph outgrew its memory | no |
+| [member_with_a_tiny_graph_outgrows_memory](bug-member_with_a_tiny_graph_outgrows_memory.md) | A needed member that held a tiny graph outgrew its memory | yes |
 | [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | yes |
 | [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | no |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
@@ -216,7 +217,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [retired_founders_stop_restarts](bug-retired_founders_stop_restarts.md) | Servers could not start once the founders were retired | yes |
 | [retries_outlive_their_key](bug-retries_outlive_their_key.md) | A committed write was refused until its key expired | yes |
 | [returning_replica_shares_its_folder](bug-returning_replica_shares_its_folder.md) | A replica that moved away and back shared a folder with its predecessor | yes |
-| [rolling_restart_stops_writes_with_row_versions](bug-rolling_restart_stops_writes_with_row_versions.md) | A rolling restart stopped the writes of a graph with many versions of rows | no |
+| [rolling_restart_stops_writes_with_row_versions](bug-rolling_restart_stops_writes_with_row_versions.md) | A rolling restart stopped the writes of a graph with many versions of rows | yes |
 | [round_misses_the_nearest_value](bug-round_misses_the_nearest_value.md) | Rounding to 16 bits missed the nearest value | yes |
 | [same_host_read_outlives_its_timeout](bug-same_host_read_outlives_its_timeout.md) | A first large read on a server's host outlasted its timeout | yes |
 | [same_seeds_are_not_shared](bug-same_seeds_are_not_shared.md) | The same seeds at different times were taken for a split | yes |
@@ -270,7 +271,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | yes |
 | [two_exports_leave_a_partial_backup](bug-two_exports_leave_a_partial_backup.md) | Two exports to one folder left a partial backup | yes |
 | [two_ingests_jam_the_name](bug-two_ingests_jam_the_name.md) | Two copies of an ingest jammed its name for good | yes |
-| [two_looks_put_ranks_in_different_passes](bug-two_looks_put_ranks_in_different_passes.md) | After two looks at a batch, the ranks dealt different passes | no |
+| [two_looks_put_ranks_in_different_passes](bug-two_looks_put_ranks_in_different_passes.md) | After two looks at a batch, the ranks dealt different passes | yes |
 | [unlistable_folder_stops_a_server](bug-unlistable_folder_stops_a_server.md) | One replica's folder that could not be listed kept its whole server from starting | yes |
 | [unlistable_partition_stops_a_server](bug-unlistable_partition_stops_a_server.md) | One partition's folder that could not be listed kept its whole server from starting | yes |
 | [unopened_copy_replaces_a_newer_folder](bug-unopened_copy_replaces_a_newer_folder.md) | A copy that had failed to open later replaced a newer folder | yes |
