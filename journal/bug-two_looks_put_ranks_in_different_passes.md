@@ -14,7 +14,7 @@ again.
 
 **Test.** `python/tests/regressions/test_shares.py::test_every_pass_is_whole`, with `a_look_before_training_and_in_its_first_step`.
 
-**Cost.** If all ranks leave a pass early and only some keep their iterators, the next loop has the same order.
+**Cost.** If all ranks leave a pass early and only some keep their iterators, the next loop has the same order. If they do so every time, and do not call `set_epoch`, every loop has.
 
 **Review.** A tester who had not seen the fix reran the first script, which passed, and fuzzed ranks that leave passes early and keep their iterators.
 That showed [a new bug](bug-kept_iterator_puts_ranks_in_different_passes.md) of this fix, which is fixed.

@@ -11,6 +11,8 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client is told to try again | no |
+| [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overrules the majority, and writes are lost | no |
+| [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered can outgrow it as it restarts | no |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
 ## Shown impossible
@@ -18,6 +20,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
+| [writes_to_old_images_are_set_aside](bug-writes_to_old_images_are_set_aside.md) | Writes that old images take before the other servers return are set aside | no |
 
 ## Fixed
 
@@ -84,6 +87,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | yes |
 | [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
 | [going_back_two_renewals_drops_writes](bug-going_back_two_renewals_drops_writes.md) | Going back to the graph of two renewals ago lost writes | yes |
+| [greatest_index_in_a_snapshot_stops_a_member](bug-greatest_index_in_a_snapshot_stops_a_member.md) | A snapshot that ended at the greatest index made a starting member panic | no |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
@@ -115,7 +119,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [ingested_export_loses_its_bookmarks](bug-ingested_export_loses_its_bookmarks.md) | An export that was ingested lost its bookmarks | yes |
 | [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
 | [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | yes |
-| [kept_iterator_puts_ranks_in_different_passes](bug-kept_iterator_puts_ranks_in_different_passes.md) | One rank's kept iterator put the ranks in different passes | no |
+| [kept_iterator_puts_ranks_in_different_passes](bug-kept_iterator_puts_ranks_in_different_passes.md) | One rank's kept iterator put the ranks in different passes | yes |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
@@ -148,16 +152,16 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
 | [member_with_a_tiny_graph_outgrows_memory](bug-member_with_a_tiny_graph_outgrows_memory.md) | A needed member that held a tiny graph outgrew its memory | yes |
 | [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | yes |
-| [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | no |
+| [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | yes |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
 | [old_folders_of_a_grown_cluster_overrule_the_majority](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md) | Old folders from before the cluster grew overruled the majority | yes |
-| [old_images_of_a_grown_cluster_overrule_the_majority](bug-old_images_of_a_grown_cluster_overrule_the_majority.md) | Old images from before the cluster grew overruled the majority | no |
+| [old_images_of_a_grown_cluster_overrule_the_majority](bug-old_images_of_a_grown_cluster_overrule_the_majority.md) | Old images from before the cluster grew overruled the majority | yes |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
 | [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
-| [one_full_disk_keeps_a_moved_cluster_down](bug-one_full_disk_keeps_a_moved_cluster_down.md) | One full disk kept a moved cluster down | no |
+| [one_full_disk_keeps_a_moved_cluster_down](bug-one_full_disk_keeps_a_moved_cluster_down.md) | One full disk kept a moved cluster down | yes |
 | [one_full_gateway_refuses_for_all](bug-one_full_gateway_refuses_for_all.md) | One gateway that lacked memory refused a large write for the whole cluster | yes |
 | [one_large_write_kills_every_server](bug-one_large_write_kills_every_server.md) | One write of 61 MiB killed every server | yes |
 | [one_paused_server_fails_counts_and_pins](bug-one_paused_server_fails_counts_and_pins.md) | Counting waited for a paused server | yes |
@@ -225,7 +229,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [scrub_keeps_the_disk_full](bug-scrub_keeps_the_disk_full.md) | The scrub kept replaced files for hours | yes |
 | [scrub_never_reads_the_disk](bug-scrub_never_reads_the_disk.md) | The scrub checked the page cache and not the disk | yes |
 | [scrub_races_with_a_reused_slot](bug-scrub_races_with_a_reused_slot.md) | The memory scrub took a reused slot for damage | yes |
-| [seatless_servers_never_join_a_moved_cluster](bug-seatless_servers_never_join_a_moved_cluster.md) | Servers without a seat never joined a moved cluster | no |
+| [seatless_servers_never_join_a_moved_cluster](bug-seatless_servers_never_join_a_moved_cluster.md) | Servers without a seat never joined a moved cluster | yes |
 | [second_restore_loses_a_history](bug-second_restore_loses_a_history.md) | A second restore made one of two histories give up its writes | yes |
 | [second_server_lost_at_promotion_stops_writes](bug-second_server_lost_at_promotion_stops_writes.md) | A second server that lost its disk while it was made a voter stopped all writes | yes |
 | [sequence_resent_across_an_upgrade_is_refused](bug-sequence_resent_across_an_upgrade_is_refused.md) | A write with `edges_before` was sent to servers that ignore it | yes |

@@ -59,10 +59,11 @@ async fn recorded(commands: u8) -> TempDir {
     for command in 0..commands {
         group.propose(vec![command].into()).await.unwrap();
     }
-    // Two snapshots make the log due to be replaced by a shorter one, but that is done in the background.
+    // Two snapshots make the log due to be replaced by a shorter one, but only a later write does that.
     let replaced = async {
         while commands >= 32 && first_log.metadata().unwrap().nlink() > 0 {
-            tokio::time::sleep(Duration::from_millis(10)).await;
+            tokio::time::sleep(Duration::from_millis(100)).await;
+            group.propose(Bytes::new()).await.unwrap();
         }
     };
     tokio::time::timeout(Duration::from_secs(60), replaced).await.unwrap();
@@ -330,7 +331,9 @@ async fn a_new_group_can_be_founded_without_the_commands_of_the_snapshot_delay()
     let mut log = group.saved_log().unwrap().unwrap();
     group.shutdown().await;
 
-    log.commands().filter(|(_, command)| command[0] >= 40).for_each(|(_, command)| command.clear());
+    log.commands()
+        .filter(|(_, command)| command.first() >= Some(&40))
+        .for_each(|(_, command)| command.clear());
     log.refound(Folder::open(new.path()).unwrap(), "one", vec![vec![40].into()]).await.unwrap();
     assert_eq!(replay(new.path()).await, Some((0..=40).collect()));
 }

@@ -44,6 +44,9 @@ fn cache_invalidations_take_no_call_of_their_own() {
     };
     client.sample(&sample, &CALL).unwrap();
     service.write(&client, service.nth_write(0));
+    // A replica that has yet to apply the write is asked again. This waits for that, and leaves the cache
+    // as it is, since it fetches no row.
+    client.sample(&Sample { features: false, ..sample }, &CALL).unwrap();
     let batch = client.sample(&sample, &CALL).unwrap();
     assert_exact(&service.oracle(), &sample, &batch);
     assert!(batch.stats.rows_from_cache > 0);

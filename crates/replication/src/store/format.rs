@@ -213,6 +213,10 @@ pub fn parse(log: Option<&[u8]>, snapshot: Option<&[u8]>) -> Result<Parsed, Unre
 /// replaces. The snapshot is written first, so the log may end before it. But a log that starts after
 /// it is damaged.
 fn join_log_to_snapshot(contents: &mut Contents) -> Result<(), Unreadable> {
+    let starts = [contents.purged, contents.snapshot_end()];
+    if starts.iter().flatten().any(|start| start.index > u64::MAX / 2) {
+        return Err(Unreadable::Damaged("an index that no log can reach"));
+    }
     if contents.purged > contents.snapshot_end() {
         return Err(Unreadable::Damaged("a snapshot older than the start of the log"));
     }
@@ -240,4 +244,18 @@ fn join_log_to_snapshot(contents: &mut Contents) -> Result<(), Unreadable> {
         contents.vote = Some(Vote { leader_id: last.leader_id, committed: false });
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_that_ends_at_the_greatest_index_is_damaged() {
+        let input = [&[3, 3][..], &[0; 12], &[1, 0, 0], &[255; 9], &[1], &[0; 6]].concat();
+        let (records, rest) = postcard::take_from_bytes::<Vec<Record>>(&input).unwrap();
+        let (log, head) =
+            ([&file(&records), rest].concat(), postcard::from_bytes::<Head>(rest).ok());
+        assert!(matches!(parse(Some(&log), Some(&file(&head))), Err(Unreadable::Damaged(_))));
+    }
 }

@@ -424,8 +424,8 @@ impl Copier<'_> {
 
     /// Reserves disk and memory for the copy. The server normally keeps a reserve of each free. A
     /// replica that belongs here already may use half of that, since it usually replaces an old copy.
-    /// One that is being moved here must leave twice the reserve free and be able to merge, or the
-    /// catalog moves it elsewhere.
+    /// One that is being moved here must leave twice the reserve free, or the catalog moves it
+    /// elsewhere.
     fn claim_room(
         &self,
         manifest: &Manifest,
