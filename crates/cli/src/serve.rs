@@ -46,8 +46,8 @@ pub struct Args {
     /// How long a server may be unreachable before its replicas are rebuilt on other servers.
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     replace_after: Duration,
-    // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 68
-    // batches a second with TLS, and 83 over plain sockets. They are off because they must first be
+    // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 70
+    // batches a second with TLS, and 92 over plain sockets. They are off because they must first be
     // made and handed out. Use them on any server that listens beyond loopback. See
     // journal/security.md.
     /// The `server` folder that `shoal keys` made. Callers then need TLS and a token.
