@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it, and found that no real log reaches the bound. The index of a record of commit, and those that the mending of damaged files reads, have no such check. Each would need a forged checksum.
+The fuzzer ran 8 million more executions with the fix, and found nothing.

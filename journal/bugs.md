@@ -14,6 +14,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client is told to try again | no |
 | [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overrules the majority, and writes are lost | no |
 | [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered can outgrow it as it restarts | no |
+| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | no |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
 ## Shown impossible
@@ -88,7 +89,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | yes |
 | [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
 | [going_back_two_renewals_drops_writes](bug-going_back_two_renewals_drops_writes.md) | Going back to the graph of two renewals ago lost writes | yes |
-| [greatest_index_in_a_snapshot_stops_a_member](bug-greatest_index_in_a_snapshot_stops_a_member.md) | A snapshot that ended at the greatest index made a starting member panic | no |
+| [greatest_index_in_a_snapshot_stops_a_member](bug-greatest_index_in_a_snapshot_stops_a_member.md) | A snapshot that ended at the greatest index made a starting member panic | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
