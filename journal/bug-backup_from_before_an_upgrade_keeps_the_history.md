@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the operator's tools copied the folders of the last release, ran this one, wrote, and put the backup back with `rsync -aH --delete`. The history kept its name, and an epoch got a second content.
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** The tester copied the folders of the last release, ran this one, wrote, and put the backup back with `rsync -aH --delete`. The history kept its name, and an epoch got a second content.
 
 **Cause.** The backup has no [mark](bug-backup_copied_in_place_keeps_the_history.md), and `--delete` removes the present one. The folder then looked like one that this release was opening for the first time.
 

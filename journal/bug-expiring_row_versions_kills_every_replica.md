@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the servers imported 65 daily versions of each of 300,000 nodes, with a window of 64 days. One edge of the next day made each node's oldest version expire. The kernel killed all three servers, and again after each restart.
+**Found by.** A tester of the servers.
+
+**How it showed.** The tester imported 65 daily versions of each of 300,000 nodes, with a window of 64 days. One edge of the next day made each node's oldest version expire. The kernel killed all three servers, and again after each restart.
 
 **Cause.** Readers use the index without a lock, so pruning copies a history to a new array. It freed the old arrays only after its whole pass, and a freed array served only a history of the same size.
 

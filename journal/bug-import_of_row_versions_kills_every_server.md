@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the servers imported 70,000 nodes with 130 versions each into three servers of 300 MiB, which served a small graph. The import was committed, and the kernel killed all three as they opened it, on every try.
+**Found by.** A tester of the servers.
+
+**How it showed.** The tester imported 70,000 nodes with 130 versions each into three servers of 300 MiB, which served a small graph. The import was committed, and the kernel killed all three as they opened it, on every try.
 
 **Cause.** The estimate that admits imports, moves and copies counted the files of rows as no memory. But the index of their versions cannot leave memory.
 

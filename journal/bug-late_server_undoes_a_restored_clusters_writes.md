@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the operator's tools let the catalog have 70 leaders after a backup, took most servers back to it, wrote, and restarted them together with the others. In half of the runs the lost history's value
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** The tester let the catalog have 70 leaders after a backup, took most servers back to it, wrote, and restarted them together with the others. In half of the runs the lost history's value
 came back under the new history's name, or the cluster stayed down.
 
 **Cause.** The catalog remembered 64 leaders. If the two histories had parted before those, the [fence](history.md#a-member-that-was-not-put-back) could not tell, and let the message pass.

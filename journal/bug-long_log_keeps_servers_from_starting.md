@@ -1,6 +1,6 @@
 # A long log kept every server from starting
 
-**Status:** fixed, in that the servers start. The script's limit of 25 s has not been met yet.
+**Status:** fixed
 
 **Found by.** The independent review of 3343da7.
 

@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the servers gave three servers 700 MiB each, and a merchant with 5 million edges of 16 attributes, which take 325 MiB. After 526,000 written edges, and with no fault,
+**Found by.** A tester of the servers.
+
+**How it showed.** The tester gave three servers 700 MiB each, and a merchant with 5 million edges of 16 attributes, which take 325 MiB. After 526,000 written edges, and with no fault,
 the kernel killed all three, and again after each restart.
 
 **Cause.** A merge loads its new stripe beside the old one, and a stripe is at least one whole list. The reserve had room for an ordinary stripe only, and a merge asked for nothing. So feature rows did not give way to it either.

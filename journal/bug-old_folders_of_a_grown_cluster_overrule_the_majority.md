@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the operator's tools backed up the folders of two servers, grew the cluster to five, and wrote. After a stop, the two started on their backups a few seconds before the
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** The tester backed up the folders of two servers, grew the cluster to five, and wrote. After a stop, the two started on their backups a few seconds before the
 others. They began a new history by themselves, and the three servers with the acknowledged write set their logs aside and joined it. With one old folder of three, the two sides sometimes
 destroyed each other's catalogs.
 

@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of backups took an image of the disk of a cluster's only server, grew the cluster to three, and wrote. After a stop, the first server started on its image a few seconds before the
+**Found by.** A tester of backups.
+
+**How it showed.** The tester took an image of the disk of a cluster's only server, grew the cluster to three, and wrote. After a stop, the first server started on its image a few seconds before the
 others. The two whole servers set their logs aside, and the write was gone. With two images among five servers, or when all started at once, both sides sometimes set their logs aside and the cluster stayed down.
 
 **Cause.** The images were a majority of the members that they knew of, and elected a leader. That side took the returning servers over in three ways. Its messages said that it had a majority, without saying of whom, so

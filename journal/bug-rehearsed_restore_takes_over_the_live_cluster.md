@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the operator's tools backed up three founders, replaced them, and started the backup on the retired machines. In a rolling restart, the live servers joined the backup's history, or went back
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** The tester backed up three founders, replaced them, and started the backup on the retired machines. In a rolling restart, the live servers joined the backup's history, or went back
 and forth between the two.
 
 **Cause.** The history that began from the backup kept the cluster's id, and the founders were still on the live servers' `--cluster` lists.

@@ -27,7 +27,7 @@ follow it, even if they were older: an unused restore is then given up, and othe
 - Servers that had decided to give a restore up, and whose disks kept them from doing so for five seconds, acknowledged a write meanwhile. A server that leaves its history now holds its member until the process ends
   (`test_servers_that_are_slow_to_give_up_a_restore_take_no_write_meanwhile`).
 
-The first gap is [still open](bug-holders_without_a_seat_follow_a_restore.md) for servers that are not members. One case was reasoned about and not shown: a write that a majority had logged before the restore, that is acknowledged after it, and whose servers all die before they note it, counts as earlier.
+For servers that are not members, the first gap was [closed later](bug-holders_without_a_seat_follow_a_restore.md). One case was reasoned about and not shown: a write that a majority had logged before the restore, that is acknowledged after it, and whose servers all die before they note it, counts as earlier.
 
 A second review read these three fixes and the vote in the file `end`, and tried no variant on running servers. It found one more case by reasoning: once some server has given a restore up, no majority is asked again. If the rest then
 take a write and their members stop, a server without a seat that has not heard of the write gives up too. Its part of the write is then only in its `lost-*`.

@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the servers gave 300,000 nodes new features on each of 32 days, and then wrote edges until three servers of 1,100 MiB refused them. After a clean restart the kernel killed each server while it
+**Found by.** A tester of the servers.
+
+**How it showed.** The tester gave 300,000 nodes new features on each of 32 days, and then wrote edges until three servers of 1,100 MiB refused them. After a clean restart the kernel killed each server while it
 opened the replica, on every try. So it did when one node had 9 million versions, on servers that held 300 MiB of 800.
 
 **Cause.** Opening pushed the versions one by one, so every node's array doubled through all the sizes. Nodes that were rewritten together grow in step, so no freed array was reused. Each doubling, and the sorting,

@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the operator's tools backed up three servers, added two, and took the three back to the backup. In half of the tries the two then declined their seats for ever, and the cluster never got healthy.
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** The tester backed up three servers, added two, and took the three back to the backup. In half of the tries the two then declined their seats for ever, and the cluster never got healthy.
 
 **Cause.** The new history kept the id of the Raft group. So the two kept their old logs, and compared positions in them with positions in the new one.
 

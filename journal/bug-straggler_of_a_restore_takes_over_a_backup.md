@@ -2,7 +2,9 @@
 
 **Status:** fixed
 
-**How it showed.** A tester of the operator's tools backed up six servers, ran `shoal restore`, and later took the five members back to the backup. They acknowledged a write. When the sixth server started, all five
+**Found by.** A tester of the operator's tools.
+
+**How it showed.** The tester backed up six servers, ran `shoal restore`, and later took the five members back to the backup. They acknowledged a write. When the sixth server started, all five
 followed it into the earlier restore, whose catalog nobody had any more.
 
 **Cause.** The history that began from the backup kept the cluster id from before the restore. So the restore looked like news, and the new epochs had lower numbers than those that it had weighed.
