@@ -1,6 +1,6 @@
-# A server whose limit was lowered can outgrow it as it restarts
+# A server whose limit was lowered could outgrow it as it restarted
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the latest fixes.
 
@@ -10,11 +10,11 @@ limit, no server passed it in six runs.
 **Cause.** [A fix](bug-rolling_restart_stops_writes_with_row_versions.md) gives nearly full histories the memory that they are owed as they are loaded. A lowered limit no
 longer has that memory.
 
-**Fix.** None has been tried. Loading would have to know what all the server's replicas need before it doubles any. That fix was kept, because the bug that it ends needs
-only a rolling restart.
+**Fix.** A replica that has counted its versions asks before it takes that memory (`Replica::open_asking`). The server adds up what all its replicas will take, assuming the
+worst of those that are still counting, and says no unless that leaves half of the reserve (`server/src/replicas/opening.rs`).
 
-**Test.** `python/tests/known_bugs/4-memory-and-disk/restart_doubles_row_versions_past_a_lowered_limit.py`, which is expected to fail.
+**Test.** `test_row_versions.py::test_a_restart_gives_histories_room_to_grow_only_if_the_limit_has_it`. Without the fix, three partitions take 313 MiB of 280.
 
-**Cost.** None.
+**Cost.** Opening goes twice more over one count for each node. A server that said no refuses writes until it has the memory that they are owed, as it did before its restart.
 
 **Review.** Not yet reviewed.

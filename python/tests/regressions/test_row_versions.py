@@ -8,6 +8,7 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+import shoal
 from cluster import eventually
 from test_budget import MIB, limited, peak_mib
 
@@ -53,3 +54,30 @@ def test_a_server_does_not_open_a_copy_whose_row_versions_do_not_fit(servers):
     cluster.kill(2)
     cluster.wrappers[2] = []
     cluster.up(2)
+
+
+def test_a_restart_gives_histories_room_to_grow_only_if_the_limit_has_it(servers):
+    """With 50 versions of each node the index takes 146 MiB, or twice that with room to grow."""
+    cluster, ids, rows = servers(1).up(), np.arange(100_000), np.arange(100_000 * 49)
+    versions = {"id": rows % len(ids), "t": rows // len(ids), "x": np.zeros((len(rows), 1), "f4")}
+    edges, options = (
+        {"src": [0], "dst": [1], "t": [0]},
+        {"partitions": 3, "scratch": cluster.folder},
+    )
+    graph = shoal.import_graph(cluster.address, versions, edges, time="t", **options)
+    eventually(cluster.is_healthy)
+    manifests = cluster.data(0).glob("graphs/*/replicas/*/*/manifest")
+    imported = {path: path.read_bytes() for path in manifests}
+    assert len(imported) == 3
+    graph.write(ids=ids, x=np.ones((len(ids), 1), "f4"), row_time=49, timeout=60)
+    eventually(lambda: all(path.read_bytes() != old for path, old in imported.items()))
+
+    def peak_after_restart(limit_mib):
+        cluster.kill(0)
+        cluster.wrappers[0] = ["prlimit", f"--rss={limit_mib * MIB}:unlimited"]
+        cluster.start(0)
+        assert (cluster.connect().features(ids[::1000]).x == 1).all()
+        return peak_mib(cluster, 0)
+
+    assert peak_after_restart(280) <= 280
+    assert 292 < peak_after_restart(520) <= 520

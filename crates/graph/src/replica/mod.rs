@@ -32,7 +32,7 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
-pub use self::footprint::Footprint;
+pub use self::footprint::{Footprint, Sizes};
 pub use self::owed::Owed;
 pub use self::room::MergeRoom;
 pub use self::salvage::{Goal, Remains, Salvage};
@@ -151,6 +151,15 @@ impl Replica {
     /// It reads and checks the files of lists and nodes. Damage to a row is found by the read that meets
     /// it, or by [`Replica::scrub`].
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
+        Self::open_asking(dir, |_| true)
+    }
+
+    /// As [`Replica::open`], but asks before it takes any memory that only later writes need. `may_take`
+    /// is called once, as soon as the sizes are known.
+    pub fn open_asking(
+        dir: &Path,
+        may_take: impl Fn(Sizes) -> bool + Sync,
+    ) -> Result<Self, StoreError> {
         let manifest = Arc::new(Manifest::read(dir)?);
         // The last process may have died between renaming the manifest and making that durable.
         File::open(dir).and_then(|dir| dir.sync_all()).map_err(StoreError::at(dir))?;
@@ -160,7 +169,11 @@ impl Replica {
         let (loaded, rows) = parallel::join(
             manifest.bytes(),
             || load::load(dir, &manifest),
-            || RowStore::open(&folder, &manifest, layout.totals.slots),
+            || {
+                RowStore::open(&folder, &manifest, layout.totals.slots, |arrays| {
+                    may_take(manifest.sizes(arrays))
+                })
+            },
         );
         let ((nodes, appender), rows) = (loaded?, rows?);
         let vacant = nodes.vacant();

@@ -4,7 +4,8 @@
 //! made once, at its final size. Arrays that grew version by version would leave behind as much again.
 //!
 //! A nearly full history that writes have added to gets the larger array, as it does when it is pruned. It either
-//! had that array before or was owed more, so a restart takes no room away from writes.
+//! had that array before or was owed more, so a restart takes no room away from writes. A server that lacks the
+//! memory for those arrays can decline them.
 
 use std::sync::Arc;
 
@@ -41,25 +42,25 @@ impl RowStore {
         open_files(&files, manifest)?;
         let (counts, written) =
             count_versions(&files.current(), is_timed, manifest.lists.totals.slots)?;
-        // A heap only keeps the accounts, so this one takes none of the memory that it gives out.
-        let (mut heap, mut records) = (Heap::default(), 0);
-        for (slot, count) in (0..).zip(counts).filter(|&(_, count)| count > 0) {
-            let length = count + u32::from(!is_timed && slot < manifest.lists.imported);
-            let room = heap.allocate(length, Allocation::room(length, written[slot as usize])).room;
-            // The chunks at the end of a long array take no memory until they are written.
-            records += room.min(u64::from(length).next_multiple_of(CHUNK));
-        }
-        Ok([records, heap.owed_records()].map(|it| it * Index::record_bytes_if(is_timed)))
+        Ok(array_bytes(manifest, &counts, |slot| written[slot]))
     }
 
     /// Enters the files' versions in the index and the ledger, while the store is being opened.
-    pub(super) fn load_index(&self) -> Result<(), Damage> {
+    /// `may_take` is given the memory that the arrays take without and with the larger ones, and says
+    /// whether they may have the second.
+    pub(super) fn load_index(
+        &self,
+        manifest: &Manifest,
+        may_take: impl FnOnce([u64; 2]) -> bool,
+    ) -> Result<(), Damage> {
         let (ledger, files) = (&mut *self.ledger.lock(), self.files.current());
         let is_timed = self.step.is_some();
         let (mut vacant, written) = count_versions(&files, is_timed, ledger.nodes)?;
         let slots = vacant.len() as u32;
+        let bytes = |may_double| array_bytes(manifest, &vacant, |at| may_double && written[at])[0];
+        let may_double = may_take([false, true].map(bytes));
         for (slot, &count) in (0..).zip(&vacant).filter(|&(_, &count)| count > 0) {
-            self.index.reserve(&mut ledger.heap, slot, count, written[slot as usize]);
+            self.index.reserve(&mut ledger.heap, slot, count, may_double && written[slot as usize]);
         }
         for file in files.iter() {
             let mut newest = Epoch::IMPORT;
@@ -84,6 +85,24 @@ impl RowStore {
         (0..slots).for_each(|slot| self.index.sort(slot));
         Ok(())
     }
+}
+
+/// The memory that the arrays take for these `counts` of keys in each slot, and what they then owe.
+fn array_bytes(
+    manifest: &Manifest,
+    counts: &[u32],
+    may_double: impl Fn(usize) -> bool,
+) -> [u64; 2] {
+    let is_timed = manifest.schema.timed.is_some();
+    // A heap only keeps the accounts, so this one takes none of the memory that it gives out.
+    let (mut heap, mut records) = (Heap::default(), 0);
+    for (slot, &count) in counts.iter().enumerate().filter(|&(_, &count)| count > 0) {
+        let length = count + u32::from(!is_timed && slot < manifest.lists.imported as usize);
+        let room = heap.allocate(length, Allocation::room(length, may_double(slot))).room;
+        // The chunks at the end of a long array take no memory until they are written.
+        records += room.min(u64::from(length).next_multiple_of(CHUNK));
+    }
+    [records, heap.owed_records()].map(|it| it * Index::record_bytes_if(is_timed))
 }
 
 fn has_keys(file: &RowFile, is_timed: bool) -> bool {

@@ -81,8 +81,13 @@ impl RowStore {
     pub const MAX_ROWS_IN_EPOCH: u64 = Stamp::MAX_PLACE as u64;
 
     /// Opens the rows of a replica that has this many nodes. It reads only which versions each file
-    /// holds, and no row.
-    pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
+    /// holds, and no row. See [`RowStore::load_index`] for `may_take`.
+    pub fn open(
+        folder: &Folder,
+        manifest: &Manifest,
+        nodes: u32,
+        may_take: impl FnOnce([u64; 2]) -> bool,
+    ) -> Result<Self, StoreError> {
         let (schema, kept) = (&manifest.schema, &manifest.rows_kept);
         let (row_bytes, step, imported) =
             (schema.row_bytes(), step_of(schema), manifest.lists.imported);
@@ -107,7 +112,7 @@ impl RowStore {
                 entry.verify(&folder.dir)?;
             }
         }
-        store.load_index()?;
+        store.load_index(manifest, may_take)?;
         store.cold.list(&store.files.current());
         Ok(store)
     }

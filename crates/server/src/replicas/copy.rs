@@ -34,6 +34,7 @@ use super::generation::Generation;
 use super::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
 use super::memory::WARM_UP;
 use super::offers::Wanted;
+use super::opening::Opening;
 use super::slot::Slot;
 use super::staging::{Staging, distinct};
 use super::tenancy::{Tenancy, Turn};
@@ -72,7 +73,9 @@ pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
         && let Ok(generations) = copier.generations().await
         && let Some(latest) = generations.into_iter().next().filter(|it| it.limit.is_none())
         && !matches!(latest.checkpoint, Err(StoreError::Io { .. }))
-        && let Err(error) = copier.open(latest.dir.clone(), latest.opening_bytes()).await
+        && let Err(error) = copier
+            .open(latest.dir.clone(), latest.opening_bytes(), latest.most_opening_bytes())
+            .await
     {
         slot.note(Some(format!("cannot open the replica: {error}")));
         if matches!(error, StoreError::Incompatible { .. }) {
@@ -169,8 +172,9 @@ impl Copier<'_> {
     }
 
     /// Opens the replica in `dir`, puts it into service, and deletes the partition's other folders. It
-    /// must hold every write that they hold. It takes `memory` besides its rows.
-    async fn open(&self, dir: PathBuf, memory: u64) -> Result<(), StoreError> {
+    /// must hold every write that they hold. It is expected to take `memory` besides its rows, and
+    /// cannot need more than `most`.
+    async fn open(&self, dir: PathBuf, memory: u64, most: u64) -> Result<(), StoreError> {
         let (slot, ports) = (self.slot.clone(), &self.replicas.ports);
         let state = ports.state();
         let start_epoch = state.newest().max(self.replicas.start_epoch);
@@ -178,6 +182,7 @@ impl Copier<'_> {
         // Reserve the memory for this replica's neighbor lists, or the replicas that are open already
         // would fill it with their rows.
         let claim = self.replicas.headroom.claim_to_open(memory);
+        let opening = Opening::begin(&self.replicas.budget, most);
         self.replicas.upload_claims.lock().remove(&slot.partition);
         let (budget, disk) = (self.replicas.budget.clone(), ports.disk.clone());
         let job = move || {
@@ -188,15 +193,17 @@ impl Copier<'_> {
             let _claim = claim;
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
-            let mut replica = Replica::open(&dir)?;
+            let mut replica =
+                Replica::open_asking(&dir, |sizes| opening.may_be_roomy(&*disk, sizes))?;
             replica.ask_before_merging(move |room| budget.grant_merge(&*disk, room));
             replica.retain(horizon, &pinned);
-            Ok((Arc::new(replica), dir))
+            Ok((Arc::new(replica), dir, opening))
         };
         let warm_until = Instant::now() + WARM_UP;
-        let (replica, dir) = ports.disk.run(self.turn.admit(job).await).await?;
+        let (replica, dir, opening) = ports.disk.run(self.turn.admit(job).await).await?;
         self.tenancy.note_opened(&replica);
         self.replicas.budget.add(&replica);
+        drop(opening);
         self.replicas.budget.measure(&ports.disk).await;
         self.replicas.warm(&replica, warm_until).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
@@ -459,7 +466,7 @@ impl Copier<'_> {
     async fn install(&mut self, staging: Arc<Staging>, memory: u64) -> Result<(), String> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
-        let bytes = staging.manifest.bytes();
+        let (bytes, most) = (staging.manifest.bytes(), staging.manifest.most_tight_bytes());
         let headroom = self.replicas.headroom.clone();
         let job = move || {
             staging.install(&dir)?;
@@ -483,7 +490,7 @@ impl Copier<'_> {
         if self.tenancy.was_ever_opened() {
             self.make_way(memory).await;
         }
-        self.open(dir, memory).await.map_err(|error| self.disk_failed(error))?;
+        self.open(dir, memory, most).await.map_err(|error| self.disk_failed(error))?;
         (self.unopened, self.salvage_at) = (None, None);
         Ok(())
     }

@@ -44,6 +44,11 @@ impl Generation {
         self.checkpoint.as_ref().map_or(0, |it| it.manifest().least_footprint().fixed_bytes)
     }
 
+    /// The most that this can turn out to be.
+    pub fn most_opening_bytes(&self) -> u64 {
+        self.checkpoint.as_ref().map_or(0, |it| it.manifest().most_tight_bytes())
+    }
+
     /// Whether its manifest, now that it can be read, shows it to be of a lost history.
     pub fn is_past_limit(&self) -> bool {
         self.limit.is_some_and(|limit| self.epoch > limit)

@@ -47,7 +47,7 @@ const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
 /// than this. If memory is full even then, something else has filled it.
 const GRANTED_BYTES: u64 = 16 << 20;
 /// About what a server holds with no graph, and what its smallest requests need.
-const PROCESS_BYTES: u64 = 32 << 20;
+pub(super) const PROCESS_BYTES: u64 = 32 << 20;
 /// Evicting fewer rows than this gives nothing back to the kernel.
 const LEAST_EVICTION_BYTES: u64 = 8 << 20;
 /// How soon room is asked for again, while other requests or rows have it.
@@ -98,6 +98,8 @@ pub struct Budget {
     /// The most bytes of applied writes that one replica may hold in memory without having saved them.
     /// Beyond that it must write a checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
+    /// The memory that the replicas which are being [opened](super::opening) will take in the end.
+    pub(super) opening_bytes: Mutex<u64>,
     pub(crate) headroom: Arc<Headroom>,
     pub(super) log_bytes: LogBytes,
     pub(super) turns: Mutex<Turns>,
@@ -114,11 +116,12 @@ pub struct Budget {
 impl Default for Budget {
     fn default() -> Self {
         let (replicas, headroom, log_bytes, turns, measurements, measuring) = Default::default();
-        let (small_checkpoints, earlier_checkpoints, merges) = Default::default();
+        let (small_checkpoints, earlier_checkpoints, merges, opening_bytes) = Default::default();
         let unsaved_bytes = UNSAVED_BYTES.start.into();
         Self {
             replicas,
             unsaved_bytes,
+            opening_bytes,
             headroom,
             log_bytes,
             turns,

@@ -40,6 +40,7 @@ mod memory;
 mod merging;
 pub(crate) mod messages;
 mod offers;
+mod opening;
 mod parts;
 mod ports;
 mod report;
