@@ -9,7 +9,7 @@
 //! graph after a swap, so the same is checked again when either graph is dropped or they are swapped back.
 //!
 //! An import cannot always say what it has copied, since it may be given an export as data frames. Any
-//! earlier export may be the one. So a new graph is *presumed* to be a copy of each other graph's oldest
+//! earlier export may be the one. So a new graph is *presumed* to be a copy of each graph's oldest
 //! export, unless the import names its origin. Only the operator can know better, and then forces the swap.
 //!
 //! An export need not be of the graph that its copy will replace. It may be a backup from before an earlier
@@ -54,12 +54,6 @@ impl Presumptions {
         *oldest = epoch.min(*oldest);
     }
 
-    /// Notes that the import of `copy` has begun.
-    pub fn note_import(&mut self, copy: GraphId, exists: impl Fn(&GraphId) -> bool) {
-        let originals = self.exported.iter().filter(|(original, _)| exists(original));
-        self.copied.extend(originals.map(|(&original, &epoch)| ((original, copy), epoch)));
-    }
-
     /// Notes that `copy` has been loaded with an export of this epoch, which may be of `original`.
     pub fn note_copy(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {
         self.copied.insert((original, copy), epoch);
@@ -86,6 +80,23 @@ impl Renewals {
         *last = epoch.max(*last);
     }
 
+    /// Notes that the import of `copy` has begun. It may be of any export, even of a graph that has been
+    /// dropped. So it is presumed to have no more of a graph than the export of any relative has.
+    pub fn note_import(&mut self, copy: GraphId) {
+        let Presumptions { exported, copied: presumed } = &mut self.presumptions;
+        let own =
+            exported.iter().map(|(&graph, &epoch)| (graph, Ancestors::from([(graph, epoch)])));
+        let mut exports = BTreeMap::from_iter(own);
+        for (&(original, of), &epoch) in presumed.iter().chain(&self.copied) {
+            exports.entry(of).and_modify(|has| _ = has.insert(original, epoch));
+        }
+        for (&graph, ours) in &exports {
+            let relatives = exports.values().filter(|it| ours.keys().any(|id| it.contains_key(id)));
+            let least = relatives.map(|it| it.get(&graph).copied().unwrap_or(Epoch::IMPORT)).min();
+            presumed.extend(least.map(|epoch| ((graph, copy), epoch)));
+        }
+    }
+
     /// Notes that `copy` has been loaded with an export of this epoch of `original`, which the cluster need
     /// not hold.
     pub fn note_copy(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {
@@ -109,6 +120,23 @@ impl Renewals {
                     self.raise(ancestor, to, epoch);
                 }
             }
+        }
+    }
+
+    /// Notes a restore, after which each graph goes on from its `newest` epoch and may use later numbers again.
+    /// A copy that has yet to be swapped may itself have lost what was ingested into it, so nothing is left to
+    /// show that it has any plain write.
+    pub fn note_restore(&mut self, newest: &BTreeMap<GraphId, Epoch>) {
+        let swapped = self.copied.keys().filter(|&&(one, other)| self.were_swapped(one, other));
+        let swapped = BTreeSet::from_iter(swapped.map(|it| it.0));
+        let Presumptions { exported, copied: presumed } = &mut self.presumptions;
+        for ((original, copy), epoch) in self.copied.iter_mut().chain(presumed) {
+            if let Some(&newest) = newest.get(original) {
+                *epoch = if swapped.contains(copy) { newest.min(*epoch) } else { Epoch(0) };
+            }
+        }
+        for (graph, epoch) in exported {
+            *epoch = newest.get(graph).map_or(*epoch, |&newest| newest.min(*epoch));
         }
     }
 
@@ -152,7 +180,20 @@ impl Renewals {
     pub fn is_successor(&self, graph: GraphId, other: GraphId) -> bool {
         let was_swapped =
             |id| self.ancestors(id).into_keys().any(|with| self.were_swapped(id, with));
-        self.ancestors(other).contains_key(&graph) && was_swapped(graph) && was_swapped(other)
+        let is_descendant = self.ancestors(other).contains_key(&graph);
+        (is_descendant && was_swapped(graph) && was_swapped(other))
+            || (graph != other && self.swapped_with(graph).contains(&other))
+    }
+
+    /// A graph, and all those that a series of swaps leads to from it.
+    fn swapped_with(&self, graph: GraphId) -> BTreeSet<GraphId> {
+        let (mut found, mut unvisited) = (BTreeSet::from([graph]), vec![graph]);
+        while let Some(one) = unvisited.pop() {
+            let copies = self.copied.range((one, GraphId(0))..=(one, GraphId(u64::MAX)));
+            let swapped = copies.map(|(pair, _)| pair.1).filter(|&it| self.were_swapped(one, it));
+            unvisited.extend(swapped.filter(|&it| found.insert(it)));
+        }
+        found
     }
 
     /// Whether one graph is a copy of the other, and they have been swapped.
@@ -161,12 +202,15 @@ impl Renewals {
     }
 
     /// Forgets the graphs that have been dropped, or whose imports were given up, except as ancestors. One that
-    /// was exported keeps its own ancestors, since its export may yet be imported.
+    /// was exported keeps its own ancestors, since its export may yet be imported. Swaps are never forgotten.
     pub fn retain(&mut self, exists: impl Fn(&GraphId) -> bool) {
+        let pairs = BTreeSet::from_iter(self.copied.keys().copied());
         let Presumptions { exported, copied: presumed } = &mut self.presumptions;
         let matters = |graph: &GraphId| exists(graph) || exported.contains_key(graph);
         presumed.retain(|(_, copy), _| matters(copy));
-        self.copied.retain(|(original, copy), _| matters(copy) || exists(original));
+        self.copied.retain(|(original, copy), _| {
+            matters(copy) || exists(original) || pairs.contains(&(*copy, *original))
+        });
         let ancestors =
             BTreeSet::from_iter(self.copied.keys().chain(presumed.keys()).map(|it| it.0));
         self.last_plain.retain(|graph, _| matters(graph) || ancestors.contains(graph));

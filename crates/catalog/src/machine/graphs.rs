@@ -261,6 +261,12 @@ impl Catalogs {
                 .values()
                 .try_for_each(|graph| graph.allows_standing(server, standing).map(drop))?;
         }
+        if let (Command::Restore { nonce, .. }, Some(renewals)) = (command, &mut self.renewals)
+            && self.root.decided.get(*nonce).is_none()
+        {
+            let newest = self.graphs.iter().map(|(&id, graph)| (id, graph.state.newest()));
+            renewals.note_restore(&newest.collect());
+        }
         let outcome = self.root.execute(command)?;
         for graph in self.graphs.values_mut() {
             if matches!(command, Command::Restore { .. }) {
@@ -325,8 +331,7 @@ impl Catalogs {
             self.graphs.insert(id, graph);
             if known != Some(id) {
                 self.root.edit().names.insert(name, id);
-                let exists = |id: &GraphId| self.graphs.contains_key(id);
-                self.renewals.iter_mut().for_each(|it| it.presumptions.note_import(id, exists));
+                self.renewals.iter_mut().for_each(|it| it.note_import(id));
             }
         }
         verdict

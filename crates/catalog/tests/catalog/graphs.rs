@@ -183,6 +183,26 @@ fn a_write_that_a_copy_lacks_stops_a_swap_in_either_direction_and_after_a_snapsh
 }
 
 #[test]
+fn a_copy_is_not_taken_to_have_the_epochs_that_a_restore_gives_out_again() {
+    for was_swapped in [false, true] {
+        // The restore has taken the commits of the exported epochs out of the log.
+        let mut cluster = Cluster::holding(&["a", "b"]);
+        let copy = Order::NoteCopy { name: "b".into(), original: GraphId(1), epoch: Epoch(20) };
+        cluster.send(copy).unwrap();
+        if was_swapped {
+            cluster.send(swap_if(100, Conditions::default())).unwrap();
+        }
+        cluster.send(Order::for_cluster(Command::Restore { nonce: 7, cluster: None })).unwrap();
+        assert_eq!(cluster.write(1), Ok(Epoch(2)));
+        let next = match was_swapped {
+            true => Order::Drop { name: "b".into(), nonce: 101 },
+            false => swap_if(101, Conditions::default()),
+        };
+        assert!(cluster.send(next).is_err());
+    }
+}
+
+#[test]
 fn a_graph_of_unknown_origin_is_presumed_to_be_a_copy_of_an_export() {
     let mut cluster = Cluster::holding(&["a"]);
     let export = Command::Pin { name: "export to /renewal".into(), epoch: Epoch::IMPORT, nonce: 9 };
