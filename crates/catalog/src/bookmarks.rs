@@ -8,9 +8,11 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Refusal;
+use crate::{Digest, Refusal};
 
 const MAX_BOOKMARKS: usize = 10_000;
+/// No bookmark can have this name. It holds the digest of each list of bookmarks that the import was given.
+const IMPORTED: &str = "";
 
 /// A change of a bookmark that goes with a write. If it cannot be made, the write is refused.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -33,7 +35,26 @@ impl Bookmarks {
     }
 
     pub fn all(&self) -> BTreeMap<String, Vec<u8>> {
-        self.0.clone()
+        let mut all = self.0.clone();
+        all.remove(IMPORTED);
+        all
+    }
+
+    /// Sets some of the bookmarks that a graph begins with.
+    pub fn import(&mut self, bookmarks: &[(String, Vec<u8>)]) -> Result<(), Refusal> {
+        for (name, to) in bookmarks.iter().cloned() {
+            let from = self.get(&name).to_vec();
+            self.apply(&BookmarkMove { name, from, to })?;
+        }
+        if !self.were_imported(bookmarks) {
+            self.0.entry(IMPORTED.into()).or_default().extend(digest(bookmarks).0);
+        }
+        Ok(())
+    }
+
+    /// Whether the graph began with these bookmarks, whatever has become of them since.
+    pub fn were_imported(&self, bookmarks: &[(String, Vec<u8>)]) -> bool {
+        self.get(IMPORTED).as_chunks().0.contains(&digest(bookmarks).0)
     }
 
     pub fn apply(&mut self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
@@ -42,9 +63,10 @@ impl Bookmarks {
                 "bookmark {name:?} is not where this write expects: read it, and go on from there"
             )));
         }
+        let count = self.0.len() - usize::from(self.0.contains_key(IMPORTED));
         if to.is_empty() {
             self.0.remove(name);
-        } else if self.0.len() < MAX_BOOKMARKS || self.0.contains_key(name) {
+        } else if count < MAX_BOOKMARKS || self.0.contains_key(name) {
             self.0.insert(name.clone(), to.clone());
         } else {
             let problem = format!("there are {MAX_BOOKMARKS} bookmarks already: delete old ones");
@@ -52,4 +74,8 @@ impl Bookmarks {
         }
         Ok(())
     }
+}
+
+fn digest(bookmarks: &[(String, Vec<u8>)]) -> Digest {
+    Digest::of(&postcard::to_stdvec(bookmarks).expect("bookmarks are plain data"))
 }

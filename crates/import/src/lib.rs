@@ -80,8 +80,8 @@ pub struct Imported {
     pub built: usize,
     /// For each server, the memory that would hold all of its replicas.
     pub server_bytes: BTreeMap<String, u64>,
-    /// Whether this run gave the graph its [bookmarks](Options::bookmarks). It cannot if the graph was
-    /// committed before, or if the cluster's format version is too old.
+    /// Whether the graph began with its [bookmarks](Options::bookmarks). It did not if an earlier run
+    /// committed it without them, or if the cluster's format version is too old.
     #[serde(skip)]
     pub has_set_bookmarks: bool,
 }
@@ -161,7 +161,7 @@ fn load(
     progress: &dyn Progress,
 ) -> Result<Imported, Error> {
     let mut placement = cluster.begin(plan)?;
-    let has_set_bookmarks = !placement.committed && cluster.set_bookmarks(placement.graph)?;
+    let has_set_bookmarks = cluster.set_bookmarks(placement.graph)?;
     let (mut built, mut refusal) = (0, None);
     let mine = |partitions: Vec<PartitionId>| -> Vec<_> {
         partitions.into_iter().filter(|&partition| options.share.holds(partition)).collect()

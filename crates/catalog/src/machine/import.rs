@@ -5,7 +5,7 @@ use shoal_types::{Epoch, GraphId, Schema};
 use super::{Catalog, invalid};
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
-use crate::{BookmarkMove, Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
+use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
 impl Catalog {
     pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64) -> Verdict {
@@ -46,12 +46,10 @@ impl Catalog {
     }
 
     pub(super) fn import_bookmarks(&mut self, bookmarks: &[(String, Vec<u8>)]) -> Verdict {
-        if self.require_graph().is_ok() {
+        if self.require_graph().is_err() {
+            self.bookmarks.import(bookmarks)?;
+        } else if !self.bookmarks.were_imported(bookmarks) {
             return Err(Refusal::AlreadyImported);
-        }
-        for (name, to) in bookmarks.iter().cloned() {
-            let from = self.bookmarks.get(&name).to_vec();
-            self.bookmarks.apply(&BookmarkMove { name, from, to })?;
         }
         Ok(Outcome::Done)
     }
