@@ -600,3 +600,23 @@ def test_a_server_that_cannot_list_a_folder_says_so_and_starts_once_it_can(serve
     errors.clear()
     eventually(cluster.is_healthy)
     assert values(cluster, ack) == {7}
+
+
+def test_the_status_shows_disks_that_are_too_slow_for_a_write(servers):
+    """The partition has two fast replicas, but the catalog has no fast majority."""
+    cluster = servers(5)
+    errors = IoErrors(cluster)
+    cluster.up().load(100, 500, 4, "--partitions", 1)
+    eventually(cluster.is_healthy)
+    fast = [it["server"] for it in cluster.status()["partitions"][0]["replicas"]][:2]
+    for server in set(cluster.all) - set(fast):
+        errors.slow_down(server, "sync", "*/trial", milliseconds=3000)
+
+    def is_outage():
+        status = cluster.status()
+        slow = [it for it in status["problems"] if "a write takes over" in it]
+        return len(slow) == 3 and status["catalog"]["majority"] and not status["available"]
+
+    eventually(is_outage)
+    errors.clear()
+    eventually(cluster.is_healthy)

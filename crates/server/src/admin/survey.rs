@@ -8,12 +8,12 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Layout, Placement, Standing, State, repair};
-use shoal_protocol::ServerId;
 use shoal_protocol::status::{
     CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
     ServerStatus,
 };
 use shoal_protocol::version::WHOLE_MEMORY;
+use shoal_protocol::{ServerId, majority};
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, timeout};
 
@@ -183,7 +183,7 @@ impl Survey {
                 && self.short_of_replicas() == 0
                 && !self.lacks_members()
                 && seats.values().all(|&well| well),
-            available: Some(self.majority && partitions.iter().all(|it| self.is_available(it))),
+            available: Some(self.can_commit() && partitions.iter().all(|it| self.is_available(it))),
             problems: Vec::new(),
             lag: self.lag.map(|lag| lag.as_secs_f64()),
             horizon: state.horizon,
@@ -242,6 +242,15 @@ impl Survey {
             true => repair::short_of_replicas(layout, serving.count()),
             false => 0,
         }
+    }
+
+    /// Whether the catalog has a majority, and one whose disks are fast enough for a write.
+    fn can_commit(&self) -> bool {
+        let seats = self.seats();
+        let is_slow = |id| self.reports.get(id).is_some_and(|report| report.vitals.is_disk_slow());
+        let slow = seats.keys().filter(|id| is_slow(id)).count();
+        let silent = seats.keys().filter(|id| !self.reports.contains_key(id)).count();
+        self.majority && (slow == 0 || seats.len() - slow - silent >= majority(seats.len()))
     }
 
     /// Whether a majority of a partition's replicas keep up, and are on servers that accept writes.

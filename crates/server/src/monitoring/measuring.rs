@@ -13,12 +13,15 @@ use tokio::time::{Instant, sleep, timeout};
 
 use super::METERS;
 use super::forecast::{self, Forecast};
-use super::vitals::cpu_time;
+use super::vitals::{TOO_SLOW, cpu_time};
 use crate::server::Server;
 
 const EVERY: Duration = Duration::from_secs(2);
 /// A disk that takes this long over one small write is as good as broken.
 const DISK_PATIENCE: Duration = Duration::from_secs(10);
+/// A trial has two syncs, and a client's write waits for four. So if trials keep taking this long, no
+/// write commits within the default timeout.
+const SLOW_TRIAL: Duration = Duration::from_millis(2500);
 
 impl Server {
     /// Keeps the server's measurements of itself, its *vitals*, up to date for ever.
@@ -57,6 +60,7 @@ impl Server {
     }
 
     async fn try_disk(self: &Arc<Self>) {
+        let mut was_slow = false;
         loop {
             sleep(EVERY).await;
             let server = self.clone();
@@ -64,20 +68,33 @@ impl Server {
                 // The ballast is a file that reserves disk space for the catalog. If the file system
                 // cannot reserve space, go on without one.
                 crate::ballast::adjust(server.folder.path()).ok();
-                server.folder.try_write()
+                let began = Instant::now();
+                server.folder.try_write().map(|()| began.elapsed())
             });
             let outcome = loop {
                 match timeout(DISK_PATIENCE, &mut trial).await {
                     Ok(outcome) => break outcome.unwrap_or_else(|panic| Err(panic.into())),
-                    Err(_) => self.note_disk(Some(format!("a write takes over {DISK_PATIENCE:?}"))),
+                    Err(_) => self.note_disk(Some(format!("{TOO_SLOW} {DISK_PATIENCE:?}")), true),
                 }
             };
-            self.note_disk(outcome.err().map(|error| error.to_string()));
+            let is_slow = outcome.as_ref().is_ok_and(|&took| took > SLOW_TRIAL);
+            match outcome {
+                Err(error) => self.note_disk(Some(error.to_string()), true),
+                // A slow disk may be busy with a copy, so it is still given replicas.
+                Ok(_) if is_slow && was_slow => {
+                    self.note_disk(Some(format!("{TOO_SLOW} a second")), false)
+                }
+                Ok(_) => self.note_disk(None, false),
+            }
+            was_slow = is_slow;
         }
     }
 
-    fn note_disk(&self, trouble: Option<String>) {
-        let before = std::mem::replace(&mut self.vitals.lock().write_trouble, trouble.clone());
+    fn note_disk(&self, trouble: Option<String>, is_broken: bool) {
+        let mut vitals = self.vitals.lock();
+        vitals.is_disk_broken = is_broken;
+        let before = std::mem::replace(&mut vitals.write_trouble, trouble.clone());
+        drop(vitals);
         match (before, trouble) {
             (None, Some(trouble)) => tracing::error!(trouble, "the disk takes no writes"),
             (Some(_), None) => tracing::info!("the disk takes writes again"),

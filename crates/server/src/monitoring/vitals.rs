@@ -8,6 +8,9 @@ use shoal_protocol::status::DaysLeft;
 
 use crate::replicas::headroom;
 
+/// Trouble begins with these words if the disk works, but too slowly.
+pub(super) const TOO_SLOW: &str = "a write takes over";
+
 /// A server's condition when it was last [measured](super::measuring).
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Vitals {
@@ -15,12 +18,20 @@ pub(crate) struct Vitals {
     pub reads_per_s: f64,
     /// Why the server takes no writes: the last trial write failed, or its disk or memory is nearly full.
     pub write_trouble: Option<String>,
+    /// Whether the last trial write failed, or has yet to end. Other servers learn this from greetings.
+    #[serde(skip)]
+    pub is_disk_broken: bool,
     pub days_left: DaysLeft,
 }
 
 impl Vitals {
     pub fn disk_trouble(&self) -> Option<&str> {
         self.write_trouble.as_deref().filter(|_| self.memory_trouble().is_none())
+    }
+
+    /// Whether the disk is too slow for the catalog too. One that is merely full is not.
+    pub fn is_disk_slow(&self) -> bool {
+        self.write_trouble.as_ref().is_some_and(|trouble| trouble.starts_with(TOO_SLOW))
     }
 
     pub fn memory_trouble(&self) -> Option<&str> {

@@ -47,7 +47,7 @@ impl Catalog for Server {
             Request::Hello => wire::encode(&Greeting {
                 charter: self.peers.charter().cloned(),
                 started: self.serving.get().is_some() && !is_alias,
-                disk_fails: Appended(self.vitals.lock().write_trouble.is_some()),
+                disk_fails: Appended(self.vitals.lock().is_disk_broken),
             }),
             Request::NextRound => wire::encode(&self.member.next_round().await),
             Request::Propose(command) => wire::encode(&self.member.propose(command).await),
