@@ -56,13 +56,14 @@ class Nodes:
         self.graph, self.skips_unknown = graph, skip_unknown
         self._is_disjoint, self._timeout = disjoint, timeout
         self.seeds, self._mask_length = _seeds.read_input_nodes(graph, input_nodes, skip_unknown)
+        self._awaited = _seeds.Awaited(graph, input_nodes, self.seeds)
         if is_named is None:
             is_named = input_nodes is None or _seeds.are_strings(graph, input_nodes)
         self._is_named = is_named
         # Whether the seeds are whichever nodes the live graph had when they were listed.
         self.are_listed = input_nodes is None and isinstance(graph, Graph)
         self.times = None if input_time is None else self._read_times(input_time)
-        self._labels = None if labels is None else _checks.array("labels", labels)
+        self._labels = None if labels is None else _checks.array("labels", labels).copy()
         if self._labels is not None:
             self.check_labels(self._labels.shape)
 
@@ -71,7 +72,11 @@ class Nodes:
 
     def fingerprints(self) -> Ids:
         """A number for each input's nodes, by which ranks tell whether they have the same ones."""
-        return self.seeds
+        return self.lasting_seeds()
+
+    def lasting_seeds(self) -> Ids:
+        """The seeds, with the ids that unknown strings are going to get."""
+        return self.seeds if self.are_listed else self._awaited.lasting_ids()
 
     def has_one_time(self) -> bool:
         """Whether all inputs have the same time, or none has any."""
@@ -84,6 +89,7 @@ class Nodes:
 
     def communities(self, graph: Graph | Snapshot) -> tuple[NDArray[np.uint32], bool]:
         """The community of each seed in `graph`, and whether all seeds have one."""
+        self._awaited.look_up(np.arange(len(self)), self._timeout, surely=True)
         communities, known = np.zeros(len(self), np.uint32), 0
         for some in _seeds.pages(np.arange(len(self))):
             if self.skips_unknown:
@@ -108,6 +114,8 @@ class Nodes:
 
     def keep_known(self, request: Request) -> Ids:
         """The inputs of a request whose nodes exist."""
+        self._awaited.look_up(request.positions, self._timeout)
+        request = self.request(request.positions, request.seed)
         exists = _seeds.exist(self.graph, request.seeds, request.times, self._timeout)
         return request.positions[exists[request.places]]
 

@@ -57,8 +57,8 @@ class Links(NamedTuple):
     src: Ids
     dst: Ids
     negatives: Negatives | None
-    is_named: bool
-    """Whether the user gave the ends as strings."""
+    given: Any
+    """Both ends as the user gave them, which may be as strings."""
 
 
 class Pairs(Nodes):
@@ -69,15 +69,17 @@ class Pairs(Nodes):
     """
 
     def __init__(self, graph: Graph | Snapshot, links: Links, **options: Any) -> None:
-        src, self._dst, negatives, is_named = links
-        super().__init__(graph, src, is_named=is_named, **options)
+        src, self._dst, negatives, given = links
+        super().__init__(graph, src, is_named=_seeds.are_strings(graph, given[0]), **options)
+        self._awaited = _seeds.Awaited(graph, given[0], self.seeds)
+        self._awaited_dst = _seeds.Awaited(graph, given[1], self._dst)
         self._negatives = negatives
         self.is_just_before = self.times is not None
         if negatives is not None and (self.times is not None or self.skips_unknown):
             self._negatives = self._look_up(negatives, np.arange(len(negatives.ids)))
 
     def fingerprints(self) -> Ids:
-        return super().fingerprints() * 0x2545F4914F6CDD1D + self._dst
+        return super().fingerprints() * 0x2545F4914F6CDD1D + self._awaited_dst.lasting_ids()
 
     def _look_up(self, how: Negatives, places: Ids) -> Negatives:
         """Asks the graph about the negatives at these places, and leaves out those that it lacks.
@@ -128,6 +130,8 @@ class Pairs(Nodes):
         if (how := self._negatives) and isinstance(self.graph, Graph):
             self._negatives = self._look_up(how, np.flatnonzero(np.isin(how.ids, request.seeds)))
         pairs = request.positions
+        self._awaited.look_up(pairs, self._timeout)
+        self._awaited_dst.look_up(pairs, self._timeout)
         times = None if self.times is None else np.tile(self.times[pairs], 2)
         ends = np.concatenate([self.seeds[pairs], self._dst[pairs]])
         return pairs[

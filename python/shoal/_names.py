@@ -97,6 +97,10 @@ class Names:
     def names(self, ids: Ids, deadline: Deadline) -> list[str]:
         return self._connect(deadline).names(ids.tobytes(), deadline.left())
 
+    def catch_up(self, deadline: Deadline) -> None:
+        """Makes later look-ups find every string that has an id by now."""
+        self._connect(deadline).catch_up(deadline.left())
+
     def are_in(self, *given: Any) -> bool:
         """Whether any of these arguments names nodes by their strings."""
         return self.exist and any(it is not None and _strings("ids", it) for it in given)
@@ -115,7 +119,7 @@ class Names:
         """A read may lag, but a write is refused only for a node that the catalog lacks too."""
         with suppress(UnknownNode):
             return look_up()
-        self._connect(deadline).catch_up(deadline.left())
+        self.catch_up(deadline)
         return look_up()
 
     def _connect(self, deadline: Deadline) -> _native.Names:

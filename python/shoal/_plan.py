@@ -353,7 +353,7 @@ class Plan:
         """The settings that decide which inputs a step holds, except the random seed."""
         is_shared = self.job.shares_inputs
         return {
-            "input_nodes": digest(self.inputs.seeds) if is_shared else "each rank's own",
+            "input_nodes": digest(self.inputs.lasting_seeds()) if is_shared else "each rank's own",
             "batch_size": self.batch_size,
             "shuffle": self.shuffle if self.sampler is None else "sampler",
             "drop_last": self.drop_last,

@@ -9,7 +9,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _checks, _dealing
+from . import _checks, _dealing, _native
 from ._checks import Ids
 from ._names import NO_ID
 from ._times import Times
@@ -54,6 +54,39 @@ def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = Fal
             ids = np.where(exist(graph, ids, None, None), ids, NO_ID)
         found.append(ids)
     return np.concatenate(found)
+
+
+class Awaited:
+    """The strings among a loader's inputs that the live graph did not know, and may yet get."""
+
+    def __init__(self, graph: Graph | Snapshot, given: Any, ids: Ids) -> None:
+        """`ids` is what `read_ids` made of `given`. It is completed in place."""
+        self._graph, self._ids, self._strings = graph, ids, dict[int, str]()
+        if isinstance(graph, Graph) and graph._names.exist and given is not None:
+            unknown = np.flatnonzero(ids == NO_ID).tolist()
+            if unknown and are_strings(graph, given):
+                given = given if isinstance(given, list | tuple) else _checks.array("ids", given)
+                self._strings = {at: str(given[at]) for at in unknown}
+
+    def look_up(self, positions: Ids, timeout: float | None, *, surely: bool = False) -> None:
+        """Asks again for the strings at these positions. If `surely`, the answer does not lag."""
+        if not self._strings:
+            return
+        unknown = positions[self._ids[positions] == NO_ID]
+        for start in range(0, len(unknown), NAMES_PER_CALL):
+            names, some = self._graph._names, unknown[start : start + NAMES_PER_CALL]
+            strings, deadline = [self._strings[at] for at in some], names.deadline(timeout)
+            if surely:
+                names.catch_up(deadline)
+            self._ids[some] = names.ids("ids", strings, deadline, lenient=True)
+
+    def lasting_ids(self) -> Ids:
+        """The ids as they will be once all strings have come, so that a digest stays the same."""
+        if not self._strings:
+            return self._ids
+        ids = self._ids.copy()
+        ids[list(self._strings)] = _native.likely_ids(list(self._strings.values()))
+        return ids
 
 
 def are_strings(graph: Graph | Snapshot, ids: Any) -> bool:

@@ -37,6 +37,12 @@ mod native {
         humantime::parse_duration(text).ok().map(|duration| duration.as_nanos())
     }
 
+    /// The integer id that each of these strings will get, unless another string has taken it.
+    #[pyfunction]
+    fn likely_ids(strings: Vec<String>) -> Vec<i64> {
+        strings.iter().map(|string| shoal_types::names::candidate(string, 0)).collect()
+    }
+
     /// The cores that this process may use, within its affinity and its control groups.
     #[pyfunction]
     fn cores() -> usize {

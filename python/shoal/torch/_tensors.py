@@ -22,8 +22,10 @@ def rows_tensor(x: NDArray[Any]) -> torch.Tensor:
 
 
 def labels_tensor(name: str, labels: Any) -> torch.Tensor:
-    """The labels that a caller passed, as a tensor."""
+    """A copy of the labels that a caller passed, as a tensor."""
     try:
-        return labels if isinstance(labels, torch.Tensor) else torch.from_numpy(np.array(labels))
+        if isinstance(labels, torch.Tensor):
+            return labels.clone()
+        return torch.from_numpy(np.array(labels))
     except (TypeError, ValueError, RuntimeError) as error:
         raise InvalidArgument(f"{name} must be a tensor or an array of numbers: {error}") from None

@@ -40,6 +40,7 @@ class Origin(NamedTuple):
 
     read: Read
     seed: int
+    history: str
 
 
 # What the `Data` gets from its origin.
@@ -69,6 +70,11 @@ class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
         if attr.attr_name in ORIGIN_FIELDS:
             raise InvalidArgument("these ids are not from a shoal.torch.NeighborSampler: use one")
         _only_x(attr)
+        if origin is not None and origin.history != self._live.history:
+            raise InvalidArgument(
+                "these ids were sampled from another graph or history than this store's, so no"
+                " epoch holds both: build the stores and the sampler on the same graph"
+            )
         reader = self.graph if origin is None else self._live.snapshot(origin.read.epoch)
         return rows_tensor(reader.features(attr.index).x)
 
@@ -204,7 +210,7 @@ class NeighborSampler(CheckedSampler):
             num_sampled_edges=batch.num_sampled_edges,
             metadata=metadata,
         )
-        output.origin = output.node.shoal_origin = Origin(read, batch.seed)
+        output.origin = output.node.shoal_origin = Origin(read, batch.seed, str(batch.history))
         return output
 
 

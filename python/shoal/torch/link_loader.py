@@ -73,16 +73,16 @@ class LinkNeighborLoader(BaseLoader):
             raise InvalidArgument("this loader has no argument input_time: pass edge_label_time")
         options = self._options(kwargs | {"input_time": edge_label_time}, balance)
         lenient = bool(options.get("skip_unknown"))
-        src, self._dst, is_named = self._read_pairs(edge_label_index, lenient)
+        src, self._dst, ends = self._read_pairs(edge_label_index, lenient)
         if neg_sampling_ratio:
             neg_sampling = {"mode": "binary", "amount": neg_sampling_ratio}
         self._negatives = self._read_negatives(neg_sampling, negatives, lenient)
         self._labels = self._read_labels(edge_label)
-        links = Links(src, self._dst, self._negatives, is_named)
+        links = Links(src, self._dst, self._negatives, ends)
         self._wrap(Loader(self.graph, num_neighbors, links, **options), options)
 
-    def _read_pairs(self, given: Any, lenient: bool) -> tuple[Ids, Ids, bool]:
-        """The ids of both ends, and whether they were given as strings."""
+    def _read_pairs(self, given: Any, lenient: bool) -> tuple[Ids, Ids, Any]:
+        """The ids of both ends, and the ends as they were given."""
         _arguments.refuse_types("edge_label_index", given, self.graph)
         if given is None and self._local is not None:
             given = self._local.edge_index
@@ -93,7 +93,7 @@ class LinkNeighborLoader(BaseLoader):
             raise InvalidArgument(f"edge_label_index must have shape [2, n], not {pairs.shape}")
         ends = given if isinstance(given, list | tuple) else pairs
         src, dst = (_seeds.read_ids(self.graph, "edge_label_index", it, lenient) for it in ends)
-        return src, dst, _seeds.are_strings(self.graph, ends[0])
+        return src, dst, ends
 
     def _read_negatives(self, neg_sampling: Any, ids: Any, lenient: bool) -> Negatives | None:
         try:
