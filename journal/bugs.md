@@ -52,14 +52,19 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [dead_idle_connections_fail_reads](bug-dead_idle_connections_fail_reads.md) | Calls failed after a firewall had forgotten idle connections | yes |
 | [dead_partition_starves_other_writes](bug-dead_partition_starves_other_writes.md) | Writes to a dead partition shut out those to healthy ones | yes |
 | [degraded_while_a_move_stops_writes](bug-degraded_while_a_move_stops_writes.md) | A move to a dead server stopped writes, and the status said that they worked | yes |
+| [degraded_while_the_catalogs_disks_hang](bug-degraded_while_the_catalogs_disks_hang.md) | The status said that all writes work while the catalog's disks hung | no |
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
+| [directed_export_is_imported_undirected](bug-directed_export_is_imported_undirected.md) | The export of a directed graph was imported as an undirected one | no |
 | [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
 | [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | yes |
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
 | [drop_after_two_renewals_loses_a_write](bug-drop_after_two_renewals_loses_a_write.md) | After two renewals, the first graph was dropped with a write that no other had | yes |
+| [drop_of_an_abandoned_copy_loses_a_write](bug-drop_of_an_abandoned_copy_loses_a_write.md) | The drop of a copy that had been in service for a while lost a write | no |
+| [durations_lose_their_unit](bug-durations_lose_their_unit.md) | Times that were durations lost their unit | no |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
 | [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | yes |
+| [empty_import_takes_a_full_graph_for_its_own](bug-empty_import_takes_a_full_graph_for_its_own.md) | An empty import took the graph of another export for its own | no |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
 | [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
@@ -71,9 +76,12 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
 | [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
 | [failed_stat_empties_the_only_copy](bug-failed_stat_empties_the_only_copy.md) | A repair emptied a replica's file through its own hard link | yes |
+| [feature_store_reads_another_graphs_epoch](bug-feature_store_reads_another_graphs_epoch.md) | PyG's `FeatureStore` read its graph at the number of another graph's epoch | no |
+| [feed_beside_an_export_passes_for_it](bug-feed_beside_an_export_passes_for_it.md) | A feed whose files lay beside an export passed for that export | no |
 | [feed_overtakes_imported_bookmarks](bug-feed_overtakes_imported_bookmarks.md) | A running feed overtook the bookmarks of an import, and wrote its input twice | yes |
 | [file_names_collide_and_jam_ingest](bug-file_names_collide_and_jam_ingest.md) | Two file names with the same short hash jammed an ingest | yes |
 | [file_replaced_during_ingest_invents_an_edge](bug-file_replaced_during_ingest_invents_an_edge.md) | A file that was replaced during an ingest gave an edge that was in neither version | yes |
+| [first_file_narrows_all_features](bug-first_file_narrows_all_features.md) | The first file alone chose the type of the features | no |
 | [flipped_bit_hides_later_parts](bug-flipped_bit_hides_later_parts.md) | One damaged record hid every later part in its file | yes |
 | [flipped_bit_is_never_repaired](bug-flipped_bit_is_never_repaired.md) | One flipped bit was never repaired on a disk that was half full | yes |
 | [flipped_bits_erase_the_catalog](bug-flipped_bits_erase_the_catalog.md) | Members overwrote their damaged logs of the catalog | yes |
@@ -94,6 +102,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
 | [healthy_while_large_writes_find_no_disk](bug-healthy_while_large_writes_find_no_disk.md) | The status was healthy while large writes were refused for lack of disk | yes |
 | [healthy_while_reads_are_stale](bug-healthy_while_reads_are_stale.md) | The status was healthy while a server's reads were stale | yes |
+| [healthy_while_slow_syncs_fail_every_write](bug-healthy_while_slow_syncs_fail_every_write.md) | The status was healthy while slow syncs failed every write | no |
 | [healthy_with_a_single_replica](bug-healthy_with_a_single_replica.md) | The status was healthy while partitions had one replica | yes |
 | [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | yes |
 | [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |
@@ -107,10 +116,12 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
+| [import_run_again_locks_out_every_feed](bug-import_run_again_locks_out_every_feed.md) | An import with `--bookmarks` that was run again locked out every feed | no |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
 | [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
+| [ingest_finds_edges_without_their_nodes](bug-ingest_finds_edges_without_their_nodes.md) | An ingest found a new file of edges without the nodes that had come before it | no |
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
 | [ingest_ignores_a_missing_time_column](bug-ingest_ignores_a_missing_time_column.md) | Rows whose column of times was missing got the clock's time | yes |
 | [ingest_ignores_column_options_on_stdin](bug-ingest_ignores_column_options_on_stdin.md) | An ingest of standard input ignored the names of its fields | yes |
@@ -123,6 +134,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [kept_iterator_puts_ranks_in_different_passes](bug-kept_iterator_puts_ranks_in_different_passes.md) | One rank's kept iterator put the ranks in different passes | yes |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
+| [labels_follow_the_callers_array](bug-labels_follow_the_callers_array.md) | A loader copied its seeds but not their labels | no |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | yes |
@@ -134,6 +146,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [loader_goes_back_an_epoch](bug-loader_goes_back_an_epoch.md) | A loader went back to an older epoch | yes |
 | [loader_hangs_in_a_new_group](bug-loader_hangs_in_a_new_group.md) | A loader hung in a new process group | yes |
 | [loader_refused_as_overloaded](bug-loader_refused_as_overloaded.md) | Batches were refused as overloaded with their whole timeout left | yes |
+| [loader_skips_a_string_that_exists](bug-loader_skips_a_string_that_exists.md) | A loader left out for ever a string id that was created after it | no |
 | [local_data_overrides_the_batch](bug-local_data_overrides_the_batch.md) | The user's `Data` replaced fields of the batch | yes |
 | [local_stranger_hangs_all_reads](bug-local_stranger_hangs_all_reads.md) | A passed descriptor blocked every read thread | yes |
 | [lone_founder_founds_a_second_cluster](bug-lone_founder_founds_a_second_cluster.md) | A cluster's only founder founded a second one | yes |
@@ -155,6 +168,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | yes |
 | [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | yes |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
+| [new_file_reorders_starred_features](bug-new_file_reorders_starred_features.md) | A new file changed what a `*` stood for, and stopped an ingest | no |
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
@@ -263,9 +277,11 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [string_ids_outlast_the_deadline](bug-string_ids_outlast_the_deadline.md) | Calls with string ids outlasted their deadline | yes |
 | [string_import_is_not_replaced](bug-string_import_is_not_replaced.md) | An unfinished import with string ids had to be dropped by hand | yes |
 | [suspended_server_understates_lag](bug-suspended_server_understates_lag.md) | A suspended server understated its lag | yes |
+| [swap_after_a_restore_drops_writes](bug-swap_after_a_restore_drops_writes.md) | A swap after a restore that went back lost a write | no |
 | [swap_drops_keyed_writes_in_silence](bug-swap_drops_keyed_writes_in_silence.md) | A renewal lost the writes that had no bookmark | yes |
 | [swap_in_doubt_says_to_try_again](bug-swap_in_doubt_says_to_try_again.md) | A swap in doubt said that it was safe to try again | yes |
 | [swap_of_an_earlier_copy_drops_writes](bug-swap_of_an_earlier_copy_drops_writes.md) | A swap lost writes if the copy was older than the graph in service, or came from a dropped copy | yes |
+| [swap_of_an_old_backup_from_frames_drops_writes](bug-swap_of_an_old_backup_from_frames_drops_writes.md) | The swap of an older backup that came as data frames lost writes | no |
 | [swap_of_an_older_graphs_export_drops_writes](bug-swap_of_an_older_graphs_export_drops_writes.md) | A swap lost writes if the export was of an ancestor or a copy of the graph in service | yes |
 | [swap_of_an_unrelated_import_drops_writes](bug-swap_of_an_unrelated_import_drops_writes.md) | A swap lost writes when the import did not say what it had copied | yes |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lost a partition whose replicas had different files | yes |

@@ -91,6 +91,8 @@ impl<'a> Plan<'a> {
         digest.update(plan.nodes.ids.as_bytes());
         digest.update(plan.layout.handles.as_bytes());
         plan.graph.digest(&mut digest);
+        // A graph that has been loaded with one export must not pass for the empty graph of another.
+        source.awaited_export().into_iter().for_each(|it| digest.update(&it.to_le_bytes()));
         plan.fingerprint = digest.digest();
         Ok(plan)
     }

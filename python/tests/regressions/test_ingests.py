@@ -1,6 +1,7 @@
 """An ingest or an import that has stopped can always go on."""
 
 import json
+import os
 import signal
 import subprocess
 import time
@@ -14,6 +15,7 @@ import pytest
 
 import shoal
 from cluster import BIN, eventually
+from hazards import IoErrors
 
 # What a release with format version 9 left, after it had ingested c.csv and then b.csv.
 EARLIER_BOOKMARKS = {
@@ -218,3 +220,28 @@ def test_an_import_with_other_string_ids_replaces_an_unfinished_one(servers, tmp
     path.write_text("src,dst\nc,d\n")
     assert cluster.command("import", "--edges", path).returncode != 0
     assert cluster.connect().degree(["bob"]).tolist() == [1]
+
+
+def test_an_ingest_finds_no_edges_without_the_nodes_that_came_before_them(servers, tmp_path):
+    cluster = servers(1)
+    errors = IoErrors(cluster)
+    in_errors, cluster.wrappers[0] = cluster.wrappers[0], []
+    cluster.up().load(100, 1, 1)
+    nodes, edges = tmp_path / "nodes", tmp_path / "edges"
+
+    def publish(day):
+        for folder, text in [(nodes, f"id,x\n{day},1\n"), (edges, f"src,dst\n{day},1\n")]:
+            folder.mkdir(exist_ok=True)
+            (folder / f"{day}.csv").write_text(text)
+
+    publish(1001)
+    ingest = ["ingest", "--name", "feed", "--nodes", nodes, "--edges", edges]
+    errors.pause_at(0, "open", f"{nodes}/1001.csv")
+    argv = [*in_errors, BIN / "shoal", *ingest, "--cluster", cluster.address]
+    with subprocess.Popen(argv) as first:
+        os.waitid(os.P_PID, first.pid, os.WSTOPPED | os.WEXITED | os.WNOWAIT)
+        publish(1002)
+        first.send_signal(signal.SIGCONT)
+    assert errors.failed(0)
+    assert first.returncode == 0
+    assert "4 records" in cluster.must(*ingest)

@@ -13,10 +13,19 @@ import polars as pl
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
+import torch
+from torch_geometric.loader import NodeLoader
 
 import shoal
 from cluster import BIN, eventually
 from servers import Servers
+from shoal.torch import (
+    FeatureStore,
+    GraphStore,
+    LinkNeighborLoader,
+    NeighborLoader,
+    NeighborSampler,
+)
 
 EDGE = {"src": [1], "dst": [2]}
 NAMES = (f"graph-{number}" for number in itertools.count())
@@ -387,3 +396,63 @@ def test_a_write_turns_no_null_into_nan(load, rows_with):
         graph.write(ids=[1], x=rows_with(None))
     graph.write(ids=[1], x=rows_with(np.nan))
     assert np.isnan(graph.features([1]).x).all()
+
+
+def test_durations_are_refused_and_not_taken_for_their_ticks(load):
+    since = pd.to_timedelta([5], unit="s")
+    with pytest.raises(shoal.InvalidArgument, match="durations"):
+        load(None, pd.DataFrame({"src": [1], "dst": [2], "t": since}), time="t")
+    with pytest.raises(shoal.InvalidArgument, match="durations"):
+        load(pd.DataFrame({"id": [1], "x": since}), {"src": [1], "dst": [1]})
+
+
+def test_the_type_of_the_features_is_chosen_by_all_files(load, tmp_path):
+    for node, x in enumerate([np.float16([1]), np.float32([40_015])]):
+        pq.write_table(pa.table({"id": [node], "x": x}), tmp_path / f"{node}.parquet")
+    graph = load(tmp_path, {"src": [0], "dst": [1]}, round=True)
+    assert graph.features([0, 1]).x.tolist() == [[1], [40_015]]
+
+
+def test_a_new_file_does_not_change_what_a_star_stands_for(server, load, file):
+    folder, name = file("nodes/m.csv", "id,risk_a,risk_b\n1,10,20\n").parent, next(NAMES)
+    graph = load(folder, {"src": [1], "dst": [1]}, features="risk_*", name=name)
+    ingest = ["ingest", "--graph", name, "--name", "feed", "--nodes", folder]
+    server.must(*ingest, "--features", "risk_*")
+    file("nodes/a.csv", "id,risk_b,risk_a\n2,20,10\n")
+    server.must(*ingest, "--features", "risk_*")
+    graph.bookmark("feed")  # Later reads are at least as new as this.
+    assert graph.features([1, 2]).x.tolist() == [[10, 20], [10, 20]]
+
+
+def test_a_loader_finds_a_string_that_was_created_after_it(load):
+    graph = load({"id": ["a", "b"], "x": [1.0, 2.0]}, {"src": ["a"], "dst": ["b"]})
+
+    def make():
+        pairs = [["a", "c", "a"], ["c", "a", "d"]]
+        nodes = shoal.Loader(graph, [1], ["a", "c", "d"], skip_unknown=True, batch_size=3)
+        return nodes, LinkNeighborLoader(graph, [1], pairs, skip_unknown=True, batch_size=3)
+
+    early = make()
+    states = [loader.state_dict() for loader in early]
+    graph.write(ids=["c"], x=[[3.0]])
+    for loader, late, state in zip(early, make(), states, strict=True):
+        late.load_state_dict(state)
+        assert [it.input_id.tolist() for it in (*loader, *late)] == [[0, 1], [0, 1]]
+
+
+def test_a_loader_keeps_its_labels_as_it_keeps_its_seeds(load):
+    graph, ids, labels = load(None, {"src": [0], "dst": [1]}), np.arange(2), np.arange(2)
+    loaders = [
+        shoal.Loader(graph, [], ids, labels=labels, batch_size=2),
+        NeighborLoader(graph, [1], ids, labels=torch.from_numpy(labels), batch_size=2),
+    ]
+    ids[:], labels[:] = [1, 0], [1, 0]
+    assert [batch.y.tolist() for loader in loaders for batch in loader] == [[0, 1], [0, 1]]
+
+
+def test_a_feature_store_does_not_read_at_the_epoch_of_another_graph(load):
+    rows, edges = (load({"id": [0], "x": [0.0]}, {"src": [0], "dst": [0]}) for _ in range(2))
+    rows.write(ids=[0], x=[[7.0]])
+    stores, sampler = (FeatureStore(rows), GraphStore(edges)), NeighborSampler(edges, [1])
+    with pytest.raises(shoal.InvalidArgument, match="another graph"):
+        list(NodeLoader(stores, sampler, torch.tensor([0])))

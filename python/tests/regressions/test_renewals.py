@@ -325,3 +325,72 @@ def test_a_feed_that_is_read_again_brings_back_no_dropped_string(servers, tmp_pa
     assert "1 of them new" in cluster.must(*feed, "--graph", "next", input="".join(lines))
     assert cluster.connect(graph="next").degree(["s500"]).tolist() == [1]
     assert {it["name"]: it["nodes"] for it in cluster.status()["graphs"]}[".next"] < 30
+
+
+def test_an_import_that_is_run_again_leaves_the_bookmarks_alone(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500)
+    for name in ("moved", "deleted"):
+        cluster.connect().write(bookmark=(name, "", "1"))
+    printed = [*printed_import(cluster, tmp_path / "backup"), "--scratch", tmp_path]
+    cluster.must(*printed)
+    new = cluster.connect(graph="next")
+    new.write(bookmark=("moved", "1", "2"))
+    new.write(bookmark=("deleted", "1", ""))
+    cluster.must(*printed)
+    assert [new.bookmark(name) for name in ("moved", "deleted")] == [b"2", b""]
+
+
+def test_the_graph_of_one_export_does_not_pass_for_the_empty_graph_of_another(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500)
+    monday = [*export(cluster, tmp_path / "monday"), "--graph", "next"]
+    cluster.must("import", *monday, "--empty")
+    cluster.must("ingest", *monday, "--name", "monday")
+    cluster.must("import", *monday, "--empty")
+    cluster.connect().write(src=[1], dst=[2])
+    tuesday = [*export(cluster, tmp_path / "tuesday"), "--graph", "next"]
+    assert cluster.command("import", *tuesday, "--empty").returncode != 0
+
+
+def test_the_export_of_a_directed_graph_is_not_imported_as_an_undirected_one(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500, 4, "--directed")
+    tables = [*export(cluster, tmp_path / "backup"), "--graph", "next"]
+    assert "add --directed" in cluster.command("import", *tables).stderr
+    cluster.must("import", *tables, "--directed")
+
+
+@pytest.mark.parametrize("then", ["dropped", "exported"])
+def test_bare_frames_from_before_an_earlier_renewal_are_guarded(servers, tmp_path, then):
+    cluster = servers(1).up().load(100, 500)
+    cluster.must("import", *export(cluster, tmp_path / "old"), "--graph", "renewed")
+    cluster.must("swap", "default", "renewed")
+    cluster.connect().write(src=[1], dst=[2])
+    if then == "dropped":
+        cluster.must("drop", "renewed")
+    else:
+        export(cluster, tmp_path / "new")
+    frames = [pq.read_table(tmp_path / "old" / table) for table in ("nodes", "edges")]
+    shoal.import_graph(cluster.address, *frames, name="next")
+    assert is_swap_refused(cluster)
+
+
+def test_a_copy_that_was_in_service_for_a_while_is_not_dropped_with_a_write(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500)
+    tables = export(cluster, tmp_path / "renewal")
+    for name in ("first", "second"):
+        cluster.must("import", *tables, "--graph", name)
+    writer = cluster.connect(graph="first")
+    for name in ("first", "first", "second"):
+        cluster.must("swap", "default", name)
+    cluster.must("drop", "second")
+    writer.write(src=[1], dst=[2])
+    assert "writes would be lost" in cluster.command("drop", "first").stderr
+
+
+def test_a_feed_that_lies_beside_an_export_does_not_pass_for_it(servers, tmp_path):
+    cluster, out = servers(1).up().load(100, 500), tmp_path / "data"
+    cluster.must("import", *export(cluster, tmp_path / "renewal"), "--graph", "next")
+    cluster.connect().write(src=[1], dst=[2])
+    export(cluster, out)
+    (feed := out / "payments.csv").write_text("src,dst\n3,4\n")
+    cluster.must("ingest", "--graph", "next", "--name", "feed", "--edges", feed)
+    assert is_swap_refused(cluster)

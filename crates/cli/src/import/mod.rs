@@ -5,7 +5,7 @@ mod settle;
 mod summary;
 mod time;
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -209,6 +209,22 @@ impl Args {
         Ok(origin.map(|it| if self.empty { Origin { epoch: Epoch(0), ..it } } else { it }))
     }
 
+    /// Fails if the edges are those of an export, and would get other neighbor lists than they had.
+    fn check_direction(&self) -> anyhow::Result<()> {
+        if !Path::new(&self.edges).ends_with("edges") {
+            return Ok(());
+        }
+        let (kind, remedy) = match Origin::beside(&self.edges)?.and_then(|it| it.directed) {
+            Some(true) if !self.directed => ("a directed", "add"),
+            Some(false) if self.directed => ("an undirected", "leave out"),
+            _ => return Ok(()),
+        };
+        anyhow::bail!(
+            "this is the export of {kind} graph: {remedy} --directed. To change that on purpose, correct \
+             \"directed\" in export.json"
+        )
+    }
+
     fn options(&self) -> Options {
         let build = partition::Options {
             directed: self.directed,
@@ -249,6 +265,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let bookmarks = args.bookmarks.as_deref().map(read_bookmarks).transpose()?;
     let bars = bars::Bars::new();
     let (source, options, origin) = (args.source()?, args.options(), args.origin()?);
+    args.check_direction()?;
     let options = Options {
         dialer: shoal_protocol::Dialer::from_environment()?,
         bookmarks: bookmarks.as_ref().map(|it| it.0.clone()).unwrap_or_default(),

@@ -165,8 +165,13 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
 
-    let origin = edges.as_deref().map(Origin::beside).transpose()?.flatten();
-    let has_nodes = nodes.as_deref().map(Origin::beside).transpose()?.flatten().is_some();
+    // A feed's files may happen to lie beside an export. The export's own tables have its counts of rows.
+    let rows = files.as_ref().map(|(source, _)| source.shape()).map(|it| [it.nodes, it.edges]);
+    let export_of = |table: &Option<String>, at: usize| -> Result<_> {
+        let origin = table.as_deref().map(Origin::beside).transpose()?.flatten();
+        Ok(origin.filter(|it| it.rows[at] == rows.map(|rows| rows[at])))
+    };
+    let (has_nodes, origin) = (export_of(&nodes, 0)?.is_some(), export_of(&edges, 1)?);
     let is_early = !has_nodes && Bookmarks::are_awaited(&ingest.client, patience)?;
     ensure!(
         !is_early || origin.is_some(),
@@ -381,16 +386,30 @@ impl Ingest {
         written: Progress,
         saved: &Saved,
     ) -> Result<(Tables, Vec<order::Group>)> {
-        let mut source = Tables::open_any(nodes, edges, columns)?;
+        let is_merged = self.client.schema().timed.is_some();
+        let open = |columns| -> Result<_> {
+            let source = Tables::open_any(nodes, edges, columns)?;
+            let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
+            Ok((source, order::arrange(files, &saved.tags(), written.records, is_merged)))
+        };
+        let (mut source, mut groups) = open(columns.clone())?;
+        // A `*` takes its order from the first file. That must stay so if a new one sorts before it.
+        let first = |of: fn(&order::Group) -> &[order::File]| {
+            groups.iter().flat_map(of).next().map(|file| file.chunks.start).filter(|&at| at > 0)
+        };
+        let (node_chunk, edge_chunk) = (first(|it| &it.nodes), first(|it| &it.edges));
+        let has_star =
+            columns.features.iter().chain(&columns.edge_attr).any(|it| it.ends_with('*'));
+        if has_star && node_chunk.or(edge_chunk).is_some() {
+            (source, groups) = open(source.columns_ordered_like(node_chunk, edge_chunk))?;
+        }
         columns::report_left_out(&source);
         if let Some(registrar) = self.registrar.clone() {
             source.look_up_with(Box::new(move |names| {
                 registrar.ids(names).map_err(|error| error.to_string())
             }));
         }
-        let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
-        let is_merged = self.client.schema().timed.is_some();
-        Ok((source, order::arrange(files, &saved.tags(), written.records, is_merged)))
+        Ok((source, groups))
     }
 }
 

@@ -28,6 +28,10 @@ pub trait Source: Sync {
     /// A fingerprint that changes whenever the data does, if one is cheap to compute. Without it, a
     /// killed import reads everything again.
     fn identity(&self) -> Option<u64>;
+    /// If this is an empty graph that has the columns of an export, a digest of which export that is.
+    fn awaited_export(&self) -> Option<u64> {
+        None
+    }
     /// If this is an export of a graph with times, the clock that the graph had.
     fn clock(&self) -> Option<Time> {
         None

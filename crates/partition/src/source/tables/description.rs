@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde_json::Value;
 use shoal_types::{Epoch, GraphId, Time, TimeUnit};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::files;
 use super::table::Table;
@@ -18,6 +19,9 @@ pub const DESCRIPTION: &str = "export.json";
 pub(super) struct Description {
     nodes: u64,
     edges: u64,
+    /// The export of an earlier release has none.
+    history: Option<String>,
+    epoch: u64,
     /// The graph's clock. If it was moved over a gap, it is later than any time in the tables.
     pub clock: Option<Time>,
     time: Option<TimeSettings>,
@@ -32,6 +36,11 @@ struct TimeSettings {
 }
 
 impl Description {
+    /// A digest of the history and the epoch that were exported.
+    pub fn identity(&self) -> Option<u64> {
+        Some(xxh3_64_with_seed(self.history.as_ref()?.as_bytes(), self.epoch))
+    }
+
     /// The clock in the unit of the graph that the export is loaded into, which may be another unit.
     pub fn clock_in(&self, unit: Option<TimeUnit>) -> Option<Time> {
         let clock = self.clock.filter(|&clock| clock != Time::MIN)?;
@@ -83,6 +92,10 @@ pub struct Origin {
     pub epoch: Epoch,
     /// The value of each bookmark at that epoch, in hexadecimal, if the export could record them.
     pub bookmarks: Option<BTreeMap<String, String>>,
+    /// How many rows the tables of nodes and of edges have.
+    pub rows: [Option<u64>; 2],
+    /// Whether the graph was directed.
+    pub directed: Option<bool>,
 }
 
 impl Origin {
@@ -94,6 +107,9 @@ impl Origin {
             history: Option<String>,
             epoch: Epoch,
             bookmarks: Option<BTreeMap<String, String>>,
+            nodes: Option<u64>,
+            edges: Option<u64>,
+            directed: Option<bool>,
             #[serde(rename = "dtype")]
             _dtype: Value,
         }
@@ -104,6 +120,8 @@ impl Origin {
             history: it.history,
             epoch: it.epoch,
             bookmarks: it.bookmarks,
+            rows: [it.nodes, it.edges],
+            directed: it.directed,
         }))
     }
 

@@ -30,6 +30,8 @@ const LOCAL_WINDOW_BYTES: u64 = 16 << 10;
 const REMOTE_WINDOW_BYTES: u64 = 4 << 20;
 /// The deepest nesting of folders that is searched. It ends the search if symbolic links form a loop.
 const MAX_DEPTH: usize = 16;
+/// How often two tables are listed in the hope that neither gains a file meanwhile.
+const MAX_LISTINGS: usize = 10;
 
 /// One file of the input.
 pub(super) struct InputFile {
@@ -81,6 +83,24 @@ pub(super) fn find(location: &str) -> Result<Vec<InputFile>> {
     }
     files.sort_by(|a, b| natord::compare(&a.name, &b.name).then_with(|| a.name.cmp(&b.name)));
     Ok(files)
+}
+
+/// The files of nodes and of edges as they were at one moment, although a producer may be adding to both.
+/// If it never rests, at least no file of edges is found without the files of nodes that came before it.
+pub(super) fn find_together(
+    nodes_at: Option<&str>,
+    edges_at: Option<&str>,
+) -> Result<(Vec<InputFile>, Vec<InputFile>)> {
+    let list = |at: Option<&str>| at.map_or_else(|| Ok(Vec::new()), find);
+    let (mut nodes, mut edges) = (list(nodes_at)?, Vec::new());
+    for _ in 0..edges_at.map_or(0, |_| MAX_LISTINGS) {
+        edges = list(edges_at)?;
+        let before = std::mem::replace(&mut nodes, list(nodes_at)?);
+        if before.iter().map(|it| &it.name).eq(nodes.iter().map(|it| &it.name)) {
+            break;
+        }
+    }
+    Ok((nodes, edges))
 }
 
 /// Whether a file is one of the `_SUCCESS`, `_metadata` and `.crc` files that writers leave beside

@@ -63,6 +63,8 @@ pub struct Tables {
     naming: Naming,
     /// It is empty unless the tables are those of an export.
     description: Description,
+    /// See [`Source::awaited_export`].
+    awaited_export: Option<u64>,
 }
 
 /// Looks up string ids in a graph that a cluster already holds. It returns the integer id of each, or
@@ -106,10 +108,12 @@ impl Tables {
         nodes_at: Option<&str>,
         edges_at: Option<&str>,
         mut columns: Columns,
-        open: fn(&str) -> Result<Table>,
+        open: fn(Vec<files::InputFile>) -> Result<Table>,
     ) -> Result<Self> {
-        let open = |at: Option<&str>| at.map_or_else(|| Ok(Table::default()), open);
-        let (mut nodes, mut edges) = (open(nodes_at)?, open(edges_at)?);
+        let open =
+            |files: Vec<_>| if files.is_empty() { Ok(Table::default()) } else { open(files) };
+        let (nodes, edges) = files::find_together(nodes_at, edges_at)?;
+        let (mut nodes, mut edges) = (open(nodes)?, open(edges)?);
         let description = Description::check(nodes_at, "nodes", &nodes)?
             .or(Description::check(edges_at, "edges", &edges)?);
         let (mut rows_have_times, mut marks_first_rows) = (false, false);
@@ -151,12 +155,14 @@ impl Tables {
         if columns.features.is_empty() && nodes.types_of("x").next().is_some() {
             columns.features.push("x".into());
         }
-        let numbers = |table: &mut Table, names, dtype, remedy| -> Result<_> {
+        let numbers = |table: &mut Table, names, dtype: Option<Dtype>, remedy| -> Result<_> {
             let names = columns::expand(names, table.unread());
             names.iter().try_for_each(|name| table.require(name, remedy))?;
             names.iter().for_each(|name| table.expect(name, DataType::Boolean));
             let first = if names.is_empty() { Vec::new() } else { table.first_row()? };
             let first = &first[first.len().saturating_sub(names.len())..];
+            let kinds = names.iter().flat_map(|name| table.value_types_of(name));
+            let dtype = dtype.unwrap_or_else(|| Numbers::dtype_for(kinds.map(|(_, kind)| kind)));
             Ok(Numbers::new(&names, first, dtype, columns.casts))
         };
         let features = numbers(
@@ -182,6 +188,7 @@ impl Tables {
             implied_nodes: Vec::new(),
             naming: Naming::Integers,
             description: description.unwrap_or_default(),
+            awaited_export: None,
         })
     }
 
@@ -210,11 +217,12 @@ impl Tables {
                 "Give one with --nodes",
             ));
         }
-        let mut tables = Self::open_columns(nodes, Some(edges), columns, Table::open)?;
+        let mut tables = Self::open_columns(nodes, Some(edges), columns, Table::open_files)?;
         if let (Some(time), None) = (&tables.columns.time, tables.columns.time_unit) {
             tables.columns.time_unit = time_unit(time, &tables.edges, &tables.nodes)?;
         }
         if is_empty {
+            tables.awaited_export = tables.description.identity();
             let has_no_rows = tables.nodes.rows() + tables.edges.rows() == 0;
             tables.nodes.clear();
             tables.edges.clear();
@@ -256,6 +264,23 @@ impl Tables {
             tables.implied_nodes.sort_unstable();
         }
         Ok(tables)
+    }
+
+    /// The columns that these tables were opened with, but with each `*` replaced by its matches, in the
+    /// order of the files that hold the given chunk of nodes and the given chunk of edges.
+    pub fn columns_ordered_like(&self, nodes: Option<usize>, edges: Option<usize>) -> Columns {
+        let order = |names: &[String], numbers: &Numbers, table: &Table, chunk| match chunk {
+            Some(chunk) => {
+                columns::expand(names, table.columns_of(chunk).filter(|it| numbers.has(it)))
+            }
+            None => names.to_vec(),
+        };
+        let Columns { features, edge_attr, .. } = &self.columns;
+        Columns {
+            features: order(features, &self.features, &self.nodes, nodes),
+            edge_attr: order(edge_attr, &self.attributes, &self.edges, edges),
+            ..self.columns.clone()
+        }
     }
 
     /// Treats the input's ids as string ids of an existing graph, which `look_up` turns into integers.
@@ -400,6 +425,10 @@ impl Source for Tables {
         let colliding = self.description.colliding_ids.iter().map(|it| xxh3_64(it.as_bytes()));
         let tables = mix(mix(self.nodes.identity()) ^ self.edges.identity());
         Some(colliding.fold(tables ^ columns, |digest, name| mix(digest) ^ name))
+    }
+
+    fn awaited_export(&self) -> Option<u64> {
+        self.awaited_export
     }
 
     fn clock(&self) -> Option<Time> {

@@ -42,21 +42,25 @@ pub(super) struct Numbers {
 
 impl Numbers {
     /// Describes the columns `names`. The type of a variable-length list does not give its length, so
-    /// the `first` row sets the length for all rows. Without a `dtype`, the result is float32 unless
-    /// all columns have the same 16-bit type.
-    pub fn new(names: &[String], first: &[ArrayRef], dtype: Option<Dtype>, casts: Casts) -> Self {
+    /// the `first` row sets the length for all rows.
+    pub fn new(names: &[String], first: &[ArrayRef], dtype: Dtype, casts: Casts) -> Self {
         let width = |at: usize| {
             let lists = first.get(at).and_then(|column| column.as_list_opt::<i32>());
             lists.map_or(1, |lists| lists.value_length(0) as usize)
         };
         let columns = names.iter().enumerate().map(|(at, name)| (name.clone(), width(at)));
-        let own = first.first().and_then(own_dtype);
-        let shared = own.filter(|_| first.iter().all(|column| own_dtype(column) == own));
-        Self {
-            columns: columns.collect(),
-            dtype: dtype.or(shared).unwrap_or(Dtype::Float32),
-            casts,
-        }
+        Self { columns: columns.collect(), dtype, casts }
+    }
+
+    /// The type of a row that is made of columns of these `kinds`. It is float32 unless all have the
+    /// same 16-bit type.
+    pub fn dtype_for<'a>(mut kinds: impl Iterator<Item = &'a DataType>) -> Dtype {
+        let own = kinds.next().and_then(own_dtype);
+        own.filter(|_| kinds.all(|kind| own_dtype(kind) == own)).unwrap_or(Dtype::Float32)
+    }
+
+    pub fn has(&self, column: &str) -> bool {
+        self.columns.iter().any(|(name, _)| name == column)
     }
 
     pub fn dim(&self) -> u32 {
@@ -89,7 +93,7 @@ impl Numbers {
         place: Place<'_>,
     ) -> Result<Bytes> {
         let mut values = flatten(column, name, width, place)?;
-        let own = own_dtype(column);
+        let own = own_dtype(column.data_type());
         if own == Some(self.dtype) && first_null(&values).is_none() {
             let (data, size) = (values.to_data(), self.dtype.bytes());
             return Ok(data.buffers()[0]
@@ -221,12 +225,12 @@ fn round_to_odd(value: f64) -> f32 {
 
 /// The type of a column's values, if a graph can store that type. Parquet has no bfloat16, so a list of
 /// uint16 is taken to hold the bits of bfloat16 values.
-fn own_dtype(column: &ArrayRef) -> Option<Dtype> {
-    let lists = column.as_list_opt::<i32>();
-    match lists.map_or(column, |lists| lists.values()).data_type() {
+fn own_dtype(column: &DataType) -> Option<Dtype> {
+    let item = if let DataType::List(item) = column { Some(item.data_type()) } else { None };
+    match item.unwrap_or(column) {
         DataType::Float32 => Some(Dtype::Float32),
         DataType::Float16 => Some(Dtype::Float16),
-        DataType::UInt16 if lists.is_some() => Some(Dtype::Bfloat16),
+        DataType::UInt16 if item.is_some() => Some(Dtype::Bfloat16),
         _ => None,
     }
 }

@@ -1,7 +1,7 @@
 //! One Parquet file. Its chunks are its row groups.
 
 use std::fmt::Display;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::{TimestampMillisecondType, TimestampNanosecondType};
@@ -19,6 +19,8 @@ use crate::{Error, Result};
 
 pub(super) struct Parquet {
     footer: ArrowReaderMetadata,
+    /// The Arrow schema that the writer has embedded.
+    declared: OnceLock<Option<Schema>>,
 }
 
 impl Parquet {
@@ -36,6 +38,7 @@ impl Parquet {
         };
         Ok(Self {
             footer: reader.decode(unreadable, || ArrowReaderMetadata::load(reader, options))?,
+            declared: OnceLock::new(),
         })
     }
 
@@ -87,8 +90,8 @@ impl Format for Parquet {
 
     fn declared_type(&self, column: &str) -> Option<DataType> {
         let file = self.footer.metadata().file_metadata();
-        let schema =
-            parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata()).ok()?;
+        let parse = || parquet_to_arrow_schema(file.schema_descr(), file.key_value_metadata()).ok();
+        let schema = self.declared.get_or_init(parse).as_ref()?;
         Some(schema.field_with_name(column).ok()?.data_type().clone())
     }
 

@@ -45,7 +45,12 @@ struct Chunk {
 impl Table {
     /// Opens the files at `location`. No column is read until it is [required](Self::require).
     pub fn open(location: &str) -> Result<Self> {
-        let table = Self::open_despite_bad_lines(location)?;
+        Self::open_files(files::find(location)?)
+    }
+
+    /// As [`open`](Self::open), for files that have been found already.
+    pub(super) fn open_files(files: Vec<InputFile>) -> Result<Self> {
+        let table = Self::open_despite_bad_lines(files)?;
         for TableFile { file, format } in &table.files {
             if let Some(cause) = format.bad_line() {
                 return Err(format.damaged(&file.name, cause));
@@ -56,13 +61,12 @@ impl Table {
 
     /// As [`open`](Self::open), but a line that cannot be parsed is an error only once it is read. Every
     /// row before an error is handed over first, so whatever takes the rows must not fail.
-    pub fn open_up_to_errors(location: &str) -> Result<Self> {
-        Ok(Self { keeps_rows_before_an_error: true, ..Self::open_despite_bad_lines(location)? })
+    pub(super) fn open_up_to_errors(files: Vec<InputFile>) -> Result<Self> {
+        Ok(Self { keeps_rows_before_an_error: true, ..Self::open_despite_bad_lines(files)? })
     }
 
-    fn open_despite_bad_lines(location: &str) -> Result<Self> {
-        let files = files::find(location)?.into_par_iter();
-        let files: Vec<_> = files.map(TableFile::open).collect();
+    fn open_despite_bad_lines(files: Vec<InputFile>) -> Result<Self> {
+        let files: Vec<_> = files.into_par_iter().map(TableFile::open).collect();
         let files = files.into_iter().collect::<Result<Vec<_>>>()?;
         let mut chunks = Vec::new();
         for (file, TableFile { format, .. }) in files.iter().enumerate() {
@@ -78,6 +82,16 @@ impl Table {
     /// Reads one more column from now on. If a file lacks it, the error ends with `remedy`.
     pub fn require(&mut self, name: &str, remedy: &'static str) -> Result<()> {
         for TableFile { file, format } in &self.files {
+            // Parquet stores a duration as a bare integer, whose unit may differ from file to file.
+            if format.declared_type(name).is_some_and(|kind| holds_durations(&kind)) {
+                let problem =
+                    format!("the column {name} holds durations, which would lose their unit");
+                return Err(Error::input(
+                    &file.name,
+                    problem,
+                    "Write it as numbers, in one unit throughout",
+                ));
+            }
             let has: Vec<_> =
                 format.schema().fields().iter().map(|it| it.name().as_str()).collect();
             let problem = match has.iter().filter(|&&other| other == name).count() {
@@ -140,6 +154,12 @@ impl Table {
         let mut met: HashSet<_> = self.names.iter().map(String::as_str).collect();
         let fields = self.files.iter().flat_map(|file| file.format.schema().fields());
         fields.map(|field| field.name().as_str()).filter(move |name| met.insert(name))
+    }
+
+    /// The columns of the file that holds a chunk, in their order there.
+    pub fn columns_of(&self, chunk: usize) -> impl Iterator<Item = &str> {
+        let fields = self.files[self.chunks[chunk].file].format.schema().fields();
+        fields.iter().map(|field| field.name().as_str())
     }
 
     /// Forgets every row, and keeps the columns.
@@ -275,6 +295,16 @@ fn nulls(kind: DataType) -> Option<ArrayRef> {
     let list =
         FixedSizeListArray::try_new_with_length(item.clone(), length, values, None, 1).ok()?;
     arrow_cast::cast(&list, &DataType::List(item)).ok()
+}
+
+fn holds_durations(kind: &DataType) -> bool {
+    match kind {
+        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
+            holds_durations(item.data_type())
+        }
+        DataType::Dictionary(_, values) => holds_durations(values),
+        kind => matches!(kind, DataType::Duration(_)),
+    }
 }
 
 impl TableFile {

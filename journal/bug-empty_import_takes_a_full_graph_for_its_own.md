@@ -1,0 +1,18 @@
+# An empty import took the graph of another export for its own
+
+**Status:** fixed
+
+**Found by.** A tester of the clients.
+
+**How it showed.** Two backups were restored in turn under one name, each by `import --empty` and an ingest, and nobody dropped the first. Both succeeded, and the graph
+had 61 edges for 31.
+
+**Cause.** An import that is run again is recognized by a digest of its rows and columns, and an empty one has no rows.
+
+**Fix.** If its columns are those of an export, the digest now includes that export's history and epoch.
+
+**Test.** `test_renewals.py::test_the_graph_of_one_export_does_not_pass_for_the_empty_graph_of_another`.
+
+**Cost.** None. The exports of 3343da7 name no history, and are still told apart only by their columns.
+
+**Review.** Not yet reviewed.

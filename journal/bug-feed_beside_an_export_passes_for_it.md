@@ -1,0 +1,18 @@
+# A feed whose files lay beside an export passed for that export
+
+**Status:** fixed
+
+**Found by.** A tester of the clients.
+
+**How it showed.** Backups went to the folder that also held a feed's files. Each run of the feed told the catalog that its graph was a copy of the latest backup, so a
+swap lost a write. On a graph that awaited an export, the feed was let in early, and its edges were then written twice.
+
+**Cause.** An ingest took any table beside an `export.json` for the export's.
+
+**Fix.** The table must also have the count of rows that `export.json` gives.
+
+**Test.** `test_renewals.py::test_a_feed_that_lies_beside_an_export_does_not_pass_for_it`.
+
+**Cost.** An edited copy of an export's table counts as the export only once the count in `export.json` has been corrected.
+
+**Review.** Not yet reviewed.

@@ -1,0 +1,17 @@
+# The first file alone chose the type of the features
+
+**Status:** fixed
+
+**Found by.** A tester of the clients.
+
+**How it showed.** One file had float16 and a later one float32. With `--round` the graph became float16, and 40015 was stored as 40000.
+
+**Cause.** The type was taken from the first row.
+
+**Fix.** It is taken from every file that has rows.
+
+**Test.** `test_input_values.py::test_the_type_of_the_features_is_chosen_by_all_files`.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.

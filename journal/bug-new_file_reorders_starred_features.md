@@ -1,0 +1,19 @@
+# A new file changed what a `*` stood for, and stopped an ingest
+
+**Status:** fixed
+
+**Found by.** A tester of the clients.
+
+**How it showed.** With `--features 'risk_*'`, a new file sorted first and had the same columns in another order. The ingest then read the old files in that order too,
+and blamed changed records.
+
+**Cause.** The matches took the order of the file that sorts first.
+
+**Fix.** They take the order of the first file that the ingest has read. An ingest under a new name still goes by its own first file, as an import does. It cannot do
+better, since a graph keeps no names of columns, and import.md now says so.
+
+**Test.** `test_input_values.py::test_a_new_file_does_not_change_what_a_star_stands_for`.
+
+**Cost.** Such an ingest opens its files twice.
+
+**Review.** Not yet reviewed.
