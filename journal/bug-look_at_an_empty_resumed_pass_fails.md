@@ -1,18 +1,19 @@
-# One rank's look into a resumed pass that has no steps left raises
+# One rank's look into a resumed pass that had no steps left raised
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** An independent audit of the promises.
 
 **How it showed.** Ranks resumed from a state that was saved after a pass's last step. One called `next(iter(loader), None)` while another waited in a collective, and got
-`InvalidArgument`. No data is wrong.
+`InvalidArgument`. With `set_epoch` in place of the collective, that rank made the whole pass again, and the others did not.
 
-**Cause.** That look ends the pass, which is then taken for a pass that one rank made alone.
+**Cause.** That look ended the pass, which was then taken for a pass that one rank had made alone.
 
-**Fix.** None has been tried. Leaving out the error is not enough, since that rank would then go on to the next pass without the others.
+**Fix.** A loop without steps is a look by [the ranks' rule](bug-set_epoch_hides_a_restart_from_a_rank.md), and has no shares to check. It waits until the other ranks
+have got as far. If they are in a collective, or reach the empty pass only after a further `set_epoch`, this rank's next loop is that empty pass again.
 
-**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/look_at_an_empty_resumed_pass_fails.py`, which is expected to fail.
+**Test.** `python/tests/regressions/test_shares.py::test_a_look_at_an_empty_resumed_pass_changes_nothing`.
 
-**Cost.** None.
+**Cost.** Such a look takes about two seconds if the other ranks are in a collective.
 
 **Review.** Not yet reviewed.

@@ -19,5 +19,5 @@ later loop has been dropped after a single batch.
 **Review.** A tester who had not seen the fix kept an iterator from before training and took an example from it now and then, which made the state that iterator's for
 good. Of two open loops, the state is now that of the one which has made more steps since the later one began
 (`test_an_iterator_that_is_kept_for_examples_leaves_the_state_alone`). If such an iterator is used just after a pass has ended, or after only its first step, it still
-looks like the script's own loop. A second tester read that change and ran random habits on two ranks. With or without it, ranks deal different passes in silence if one
-looks before training and another looks before its first collective, unless they use `in_step`.
+looks like the script's own loop. A second tester read that change and ran random habits on two ranks. With or without it, ranks dealt different passes in silence if one
+looked before training and another looked before its first collective, [which is fixed](bug-two_looks_put_ranks_in_different_passes.md).

@@ -9,12 +9,12 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
-| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left raises | no |
+| [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | no |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client is told to try again | no |
 | [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overrules the majority, and writes are lost | no |
+| [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | no |
 | [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered can outgrow it as it restarts | no |
-| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | no |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
 ## Shown impossible
@@ -145,6 +145,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [long_log_keeps_servers_from_starting](bug-long_log_keeps_servers_from_starting.md) | A long log kept every server from starting | yes |
 | [look_after_resume_restarts_one_rank](bug-look_after_resume_restarts_one_rank.md) | After a look at a resumed pass, `set_epoch` began it again on that rank alone | yes |
 | [look_at_a_last_step_splits_the_ranks](bug-look_at_a_last_step_splits_the_ranks.md) | One rank's look at the last batch of a pass counted as that pass | yes |
+| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that had no steps left raised | no |
 | [look_within_a_pass_spoils_the_state](bug-look_within_a_pass_spoils_the_state.md) | After a look at a batch within a pass, a resumed run skipped seeds | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
@@ -240,6 +241,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [server_hoards_dropped_batches](bug-server_hoards_dropped_batches.md) | A server kept the batches that its clients had dropped | yes |
 | [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
 | [servers_own_user_takes_its_socket](bug-servers_own_user_takes_its_socket.md) | A process of the server's own user could be sent a client's token | yes |
+| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that called `set_epoch` before only some loops could deal different passes | no |
 | [short_absence_never_catches_up](bug-short_absence_never_catches_up.md) | A server on a nearly full disk never caught up | yes |
 | [short_of_memory_reads_fail](bug-short_of_memory_reads_fail.md) | Reads failed while servers were short of memory | yes |
 | [short_timeout_is_never_hedged](bug-short_timeout_is_never_hedged.md) | Reads with a short timeout were never hedged | yes |

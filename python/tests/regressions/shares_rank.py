@@ -272,6 +272,90 @@ def a_late_rank_keeps_the_iterator_of_a_pass_that_all_leave():
     return loops
 
 
+def set_epoch_after_two_loops_that_all_leave():
+    """Rank 1 keeps its first iterator, and is late for the second loop."""
+    loader, kept, loops = loader_of(shuffle=True), [], []
+    for turn in range(2):
+        time.sleep(1.5 if turn == rank == 1 else 0)
+        kept.append(iter(loader))
+        loops.append([data.input_id.tolist() for data in itertools.islice(kept[-1], 2)])
+        if (rank, turn) != (1, 0):
+            kept.pop()
+    loader.set_epoch(5)
+    return [*loops, [data.input_id.tolist() for data in loader]]
+
+
+def a_number_that_is_used_again():
+    """Rank 0 leaves pass 0 the second time while rank 1 has only just finished it once."""
+    loader = loader_of(shuffle=True)
+    loops = [train(loader)]
+    time.sleep(rank)
+    loader.set_epoch(0)
+    for _ in range(2):
+        loops.append([data.input_id.tolist() for data in itertools.islice(loader, 2)])
+    return loops
+
+
+def a_look_and_loops_without_collectives():
+    loader = loader_of(shuffle=True)
+    if rank == 0:
+        next(iter(loader))
+    return [[data.input_id.tolist() for data in itertools.islice(loader, 3)] for _ in range(2)]
+
+
+def looks_that_are_as_long_as_the_loops():
+    loader, loops = loader_of(shuffle=True), []
+    for size in (1, 3):
+        if rank == 0:
+            list(itertools.islice(loader, size))
+        for _ in range(2):
+            loops.append([data.input_id.tolist() for data in itertools.islice(loader, size)])
+    return loops
+
+
+def a_kept_look_before_training_and_a_look_in_its_first_step():
+    loader, steps = loader_of(shuffle=True), []
+    if rank == 0:
+        examples = iter(loader)
+        next(examples)
+    for data in loader:
+        if not steps and rank == 1:
+            next(iter(loader))
+        steps.append(data.input_id.tolist())
+        dist.barrier()
+    return [steps, train(loader)]
+
+
+def a_look_that_one_rank_undoes():
+    loader = loader_of(shuffle=True)
+    state = loader.state_dict()
+    if rank == 0:
+        next(iter(loader))
+        loader.load_state_dict(state)
+    passes = [[data.input_id.tolist() for data in loader] for _ in range(3)]
+    dist.barrier()
+    return [*passes, train(loader), train(loader)]
+
+
+def looks_at_an_empty_resumed_pass():
+    """The steps of the next two passes, with a barrier or `set_epoch` or nothing after the look."""
+    loader, seen = loader_of(shuffle=True), []
+    for _ in loader:
+        state = loader.state_dict()
+    for way in ("barrier", "set_epoch", "nothing", "no look"):
+        loader = loader if way == "set_epoch" else loader_of(shuffle=True)
+        loader.load_state_dict(state)
+        if rank == 0 and way != "no look":
+            assert next(iter(loader), None) is None
+        if way == "barrier":
+            dist.barrier()
+        for number in range(2):
+            if way == "set_epoch":
+                loader.set_epoch(number)
+            seen.append(len(train(loader)))
+    return seen
+
+
 def nodes_written_between_the_ranks():
     def create(first):
         return lambda: graph.write(ids=np.arange(first, first + 30), x=np.ones((30, 4), "f4"))
