@@ -17,5 +17,5 @@ has changed places is not noticed: it equals one whose attributes were edited on
 **Cost.** One more gather over a batch's edges, if the `Data` has attributes of edges.
 
 **Review.** A tester who had not seen the fix tried node and link loaders, with times, disjoint and bidirectional batches, and other types of `edge_index`. No unchanged
-`Data` was refused, and every sorted one that had an `edge_index` was. A `Data` that is sorted and then loses its `edge_index` has nothing to compare, and still gives
-wrong attributes.
+`Data` was refused, and every sorted one that had an `edge_index` was. A `Data` that is sorted and then loses its `edge_index` had nothing to compare, and still gave
+wrong attributes, [which is fixed](bug-edge_attributes_without_edge_index.md).

@@ -60,6 +60,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
 | [drop_after_two_renewals_loses_a_write](bug-drop_after_two_renewals_loses_a_write.md) | After two renewals, the first graph was dropped with a write that no other had | yes |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
+| [edge_attributes_without_edge_index](bug-edge_attributes_without_edge_index.md) | A `Data` that was sorted and lost its `edge_index` gave each edge the attributes of another | no |
 | [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |

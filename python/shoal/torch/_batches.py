@@ -46,8 +46,13 @@ def check_edge_ids(data: Data, local: Data, is_directed: bool) -> None:
     """
     taken = [name for name, _ in local.items() if name not in data or name in REPLACEABLE]
     name = next(filter(local.is_edge_attr, taken), None)
-    if name is None or "e_id" not in data or "edge_index" not in local:
+    if name is None or "e_id" not in data:
         return
+    if "edge_index" not in local:
+        raise InvalidArgument(
+            f"data.{name} has an entry for each edge, but without data.edge_index nothing shows"
+            f" that they are still in the graph's order: keep edge_index, or delete data.{name}"
+        )
     ends = data.n_id[data.edge_index]
     listed = _select(name, local.edge_index, data.e_id, dim=1).cpu()
     agrees = (listed == ends).all(0)

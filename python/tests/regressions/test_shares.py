@@ -389,6 +389,17 @@ def test_a_data_whose_edges_have_moved_gives_no_edge_anothers_attributes(servers
             batch_of(moved)
 
 
+def test_attributes_of_edges_are_refused_without_their_edge_index(servers):
+    pairs = torch.tensor([[0, 1, 1, 2, 2, 0], [1, 0, 2, 1, 0, 2]])
+    data = Data(x=torch.rand(3, 2), edge_index=pairs, edge_weight=pairs[0] * 10.0 + pairs[1])
+    graph, moved = import_data(servers(1).up().address, data), data.sort(sort_by_row=False)
+    del moved.edge_index
+    with pytest.raises(shoal.InvalidArgument, match="keep edge_index"):
+        next(iter(NeighborLoader(moved, [-1], graph=graph, batch_size=3)))
+    del moved.edge_weight
+    assert next(iter(NeighborLoader(moved, [-1], graph=graph, batch_size=3))).num_edges == 6
+
+
 @pytest.mark.parametrize("kind", ["plain", "limited", "wrapped"])
 def test_the_lag_counts_the_wait_for_another_rank(server, kind):
     waited, busy = job(server, f"a_wait_for_a_busy_rank_{kind}")
