@@ -122,6 +122,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [ingested_export_loses_its_bookmarks](bug-ingested_export_loses_its_bookmarks.md) | An export that was ingested lost its bookmarks | yes |
 | [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
 | [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | yes |
+| [kept_examples_spoil_the_state](bug-kept_examples_spoil_the_state.md) | An iterator that was kept for examples took over the loader's state | yes |
 | [kept_iterator_puts_ranks_in_different_passes](bug-kept_iterator_puts_ranks_in_different_passes.md) | One rank's kept iterator put the ranks in different passes | yes |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
@@ -186,6 +187,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [pyg_workers_hide_their_lag](bug-pyg_workers_hide_their_lag.md) | PyG's workers handed over stale batches with a false lag | yes |
 | [pyg_workers_miss_the_trainers_write](bug-pyg_workers_miss_the_trainers_write.md) | PyG's workers hand over batches from before the trainer's own write | yes |
 | [ranks_deal_by_different_graphs](bug-ranks_deal_by_different_graphs.md) | Ranks dealt their seeds by different states of the graph | yes |
+| [ranks_pass_max_lag_in_turn](bug-ranks_pass_max_lag_in_turn.md) | Under `in_step`, ranks passed `max_lag` in turn until all raised | no |
 | [read_error_after_restore_deletes_every_catalog](bug-read_error_after_restore_deletes_every_catalog.md) | One read error after a restore deleted every catalog | yes |
 | [read_error_at_a_start_ends_the_server](bug-read_error_at_a_start_ends_the_server.md) | A passing disk error at a start ended the server | yes |
 | [read_error_deletes_acknowledged_writes](bug-read_error_deletes_acknowledged_writes.md) | A failed read deleted acknowledged writes | yes |
@@ -196,6 +198,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [reads_crawl_on_a_disk_with_a_long_delay](bug-reads_crawl_on_a_disk_with_a_long_delay.md) | Readers crawled on a disk that takes over 5 ms for any read | yes |
 | [reads_fail_while_memory_is_short](bug-reads_fail_while_memory_is_short.md) | A read that waited for disks timed out, and did not say why | yes |
 | [reads_from_disk_pass_memory_limit](bug-reads_from_disk_pass_memory_limit.md) | Reads took memory that nothing counted | yes |
+| [real_pass_is_refused_as_a_lone_one](bug-real_pass_is_refused_as_a_lone_one.md) | A pass of all ranks was refused as one rank's alone | yes |
 | [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
 | [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | yes |
 | [rehearsed_restore_takes_over_the_live_cluster](bug-rehearsed_restore_takes_over_the_live_cluster.md) | A backup that was tried out on the retired founders took over the live cluster | yes |
@@ -243,6 +246,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
 | [servers_own_user_takes_its_socket](bug-servers_own_user_takes_its_socket.md) | A process of the server's own user could be sent a client's token | yes |
 | [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that called `set_epoch` before only some loops could deal different passes | no |
+| [set_epoch_repeats_the_rest_of_a_pass](bug-set_epoch_repeats_the_rest_of_a_pass.md) | After a resumed pass, `set_epoch` with its number gave only the rest of it again | no |
 | [short_absence_never_catches_up](bug-short_absence_never_catches_up.md) | A server on a nearly full disk never caught up | yes |
 | [short_of_memory_reads_fail](bug-short_of_memory_reads_fail.md) | Reads failed while servers were short of memory | yes |
 | [short_timeout_is_never_hedged](bug-short_timeout_is_never_hedged.md) | Reads with a short timeout were never hedged | yes |
