@@ -18,7 +18,7 @@ a collective joins that rank's loop.
 Also, `set_epoch` now goes back to a resumed pass however many looks have come between.
 
 `random_scripts.py` runs random scripts on real ranks, with looks, early breaks, kept iterators, repeated numbers, resumes, delays, and collectives or none. Before the
-fix, the ranks made different passes in 45 of its first 150 scripts. With it they did in none of FUZZED, on two to four ranks. [One kind of
+fix, the ranks made different passes in 28 of its first 100 scripts. With it they did in none of 400, on two to four ranks. [One kind of
 script](bug-long_look_without_collectives_splits_the_ranks.md) still goes wrong, and is left out of those.
 
 **Test.** `python/tests/regressions/test_shares.py::test_ranks_that_leave_loops_early_make_the_same_passes`, which has both cases, and

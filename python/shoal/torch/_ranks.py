@@ -58,6 +58,8 @@ class Progress(NamedTuple):
     """How many loops the rank has begun."""
     emptied: Sequence[int] = ()
     """Its `History.slot` when it last began a resumed pass that had no steps left."""
+    empty_site: int = 0
+    """Where in the script that loop was."""
     history: History = History()
 
     @classmethod
@@ -186,7 +188,7 @@ class Comparison:
         if arrivals:
             return turns.agree(arrival, arrivals)
         if isinstance(decision, History):
-            return turns.join(decision, latest.start, upcoming)
+            return turns.join(decision, latest, upcoming)
         return decision
 
     def _wait_for_a_decision(
@@ -216,10 +218,17 @@ class Comparison:
             for rank, reason in obstacles.items():
                 # A rank that is frozen in the first step of a loop will go on with that loop.
                 if reason == _presence.BLOCKED or (own.look and histories[rank].look):
-                    return histories[rank]
+                    return self._without_a_shared_empty_loop(ranks.get(rank, Progress()))
             if obstacles:
                 break
         return turns.next_turn(upcoming)
+
+    def _without_a_shared_empty_loop(self, other: Progress) -> History:
+        """Another rank's history. If this rank has had the same empty loop, that one is over."""
+        own, history = self._progress, other.history
+        is_shared = (list(other.emptied), other.empty_site) == (list(own.emptied), own.empty_site)
+        is_latest = tuple(other.emptied) == history.slot and history.look and history.look.step
+        return history._replace(loop=None) if is_shared and is_latest else history
 
     def begin_loop(self, planned: Pass, turn: Turn) -> None:
         """Notes which ranks are between two loops, and have made no more than this one's passes."""
@@ -237,7 +246,7 @@ class Comparison:
         self._turns.note_beginning(planned, turn)
         news: dict[str, Any] = {"loops": self._progress.loops + 1, **_describe_loop(planned)}
         if planned.has_no_steps_left:
-            news["emptied"] = self._turns.history.slot
+            news |= {"emptied": self._turns.history.slot, "empty_site": self._turns.site}
         self._tell_progress(**news)
 
     def report(self, current: Pass, is_latest: bool) -> None:

@@ -121,11 +121,11 @@ class Turns:
         self._loops = weakref.WeakKeyDictionary[Pass, Turn]()
         self._begun: Turn | None = None  # The loop that began last.
         self._sites: list[int] = []  # See `Arrival`.
-        self._next_site = 0
+        self.site = 0  # See `note_site`.
 
     def note_site(self) -> None:
         """Notes where in the script a loop is about to begin, as a hash of the stack's lines."""
-        self._next_site = hash(tuple(line for _, line in traceback.walk_stack(None) if line))
+        self.site = hash(tuple(line for _, line in traceback.walk_stack(None) if line))
 
     def next_turn(self, place: Place) -> Turn:
         choices, ordinal = self.history.slot
@@ -138,7 +138,7 @@ class Turns:
     def note_beginning(self, planned: Pass, turn: Turn) -> None:
         self._loops[planned] = turn = turn._replace(is_finished=False)
         earlier = self._sites if turn == self._begun else []
-        self._sites = [*(it for it in earlier if it != self._next_site), self._next_site]
+        self._sites = [*(it for it in earlier if it != self.site), self.site]
         self._begun, self.history = turn, self.history._replace(loop=turn)
 
     def note_progress(self, planned: Pass) -> None:
@@ -187,7 +187,8 @@ class Turns:
         return self.history.look is not None or not self.history.has_finished(self.history.slot)
 
     def arrival(self, latest: Pass) -> Arrival:
-        return Arrival(*latest.start, not latest.is_left, self._sites, self._next_site)
+        is_kept = not latest.is_left and not latest.has_no_steps_left
+        return Arrival(*latest.start, is_kept, self._sites, self.site)
 
     def agree(self, own: Arrival, arrivals: Sequence[Arrival]) -> Turn | None:
         """The next loop once all ranks have met, or None if some must catch up first."""
@@ -200,7 +201,7 @@ class Turns:
         is_mixed = len({it.is_kept and (not is_look or it.sites[-1]) for it in arrivals}) > 1
         return self.next_turn(Place(number, step) if is_mixed else Place(number + 1, 0))
 
-    def join(self, other: History, latest: Place, upcoming: Place) -> Turn:
+    def join(self, other: History, latest: Pass, upcoming: Place) -> Turn:
         """The next loop, given that another rank cannot go on without this one.
 
         Whatever this rank has done beyond that rank was its own, so it takes that rank's history.
@@ -209,8 +210,9 @@ class Turns:
         if other.loop is not None and not other.has_finished(other.loop.slot):
             return other.loop
         # That rank is between two loops, so this one is either alone in this loop or late for it.
-        is_late = other.loop is not None and other.loop.number > latest.number
-        return self.next_turn(upcoming if is_late else latest)
+        is_over = latest.has_no_steps_left
+        is_late = other.loop is not None and other.loop.number > latest.start.number
+        return self.next_turn(upcoming if is_late or is_over else latest.start)
 
 
 def first_full_meeting(log: Iterable[tuple[int, list[Any] | None]], ranks: int) -> list[Arrival]:

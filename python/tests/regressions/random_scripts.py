@@ -10,9 +10,9 @@ import json
 import os
 import random
 import signal
-import socket
 import subprocess
 import sys
+import tempfile
 import time
 from contextlib import ExitStack
 
@@ -109,14 +109,14 @@ def check(actions, places):
     return None
 
 
-def one_rank(address, port, rank, ranks, *seeds):
+def one_rank(address, folder, rank, ranks, *seeds):
     import torch.distributed as dist
 
     import shoal
     from shoal.torch import NeighborLoader, _presence
 
     rank, ranks, graph = int(rank), int(ranks), shoal.connect(address, timeout=60)
-    _presence.BEAT_SECONDS, _presence.STILL_SECONDS, _presence.SILENT_SECONDS = 0.05, 0.15, 600
+    _presence.BEAT_SECONDS, _presence.STILL_SECONDS, _presence.SILENT_SECONDS = 0.1, 0.5, 600
     options = {"batch_size": BATCH, "shuffle": True}
     plain, places = (
         shoal.Loader(graph, [], range(COUNT), rank=rank, world_size=ranks, **options),
@@ -126,7 +126,7 @@ def one_rank(address, port, rank, ranks, *seeds):
         inputs = [batch.input_id.tolist() for batch in plain]
         for first, end in itertools.combinations(range(len(inputs) + 1), 2):
             places.setdefault(repr(inputs[first:end]), (number, first))
-    dist.init_process_group("gloo", f"tcp://127.0.0.1:{port}", world_size=ranks, rank=rank)
+    dist.init_process_group("gloo", f"file://{folder}/store", world_size=ranks, rank=rank)
     for seed in seeds:
         signal.alarm(120)  # A hang ends the rank.
         loader = NeighborLoader(graph, [], range(COUNT), **options)
@@ -144,12 +144,10 @@ def problems(address, ranks, seeds):
     """Runs the scripts with these seeds, and yields each seed that went wrong, with the reason."""
     seeds = list(seeds)
     while seeds:
-        with socket.create_server(("127.0.0.1", 0)) as free:
-            port = free.getsockname()[1]
-        with ExitStack() as running:
+        with tempfile.TemporaryDirectory() as folder, ExitStack() as running:
             started = []
             for rank in range(ranks):
-                argv = [sys.executable, __file__, "rank", address, port, rank, ranks, *seeds]
+                argv = [sys.executable, __file__, "rank", address, folder, rank, ranks, *seeds]
                 process = subprocess.Popen(map(str, argv), stdout=subprocess.PIPE)
                 started.append(running.enter_context(process))
                 running.callback(process.kill)

@@ -353,6 +353,10 @@ def looks_at_an_empty_resumed_pass():
             if way == "set_epoch":
                 loader.set_epoch(number)
             seen.append(len(train(loader)))
+            if way == "no look" and number == 0:  # A look after the empty pass has a batch.
+                for _ in range(2 if rank == 0 else 0):
+                    next(iter(loader))
+                dist.barrier()
     return seen
 
 
