@@ -1,18 +1,18 @@
-# The export of a directed graph was imported as an undirected one
+# The export of a directed graph was imported as an undirected one, in silence
 
-**Status:** fixed
+**Status:** fixed, as far as the silence goes. The result was the documented one.
 
 **Found by.** A tester of the clients.
 
-**How it showed.** The export was imported without `--directed`, and not by the command that it had printed. Every list gained the reverse edges, with no warning.
+**How it showed.** The export was imported without `--directed`, and not by the command that it had printed. Every list gained the reverse edges, and nothing said so.
 
 **Cause.** The import did not read `directed` from `export.json`.
 
-**Fix.** It refuses the other direction, either way, and says how to ask for it on purpose. Other options, such as `--repeats` and `--window`, are still the operator's to
-choose anew.
+**Fix.** The import does what it was told, as it must, and now warns that the export had the other direction. A refusal was built and undone: an import is how a graph
+gets other options, and `test_names.py` has always changed the direction in this way.
 
-**Test.** `test_renewals.py::test_the_export_of_a_directed_graph_is_not_imported_as_an_undirected_one`.
+**Test.** `test_renewals.py::test_the_export_of_a_directed_graph_does_not_lose_its_direction_in_silence`.
 
-**Cost.** Changing the direction takes an edit of `export.json`.
+**Cost.** None.
 
 **Review.** Not yet reviewed.

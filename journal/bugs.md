@@ -55,7 +55,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [degraded_while_the_catalogs_disks_hang](bug-degraded_while_the_catalogs_disks_hang.md) | The status said that all writes work while the catalog's disks hung | no |
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
-| [directed_export_is_imported_undirected](bug-directed_export_is_imported_undirected.md) | The export of a directed graph was imported as an undirected one | no |
+| [directed_export_is_imported_undirected](bug-directed_export_is_imported_undirected.md) | The export of a directed graph was imported as an undirected one, in silence | no |
 | [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
 | [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | yes |
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |

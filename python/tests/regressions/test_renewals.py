@@ -351,11 +351,11 @@ def test_the_graph_of_one_export_does_not_pass_for_the_empty_graph_of_another(se
     assert cluster.command("import", *tuesday, "--empty").returncode != 0
 
 
-def test_the_export_of_a_directed_graph_is_not_imported_as_an_undirected_one(servers, tmp_path):
+def test_the_export_of_a_directed_graph_does_not_lose_its_direction_in_silence(servers, tmp_path):
     cluster = servers(1).up().load(100, 500, 4, "--directed")
-    tables = [*export(cluster, tmp_path / "backup"), "--graph", "next"]
-    assert "add --directed" in cluster.command("import", *tables).stderr
-    cluster.must("import", *tables, "--directed")
+    run = ["import", *export(cluster, tmp_path / "backup"), "--graph"]
+    assert "add --directed" in cluster.command(*run, "other").stderr
+    assert "warning" not in cluster.command(*run, "same", "--directed").stderr
 
 
 @pytest.mark.parametrize("then", ["dropped", "exported"])

@@ -209,7 +209,7 @@ impl Args {
         Ok(origin.map(|it| if self.empty { Origin { epoch: Epoch(0), ..it } } else { it }))
     }
 
-    /// Fails if the edges are those of an export, and would get other neighbor lists than they had.
+    /// Warns if the edges are those of an export, and will get other neighbor lists than they had.
     fn check_direction(&self) -> anyhow::Result<()> {
         if !Path::new(&self.edges).ends_with("edges") {
             return Ok(());
@@ -219,10 +219,11 @@ impl Args {
             Some(false) if self.directed => ("an undirected", "leave out"),
             _ => return Ok(()),
         };
-        anyhow::bail!(
-            "this is the export of {kind} graph: {remedy} --directed. To change that on purpose, correct \
-             \"directed\" in export.json"
-        )
+        eprintln!(
+            "warning: this is the export of {kind} graph, so the copy will have other neighbors. Unless \
+             you mean that, drop it and {remedy} --directed"
+        );
+        Ok(())
     }
 
     fn options(&self) -> Options {
