@@ -119,6 +119,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
 | [import_run_again_locks_out_every_feed](bug-import_run_again_locks_out_every_feed.md) | An import with `--bookmarks` that was run again locked out every feed | no |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
+| [import_takes_the_bookmarks_of_another_export](bug-import_takes_the_bookmarks_of_another_export.md) | An import took the bookmarks of another export than its tables | no |
 | [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |

@@ -394,3 +394,12 @@ def test_a_feed_that_lies_beside_an_export_does_not_pass_for_it(servers, tmp_pat
     (feed := out / "payments.csv").write_text("src,dst\n3,4\n")
     cluster.must("ingest", "--graph", "next", "--name", "feed", "--edges", feed)
     assert is_swap_refused(cluster)
+
+
+def test_the_tables_of_one_export_are_not_given_the_bookmarks_of_another(servers, tmp_path):
+    cluster = servers(1).up().load(100, 500)
+    run = ["import", *export(cluster, tmp_path / "monday"), "--graph", "next", "--bookmarks"]
+    cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
+    export(cluster, tmp_path / "tuesday")
+    assert "another export" in cluster.command(*run, tmp_path / "tuesday/export.json").stderr
+    cluster.must(*run, tmp_path / "monday/export.json")

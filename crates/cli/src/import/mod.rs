@@ -209,20 +209,28 @@ impl Args {
         Ok(origin.map(|it| if self.empty { Origin { epoch: Epoch(0), ..it } } else { it }))
     }
 
-    /// Warns if the edges are those of an export, and will get other neighbor lists than they had.
-    fn check_direction(&self) -> anyhow::Result<()> {
-        if !Path::new(&self.edges).ends_with("edges") {
-            return Ok(());
+    /// If the edges are those of an export, fails if the bookmarks are another's, and warns if the
+    /// graph will have other neighbor lists.
+    fn check_export(&self) -> anyhow::Result<()> {
+        let is_named_so = Path::new(&self.edges).ends_with("edges");
+        let beside = if is_named_so { Origin::beside(&self.edges)? } else { None };
+        let Some(export) = beside else { return Ok(()) };
+        if let Some(path) = &self.bookmarks
+            && let Some(named) = Origin::read(&path.to_string_lossy())?
+        {
+            anyhow::ensure!(
+                (&named.history, named.epoch) == (&export.history, export.epoch),
+                "--bookmarks is of another export than the edges, so feeds would skip or repeat \
+                 records: give the export.json that lies beside the edges"
+            );
         }
-        let (kind, remedy) = match Origin::beside(&self.edges)?.and_then(|it| it.directed) {
-            Some(true) if !self.directed => ("a directed", "add"),
-            Some(false) if self.directed => ("an undirected", "leave out"),
-            _ => return Ok(()),
-        };
-        eprintln!(
-            "warning: this is the export of {kind} graph, so the copy will have other neighbors. Unless \
-             you mean that, drop it and {remedy} --directed"
-        );
+        if export.directed == Some(!self.directed) {
+            let remedy = if self.directed { "leave out" } else { "add" };
+            eprintln!(
+                "warning: the exported graph had the other direction, so the copy will have other \
+                 neighbors. Unless you mean that, drop it and {remedy} --directed"
+            );
+        }
         Ok(())
     }
 
@@ -266,7 +274,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let bookmarks = args.bookmarks.as_deref().map(read_bookmarks).transpose()?;
     let bars = bars::Bars::new();
     let (source, options, origin) = (args.source()?, args.options(), args.origin()?);
-    args.check_direction()?;
+    args.check_export()?;
     let options = Options {
         dialer: shoal_protocol::Dialer::from_environment()?,
         bookmarks: bookmarks.as_ref().map(|it| it.0.clone()).unwrap_or_default(),

@@ -1,0 +1,18 @@
+# An import took the bookmarks of another export than its tables
+
+**Status:** fixed
+
+**Found by.** A tester of the clients suspected it, and a test confirmed it.
+
+**How it showed.** Monday's tables were imported with Tuesday's `export.json` as `--bookmarks`. The import succeeded, with bookmarks that made the feeds skip a day's
+records.
+
+**Cause.** Nothing compared the two.
+
+**Fix.** If the edges are an export's, the bookmarks must be of the same history and epoch.
+
+**Test.** `test_renewals.py::test_the_tables_of_one_export_are_not_given_the_bookmarks_of_another`.
+
+**Cost.** None.
+
+**Review.** Not yet reviewed.
