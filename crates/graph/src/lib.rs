@@ -53,7 +53,9 @@ pub use error::{
 };
 pub use machine::Memory;
 pub use part::{Contingent, Part};
-pub use replica::{Checkpoint, Footprint, Goal, MergeRoom, Owed, Remains, Replica, Salvage, Stats};
+pub use replica::{
+    Checkpoint, Footprint, Goal, MergeRoom, Owed, Remains, Replica, Salvage, Stats, Unlisted,
+};
 pub use rows::{Permit, RowMemory};
 pub use segment::SegmentWriter;
 pub use shoal_types::*;

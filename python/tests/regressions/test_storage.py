@@ -324,6 +324,39 @@ def test_rows_are_salvaged_from_files_that_are_damaged_on_every_server(servers):
     check()
 
 
+def test_rows_are_salvaged_from_files_that_are_lost_with_their_tables_of_contents(servers):
+    cluster = servers(3, "--retention", "1s")
+    cluster.up().load(1000, 5000, 4, "--partitions", 1)
+
+    def has_saved(server, ack):
+        return any(
+            int(it.name.split(".")[1]) >= ack.epoch for it in files(cluster, server, "versions")
+        )
+
+    # A server that was away saves two writes in a file that no other server has. Each write replaces
+    # some rows of the one before.
+    counts, lost = {1: 1000, 2: 250, 3: 60, 4: 15}, []
+    for away, written in [(1, [1, 2]), (2, [3, 4])]:
+        cluster.kill(away)
+        before = files(cluster, away, "versions")
+        for value in written:
+            ack = write_rows(cluster, value, NODES[: counts[value]])
+            eventually(
+                lambda ack=ack, away=away: all(has_saved(it, ack) for it in {0, 1, 2} - {away})
+            )
+        cluster.up(away)
+        eventually(lambda ack=ack, away=away: has_saved(away, ack))
+        names = {it.name for it in before}
+        lost += [(away, it.name) for it in files(cluster, away, "versions") if it.name not in names]
+    stop_without_parts(cluster, ack)
+    for server, name in [(0, "versions.*"), *lost]:
+        for path in cluster.data(server).glob(f"graphs/**/*{name}"):
+            path.write_bytes(b"")
+    cluster.up()
+    for value, count in counts.items():
+        assert values(cluster, ack, NODES[counts.get(value + 1, 0) : count]) == {value}
+
+
 def destroy(path, start=0.0, count=None):
     """Overwrites a file with zeros from this share of it on, and empties its parity."""
     size = path.stat().st_size

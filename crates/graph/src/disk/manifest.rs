@@ -42,7 +42,7 @@ pub struct Manifest {
     pub(crate) lists: ListsLayout,
     /// The epochs that the files of rows can answer for.
     pub(crate) rows_kept: Retention,
-    /// The greatest serial number in any file's name.
+    /// The last serial number that was given to a set of files.
     pub(crate) serial: u64,
 }
 

@@ -203,9 +203,10 @@ impl Replica {
             manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
         // The files that a merge is writing are in no manifest yet, and must stay. They are those with
         // serial numbers from `unswept_from` on. A merge may begin while the folder is being listed, so
-        // that is read again for each file.
+        // that is read again for each file. A merge writes no file of versions, whose names do not count up.
         let swept = self.folder.sweep(|name, set| {
-            needed.contains(name) || set.serial >= self.unswept_from.load(SeqCst)
+            let is_new = set.serial >= self.unswept_from.load(SeqCst);
+            needed.contains(name) || (is_new && Kind::of(name) != Some(Kind::Versions))
         });
         self.leftovers.lock().readable.retain(|readable| readable.strong_count() > 0);
         self.free_unused_memory();

@@ -35,7 +35,7 @@ use self::compact::{Leftovers, Saver};
 pub use self::footprint::Footprint;
 pub use self::owed::Owed;
 pub use self::room::MergeRoom;
-pub use self::salvage::{Goal, Remains, Salvage};
+pub use self::salvage::{Goal, Remains, Salvage, Unlisted};
 use crate::archive::Archive;
 use crate::disk::folder::Folder;
 use crate::disk::log::Record;

@@ -109,6 +109,11 @@ pub(super) fn read(dir: &Path, file: &FileEntry) -> Option<Vec<(Key, u64)>> {
     Some(versions)
 }
 
+/// Whether `dir` has a sound table of `file`.
+pub(crate) fn is_in(dir: &Path, file: &FileEntry) -> bool {
+    matches!(is_sound(dir, file, &mut |_| true), Ok(true))
+}
+
 /// Reads a file's table from the disk, and writes it again unless it is sound. Only a file of versions
 /// has one. `goes_on` is as in [`FileEntry::verify_on_disk`].
 pub(crate) fn renew(

@@ -49,7 +49,8 @@ pub(super) struct FileUse {
     pub file: Arc<RowFile>,
     /// How many of its versions the index still refers to.
     pub live: u32,
-    /// The latest epoch among its versions.
+    /// The earliest and the latest epoch among its versions.
+    pub oldest: Epoch,
     pub newest: Epoch,
 }
 

@@ -17,7 +17,7 @@
 //! | `heap` | the memory of the index, and when to give some of it back |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
-//! | `contents`, `salvage` | what each file holds, and finding those rows elsewhere if it is lost |
+//! | `contents`, `epochs`, `salvage` | what each file holds, and finding those rows elsewhere if it is lost |
 //! | `descriptor` | how many of the files stay open |
 //! | `output` | the files that are being written, and how large they may be |
 //! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
@@ -41,6 +41,7 @@ mod cold;
 mod compaction;
 mod contents;
 mod descriptor;
+mod epochs;
 mod file;
 mod files;
 mod garbage;
@@ -60,12 +61,13 @@ mod salvage;
 mod store;
 mod version;
 
-pub(crate) use contents::renew as renew_contents;
+pub(crate) use contents::{is_in as has_contents, renew as renew_contents};
 pub(crate) use descriptor::Descriptor;
 pub use descriptor::Permit;
+pub(crate) use epochs::epochs_of;
 pub(crate) use gather::{Gathered, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;
 pub use residency::RowMemory;
-pub(crate) use salvage::{RowSalvage, each_version};
+pub(crate) use salvage::{Listing, RowSalvage, each_version};
 pub(crate) use store::{NewRow, RowStore};

@@ -7,9 +7,10 @@
 use std::ops::Range;
 
 use super::contents::ContentsWriter;
+use super::epochs::serial_since;
 use super::file::{Cell, Key, RowFileWriter, Shape};
 use crate::disk::folder::{FileEntry, FileSet, Kind};
-use crate::{Manifest, StoreError};
+use crate::{Epoch, Manifest, StoreError};
 
 /// A file holds up to the replica's size divided by this, within [`FILE_BYTES`].
 const FILE_SHARE: u64 = 16;
@@ -23,6 +24,8 @@ pub(super) fn file_bytes(manifest: &Manifest) -> u64 {
 pub(super) struct Output<'a> {
     shape: Shape,
     file_bytes: u64,
+    /// No version is of an earlier epoch. The names of the files [say so](super::epochs).
+    oldest: Epoch,
     /// Gives the name of each file.
     next_set: Box<dyn FnMut() -> FileSet + Send + 'a>,
     open: Option<RowFileWriter>,
@@ -35,18 +38,21 @@ impl<'a> Output<'a> {
     pub fn new(
         shape: Shape,
         file_bytes: u64,
+        oldest: Epoch,
         next_set: impl FnMut() -> FileSet + Send + 'a,
     ) -> Self {
         let next_set = Box::new(next_set);
-        Self { shape, file_bytes, next_set, open: None, contents: None, full: Vec::new() }
+        Self { shape, file_bytes, oldest, next_set, open: None, contents: None, full: Vec::new() }
     }
 
     pub fn push(&mut self, key: Key, cell: Cell) -> Result<(), StoreError> {
+        assert!(self.oldest <= key.stamp.epoch(), "a salvage relies on the name of the file");
         if self.open.as_ref().is_some_and(|writer| writer.bytes() >= self.file_bytes) {
             self.end_file()?;
         }
         let begin = || {
-            let set = (self.next_set)();
+            let mut set = (self.next_set)();
+            set.serial = serial_since(set.name(), self.oldest);
             let name = set.name().of(Kind::Versions);
             self.contents = ContentsWriter::create(&set.folder.dir, &name).ok();
             RowFileWriter::new(set.create(Kind::Versions), self.shape)

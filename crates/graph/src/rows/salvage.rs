@@ -1,15 +1,14 @@
 //! Replaces lost files of versions with rows that are found in other files.
 //!
-//! A lost file's [table of contents](super::contents) says which versions it held. Those that no readable
-//! epoch needs are left out, as a rewrite would leave them out, since the peers may have dropped them too.
-//! Each of the others must be found. A row is recognized by its node's id and its digest alone, and its key
-//! comes from the table. So it does not matter whose file it is in, which slot and epoch it has there, or
-//! how much of that file is damaged.
+//! A [`Listing`] says which versions the lost files held. Those that no readable epoch needs are left out, as
+//! a rewrite would leave them out, since the peers may have dropped them too. Each of the others must be
+//! found. A row is recognized by its node's id and its digest alone, and its key comes from the listing. So it
+//! does not matter whose file it is in, which slot and epoch it has there, or how much of that file is damaged.
 
 use std::path::PathBuf;
 
 use super::contents;
-use super::file::{Key, Shape};
+use super::file::{Cell, Key, Shape};
 use super::files::Files;
 use super::output::{Output, file_bytes};
 use super::store::{imported_shape, step_of};
@@ -23,6 +22,48 @@ struct Lost {
     digest: u64,
     /// Its node's next version, in any file.
     next: Option<Key>,
+    /// Whether one of the replica's sound files has it after all.
+    is_held: bool,
+}
+
+/// The versions that lost files may have held. It must have all that are needed. It may have others, and the
+/// same one twice, as long as each was really written.
+#[derive(Default)]
+pub(crate) struct Listing(Vec<Lost>);
+
+impl Listing {
+    /// Adds what a file's [table of contents](super::contents) lists, which is in one of the folders `tables`.
+    pub fn add_table(
+        &mut self,
+        folder: &Folder,
+        file: &FileEntry,
+        tables: &[PathBuf],
+    ) -> Result<(), Damage> {
+        let table = tables.iter().find_map(|dir| contents::read(dir, file));
+        let problem =
+            || Damage::new(&folder.dir, format!("{} has no sound table of contents", file.name));
+        table.ok_or_else(problem)?.into_iter().for_each(|(key, digest)| self.push(key, digest));
+        Ok(())
+    }
+
+    /// Adds versions from a peer's sound file. `own_slot` is given the slot and the epoch that each has there,
+    /// and returns its slot here, or `None` to leave it out.
+    pub fn add_rows_of(
+        &mut self,
+        (folder, schema): (&Folder, &Schema),
+        file: &FileEntry,
+        own_slot: impl Fn(u32, Epoch) -> Option<u32>,
+    ) -> Result<(), StoreError> {
+        each_cell(folder, schema, file, |key, cell| {
+            if let Some(slot) = own_slot(key.slot, key.stamp.epoch()) {
+                self.push(Key { slot, ..key }, cell.digest);
+            }
+        })
+    }
+
+    fn push(&mut self, key: Key, digest: u64) {
+        self.0.push(Lost { key, digest, next: None, is_held: false });
+    }
 }
 
 /// A lost version that is needed.
@@ -53,54 +94,55 @@ impl RowSalvage {
         lost.bytes / shape.version_bytes() * Self::VERSION_BYTES
     }
 
-    /// Works out what must be found for `manifest`, whose files are in `folder`, to make up for the `lost`
-    /// ones, whose tables are in one of the folders `tables`.
+    /// Works out what must be found for `manifest`, whose files are in `folder`, to make up for the lost
+    /// ones.
     ///
     /// `owner` gives the id of the node that was in a slot at an epoch, unless no readable epoch has that node.
     pub fn begin(
         (folder, manifest): (&Folder, &Manifest),
-        (lost, tables): (&[FileEntry], &[PathBuf]),
+        Listing(mut versions): Listing,
         owner: impl Fn(u32, Epoch) -> Option<NodeId>,
         horizon_at: HorizonAt,
         next_set: impl FnMut() -> FileSet + Send + 'static,
     ) -> Result<Self, StoreError> {
-        let (schema, mut versions) = (&manifest.schema, Vec::new());
-        for file in lost {
-            let table = tables.iter().find_map(|dir| contents::read(dir, file));
-            let problem = || {
-                Damage::new(&folder.dir, format!("{} has no sound table of contents", file.name))
-            };
-            let listed = table.ok_or_else(problem)?.into_iter();
-            versions.extend(listed.map(|(key, digest)| Lost { key, digest, next: None }));
+        let (schema, is_any_lost) = (&manifest.schema, !versions.is_empty());
+        versions.sort_unstable_by_key(|it| (it.key.slot, it.key.stamp, it.key.time, it.digest));
+        versions.dedup_by_key(|it| (it.key.slot, it.key.stamp, it.key.time, it.digest));
+        if !versions.is_sorted_by(|a, b| (a.key.slot, a.key.stamp) < (b.key.slot, b.key.stamp)) {
+            return Err(Damage::new(&folder.dir, "the replicas disagree about a row").into());
         }
-        versions.sort_unstable_by_key(|it| (it.key.slot, it.key.stamp));
         for at in 0..versions.len() {
             let key = versions[at].key;
             note_successor(&mut versions, key);
         }
         let shape = Shape::new(schema.row_bytes(), true);
         for (kind, shape) in [(Kind::Rows, imported_shape(schema)), (Kind::Versions, shape)] {
-            for entry in manifest.files_of(kind).filter(|_| !lost.is_empty()) {
+            for entry in manifest.files_of(kind).filter(|_| is_any_lost) {
                 let file = Files::new(folder.clone()).open(entry, shape, &[])?;
                 for block in file.blocks() {
-                    file.keys(block)?
-                        .into_iter()
-                        .for_each(|key| note_successor(&mut versions, key));
+                    for key in file.keys(block)? {
+                        let at = note_successor(&mut versions, key);
+                        if let Some(it) = versions.get_mut(at) {
+                            it.is_held |= (it.key.slot, it.key.stamp) == (key.slot, key.stamp);
+                        }
+                    }
                 }
             }
         }
 
         let version =
             |Key { stamp, time, .. }| Version { stamp, time, location: None, frame: None };
-        let to_sought = |Lost { key, digest, next }| {
+        let to_sought = |Lost { key, digest, next, .. }| {
             let (kept, step) = (&manifest.rows_kept, step_of(schema));
             let stays = |next| is_needed([&version(key), &version(next)], kept, step, horizon_at);
             let id = owner(key.slot, key.stamp.epoch()).filter(|_| next.is_none_or(stays))?;
             Some(Sought { row: (digest, id), key, is_found: false })
         };
-        let mut sought = Vec::from_iter(versions.into_iter().filter_map(to_sought));
+        let mut sought =
+            Vec::from_iter(versions.into_iter().filter(|it| !it.is_held).filter_map(to_sought));
         sought.sort_unstable_by_key(|it| it.row);
-        let output = Output::new(shape, file_bytes(manifest), next_set);
+        let oldest = sought.iter().map(|it| it.key.stamp.epoch()).min().unwrap_or(manifest.epoch);
+        let output = Output::new(shape, file_bytes(manifest), oldest, next_set);
         Ok(Self { shape, missing: sought.len(), sought, output, unsearched: Vec::new() })
     }
 
@@ -152,25 +194,35 @@ pub(crate) fn each_version(
     entry: &FileEntry,
     mut each: impl FnMut(NodeId, Epoch, u32),
 ) -> Result<(), StoreError> {
+    each_cell(folder, schema, entry, |key, cell| each(cell.id, key.stamp.epoch(), key.slot))
+}
+
+fn each_cell(
+    folder: &Folder,
+    schema: &Schema,
+    entry: &FileEntry,
+    mut each: impl FnMut(Key, Cell),
+) -> Result<(), StoreError> {
     let file = Files::new(folder.clone()).open(entry, Shape::new(schema.row_bytes(), true), &[])?;
     let mut buffer = Vec::new();
     for block in file.blocks() {
         for (key, cell) in
             file.keys(block.clone())?.into_iter().zip(file.cells(block, &mut buffer)?)
         {
-            each(cell.id, key.stamp.epoch(), key.slot);
+            each(key, cell);
         }
     }
     Ok(())
 }
 
 /// Tells the last of `versions` before `key` that it may be the next of the same node. They must be in
-/// order of slot and stamp.
-fn note_successor(versions: &mut [Lost], key: Key) {
+/// order of slot and stamp. Returns how many are before `key`.
+fn note_successor(versions: &mut [Lost], key: Key) -> usize {
     let after = versions.partition_point(|it| (it.key.slot, it.key.stamp) < (key.slot, key.stamp));
     if let Some(earlier) = versions[..after].last_mut().filter(|it| it.key.slot == key.slot)
         && earlier.next.is_none_or(|next| key.stamp < next.stamp)
     {
         earlier.next = Some(key);
     }
+    after
 }

@@ -54,6 +54,10 @@ enum Loss {
     Rows,
     /// One in this many files of every replica.
     OneIn(usize),
+    /// All of one replica's versions of rows, and most of their tables of contents.
+    RowsAndTables,
+    /// One in this many files of versions of every replica, with their tables, and a few of its other files.
+    TablesOneIn(usize),
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -214,11 +218,17 @@ impl Run {
             Loss::Lists => is_own && !file.has_rows(),
             Loss::Stripes => is_own && file.name.starts_with("starts."),
             Loss::Log => file.is_log() && (is_own || random.below(8) == 0),
-            Loss::Rows => is_own && file.has_rows(),
+            Loss::Rows | Loss::RowsAndTables => is_own && file.has_rows(),
+            Loss::TablesOneIn(files) => random.below(if file.has_rows() { files } else { 60 }) == 0,
             Loss::OneIn(files) => random.below(files) == 0,
         };
         let own = remains(replica, dir, |file| is_lost(file, true));
         let left = peers.each_ref().map(|(peer, dir)| remains(peer, dir, |it| is_lost(it, false)));
+        if matches!(loss, Loss::RowsAndTables | Loss::TablesOneIn(_)) {
+            for file in own.lost().filter(|file| file.has_versions() && random.below(5) > 0) {
+                std::fs::remove_file(own.dir.join(format!("contents.{}", file.name))).unwrap();
+            }
+        }
         let harm = |bytes: &mut [u8]| {
             let start = random.below(bytes.len());
             let end = start + 1 + random.below(bytes.len() - start);
@@ -237,8 +247,10 @@ impl Run {
             Err(error) => {
                 let may_fail = match loss {
                     Loss::Lists => is_ahead || model.schema.drops_idle(),
-                    Loss::Rows | Loss::Stripes => is_ahead && self.horizon > epoch,
-                    Loss::Log | Loss::OneIn(_) => true,
+                    Loss::Rows | Loss::RowsAndTables | Loss::Stripes => {
+                        is_ahead && self.horizon > epoch
+                    }
+                    Loss::Log | Loss::OneIn(_) | Loss::TablesOneIn(_) => true,
                 };
                 assert!(may_fail, "{error}");
             }
@@ -300,6 +312,17 @@ proptest! {
             run.salvage(import.path(), loss);
         }
         run.take(Step::Write { skipped: 0, parts: 1, created: 2, rows: 5, entries: 20 });
+        run.take(Step::CompactFully);
+        run.check();
+
+        // Several small checkpoints leave files of few epochs, which a salvage must not take for more.
+        for loss in [Loss::TablesOneIn(2 + seed as usize % 3), Loss::RowsAndTables, Loss::TablesOneIn(2)] {
+            for rows in [1, 7, 3] {
+                run.take(Step::Write { skipped: 0, parts: 1, created: rows % 3, rows, entries: 3 });
+                run.take(Step::Checkpoint);
+            }
+            run.salvage(import.path(), loss);
+        }
         run.take(Step::CompactFully);
         run.check();
     }

@@ -143,10 +143,31 @@ fn a_table_of_contents_is_used_only_if_it_is_sound_and_the_scrub_renews_it() {
     let flipped = [&[sound[0] ^ 1], &sound[1..]].concat();
     for wrong in [flipped, another, Vec::new()] {
         fs::write(&tables[0], wrong).unwrap();
-        let refusal = two.salvage([&["versions.3."], &[]], destroy).unwrap_err();
+        let refusal = two.salvage([&["versions.3."], &["versions."]], destroy).unwrap_err();
         assert!(refusal.contains("no sound table of contents"), "{refusal}");
         Checkpoint::renew_companions(&|| Some(checkpoint.clone()), &mut |_| ()).unwrap();
         assert_eq!(fs::read(&tables[0]).unwrap(), sound);
+    }
+}
+
+#[test]
+fn rows_without_a_table_are_salvaged_only_if_a_peer_has_each_of_their_epochs_in_full() {
+    for schema in [schema(8, Repeats::Keep), timed_schema(Some(1 << 40), true)] {
+        let two = Two::new(schema, 10);
+        for epoch in [3, 5, 7] {
+            let name = format!("versions.{epoch}.");
+            let left = remains(&two.pair.replica, &two.pair.dir, |it| it.name.starts_with(&name));
+            let table = format!("contents.{}", left.lost().next().unwrap().name);
+            fs::remove_file(left.dir.join(table)).unwrap();
+        }
+        // The replica's files end at epochs 3, 5 and 7, and the peer's at 4 and 7.
+        two.salvage([&["versions."], &[]], destroy).unwrap();
+        two.salvage([&["versions.3."], &["versions.7."]], destroy).unwrap();
+        two.salvage([&["versions.7."], &["versions.4."]], destroy).unwrap();
+        for (lost, epoch) in [("versions.4.", 4), ("versions.7.", 5)] {
+            let refusal = two.salvage([&["versions.5."], &[lost]], destroy).unwrap_err();
+            assert!(refusal.contains(&format!("all the rows of epoch {epoch})")), "{refusal}");
+        }
     }
 }
 

@@ -2,13 +2,14 @@
 //! [salvaged](shoal_graph::Salvage) although it has lost files that no peer has.
 //!
 //! All its work is in one folder, which is deleted after each attempt. The peers' files of lists are
-//! stored there. Their files of rows are only searched as they arrive.
+//! stored there. Their files of rows are only searched as they arrive, unless they must stand in for a lost
+//! table of contents.
 
 use std::fs;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use shoal_graph::{FileEntry, Goal, Manifest, Remains, Salvage, StoreError};
+use shoal_graph::{FileEntry, Goal, Manifest, Remains, Salvage, StoreError, Unlisted};
 use shoal_protocol::ServerId;
 
 use super::copy::{Copier, Staged};
@@ -68,7 +69,8 @@ impl Copier<'_> {
         self.complete(staged, &[], &[]).await
     }
 
-    /// Fetches those of the peers' files that are `wanted`, and begins a salvage with them.
+    /// Fetches those of the peers' files of lists that are `wanted`, and what stands in for lost tables of
+    /// contents. It then begins a salvage with them.
     async fn begin(
         &self,
         (own, donors): (&Remains, &[PathBuf]),
@@ -77,15 +79,22 @@ impl Copier<'_> {
         goal: &Goal,
     ) -> Result<(Salvage, Arc<Claim>), String> {
         let (home, mut peers, mut stagings) = (self.slot.home.salvage(), Vec::new(), Vec::new());
-        for peer in sources.iter().filter(|peer| own.wants_lists_of(&peer.manifest)) {
-            let (mut lists, dir) = (peer.manifest.clone(), home.join(peer.server.to_string()));
-            lists.files.retain(wanted);
-            let staged = self.stage(dir.clone(), lists, std::slice::from_ref(&own.dir)).await?;
+        let (left, tables) = (own.clone(), donors.to_vec());
+        let job = self.turn.admit(move || Unlisted::of(&left, &tables)).await;
+        let unlisted = self.replicas.ports.disk.behind_reads(PIECE_BYTES, job).await;
+        let mut need = Need { disk: own.salvage_disk_bytes(), memory: own.salvage_memory_bytes() };
+        for peer in
+            sources.iter().filter(|it| own.wants_lists_of(&it.manifest) || !unlisted.is_empty())
+        {
+            let (mut share, dir) = (peer.manifest.clone(), home.join(peer.server.to_string()));
+            let wants_lists = own.wants_lists_of(&peer.manifest);
+            share.files.retain(|file| (wants_lists && wanted(file)) || unlisted.wants(file));
+            need.memory += unlisted.memory_bytes(&peer.manifest);
+            let staged = self.stage(dir.clone(), share, std::slice::from_ref(&own.dir)).await?;
             let fetched = self.remains(&staged, dir, &[]).await?;
             peers.push(Remains { manifest: peer.manifest.clone(), ..fetched });
             stagings.push((peer.server, staged));
         }
-        let need = Need { disk: own.salvage_disk_bytes(), memory: own.salvage_memory_bytes() };
         let claim = self.replicas.headroom.claim(need, Margin::Narrow)?;
         let attempt = |mends_stripes: bool| {
             let (draft, guess) = (home.join("draft"), home.join("guess"));
@@ -102,7 +111,8 @@ impl Copier<'_> {
         let mut begun = self.on_disk(&claim, own.manifest.bytes(), attempt(false)).await;
         if begun.is_err() && own.lost().any(FileEntry::is_of_stripe) {
             // Nothing is staged in the peers' folders after this, so these files are never taken to be sound.
-            for (peer, (server, staged)) in peers.iter().zip(&stagings) {
+            let all = peers.iter().zip(&stagings);
+            for (peer, (server, staged)) in all.filter(|it| own.wants_lists_of(&it.0.manifest)) {
                 self.fetch_damaged_stripes(peer, *server, staged).await?;
             }
             begun = self.on_disk(&claim, own.manifest.bytes(), attempt(true)).await;

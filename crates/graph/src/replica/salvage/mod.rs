@@ -2,13 +2,14 @@
 //!
 //! Replicas hold the same writes, but divide them into files in different ways. So what a lost file held is
 //! looked for in the other replicas' files: the [lists and nodes](lists) and the [archive] first, and then the
-//! rows. The result holds exactly the writes that the damaged checkpoint held. Without a proof that it is
+//! [rows]. The result holds exactly the writes that the damaged checkpoint held. Without a proof that it is
 //! complete, there is no result.
 
 mod archive;
 mod guess;
 mod lists;
 mod log;
+mod rows;
 mod slots;
 mod spans;
 mod stripes;
@@ -18,12 +19,14 @@ use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::xxh3_64;
 
+pub use self::rows::Unlisted;
+use self::rows::Witnesses;
 use self::slots::Stranger;
 use super::load::load;
 use crate::disk::folder::{FileSet, Folder, Kind, next_serial};
 use crate::nodes::life::Readable;
 use crate::retention::Retention;
-use crate::rows::RowSalvage;
+use crate::rows::{Listing, RowSalvage};
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
 /// How a salvage makes up for a file that is lost.
@@ -154,24 +157,25 @@ impl Salvage {
             )
             .into());
         }
+        let (unlisted, epoch) = (Unlisted::of(own, tables), goal.epoch.max(own.manifest.epoch));
+        let rows = (tables, &Witnesses::find((own, &unlisted), peers, epoch)?);
         let peers = peers.iter().filter(|peer| own.wants_lists_of(&peer.manifest));
         let alike = peers.clone().filter(|peer| own.may_share_slots(&peer.manifest));
         let all = Vec::from_iter([own].into_iter().chain(alike));
-        let begun = Self::assemble(dir, (&all, &[]), tables, goal);
+        let begun = Self::assemble(dir, (&all, &[]), rows, goal);
         if begun.is_ok() || !own.manifest.schema.drops_idle() || !own.has_lost_lists() {
             return begun;
         }
         fs::remove_dir_all(dir).map_err(StoreError::at(dir))?;
-        let epoch = goal.epoch.max(own.manifest.epoch);
         let strangers = peers.filter_map(|peer| Stranger::load(peer, epoch).transpose());
-        Self::assemble(dir, (&[own], &strangers.collect::<Result<Vec<_>, _>>()?), tables, goal)
+        Self::assemble(dir, (&[own], &strangers.collect::<Result<Vec<_>, _>>()?), rows, goal)
     }
 
     /// Begins to salvage the first of `all`. The others are taken to keep their nodes in the same slots.
     fn assemble(
         dir: &Path,
         (all, strangers): (&[&Remains], &[Stranger]),
-        tables: &[PathBuf],
+        (tables, witnesses): (&[PathBuf], &Witnesses),
         goal: &Goal,
     ) -> Result<Self, StoreError> {
         fs::create_dir(dir).map_err(StoreError::at(dir))?;
@@ -198,6 +202,7 @@ impl Salvage {
         let wanted = Retention::new(goal.horizon, goal.pins.iter().copied());
         let kept =
             manifest.lists.kept.narrowed(&manifest.rows_kept, epoch).narrowed(&wanted, epoch);
+        let kept = witnesses.narrow(kept, epoch);
         (manifest.lists.kept, manifest.rows_kept) = (kept.clone(), kept.clone());
         if !manifest.is_sound() {
             return Err(Damage::new(dir, "the replicas' files do not fit together").into());
@@ -210,14 +215,19 @@ impl Salvage {
         drop(appender);
 
         let readable = Readable::new(kept, &nodes.timeline, &schema);
-        let lost = Vec::from_iter(own.lost().filter(|file| file.has_versions()).cloned());
-        let rows = RowSalvage::begin(
+        let mut listing = Listing::default();
+        for file in own.lost().filter(|it| it.has_versions() && !witnesses.stand_in_for(it)) {
+            listing.add_table(&folder, file, tables)?;
+        }
+        witnesses.list(&nodes, &mut listing)?;
+        let mut rows = RowSalvage::begin(
             (&folder, &manifest),
-            (&lost, tables),
+            listing,
             |slot, epoch| nodes.readable_id(slot, epoch, &readable),
             &|epoch| schema.horizon(nodes.timeline.clock_by(epoch)),
             next_set,
         )?;
+        witnesses.lend(&mut rows)?;
         Ok(Self { manifest, rows, dir: dir.to_owned() })
     }
 
@@ -242,7 +252,7 @@ impl Salvage {
         let Self { mut manifest, rows, dir } = self;
         let problem = format!("{} of its rows are in no file that can be read", rows.missing());
         for file in rows.finish().ok_or_else(|| Damage::new(&dir, problem))?? {
-            manifest.serial = manifest.serial.max(file.set().serial);
+            manifest.serial = next_serial(manifest.serial, manifest.epoch, file.checksum);
             manifest.files.push(file);
         }
         Ok(manifest)
