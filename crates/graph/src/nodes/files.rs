@@ -76,16 +76,30 @@ impl Nodes {
         files: &mut Vec<FileEntry>,
         pace: &mut dyn FnMut(usize),
     ) -> Result<(), StoreError> {
-        let mut slots = set.create(Kind::Slots);
-        for slot in self.first_saved_slot()..self.slot_count {
+        self.save_in_order((self.first_saved_slot()..self.slot_count).map(Some), set, files, pace)
+    }
+
+    /// As [`Nodes::save`], for a replica that has the nodes in other slots. For each of those in turn, `order`
+    /// gives the node's slot here, or `None` if it is vacant.
+    pub fn save_in_order(
+        &self,
+        order: impl Iterator<Item = Option<u32>>,
+        set: &FileSet,
+        files: &mut Vec<FileEntry>,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<(), StoreError> {
+        let life_in = |slot| {
             let id = self.slots.id(slot);
-            let life = match self.drops_idle.then(|| self.slots.life(slot)) {
+            match self.drops_idle.then(|| self.slots.life(slot)) {
                 // The slot was vacant at that epoch, and has been used since.
                 Some(life) if life.born > set.epoch => VACANT,
                 Some(life) => Life { id, ..life },
                 None => Life { id, active: Time::MAX, ..VACANT },
-            };
-            slots.write(life.as_bytes())?;
+            }
+        };
+        let mut slots = set.create(Kind::Slots);
+        for slot in order {
+            slots.write(slot.map_or(VACANT, life_in).as_bytes())?;
             pace(Life::BYTES);
         }
         slots.finish(files)?;

@@ -246,6 +246,12 @@ impl Nodes {
         slots.map(|slot| (slot, self.slots.life(slot).born))
     }
 
+    /// In a graph that drops idle nodes, each node that exists at a `readable` epoch, with its slot.
+    pub fn lives(&self, readable: &Readable) -> impl Iterator<Item = (u32, Life)> {
+        let life = |(slot, _)| (slot, Life { id: self.slots.id(slot), ..self.slots.life(slot) });
+        self.births().map(life).filter(|(_, life)| life.born != VACANT.born && readable.needs(life))
+    }
+
     /// The id of the node that was in a slot at `epoch`, unless that node exists at no `readable` epoch.
     pub fn readable_id(&self, slot: u32, epoch: Epoch, readable: &Readable) -> Option<NodeId> {
         let is_needed = |life: Life| life.born <= epoch && readable.needs(&life);

@@ -187,14 +187,16 @@ impl RowSalvage {
     }
 }
 
-/// Calls `each` with the node's id, the epoch and the slot of every version in a sound file.
+/// Calls `each` with the node's id, the epoch, the time and the slot of every version in a sound file.
 pub(crate) fn each_version(
     folder: &Folder,
     schema: &Schema,
     entry: &FileEntry,
-    mut each: impl FnMut(NodeId, Epoch, u32),
+    mut each: impl FnMut(NodeId, Epoch, i64, u32),
 ) -> Result<(), StoreError> {
-    each_cell(folder, schema, entry, |key, cell| each(cell.id, key.stamp.epoch(), key.slot))
+    each_cell(folder, schema, entry, |key, cell| {
+        each(cell.id, key.stamp.epoch(), key.time, key.slot)
+    })
 }
 
 fn each_cell(

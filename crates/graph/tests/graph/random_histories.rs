@@ -58,6 +58,8 @@ enum Loss {
     RowsAndTables,
     /// One in this many files of versions of every replica, with their tables, and a few of its other files.
     TablesOneIn(usize),
+    /// All of one replica's files of nodes, and one in eight of every replica's stripes.
+    Nodes,
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -220,6 +222,11 @@ impl Run {
             Loss::Log => file.is_log() && (is_own || random.below(8) == 0),
             Loss::Rows | Loss::RowsAndTables => is_own && file.has_rows(),
             Loss::TablesOneIn(files) => random.below(if file.has_rows() { files } else { 60 }) == 0,
+            Loss::Nodes if file.name.starts_with("starts.") => random.below(8) == 0,
+            Loss::Nodes => {
+                is_own
+                    && ["slots.", "names.", "timeline."].iter().any(|it| file.name.starts_with(it))
+            }
             Loss::OneIn(files) => random.below(files) == 0,
         };
         let own = remains(replica, dir, |file| is_lost(file, true));
@@ -250,7 +257,7 @@ impl Run {
                     Loss::Rows | Loss::RowsAndTables | Loss::Stripes => {
                         is_ahead && self.horizon > epoch
                     }
-                    Loss::Log | Loss::OneIn(_) | Loss::TablesOneIn(_) => true,
+                    Loss::Log | Loss::Nodes | Loss::OneIn(_) | Loss::TablesOneIn(_) => true,
                 };
                 assert!(may_fail, "{error}");
             }
@@ -323,6 +330,9 @@ proptest! {
             }
             run.salvage(import.path(), loss);
         }
+        run.salvage(import.path(), Loss::Nodes);
+        run.take(Step::Write { skipped: 0, parts: 2, created: 5, rows: 5, entries: 20 });
+        run.check();
         run.take(Step::CompactFully);
         run.check();
     }

@@ -297,6 +297,26 @@ fn a_stripe_is_written_again_from_peers_with_other_slots() {
 }
 
 #[test]
+fn nodes_are_taken_from_a_peer_with_other_slots_that_has_the_same_writes() {
+    let (mut pair, [first, second], horizon) = with_reused_slots();
+    // One peer has lost its nodes too, and the other its lists.
+    let peers = [
+        remains(&first.0, &first.1, |file| file.name.starts_with("timeline.")),
+        remains(&second.0, &second.1, |file| file.name.starts_with("starts.")),
+    ];
+    let is_lost =
+        |file: &FileEntry| ["slots.", "versions."].iter().any(|it| file.name.starts_with(it));
+    let without_rows = remains(&pair.replica, &pair.dir, is_lost);
+    let goal = Goal { epoch: without_rows.manifest.epoch, horizon, pins: Vec::new() };
+    assert!(salvage(&without_rows, &peers, &goal, destroy).is_err());
+
+    check_salvage(&mut pair, "timeline.", &peers, horizon);
+    pair.write(20, 5, 100);
+    pair.replica.compact_fully(&mut |_| ()).unwrap();
+    pair.check(pair.replica.applied());
+}
+
+#[test]
 fn a_stripe_of_a_later_epoch_is_written_again_without_its_last_epochs() {
     for schema in [schema(8, Repeats::Merge), timed_schema(Some(30), false)] {
         let Two { mut pair, peer, peer_dir } = Two::new(schema, 10);

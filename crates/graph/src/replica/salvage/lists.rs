@@ -2,7 +2,7 @@
 //!
 //! Each stripe, and the files of nodes, can come from any replica with the same slots, if the [log](super::log)
 //! that follows them is whole. A stripe that none has in that form is [written again](super::stripes). A
-//! replica with [other slots](super::slots) can lend records of the log and single lists.
+//! replica with [other slots](super::slots) can lend records of the log, single lists and its nodes.
 //!
 //! In a graph without times there is a second proof that the log is whole, which also knows of epochs that changed nothing. A
 //! [position](crate::disk::layout::Totals::logged) in the log is the sum of the weights of the records before
@@ -41,7 +41,10 @@ pub(super) fn gather(
 ) -> Result<(), StoreError> {
     let (dir, epoch, end) = (&set.folder.dir, manifest.epoch, manifest.lists.totals.logged);
     let (own, mut log) = (replicas[0], Log::survey(replicas, epoch)?);
-    strangers.iter().for_each(|it| log.fill_from(&it.log, it.known_until));
+    let table = strangers.iter().find(|it| !has_nodes(own) && it.has_nodes_of(own, epoch));
+    // A stranger's records can be translated only with the replica's own files of nodes.
+    let translated = if table.is_some() { &[] } else { strangers };
+    translated.iter().for_each(|it| log.fill_from(&it.log, it.known_until));
     let adds_up = |since: &Progress| {
         own.manifest.schema.timed.is_none()
             && end.checked_sub(since.logged) == Some(log.weight_after(since.epoch))
@@ -53,7 +56,7 @@ pub(super) fn gather(
     };
     let nodes = replicas.iter().find(|it| is_usable(it, &it.manifest.lists.nodes, node_files(it)));
     let lacking = || Damage::new(dir, "no replica has its nodes with all the log since");
-    let nodes = *nodes.ok_or_else(lacking)?;
+    let nodes = table.map(|it| it.remains).or(nodes.copied()).ok_or_else(lacking)?;
     let is_usable = |lent: Lent| is_usable(lent.0, &lent.1.1, stripe_files(lent));
     let own_stripes = own.manifest.lists.stripes.iter().map(|stripe| (own, stripe));
     let stripes = cover(replicas, is_usable).unwrap_or_else(|| own_stripes.collect());
@@ -69,15 +72,19 @@ pub(super) fn gather(
     for from in replicas.iter().copied().chain(strangers.iter().map(|it| it.remains)) {
         layout.kept = layout.kept.narrowed(&from.manifest.lists.kept, epoch);
     }
+    if let Some(table) = table {
+        layout.nodes = Progress { epoch, logged: end, clock: table.nodes.timeline.last().clock };
+        table.lend_nodes(own, set, manifest)?;
+    }
     let parts = taken.iter().map(|&lent| (lent.0, stripe_files(lent)));
-    for (from, files) in parts.chain([(nodes, node_files(nodes))]) {
+    for (from, files) in parts.chain(table.is_none().then(|| (nodes, node_files(nodes)))) {
         for file in files {
             manifest.files.push(from.lend(file, dir)?);
         }
     }
-    let (oldest, mut file) = (layout.oldest().epoch, set.create(Kind::Log));
+    let (oldest, mut file) = (manifest.lists.oldest().epoch, set.create(Kind::Log));
     let mut write = |record: &Record| file.write(&record.encode());
-    match strangers {
+    match translated {
         [] => log.replay_after(oldest, |_, record| write(record))?,
         _ => replay_translated((own, strangers), (&log, oldest), write)?,
     }

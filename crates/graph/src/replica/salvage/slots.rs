@@ -3,6 +3,7 @@
 //! There a new node's slot depends on when its replica last compacted, but its handle is the same everywhere.
 //! So a peer's slot is turned into a handle by the peer's table of nodes, and that into a slot by this
 //! replica's. Which slot this replica gave to a node that a lost record created is told by the node's rows.
+//! If its files of nodes are lost, the rows tell that for every node in a peer's table.
 //!
 //! A table lacks only nodes that its replica has dropped. Those exist at none of the epochs that the replica
 //! keeps, and the salvage keeps no others. So their entries are left out.
@@ -14,11 +15,12 @@ use foldhash::{HashMap, HashSet};
 use super::Remains;
 use super::lists::has_nodes;
 use super::log::Log;
-use crate::disk::folder::Folder;
+use crate::disk::folder::{FileSet, Folder};
 use crate::disk::log::Record;
 use crate::nodes::Nodes;
+use crate::nodes::life::Readable;
 use crate::rows::each_version;
-use crate::{Damage, Epoch, Handle, NodeId, StoreError};
+use crate::{Damage, Epoch, Handle, Manifest, NodeId, StoreError};
 
 /// A peer that may keep its nodes in other slots, and has enough left to tell which.
 pub(super) struct Stranger<'a> {
@@ -46,6 +48,58 @@ impl<'a> Stranger<'a> {
             Ok(())
         })?;
         Ok(Some(Self { remains, log, known_until, nodes }))
+    }
+
+    /// Whether its nodes are exactly those of `own` at `epoch`. The files of a peer that is ahead may say that
+    /// a node was active at a later epoch, which a restore could lose.
+    pub fn has_nodes_of(&self, own: &Remains, epoch: Epoch) -> bool {
+        self.known_until >= own.manifest.epoch && self.remains.manifest.epoch <= epoch
+    }
+
+    /// Gives `manifest` files of nodes as of the epoch of `set`, which have this peer's nodes in the slots of
+    /// `own`. The manifest must keep no epoch that either has let expire.
+    pub fn lend_nodes(
+        &self,
+        own: &Remains,
+        set: &FileSet,
+        manifest: &mut Manifest,
+    ) -> Result<(), StoreError> {
+        let unknown = || Damage::new(&own.dir, "its rows do not tell the slot of each node");
+        let kept = manifest.lists.kept.clone();
+        let readable = Readable::new(kept, &self.nodes.timeline, &manifest.schema);
+        let mut lives = Vec::from_iter(self.nodes.lives(&readable));
+        lives.sort_unstable_by_key(|(_, life)| life.id);
+
+        // The replica has a row of each of these nodes, unless it has lost a file of rows. That row has the
+        // node's id, and is from within its life. So if all such rows are in one slot, that is the node's.
+        if own.lost().any(|file| file.has_versions()) {
+            return Err(unknown().into());
+        }
+        let (mut slots, mut is_ambiguous) = (vec![None; lives.len()], false);
+        let folder = Folder::new(&own.dir, &manifest.schema, manifest.partition);
+        for file in own.sound.iter().filter(|file| file.has_versions()) {
+            each_version(&folder, &manifest.schema, file, |id, epoch, time, slot| {
+                let first = lives.partition_point(|(_, life)| life.id < id);
+                let same = lives[first..].iter().take_while(|(_, life)| life.id == id);
+                for ((_, life), found) in same.zip(&mut slots[first..]) {
+                    if life.born > Epoch::IMPORT && life.born <= epoch && time <= life.active {
+                        is_ambiguous |= found.replace(slot).is_some_and(|other| other != slot);
+                    }
+                }
+            })?;
+        }
+
+        let mut order = vec![None; manifest.lists.totals.slots as usize];
+        for (&(theirs, life), found) in lives.iter().zip(slots) {
+            // An imported node has the same slot everywhere.
+            let slot = if life.born == Epoch::IMPORT { Some(theirs) } else { found };
+            let place = slot.and_then(|slot| order.get_mut(slot as usize));
+            is_ambiguous |= place.ok_or_else(unknown)?.replace(theirs).is_some();
+        }
+        if is_ambiguous {
+            return Err(unknown().into());
+        }
+        self.nodes.save_in_order(order.into_iter(), set, &mut manifest.files, &mut |_| ())
     }
 }
 
@@ -123,7 +177,7 @@ fn find_in_rows(
     })?;
     let folder = Folder::new(&own.dir, &own.manifest.schema, own.manifest.partition);
     for file in own.sound.iter().filter(|file| file.has_versions()) {
-        each_version(&folder, &own.manifest.schema, file, |id, epoch, slot| {
+        each_version(&folder, &own.manifest.schema, file, |id, epoch, _, slot| {
             // A row is of the last node with its id that was created by its epoch.
             if let Some((_, found)) = slots.range_mut((id, Epoch(0))..=(id, epoch)).next_back() {
                 *found = Some(slot);
