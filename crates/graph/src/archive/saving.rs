@@ -20,7 +20,7 @@ const LEAST_RUNS_SHARE: u64 = 8;
 /// A run is absorbed by the next only if it is below that amount divided by this.
 const SMALL_RUN_SHARE: u64 = 4;
 
-type Entries<'a> = Box<dyn Iterator<Item = Result<Entry<Vec<u8>>, Damage>> + 'a>;
+pub(super) type Entries<'a> = Box<dyn Iterator<Item = Result<Entry<Vec<u8>>, Damage>> + 'a>;
 
 const ALL_KEYS: RangeInclusive<u64> = 0..=u64::MAX;
 
@@ -184,13 +184,13 @@ pub(crate) fn known_keys(
 }
 
 /// A file's entries in a range of keys. Its index is checked first, since damage there could hide some.
-fn entries(file: &SortedFile, keys: RangeInclusive<u64>) -> Result<Entries<'_>, Damage> {
+pub(super) fn entries(file: &SortedFile, keys: RangeInclusive<u64>) -> Result<Entries<'_>, Damage> {
     file.check_index()?;
     Ok(Box::new(file.entries(keys)))
 }
 
 /// Calls `each` with the entries of sorted inputs in order, once for each key.
-fn merge(
+pub(super) fn merge(
     mut inputs: Vec<Entries>,
     pace: &mut dyn FnMut(usize),
     mut each: impl FnMut(&Entry<Vec<u8>>) -> Result<(), StoreError>,

@@ -313,3 +313,39 @@ fn an_archive_is_salvaged_although_every_replica_has_lost_a_stripe() {
         assert!(ours.len() > 4 && salvaged > ours.len() * theirs.len() / 2, "{salvaged}");
     }
 }
+
+#[test]
+fn lost_stripes_whose_keys_touch_are_rebuilt_if_each_entry_is_in_some_file() {
+    // Each write is followed by few merges, so the stripes are of different epochs.
+    let table = || {
+        let mut table = Table::new(NameTable { width: 64, ..TABLE }, 8 << 10, 1);
+        table.replica.archive_names();
+        for count in [2400, 300, 300, 300] {
+            table.write(count);
+            (0..2).for_each(|_| table.compact());
+        }
+        table
+    };
+    let (own, peer) = (table(), table());
+    let goal = Goal { epoch: Epoch(5), horizon: Epoch::IMPORT, pins: Vec::new() };
+    let (stripes, mut once_refused) = (own.files("strings."), 0);
+    for (at, lost_there) in stripes.iter().enumerate() {
+        let lent = [remains(&peer.replica, &peer.dir, |file| file == lost_there)];
+        // The replica loses one of the other stripes, or all of them, or the same one.
+        let others = Vec::from_iter(stripes.iter().filter(|&it| it != lost_there).cloned());
+        for lost in others.chunks(1).chain([&others[..], &stripes[at..=at]]) {
+            let dir = copy(&own.replica.checkpoint());
+            lost.iter().for_each(|file| fs::remove_file(dir.path().join(&file.name)).unwrap());
+            let mut left = remains(&own.replica, &dir, |file| lost.contains(file));
+            once_refused += usize::from(salvage(&left, &lent, &goal, |_| ()).is_err());
+
+            left.mend_stripes(dir.path(), &lent, &dir.path().join("guess")).unwrap();
+            let salvaged = salvage(&left, &lent, &goal, |_| ());
+            assert_eq!(salvaged.is_ok(), !lost.contains(lost_there), "{lost:?}, {lost_there:?}");
+            if let Ok(dir) = salvaged {
+                own.check(&Replica::open(dir.path()).unwrap().view(goal.epoch).unwrap()).unwrap();
+            }
+        }
+    }
+    assert!(stripes.len() > 4 && once_refused > 2 * stripes.len(), "{once_refused}");
+}

@@ -109,7 +109,7 @@ impl Copier<'_> {
             }
         };
         let mut begun = self.on_disk(&claim, own.manifest.bytes(), attempt(false)).await;
-        if begun.is_err() && own.lost().any(FileEntry::is_of_stripe) {
+        if begun.is_err() && own.has_lost_stripes() {
             // Nothing is staged in the peers' folders after this, so these files are never taken to be sound.
             let all = peers.iter().zip(&stagings);
             for (peer, (server, staged)) in all.filter(|it| own.wants_lists_of(&it.0.manifest)) {

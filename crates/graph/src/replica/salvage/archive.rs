@@ -1,15 +1,57 @@
 //! Puts the [archive](crate::archive) of a table of string ids together from the sound files of several replicas.
 //!
 //! The stripes come from one replica, if any has them all. The other entries may be in any replica's files, and
-//! are written to one new run.
+//! are written to one new run. Where that cannot be proved complete, the lost stripes themselves are
+//! [rebuilt](crate::archive::rebuild).
 
+use std::fs;
 use std::ops::RangeInclusive;
+use std::path::Path;
 
 use super::spans::Spans;
 use super::{Remains, Role, role};
+use crate::archive::rebuild::rebuild_one;
 use crate::archive::saving::{known_keys, write_run};
-use crate::disk::folder::{FileSet, Kind};
+use crate::disk::folder::{FileSet, Folder, Kind};
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
+
+/// Each lost stripe is tried in each gap, so more than this many are not rebuilt.
+const MOST_REBUILT: usize = 16;
+
+impl Remains {
+    /// Rebuilds what it can of the lost stripes of its archive, into its own folder. They are first written in
+    /// the folder `scratch`, which must not exist.
+    pub(super) fn mend_archive(
+        &mut self,
+        peers: &[Remains],
+        scratch: &Path,
+    ) -> Result<(), StoreError> {
+        let (schema, partition) = (self.manifest.schema, self.manifest.partition);
+        let folder = |dir: &Path| Folder::new(dir, &schema, partition);
+        loop {
+            let lost = Vec::from_iter(self.lost().filter(|file| file.is(Kind::Strings)));
+            if !(1..=MOST_REBUILT).contains(&lost.len()) {
+                return Ok(());
+            }
+            let left = self.sound.iter().filter(|file| file.is(Kind::Strings));
+            let left = Vec::from_iter(left.map(|file| (folder(&self.dir), file)));
+            let mut sources = Vec::new();
+            for from in peers.iter().chain([&*self]) {
+                let files = from.sound.iter().filter(|file| role(file) == Role::Archive);
+                sources.extend(files.map(|file| (folder(&from.dir), file)));
+            }
+            fs::create_dir(scratch).map_err(StoreError::at(scratch))?;
+            let rebuilt = rebuild_one(&lost, &left, &sources, &folder(scratch))?.cloned();
+            if let Some(FileEntry { name, .. }) = &rebuilt {
+                let path = self.dir.join(name);
+                fs::rename(scratch.join(name), &path).map_err(StoreError::at(&path))?;
+            }
+            fs::remove_dir_all(scratch).map_err(StoreError::at(scratch))?;
+            let Some(rebuilt) = rebuilt else { return Ok(()) };
+            self.sound.push(rebuilt);
+        }
+    }
+}
 
 /// Gives `manifest` an archive in the folder of `set`. The first of the `replicas` is the one being salvaged.
 pub(super) fn gather(

@@ -20,7 +20,12 @@ use crate::nodes::life::Readable;
 use crate::{FileEntry, StoreError};
 
 impl Remains {
-    /// Mends what it can of the lost files of its stripes, into its own folder. Its damaged copies are in the
+    /// Whether it has lost a file that [`Remains::mend_stripes`] might mend.
+    pub fn has_lost_stripes(&self) -> bool {
+        self.lost().any(|file| file.is_of_stripe() || file.is(Kind::Strings))
+    }
+
+    /// Mends what it can of the lost stripes of its lists and its archive, into its own folder. Its damaged copies are in the
     /// folder `damaged`, and those of the `peers` lie beside their sound files. Guesses are written in the
     /// folder `scratch`, which must not exist. Blocks.
     pub fn mend_stripes(
@@ -29,6 +34,7 @@ impl Remains {
         peers: &[Remains],
         scratch: &Path,
     ) -> Result<(), StoreError> {
+        self.mend_archive(peers, scratch)?;
         let (own, schema) = (&self.clone(), self.manifest.schema);
         let Some(Stranger { nodes, .. }) = Stranger::load(own, own.manifest.epoch)? else {
             return Ok(());
