@@ -1,7 +1,8 @@
 //! Puts a file together from two copies that are damaged in different places.
 //!
 //! Two copies cannot outvote each other, but they show where they differ. In each such place one of them is
-//! right, and the file's checksum tells when every choice has been made correctly.
+//! right, and the file's checksum tells when every choice has been made correctly. Where there are too many
+//! places to try every choice, one guess is left: that the damage is zeros, as it is where a disk cannot be read.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -9,7 +10,7 @@ use std::fs::File;
 use std::io::Read;
 use std::path::Path;
 
-use xxhash_rust::xxh3::Xxh3Default;
+use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
 use super::folder::FileEntry;
 
@@ -48,7 +49,14 @@ impl FileEntry {
                 hasher.update(if is_taken(choice, at) { &other[part] } else { &one[part] });
             }
             hasher.digest() == self.checksum
-        })?;
+        });
+        let Some(choice) = choice else {
+            one.iter_mut()
+                .zip(other)
+                .filter(|(one, _)| **one == 0)
+                .for_each(|(one, other)| *one = *other);
+            return (xxh3_64(&one) == self.checksum).then_some(one);
+        };
         for (_, part) in parts.into_iter().enumerate().filter(|&(at, _)| is_taken(choice, at)) {
             one[part.clone()].copy_from_slice(&other[part]);
         }

@@ -354,6 +354,11 @@ fn two_copies_are_spliced_only_if_one_is_right_in_each_place() {
     let spliced = file.splice(damaged(&[0, 2000, 4000, 6000]), &damaged(&[1000, 3000, 5000, last]));
     assert_eq!(spliced.as_ref(), Some(&sound));
     assert_eq!(file.splice(damaged(&[0, 2000]), &damaged(&[2050])), None);
+
+    // Zeros may be in any number of places.
+    let [even, odd] = [0, 200].map(|first| Vec::from_iter((first..last).step_by(400)));
+    assert!(odd.len() > 16);
+    assert_eq!(file.splice(damaged(&even), &damaged(&odd)).as_ref(), Some(&sound));
 }
 
 #[test]
