@@ -122,28 +122,28 @@ impl<'a> Merge<'a> {
         let first = old.stripe.layout.first;
         for node in 0..end - first {
             old.tails.of(node + AHEAD).entry_word(0).inspect(|&first| prefetch(first));
-            self.add_list(old, node, writer, merger)?;
+            self.add_list(old, node, &old.list(node, self.epoch), writer, merger)?;
         }
         Ok(())
     }
 
-    /// Writes the `node`th list of an old stripe as the writer's next. The stripe may be of a later epoch, if
-    /// it can answer for that of the merge.
+    /// Writes the `node`th list of an old stripe as the writer's next. The stripe may be of a later epoch, but
+    /// `list` must be as of that of the merge.
     #[inline]
     pub fn add_list(
         &mut self,
         old: &LiveStripe,
         node: u32,
+        list: &List,
         writer: &mut ListsWriter,
         merger: &mut impl Merger,
     ) -> Result<(), StoreError> {
         writer.begin_list(|| merger.next_files())?;
-        let list = old.list(node, self.epoch);
-        self.write_list(old, node, &list, writer, merger)?;
+        self.write_list(old, node, list, writer, merger)?;
         if self.plan.schema.repeats == Repeats::Merge {
-            self.write_members(&list, writer)?;
+            self.write_members(list, writer)?;
         }
-        self.count_expired(&list, || merger.handle(writer.slot()));
+        self.count_expired(list, || merger.handle(writer.slot()));
         writer.end_list(&self.marks, &self.recent)?;
         merger.pace(16 + 4 * self.recent.len());
         Ok(())

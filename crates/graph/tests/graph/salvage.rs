@@ -340,6 +340,52 @@ fn a_stripe_of_a_later_epoch_is_written_again_without_its_last_epochs() {
 }
 
 #[test]
+fn a_later_stripe_that_has_forgotten_the_epoch_is_cut_back_by_its_log_if_it_has_dropped_nothing() {
+    let windows = [(1 << 40, true), (30, false)]
+        .map(|(it, is_whole)| (timed_schema(Some(it), false), is_whole));
+    let others = [Repeats::Merge, Repeats::Keep].map(|it| (schema(8, it), true));
+    for ((schema, is_whole), seed) in
+        windows.into_iter().chain(others).flat_map(|it| (0..2).map(move |seed| (it, seed)))
+    {
+        let mut pair = Pair::with_stripes_of(1 << 20, schema, &[20; 400], seed);
+        let peer_dir = copy(&pair.replica.checkpoint());
+        let peer = Replica::open(peer_dir.path()).unwrap();
+        for epoch in [Epoch(2), Epoch(3)] {
+            let part = pair.write(2, 2, 100);
+            peer.apply_at(epoch, pair.model.clock(epoch), [&part]).unwrap();
+        }
+        pair.replica.compact(&mut |_| ()).unwrap();
+        let later = pair.model.part(&mut pair.random, 2, 2, 300_000);
+        let clock =
+            later.edges.times.iter().chain(&later.row_times).max().copied().unwrap_or(Time::MIN);
+        peer.apply_at(Epoch(4), clock, [&later]).unwrap();
+        peer.retain(Epoch(4), &[Epoch(2)]);
+        // One step merges the stripe. The log stays until the nodes have been saved too.
+        peer.merge(&mut |_| ()).unwrap();
+        let files = peer.checkpoint().manifest().files.clone();
+        assert!(
+            ["neighbors.4.", "log.4."]
+                .iter()
+                .all(|it| files.iter().any(|file| file.name.starts_with(it))),
+            "{files:?}"
+        );
+
+        let own = remains(&pair.replica, &pair.dir, |file| file.name.starts_with("starts."));
+        let goal = Goal { epoch: Epoch(3), horizon: Epoch(3), pins: vec![Epoch(2)] };
+        assert!(
+            salvage(&own, &[remains(&peer, &peer_dir, FileEntry::is_log)], &goal, destroy).is_err()
+        );
+        let salvaged = salvage(&own, &[remains(&peer, &peer_dir, |_| false)], &goal, destroy);
+        assert_eq!(salvaged.is_ok(), is_whole);
+        if let Ok(dir) = salvaged {
+            (pair.replica, pair.dir) = (Replica::open(dir.path()).unwrap(), dir);
+            pair.apply(&later);
+            (2..=4).for_each(|epoch| pair.check(Epoch(epoch)));
+        }
+    }
+}
+
+#[test]
 fn two_copies_are_spliced_only_if_one_is_right_in_each_place() {
     let two = Two::new(schema(8, Repeats::Keep), 10);
     let checkpoint = two.pair.replica.checkpoint();

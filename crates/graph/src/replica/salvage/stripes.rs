@@ -1,8 +1,11 @@
 //! Writes a stripe again from the lists in other replicas' stripes, where none can be taken as it is.
 //!
 //! Each list is looked up by itself, so those stripes may divide the slots in other places, or
-//! [use other slots](super::slots). They may also be of a later epoch than the salvage, if they can still
-//! answer for its epoch. This is the same work as a [merge](crate::lists::merge) at that epoch.
+//! [use other slots](super::slots). They may also be of a later epoch than the salvage. This is the same
+//! work as a [merge](crate::lists::merge) at the salvage's epoch.
+//!
+//! A later stripe knows how long its lists were then, unless that epoch had expired when it was written. In that
+//! case its replica's log tells how many entries each list has gained since.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -15,7 +18,8 @@ use super::lists::stripe_files;
 use super::log::Log;
 use crate::disk::folder::{FileEntry, FileSet};
 use crate::lists::appender::Appender;
-use crate::lists::merge::{Merge, Merger, width_for};
+use crate::lists::list::List;
+use crate::lists::merge::{EntryCount, Merge, Merger, width_for};
 use crate::lists::stripe::{Stripe, StripeLayout};
 use crate::lists::writer::{ListsWriter, Plan};
 use crate::nodes::Nodes;
@@ -31,16 +35,69 @@ pub(super) struct Lender<'a> {
     pub slots: Option<HashMap<Handle, u32>>,
 }
 
+/// A lender's stripe, with all that the log has for it.
+struct Borrowed {
+    appender: Appender,
+    /// If it cannot answer for the salvage's epoch, how many entries each of its lists has gained since.
+    gained: Option<Vec<u64>>,
+}
+
+impl Borrowed {
+    /// Its `node`th list at the salvage's epoch, or `None` if the log and the stripe disagree.
+    fn list(&self, node: u32, epoch: Epoch) -> Option<List<'_>> {
+        let stripe = &self.appender.lists.stripes[0];
+        let Some(gained) = &self.gained else { return Some(stripe.list(node, epoch)) };
+        let list = stripe.place(node).newest();
+        let len = list.in_stripe.checked_sub(gained.get(node as usize).copied().unwrap_or(0))?;
+        Some(List { in_stripe: len, len, ..list })
+    }
+}
+
 impl Lender<'_> {
-    /// For each of its stripes, whether that and the log can tell its lists at `epoch`. No epoch after
-    /// `changed` has changed them.
-    fn usable(&self, epoch: Epoch, changed: Epoch) -> Vec<bool> {
-        let stripes = self.remains.manifest.lists.stripes.iter();
-        Vec::from_iter(stripes.map(|stripe| {
-            stripe_files((self.remains, stripe)).iter().all(|it| self.remains.sound.contains(it))
-                && stripe.0.kept.holds(epoch)
-                && self.log.spans.cover(stripe.1.epoch, changed)
-        }))
+    /// For each of its stripes, whether that and the log can tell its lists at `epoch`, and at the `readable`
+    /// ones before it. No epoch after `changed` has changed them.
+    fn usable(
+        &self,
+        epoch: Epoch,
+        changed: Epoch,
+        readable: &Readable,
+    ) -> Result<Vec<bool>, StoreError> {
+        let layout = &self.remains.manifest.lists;
+        let is_whole = |stripe: &StripeLayout| {
+            let has_dropped =
+                layout.expired != EntryCount::default() && stripe.horizon > readable.at_oldest;
+            !has_dropped
+                && readable.epochs.horizon() == epoch
+                && readable.epochs.pins().iter().all(|&pin| stripe.kept.holds(pin))
+        };
+        let has_expired =
+            layout.stripes.iter().any(|(it, _)| !it.kept.holds(epoch) && is_whole(it));
+        let logged_until = if has_expired { self.whole_log()?.spans.reach(epoch) } else { epoch };
+        Ok(Vec::from_iter(layout.stripes.iter().map(|both @ (stripe, progress)| {
+            stripe_files((self.remains, both)).iter().all(|it| self.remains.sound.contains(it))
+                && (stripe.kept.holds(epoch)
+                    || (is_whole(stripe) && stripe.files.epoch <= logged_until))
+                && self.log.spans.cover(progress.epoch, changed)
+        })))
+    }
+
+    /// Its own log, with the records after the salvage's epoch too.
+    fn whole_log(&self) -> Result<Log<'_>, StoreError> {
+        Log::survey(&[self.remains], self.remains.manifest.epoch)
+    }
+
+    /// For each list of a stripe, how many of its entries were written after `epoch`.
+    fn gained(&self, stripe: &StripeLayout, epoch: Epoch) -> Result<Vec<u64>, StoreError> {
+        let mut gained = vec![0; stripe.nodes as usize];
+        self.whole_log()?.replay_after(epoch, |_, record| {
+            for slot in record.lists.iter().filter(|_| record.epoch <= stripe.files.epoch) {
+                let count =
+                    slot.checked_sub(stripe.first).and_then(|node| gained.get_mut(node as usize));
+                count.into_iter().for_each(|count| *count += 1);
+            }
+            Ok(())
+        })?;
+        Ok(gained)
     }
 
     /// The stripe that has a node's list, and the list's place in it.
@@ -51,8 +108,8 @@ impl Lender<'_> {
         Some((index, slot - stripes[index].0.first))
     }
 
-    /// Loads one stripe, with all that the log has for it.
-    fn load(&self, index: usize) -> Result<Appender, StoreError> {
+    /// Loads one stripe for a salvage at `epoch`.
+    fn load(&self, index: usize, epoch: Epoch) -> Result<Borrowed, StoreError> {
         let Remains { manifest, dir, .. } = self.remains;
         let (schema, stripes) = (&manifest.schema, &manifest.lists.stripes);
         let stripe = Stripe::load(dir, schema, &stripes[index].0, &manifest.files, &|_| ())?;
@@ -65,7 +122,9 @@ impl Lender<'_> {
             appender.replay(record);
             Ok(())
         })?;
-        Ok(appender)
+        let layout = &stripes[index].0;
+        let gained = (!layout.kept.holds(epoch)).then(|| self.gained(layout, epoch)).transpose()?;
+        Ok(Borrowed { appender, gained })
     }
 }
 
@@ -79,8 +138,8 @@ pub(super) fn rewrite(
     (set, files): (&FileSet, &mut Vec<FileEntry>),
 ) -> Result<StripeLayout, StoreError> {
     let (schema, epoch) = (own.manifest.schema, set.epoch);
-    let usable =
-        Vec::from_iter(lenders.iter().map(|it| it.usable(epoch, epoch.min(own.manifest.epoch))));
+    let usable = lenders.iter().map(|it| it.usable(epoch, epoch.min(own.manifest.epoch), readable));
+    let usable = usable.collect::<Result<Vec<_>, _>>()?;
     let (mut loaded, mut places) = (BTreeMap::new(), Vec::new());
     for slot in slots.clone() {
         if nodes.readable_id(slot, epoch, readable).is_none() {
@@ -94,12 +153,12 @@ pub(super) fn rewrite(
         let problem = "no replica has some of its lists with all the log since";
         let (stripe, _) = place.ok_or_else(|| Damage::new(&set.folder.dir, problem))?;
         if let Entry::Vacant(entry) = loaded.entry(stripe) {
-            entry.insert(lenders[stripe.0].load(stripe.1)?);
+            entry.insert(lenders[stripe.0].load(stripe.1, epoch)?);
         }
         places.push(place);
     }
 
-    let width_of = |it: &Appender| {
+    let width_of = |Borrowed { appender: it, .. }: &Borrowed| {
         it.lists.stripes[0].stripe.layout.width.max(width_for(it.filled()[0].neighbor_bits))
     };
     let plan = || Plan {
@@ -114,8 +173,11 @@ pub(super) fn rewrite(
     for place in places {
         match place {
             Some((stripe, node)) => {
-                let old = &loaded[&stripe].lists.stripes[0];
-                merge.add_list(old, node, &mut writer, &mut OneStripe { nodes, set })?;
+                let misfit =
+                    || Damage::new(&set.folder.dir, "a peer's log and its lists do not agree");
+                let list = loaded[&stripe].list(node, epoch).ok_or_else(misfit)?;
+                let old = &loaded[&stripe].appender.lists.stripes[0];
+                merge.add_list(old, node, &list, &mut writer, &mut OneStripe { nodes, set })?;
             }
             None => writer.end_list(&[], &[])?,
         }
