@@ -355,7 +355,7 @@ fn a_later_stripe_that_has_forgotten_the_epoch_is_cut_back_by_its_log_if_it_has_
             peer.apply_at(epoch, pair.model.clock(epoch), [&part]).unwrap();
         }
         pair.replica.compact(&mut |_| ()).unwrap();
-        let later = pair.model.part(&mut pair.random, 2, 2, 300_000);
+        let later = pair.model.part(&mut pair.random, 2, 2, 1 << 19);
         let clock =
             later.edges.times.iter().chain(&later.row_times).max().copied().unwrap_or(Time::MIN);
         peer.apply_at(Epoch(4), clock, [&later]).unwrap();
