@@ -86,6 +86,13 @@ impl StoredKey {
         let digest = mix(mix(stamp.0) ^ time as u64).wrapping_add(mix(slot.into()));
         Self { stamp: stamp.0, time, slot, checksum: checksum(digest, salt, index) as u32 }
     }
+
+    /// The key that these bytes hold, if they are the ones that were written in this place.
+    fn decode(bytes: &[u8], salt: Salt, index: u32) -> Option<Key> {
+        let stored = Self::read_from_bytes(bytes).expect("it has a key's size");
+        let key = Key { slot: stored.slot, stamp: Stamp(stored.stamp), time: stored.time };
+        (Self::new(key, salt, index).checksum == stored.checksum).then_some(key)
+    }
 }
 
 /// The sizes of the cells, keys and blocks in one file.
@@ -118,6 +125,23 @@ impl Shape {
     pub fn unchecked_cells(self, block: &[u8]) -> impl Iterator<Item = Cell<'_>> {
         let count = block.len() / self.version_bytes() as usize;
         block.chunks_exact(self.cell_bytes).take(count).map(|bytes| Cell::decode(bytes).0)
+    }
+
+    /// The versions in the bytes of a block whose cell and key are both intact. The block begins with the
+    /// `first`th cell of the file that has this `salt`.
+    pub fn intact_versions(
+        self,
+        block: &[u8],
+        salt: Salt,
+        first: u32,
+    ) -> impl Iterator<Item = (Key, Cell<'_>)> {
+        let count = block.len() / self.version_bytes() as usize;
+        let (cells, keys) = block.split_at(count * self.cell_bytes);
+        let both = cells.chunks_exact(self.cell_bytes).zip(keys.chunks_exact(self.key_bytes));
+        both.zip(first..).filter_map(move |((cell, key), index)| {
+            let (key, (cell, stored)) = (StoredKey::decode(key, salt, index)?, Cell::decode(cell));
+            (checksum(cell.digest, salt, index) == stored).then_some((key, cell))
+        })
     }
 
     fn offset(self, index: u32) -> u64 {
@@ -186,10 +210,8 @@ impl RowFile {
         let mut bytes = vec![0; block.len() * self.shape.key_bytes];
         self.read_at(&mut bytes, self.offset(block.start) + self.cells_bytes(&block) as u64)?;
         let key = |(index, bytes): (u32, &[u8])| {
-            let stored = StoredKey::read_from_bytes(bytes).expect("it has a key's size");
-            let key = Key { slot: stored.slot, stamp: Stamp(stored.stamp), time: stored.time };
-            let is_intact = StoredKey::new(key, self.salt, index).checksum == stored.checksum;
-            is_intact.then_some(key).ok_or_else(|| self.damage(format!("key {index} is wrong")))
+            StoredKey::decode(bytes, self.salt, index)
+                .ok_or_else(|| self.damage(format!("key {index} is wrong")))
         };
         indices.zip(bytes.chunks_exact(self.shape.key_bytes)).map(key).collect()
     }

@@ -4,6 +4,10 @@
 //! a rewrite would leave them out, since the peers may have dropped them too. Each of the others must be
 //! found. A row is recognized by its node's id and its digest alone, and its key comes from the listing. So it
 //! does not matter whose file it is in, which slot and epoch it has there, or how much of that file is damaged.
+//!
+//! A listing that is made from the keys left in a damaged file has no digests. Those rows are recognized by their
+//! node's id, their stamp and their time, which are the same on every replica. Only the checksums of the cell
+//! and its key then say that the row is right, as they do for any row that is read from disk.
 
 use std::path::PathBuf;
 
@@ -12,14 +16,14 @@ use super::file::{Cell, Key, Shape};
 use super::files::Files;
 use super::output::{Output, file_bytes};
 use super::store::{imported_shape, step_of};
-use super::version::{HorizonAt, Version, is_needed};
+use super::version::{HorizonAt, Stamp, Version, is_needed};
 use crate::disk::folder::{FileEntry, FileSet, Folder, Kind};
 use crate::{Damage, Epoch, Manifest, NodeId, Schema, StoreError};
 
 /// A version of a lost file.
 struct Lost {
     key: Key,
-    digest: u64,
+    digest: Option<u64>,
     /// Its node's next version, in any file.
     next: Option<Key>,
     /// Whether one of the replica's sound files has it after all.
@@ -42,8 +46,28 @@ impl Listing {
         let table = tables.iter().find_map(|dir| contents::read(dir, file));
         let problem =
             || Damage::new(&folder.dir, format!("{} has no sound table of contents", file.name));
-        table.ok_or_else(problem)?.into_iter().for_each(|(key, digest)| self.push(key, digest));
+        table
+            .ok_or_else(problem)?
+            .into_iter()
+            .for_each(|(key, digest)| self.push(key, Some(digest)));
         Ok(())
+    }
+
+    /// Adds the keys of a damaged file, if they are all intact in this `folder`.
+    pub fn add_keys(
+        &mut self,
+        (folder, schema): (&Folder, &Schema),
+        file: &FileEntry,
+    ) -> Option<()> {
+        // The checksums would pass in a file of another history that had the same name.
+        let file = Some(file).filter(|it| !it.has_ambiguous_name())?;
+        let file = Files::new(folder.clone())
+            .open(file, Shape::new(schema.row_bytes(), true), &[])
+            .ok()?;
+        let blocks =
+            file.blocks().map(|block| file.keys(block).ok()).collect::<Option<Vec<_>>>()?;
+        blocks.into_iter().flatten().for_each(|key| self.push(key, None));
+        Some(())
     }
 
     /// Adds versions from a peer's sound file. `own_slot` is given the slot and the epoch that each has there,
@@ -56,25 +80,33 @@ impl Listing {
     ) -> Result<(), StoreError> {
         each_cell(folder, schema, file, |key, cell| {
             if let Some(slot) = own_slot(key.slot, key.stamp.epoch()) {
-                self.push(Key { slot, ..key }, cell.digest);
+                self.push(Key { slot, ..key }, Some(cell.digest));
             }
         })
     }
 
-    fn push(&mut self, key: Key, digest: u64) {
+    fn push(&mut self, key: Key, digest: Option<u64>) {
         self.0.push(Lost { key, digest, next: None, is_held: false });
     }
 }
 
+/// What a row is recognized by, besides its node's id.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Sign {
+    Digest(u64),
+    /// Its stamp and its time. Two nodes that had the same id can have the same stamp, but never the same time.
+    Moment(Stamp, i64),
+}
+
 /// A lost version that is needed.
 struct Sought {
-    /// The digest of its row, and its node's id.
-    row: (u64, NodeId),
+    row: (Sign, NodeId),
     key: Key,
     is_found: bool,
 }
 
 pub(crate) struct RowSalvage {
+    folder: Folder,
     shape: Shape,
     /// In order of `row`.
     sought: Vec<Sought>,
@@ -136,14 +168,16 @@ impl RowSalvage {
             let (kept, step) = (&manifest.rows_kept, step_of(schema));
             let stays = |next| is_needed([&version(key), &version(next)], kept, step, horizon_at);
             let id = owner(key.slot, key.stamp.epoch()).filter(|_| next.is_none_or(stays))?;
-            Some(Sought { row: (digest, id), key, is_found: false })
+            let sign = digest.map_or(Sign::Moment(key.stamp, key.time), Sign::Digest);
+            Some(Sought { row: (sign, id), key, is_found: false })
         };
         let mut sought =
             Vec::from_iter(versions.into_iter().filter(|it| !it.is_held).filter_map(to_sought));
         sought.sort_unstable_by_key(|it| it.row);
         let oldest = sought.iter().map(|it| it.key.stamp.epoch()).min().unwrap_or(manifest.epoch);
         let output = Output::new(shape, file_bytes(manifest), oldest, next_set);
-        Ok(Self { shape, missing: sought.len(), sought, output, unsearched: Vec::new() })
+        let (folder, missing) = (folder.clone(), sought.len());
+        Ok(Self { folder, shape, missing, sought, output, unsearched: Vec::new() })
     }
 
     /// How many of the versions that are needed have not been found.
@@ -151,7 +185,13 @@ impl RowSalvage {
         self.missing
     }
 
+    /// Whether some rows are sought without their digests.
+    pub fn trusts_keys(&self) -> bool {
+        matches!(self.sought.last(), Some(Sought { row: (Sign::Moment(..), _), .. }))
+    }
+
     /// Saves the missing rows that are in a piece of a file of versions. A file's pieces must come in order.
+    /// The file must be of the same history, if any row is [sought by its key](RowSalvage::trusts_keys).
     pub fn search(
         &mut self,
         file: &FileEntry,
@@ -165,9 +205,20 @@ impl RowSalvage {
         let (held, block_bytes) = (self.unsearched.len(), self.shape.block_bytes());
         let is_last = offset + piece.len() as u64 >= file.bytes;
         let end = if is_last { held } else { held - held % block_bytes };
-        for block in self.unsearched[..end].chunks(block_bytes) {
-            for cell in self.shape.unchecked_cells(block) {
-                let row = (cell.digest, cell.id);
+        let (salt, reads_keys) =
+            (self.folder.salt(&file.name), self.trusts_keys() && !file.has_ambiguous_name());
+        let starts = (offset + piece.len() as u64 - held as u64..).step_by(block_bytes);
+        for (block, start) in self.unsearched[..end].chunks(block_bytes).zip(starts) {
+            let by_digest =
+                self.shape.unchecked_cells(block).map(|cell| (Sign::Digest(cell.digest), cell));
+            let first = (start / self.shape.version_bytes()) as u32;
+            let intact = reads_keys.then(|| self.shape.intact_versions(block, salt, first));
+            let by_key = intact
+                .into_iter()
+                .flatten()
+                .map(|(key, cell)| (Sign::Moment(key.stamp, key.time), cell));
+            for (sign, cell) in by_digest.chain(by_key) {
+                let row = (sign, cell.id);
                 let first = self.sought.partition_point(|it| it.row < row);
                 let same = self.sought[first..].iter_mut();
                 for sought in same.take_while(|it| it.row == row && !it.is_found) {

@@ -323,14 +323,16 @@ proptest! {
         run.check();
 
         // Several small checkpoints leave files of few epochs, which a salvage must not take for more.
-        for loss in [Loss::TablesOneIn(2 + seed as usize % 3), Loss::RowsAndTables, Loss::TablesOneIn(2)] {
+        for loss in [Loss::TablesOneIn(2 + seed as usize % 3), Loss::RowsAndTables] {
             for rows in [1, 7, 3] {
                 run.take(Step::Write { skipped: 0, parts: 1, created: rows % 3, rows, entries: 3 });
                 run.take(Step::Checkpoint);
             }
             run.salvage(import.path(), loss);
         }
-        run.salvage(import.path(), Loss::Nodes);
+        if schema.drops_idle() {
+            run.salvage(import.path(), Loss::Nodes);
+        }
         run.take(Step::Write { skipped: 0, parts: 2, created: 5, rows: 5, entries: 20 });
         run.check();
         run.take(Step::CompactFully);

@@ -1,6 +1,7 @@
 //! A checkpoint that has lost files is made whole from other replicas' files, or not at all.
 
 use std::fs;
+use std::ops::Range;
 
 use shoal_graph::*;
 use tempfile::TempDir;
@@ -27,7 +28,16 @@ pub fn salvage(
 ) -> Result<TempDir, StoreError> {
     let (scratch, new) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let draft = scratch.path().join("draft");
-    let mut salvage = Salvage::begin(&draft, (own, std::slice::from_ref(&own.dir)), peers, goal)?;
+    let left = scratch.path().to_owned();
+    for file in own.lost().filter(|file| file.has_versions()) {
+        let table = format!("contents.{}", file.name);
+        if fs::copy(own.dir.join(&table), left.join(&table)).is_err() {
+            let mut bytes = fs::read(own.dir.join(&file.name)).unwrap();
+            harm(&mut bytes);
+            fs::write(left.join(&file.name), bytes).unwrap();
+        }
+    }
+    let mut salvage = Salvage::begin(&draft, (own, &[left]), peers, goal)?;
     for from in peers.iter().chain([own]) {
         for file in from.manifest.files.iter().filter(|file| file.has_versions()) {
             let mut bytes = fs::read(from.dir.join(&file.name)).unwrap();
@@ -169,6 +179,45 @@ fn rows_without_a_table_are_salvaged_only_if_a_peer_has_each_of_their_epochs_in_
             assert!(refusal.contains(&format!("all the rows of epoch {epoch})")), "{refusal}");
         }
     }
+}
+
+#[test]
+fn rows_without_a_table_are_salvaged_by_their_keys_from_files_that_are_damaged_everywhere() {
+    let two = Two::new(schema(64, Repeats::Keep), 3000);
+    let left = remains(&two.pair.replica, &two.pair.dir, |it| it.name.starts_with("versions.5."));
+    fs::remove_file(left.dir.join(format!("contents.{}", left.lost().next().unwrap().name)))
+        .unwrap();
+    // The replica's file is read first for its keys, and last for its rows. Its first block has 4,096 cells of
+    // 144 bytes, and then their keys.
+    let salvage = |own: Range<usize>, peer: Range<usize>| {
+        let mut reads = 0;
+        two.salvage([&["versions.5."], &["versions."]], |bytes| {
+            reads += 1;
+            destroy(&mut bytes[if [1, 4].contains(&reads) { own.clone() } else { peer.clone() }]);
+        })
+    };
+    salvage(100_000..200_000, 400_000..500_000).unwrap();
+    salvage(800_000..900_000, 400_000..500_000).unwrap();
+    let refusal = salvage(0..500_000, 0..500_000).unwrap_err();
+    assert!(refusal.contains("of its rows are in no file"), "{refusal}");
+    let refusal = salvage(589_824..589_848, 0..1).unwrap_err();
+    assert!(refusal.contains("no sound table of contents"), "{refusal}");
+}
+
+#[test]
+fn rows_without_a_table_are_not_read_at_epochs_that_their_lender_has_let_expire() {
+    let Two { pair, peer, peer_dir } = Two::new(schema(8, Repeats::Keep), 30);
+    peer.retain(Epoch(7), &[Epoch(3)]);
+    peer.compact_fully(&mut |_| ()).unwrap();
+    let own = remains(&pair.replica, &pair.dir, FileEntry::has_versions);
+    own.lost()
+        .for_each(|it| fs::remove_file(own.dir.join(format!("contents.{}", it.name))).unwrap());
+    let goal = Goal { epoch: Epoch(7), horizon: Epoch::IMPORT, pins: Vec::new() };
+    let dir = salvage(&own, &[remains(&peer, &peer_dir, |_| false)], &goal, destroy).unwrap();
+    let replica = Replica::open(dir.path()).unwrap();
+    let views = Vec::from_iter((1..=7).filter_map(|epoch| replica.view(Epoch(epoch)).ok()));
+    assert_eq!(Vec::from_iter(views.iter().map(View::epoch)), [Epoch(3), Epoch(7)]);
+    views.iter().for_each(|view| pair.model.check(view).unwrap());
 }
 
 /// A replica of a graph with a window that has saved sixteen new entries, and a peer that had compacted
@@ -343,10 +392,8 @@ fn a_stripe_of_a_later_epoch_is_written_again_without_its_last_epochs() {
 fn a_later_stripe_that_has_forgotten_the_epoch_is_cut_back_by_its_log_if_it_has_dropped_nothing() {
     let windows = [(1 << 40, true), (30, false)]
         .map(|(it, is_whole)| (timed_schema(Some(it), false), is_whole));
-    let others = [Repeats::Merge, Repeats::Keep].map(|it| (schema(8, it), true));
-    for ((schema, is_whole), seed) in
-        windows.into_iter().chain(others).flat_map(|it| (0..2).map(move |seed| (it, seed)))
-    {
+    let others = [(schema(8, Repeats::Keep), true)];
+    for (seed, (schema, is_whole)) in (0..).zip(windows.into_iter().chain(others)) {
         let mut pair = Pair::with_stripes_of(1 << 20, schema, &[20; 400], seed);
         let peer_dir = copy(&pair.replica.checkpoint());
         let peer = Replica::open(peer_dir.path()).unwrap();

@@ -178,6 +178,9 @@ impl Copier<'_> {
     ) -> Result<Salvage, String> {
         let offer = || self.replicas.offer_of(self.slot, server);
         let Some(source) = offer().await else { return Ok(salvage) };
+        if salvage.trusts_keys() && source.manifest.epoch > self.replicas.ports.state().newest() {
+            return Ok(salvage);
+        }
         let transfer = self.transfer(staged, &[], &[]);
         let files = source.manifest.files.iter().filter(|it| it.has_versions());
         for file in files.filter(|file| !own.sound.contains(file)) {

@@ -26,7 +26,7 @@ use super::load::load;
 use crate::disk::folder::{FileSet, Folder, Kind, next_serial};
 use crate::nodes::life::Readable;
 use crate::retention::Retention;
-use crate::rows::{Listing, RowSalvage};
+use crate::rows::RowSalvage;
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
 /// How a salvage makes up for a file that is lost.
@@ -143,7 +143,8 @@ pub struct Salvage {
 
 impl Salvage {
     /// Begins to make a checkpoint in the new folder `dir`, and changes no other. `peers` must be of the
-    /// same partition and history. The tables of contents of lost files are looked for in the folders `tables`.
+    /// same partition and history. What is left of lost files of rows, and their tables of contents, are
+    /// looked for in the folders `tables`.
     pub fn begin(
         dir: &Path,
         (own, tables): (&Remains, &[PathBuf]),
@@ -215,14 +216,9 @@ impl Salvage {
         drop(appender);
 
         let readable = Readable::new(kept, &nodes.timeline, &schema);
-        let mut listing = Listing::default();
-        for file in own.lost().filter(|it| it.has_versions() && !witnesses.stand_in_for(it)) {
-            listing.add_table(&folder, file, tables)?;
-        }
-        witnesses.list(&nodes, &mut listing)?;
         let mut rows = RowSalvage::begin(
             (&folder, &manifest),
-            listing,
+            witnesses.list((own, tables), &nodes)?,
             |slot, epoch| nodes.readable_id(slot, epoch, &readable),
             &|epoch| schema.horizon(nodes.timeline.clock_by(epoch)),
             next_set,
@@ -234,6 +230,12 @@ impl Salvage {
     /// Whether every row has been found.
     pub fn is_complete(&self) -> bool {
         self.rows.missing() == 0
+    }
+
+    /// Whether [`Salvage::search`] may be given only files of the same history, because some rows are sought
+    /// without their digests.
+    pub fn trusts_keys(&self) -> bool {
+        self.rows.trusts_keys()
     }
 
     /// Looks for the missing rows in a piece of any replica's [file of versions](FileEntry::has_versions),

@@ -4,14 +4,14 @@
 //! A peer has an epoch *in full* if its checkpoint includes that epoch, and none of its own lost files can have
 //! rows of it. Its sound files then have every version of that epoch that is still needed, since a version has
 //! the same stamp and time on every replica. If each of the lost file's epochs is in full on some peer, the
-//! peers' versions of those epochs stand in for its table. Otherwise there is no salvage, because a missing
-//! version would let the row that it replaced be served.
+//! peers' versions of those epochs stand in for its table. Otherwise they cannot, because a missing
+//! version would let the row that it replaced be served. The damaged file's own keys must then all be intact.
 //!
 //! A peer has dropped the versions that none of its readable epochs needs. So the salvage keeps only epochs that
 //! those peers have kept.
 
 use std::ops::RangeInclusive;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use super::Remains;
 use super::slots::{Stranger, slots_by_handle};
@@ -81,10 +81,12 @@ struct Witness<'a> {
 pub(super) struct Witnesses<'a> {
     unlisted: &'a Unlisted,
     all: Vec<Witness<'a>>,
+    /// If there are no such peers, an epoch that none has in full.
+    lacking: Option<Epoch>,
 }
 
 impl<'a> Witnesses<'a> {
-    /// Finds them for a salvage of `own` at `epoch`, or fails if the `peers` are not enough.
+    /// Finds them for a salvage of `own` at `epoch`, among the `peers`.
     pub fn find(
         (own, unlisted): (&Remains, &'a Unlisted),
         peers: &'a [Remains],
@@ -97,23 +99,13 @@ impl<'a> Witnesses<'a> {
                 all.push(witness);
             }
         }
-        for file in &unlisted.files {
-            let (first, last) = epochs_of(file).into_inner();
-            let lacking = spans.reach(Epoch(first.0 - 1)).next();
-            if lacking <= last {
-                let problem = format!(
-                    "{} has no sound table of contents, and no peer is known to have all the rows of epoch {lacking}",
-                    file.name
-                );
-                return Err(Damage::new(&own.dir, problem).into());
-            }
+        let lacking = unlisted.files.iter().map(epochs_of).find_map(|epochs| {
+            Some(spans.reach(Epoch(epochs.start().0 - 1)).next()).filter(|it| epochs.contains(it))
+        });
+        if lacking.is_some() {
+            all.clear();
         }
-        Ok(Self { unlisted, all })
-    }
-
-    /// Whether this is one of the unlisted files.
-    pub fn stand_in_for(&self, file: &FileEntry) -> bool {
-        self.unlisted.files.contains(file)
+        Ok(Self { unlisted, all, lacking })
     }
 
     /// Those epochs in `kept` that they have all kept, together with `epoch` and the later ones.
@@ -122,12 +114,32 @@ impl<'a> Witnesses<'a> {
         theirs.fold(kept, |kept, theirs| kept.narrowed(theirs, epoch))
     }
 
-    /// Adds their versions of the unlisted files' epochs to `listing`, with the slots that `nodes` has.
-    pub fn list(&self, nodes: &Nodes, listing: &mut Listing) -> Result<(), StoreError> {
+    /// Lists what all the lost files of `own` may have held, with the slots that `nodes` has. What is left of
+    /// those files and their tables is in the folders `tables`.
+    pub fn list(
+        &self,
+        (own, tables): (&Remains, &[PathBuf]),
+        nodes: &Nodes,
+    ) -> Result<Listing, StoreError> {
+        let (mut listing, schema) = (Listing::default(), &own.manifest.schema);
+        let folder = |dir: &Path| Folder::new(dir, schema, own.manifest.partition);
+        for file in own.lost().filter(|file| file.has_versions()) {
+            if !self.unlisted.files.contains(file) {
+                listing.add_table(&folder(&own.dir), file, tables)?;
+            } else if let Some(epoch) = self.lacking {
+                let problem = format!(
+                    "{} has no sound table of contents, and no peer is known to have all the rows of epoch {epoch}",
+                    file.name
+                );
+                let added =
+                    tables.iter().find_map(|dir| listing.add_keys((&folder(dir), schema), file));
+                added.ok_or_else(|| Damage::new(&own.dir, problem))?;
+            }
+        }
+
         let is_translated = self.all.iter().any(|it| it.nodes.is_some());
         let slots = if is_translated { slots_by_handle(nodes) } else { Default::default() };
         for (witness, file) in self.files() {
-            let Remains { manifest, dir, .. } = witness.remains;
             let own_slot = |slot, epoch| {
                 let is_wanted = epoch <= witness.until && self.unlisted.overlap(&(epoch..=epoch));
                 match &witness.nodes {
@@ -137,10 +149,9 @@ impl<'a> Witnesses<'a> {
                     Some(theirs) => slots.get(&theirs.handle_since(slot, epoch)?).copied(),
                 }
             };
-            let folder = Folder::new(dir, &manifest.schema, manifest.partition);
-            listing.add_rows_of((&folder, &manifest.schema), file, own_slot)?;
+            listing.add_rows_of((&folder(&witness.remains.dir), schema), file, own_slot)?;
         }
-        Ok(())
+        Ok(listing)
     }
 
     /// Gives `salvage` the rows that [`Witnesses::list`] has listed.
