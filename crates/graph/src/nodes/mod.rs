@@ -252,6 +252,13 @@ impl Nodes {
         self.births().map(life).filter(|(_, life)| life.born != VACANT.born && readable.needs(life))
     }
 
+    /// In a graph that drops idle nodes, the latest time at which a node here or in the directory was active.
+    pub fn last_active(&self) -> Time {
+        let here = self.births().map(|(slot, _)| self.slots.life(slot));
+        let named = (0..PIECES).flat_map(|piece| self.directory.lives(piece));
+        here.chain(named).map(|life| life.active).max().unwrap_or(Time::MIN)
+    }
+
     /// The id of the node that was in a slot at `epoch`, unless that node exists at no `readable` epoch.
     pub fn readable_id(&self, slot: u32, epoch: Epoch, readable: &Readable) -> Option<NodeId> {
         let is_needed = |life: Life| life.born <= epoch && readable.needs(&life);

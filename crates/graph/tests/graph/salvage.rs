@@ -346,9 +346,14 @@ fn a_stripe_is_written_again_from_peers_with_other_slots() {
 }
 
 #[test]
-fn nodes_are_taken_from_a_peer_with_other_slots_that_has_the_same_writes() {
+fn nodes_are_taken_from_a_peer_with_other_slots_that_has_all_the_writes() {
     let (mut pair, [first, second], horizon) = with_reused_slots();
-    // One peer has lost its nodes too, and the other its lists.
+    let (later, epoch) =
+        (pair.model.part(&mut pair.random, 3, 3, 50), pair.replica.applied().next());
+    let clock = later.edges.times.iter().chain(&later.row_times).max().copied().unwrap();
+    second.0.apply_at(epoch, clock, [&later]).unwrap();
+    second.0.compact(&mut |_| ()).unwrap();
+    // One peer has lost its nodes too, and the other, which is ahead, its lists.
     let peers = [
         remains(&first.0, &first.1, |file| file.name.starts_with("timeline.")),
         remains(&second.0, &second.1, |file| file.name.starts_with("starts.")),
@@ -360,6 +365,7 @@ fn nodes_are_taken_from_a_peer_with_other_slots_that_has_the_same_writes() {
     assert!(salvage(&without_rows, &peers, &goal, destroy).is_err());
 
     check_salvage(&mut pair, "timeline.", &peers, horizon);
+    pair.apply(&later);
     pair.write(20, 5, 100);
     pair.replica.compact_fully(&mut |_| ()).unwrap();
     pair.check(pair.replica.applied());

@@ -41,7 +41,7 @@ pub(super) fn gather(
 ) -> Result<(), StoreError> {
     let (dir, epoch, end) = (&set.folder.dir, manifest.epoch, manifest.lists.totals.logged);
     let (own, mut log) = (replicas[0], Log::survey(replicas, epoch)?);
-    let table = strangers.iter().find(|it| !has_nodes(own) && it.has_nodes_of(own, epoch));
+    let table = strangers.iter().find(|it| !has_nodes(own) && it.has_nodes_of(own));
     // A stranger's records can be translated only with the replica's own files of nodes.
     let translated = if table.is_some() { &[] } else { strangers };
     translated.iter().for_each(|it| log.fill_from(&it.log, it.known_until));

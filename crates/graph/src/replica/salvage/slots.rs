@@ -29,6 +29,8 @@ pub(super) struct Stranger<'a> {
     /// Its nodes are known up to this epoch. A later record may name a slot that a lost one gave away.
     pub known_until: Epoch,
     pub nodes: Nodes,
+    /// Whether `nodes` may say that a node was active after the salvage's epoch.
+    may_know_later: bool,
 }
 
 impl<'a> Stranger<'a> {
@@ -41,19 +43,23 @@ impl<'a> Stranger<'a> {
         let log = Log::survey(&[remains], epoch)?;
         let known_until = log.spans.reach(layout.nodes.epoch);
         let mut nodes = Nodes::load(&remains.dir, &remains.manifest)?;
+        let last_active = (remains.manifest.epoch > epoch).then(|| nodes.last_active());
         log.replay_after(layout.nodes.epoch, |_, record| {
             if record.epoch <= known_until {
                 nodes.apply(record);
             }
             Ok(())
         })?;
-        Ok(Some(Self { remains, log, known_until, nodes }))
+        // The files may have been written while later epochs were applied. Those have no time before the clock.
+        let may_know_later = layout.nodes.epoch > epoch
+            || last_active.is_some_and(|time| time >= nodes.timeline.last().clock);
+        Ok(Some(Self { remains, log, known_until, nodes, may_know_later }))
     }
 
-    /// Whether its nodes are exactly those of `own` at `epoch`. The files of a peer that is ahead may say that
-    /// a node was active at a later epoch, which a restore could lose.
-    pub fn has_nodes_of(&self, own: &Remains, epoch: Epoch) -> bool {
-        self.known_until >= own.manifest.epoch && self.remains.manifest.epoch <= epoch
+    /// Whether its nodes are exactly those of `own`. They must hold nothing of a later epoch, which a restore
+    /// could lose.
+    pub fn has_nodes_of(&self, own: &Remains) -> bool {
+        self.known_until >= own.manifest.epoch && !self.may_know_later
     }
 
     /// Gives `manifest` files of nodes as of the epoch of `set`, which have this peer's nodes in the slots of
