@@ -15,7 +15,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overrules the majority, and writes are lost | no |
 | [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered can outgrow it as it restarts | no |
 | [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | no |
-| [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
+| [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | in part |
 
 ## Shown impossible
 

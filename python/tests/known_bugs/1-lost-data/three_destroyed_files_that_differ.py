@@ -1,9 +1,9 @@
-"""faults.md: "Data is lost only if several disks are destroyed". Three replicas have saved the same writes in different steps. Once the stored parts are gone, one has all its files of
-written rows overwritten with zeros, and each of the others a different one of its own, with their parity and their tables of contents. Every row is still intact on some server, but nothing
-says what the lost files held, and the partition stays down. With the argument `control` the tables are spared, and the replicas are salvaged."""
+"""faults.md: "Data is lost only if several disks are destroyed". Three replicas have saved the same writes in different steps. Once the stored parts are gone, every file of
+written rows loses its parity, its table of contents and one key, which says whose row a cell is. That is another key on each server. Every row and every key is still intact on some
+server, but no replica can prove what its files held, and the partition stays down. With the argument `control` the tables are spared, and the replicas are salvaged."""
 import sys; sys.dont_write_bytecode = True
 from _storage import *
-import itertools, numpy as np, pyarrow as pa, pyarrow.parquet as pq, shoal
+import numpy as np, pyarrow as pa, pyarrow.parquet as pq, shoal
 from _common import verdict
 c = Cluster(22050, 3, "--retention", "1s"); ids = np.arange(1000)
 pq.write_table(pa.table({"id": ids, "x": pa.FixedSizeListArray.from_arrays(np.zeros(4000, "f4"), 4)}), f"{c.dir}/n.parquet")
@@ -19,15 +19,12 @@ for i in range(3):   # A server that was away saves in one step what its peers s
         nodes = 100_000 * (value + 1) + np.arange(16384 >> 2 * value); epochs += [write(nodes, 1), write(nodes[:1], 1)]; time.sleep(4)
     c.start(i); assert c.healthy(); time.sleep(4)
 assert until(lambda: not glob.glob(f"{c.dir}/d?/graphs/*/parts/*"), 100); c.kill(0, 1, 2)
-name, last = os.path.basename, lambda path: int(path.split(".")[-2])
-saved = [sorted(files(c, i, "versions"), key=last) for i in range(3)]
-held = {it: {epoch for epoch in epochs if before < epoch <= last(it)} for own in saved for before, it in zip([0, *map(last, own)], own)}
-scarce = [[it for it in own if held[it] and sum(name(it) == name(other) for other in held) == 1] for own in saved]
-chosen = next(two for two in itertools.product(*scarce[1:]) if not set.intersection(*map(held.get, two)))
-def destroy(path):
-    with open(path, "r+b") as file: file.write(bytes(os.path.getsize(path)))
-for path in [*chosen, *saved[0]]:
-    for prefix in ["", "parity.", *["contents."] * ("control" not in sys.argv)]: destroy(f"{os.path.dirname(path)}/{prefix}{name(path)}")
+def destroy(path, start=0, count=None):
+    with open(path, "r+b") as file: file.seek(start); file.write(bytes(count or os.path.getsize(path)))
+for i in range(3):
+    for path in files(c, i, "versions"):
+        if os.path.getsize(path) >= 56 * 8: destroy(path, os.path.getsize(path) - 24 * (i + 2), 24)   # A file ends with keys of 24 bytes.
+        for prefix in ["parity.", *["contents."] * ("control" not in sys.argv)]: destroy(f"{os.path.dirname(path)}/{prefix}{os.path.basename(path)}")
 c.start(0, 1, 2)
 read = lambda: error_of(lambda: shoal.connect(c.address, cache_bytes=0, min_epoch=epochs[-1]).features(nodes, timeout=2))
 if until(lambda: not read(), 45): verdict(False, "the replicas were pieced together")
