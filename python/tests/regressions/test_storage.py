@@ -333,8 +333,8 @@ def test_rows_are_salvaged_from_files_that_are_lost_with_their_tables_of_content
             int(it.name.split(".")[1]) >= ack.epoch for it in files(cluster, server, "versions")
         )
 
-    # A server that was away saves two writes in a file that no other server has. Each write replaces
-    # some rows of the one before.
+    # A server that was away saves two writes in a file that no other server has. Each write
+    # replaces some rows of the one before.
     counts, lost = {1: 1000, 2: 250, 3: 60, 4: 15}, []
     for away, written in [(1, [1, 2]), (2, [3, 4])]:
         cluster.kill(away)
