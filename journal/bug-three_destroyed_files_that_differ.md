@@ -2,17 +2,16 @@
 
 **Status:** open (fixed but for the cases under "What is still open")
 
-**Found by.** This was not recorded. It came to light during the work on related bugs.
+**Found by.** This was not recorded.
 
 **How it showed.** Three replicas saved the same writes in different steps, and so in different files. Once the stored parts were gone, one file of more than 32 KiB was overwritten with
 zeros on each. Every row and edge was intact on some server, but the partition stayed down. Its files were kept, and no wrong answer was given.
 
 **Cause.** No peer has such a file, and its [parity](bug-three_damaged_checkpoints_that_differ.md) mends only 31 KiB in each 2 MiB. Nothing said what the file had held, so no union of the
-replicas' files could be proved complete. An incomplete union would serve a row that had been replaced.
+replicas' files could be proved complete.
 
-**Fix.** As a last resort, a server *salvages* its own checkpoint from the other replicas' files (`graph/src/replica/salvage/`, `rows/salvage.rs` and `server/src/replicas/salvage.rs`).
+**Fix.** As a last resort, a server *salvages* its own checkpoint from the other replicas' files (`graph/src/replica/salvage/`).
 The result holds exactly the writes that the checkpoint held, at every epoch that is still retained or pinned. The peers then copy it, or salvage their own.
-[The files](../docs/storage.md#files) are explained elsewhere.
 
 | what is lost | where it comes from | what proves it complete |
 | --- | --- | --- |
@@ -26,14 +25,14 @@ The result holds exactly the writes that the checkpoint held, at every epoch tha
 | string ids on disk | the sound files of any replica | as for the log. A lost stripe is placed by keys that other files have in its range, or is rebuilt until its checksum matches. |
 
 Two other designs were rejected. One sum of the current rows in the manifest proves nothing about pins or earlier times, and a manifest of a new format could not be lent during an upgrade.
-A digest of each file, kept apart from it, cannot be checked once the peers have dropped a replaced row. A first fix, which joined one replica's lists with another's rows, needed two whole halves with
-exactly the same writes, and has been replaced.
+A digest of each file, kept apart from it, cannot be checked once the peers have dropped a replaced row. A first fix joined one replica's lists with another's rows, which needed
+exactly the same writes.
 
 **What is still open.** In each case nothing is deleted, and the log says why.
 
-1. *Every replica has lost rows of the same epochs, with their table and some of their keys.* If the rows themselves are gone everywhere, no fix is possible. But they may all be there: the files may be damaged
-   only in part, or a name may cover more epochs than its file held. A file that was made by joining others covers the epochs between them, and one of an earlier release covers all epochs before its own. Such
-   an old file has no table until it is scrubbed, and its keys are not trusted, since a file of another history could have its name. The three ways above were tried in turn, and none has a proof here.
+1. *Every replica has lost rows of the same epochs, with their table and some of their keys.* If the rows themselves are gone everywhere, no fix is possible. But the damage may be partial,
+   or a name may cover more epochs than its file held, as after files are joined. A file of an earlier release covers all earlier epochs, has no table until it is scrubbed, and may share its name with
+   another history's, so its keys are not trusted. None of the three ways above has a proof here.
    Guessing the lost keys and testing the file's checksum has not been tried. The script in `known_bugs` shows this case.
 2. *The only sound copy of a list is in a later stripe, for which the checkpoint's epoch had expired.* If that stripe has dropped entries which were then in the window, they are in no sound file, and no fix is
    possible. Otherwise it is cut back by its replica's log. That attempt fails once the log is lost or compacted away, or if the window has moved and the replica has dropped any entry at all. Taking the lengths
@@ -44,20 +43,19 @@ exactly the same writes, and has been replaced.
 4. *The same list is in a damaged file on all three, and no two copies can be spliced.* Only the file's checksum tells which copy is right in a place, so the search doubles with each place, and past 64 places
    a wrong mixture would pass. It stops at eight, unless the damage is zeros. Copies also fail to line up if a peer's `starts` or `past-` file is damaged too, if two logs hold different writes or slots, or, with a window,
    if the peer has kept other entries or the clock of the stripe's oldest epoch is forgotten. A log or a shared file of more than 64 MiB is not spliced. Lining up by contents has not been tried.
-5. *Every replica has lost more than 16 stripes of string ids, or stripes whose ranges touch and some of whose entries are in no sound file.* The first is a limit on the search. Entries are not read from damaged
-   files, which has not been tried.
+5. *Every replica has lost more than 16 stripes of string ids, or stripes whose ranges touch and some of whose entries are in no sound file.* The first limits the search. Reading entries from damaged
+   files has not been tried.
 
-A salvage also waits while no server has room for the new files and for what it fetches. That loses nothing, and it goes ahead once there is room. If only the log is lost, it first tries the peers' logs alone.
+While no server has room for the new files and the peers', a salvage waits, and nothing is lost. For a lost log, it first tries the peers' logs alone.
 
-**Test.** `crates/graph/tests/graph/salvage.rs` and `archive.rs` have a test for each way. Every history of `random_histories.rs` ends with five or six salvages, from peers that are behind or ahead, after which every
-readable epoch is compared with the model. Without the check of the files' epochs, it fails within a few histories. `crates/server/tests/simulation/repairs.rs` has `replicas_that_have_all_lost_rows_or_lists_are_salvaged` and the two tests after it.
-On real servers, `python/tests/regressions/test_storage.py` has `test_one_replicas_lists_are_joined_with_anothers_rows` and the five tests after it.
-The earlier scripts in `known_bugs` now say `ok`. They destroyed a file of rows on each server, with and without its table, logs after a slot was reused, and different parts of two logs.
+**Test.** `crates/graph/tests/graph/salvage.rs` and `archive.rs` test each way. Every history of `random_histories.rs` ends with five or six salvages, from peers that are behind or ahead, after which every
+readable epoch is compared with the model. Without the check of the files' epochs, it fails within a few histories. `crates/server/tests/simulation/repairs.rs` has three tests, and
+`python/tests/regressions/test_storage.py` six on real servers. The earlier scripts in `known_bugs` now say `ok`.
 
-- The translation of slots ran on about 20,000 histories that were weighted towards reused slots. 38,000 salvages succeeded and matched the model, with 60,000 records and 367,000 lists that changed slots, and 19,000 lists from later stripes.
-- Earlier versions went wrong there. One borrowed lists regardless of slots, and lost a node. Another took a dropped node's last row for that of a new node with its id (`a_new_node_is_not_given_the_slot_of_an_earlier_one_with_its_id`).
+- The translation of slots ran on about 20,000 histories weighted towards reused slots. 38,000 salvages matched the model, with 60,000 records and 367,000 lists that changed slots, and 19,000 lists from later stripes.
+- Earlier versions went wrong there. One borrowed lists regardless of slots, and lost a node. Another took a dropped node's last row for that of a new node with its id.
 - Garbage in a peer's stripes neither stopped nor misled 4,000 attempts to splice them.
-- The later ways ran on about 4,700 histories, some weighted towards reused slots, small damage or peers that are ahead, and no answer differed from the model. The peers stood in for a table 5,600 times, and keys 450 times.
+- The later ways ran on about 4,700 histories, and always matched the model. The peers stood in for a table 5,600 times, and keys 450 times.
   A peer's nodes changed slots 1,500 times, and as many stripes were cut back by a log.
 - Servers of the last release copied and opened files with the new names, during an upgrade and after going back.
 
@@ -71,13 +69,13 @@ The earlier scripts in `known_bugs` now say `ok`. They destroyed a file of rows 
 
 **Review.** Not yet reviewed: the two ways for rows without a table, taking a peer's nodes, cutting a stripe back by its log, splicing zeros, and rebuilding stripes of string ids. The rest has had these reviews.
 
-- One review found that a sound fix was not impossible, and wrote the first fix. A second could not make that give a wrong or stale answer.
+- One review showed that a fix was possible, and wrote the first. A second could not make it give a wrong or stale answer.
 - A tester damaged random files on three real servers in 184 rounds, with pins, windows, `--drop-idle`, string ids, merged repeats, a replica that was behind, and kills during the repair. Every answer matched that of an unharmed
-  server, both in the 114 rounds that mended themselves (24 by a salvage) and in 66 that stayed down until the damage was undone. Four runs with string ids stayed down even then, because the tester's script had deleted parts that the table of ids
-  had not saved. With those put back, they recovered. No run had a `strings` file to lose, so that code was only read.
+  server, both in the 114 rounds that mended themselves (24 by a salvage) and in 66 that stayed down until the damage was undone. Four runs with string ids recovered only once unsaved parts,
+  which the tester had deleted, were put back. No run had a `strings` file to lose, so that code was only read.
 - An independent review made the salvage give a wrong answer, and fixed that. The log was proved whole by the sum of its records' weights, but in a graph with times a replica may pass over epochs that only move the clock. A salvage then
-  failed for ever, or took a lost write for the difference (`epochs_that_a_replica_passed_over_neither_hide_a_lost_write_nor_stop_a_salvage`, where a degree was 103 and not 109; not reproduced on servers). The random histories now pass over such epochs too.
+  failed for ever, or took a lost write for the difference (a degree was 103 and not 109, though not on real servers). A test and the random histories now cover that.
 - That review added the vote, the union of string ids, the tables of a copy and the attempt with the logs alone, each with a test. It also made the scrub stop writing tables once the disk is short, which has no test. On real servers, kills during a
   salvage of 400,000 nodes changed no row, and nor did upgrading one server, going back and upgrading again. By reading, it found no way to use a stale table or another history's files, or to delete an only copy. A table is decoded only once its
   seal has matched, and is never sent, so it got no fuzzer.
-- These reviewers and a second reader found the changes to `random_histories.rs` and `repairs.rs` as strict as before. The tester confirmed that the script in `known_bugs` was rightly replaced at that time.
+- The reviewers found the changed tests as strict as before, and the earlier script in `known_bugs` rightly replaced.
