@@ -54,7 +54,7 @@ pub use error::{
 pub use machine::Memory;
 pub use part::{Contingent, Part};
 pub use replica::{
-    Checkpoint, Footprint, Goal, MergeRoom, Owed, Remains, Replica, Salvage, Sizes, Stats,
+    Checkpoint, Footprint, Goal, MergeRoom, Owed, Remains, Replica, Salvage, Sizes, Stats, Unlisted,
 };
 pub use rows::{Permit, RowMemory};
 pub use segment::SegmentWriter;

@@ -1,6 +1,7 @@
 //! A checkpoint that has lost files is made whole from other replicas' files, or not at all.
 
 use std::fs;
+use std::ops::Range;
 
 use shoal_graph::*;
 use tempfile::TempDir;
@@ -27,7 +28,16 @@ pub fn salvage(
 ) -> Result<TempDir, StoreError> {
     let (scratch, new) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
     let draft = scratch.path().join("draft");
-    let mut salvage = Salvage::begin(&draft, (own, std::slice::from_ref(&own.dir)), peers, goal)?;
+    let left = scratch.path().to_owned();
+    for file in own.lost().filter(|file| file.has_versions()) {
+        let table = format!("contents.{}", file.name);
+        if fs::copy(own.dir.join(&table), left.join(&table)).is_err() {
+            let mut bytes = fs::read(own.dir.join(&file.name)).unwrap();
+            harm(&mut bytes);
+            fs::write(left.join(&file.name), bytes).unwrap();
+        }
+    }
+    let mut salvage = Salvage::begin(&draft, (own, &[left]), peers, goal)?;
     for from in peers.iter().chain([own]) {
         for file in from.manifest.files.iter().filter(|file| file.has_versions()) {
             let mut bytes = fs::read(from.dir.join(&file.name)).unwrap();
@@ -143,11 +153,71 @@ fn a_table_of_contents_is_used_only_if_it_is_sound_and_the_scrub_renews_it() {
     let flipped = [&[sound[0] ^ 1], &sound[1..]].concat();
     for wrong in [flipped, another, Vec::new()] {
         fs::write(&tables[0], wrong).unwrap();
-        let refusal = two.salvage([&["versions.3."], &[]], destroy).unwrap_err();
+        let refusal = two.salvage([&["versions.3."], &["versions."]], destroy).unwrap_err();
         assert!(refusal.contains("no sound table of contents"), "{refusal}");
         Checkpoint::renew_companions(&|| Some(checkpoint.clone()), &mut |_| ()).unwrap();
         assert_eq!(fs::read(&tables[0]).unwrap(), sound);
     }
+}
+
+#[test]
+fn rows_without_a_table_are_salvaged_only_if_a_peer_has_each_of_their_epochs_in_full() {
+    for schema in [schema(8, Repeats::Keep), timed_schema(Some(1 << 40), true)] {
+        let two = Two::new(schema, 10);
+        for epoch in [3, 5, 7] {
+            let name = format!("versions.{epoch}.");
+            let left = remains(&two.pair.replica, &two.pair.dir, |it| it.name.starts_with(&name));
+            let table = format!("contents.{}", left.lost().next().unwrap().name);
+            fs::remove_file(left.dir.join(table)).unwrap();
+        }
+        // The replica's files end at epochs 3, 5 and 7, and the peer's at 4 and 7.
+        two.salvage([&["versions."], &[]], destroy).unwrap();
+        two.salvage([&["versions.3."], &["versions.7."]], destroy).unwrap();
+        two.salvage([&["versions.7."], &["versions.4."]], destroy).unwrap();
+        for (lost, epoch) in [("versions.4.", 4), ("versions.7.", 5)] {
+            let refusal = two.salvage([&["versions.5."], &[lost]], destroy).unwrap_err();
+            assert!(refusal.contains(&format!("all the rows of epoch {epoch})")), "{refusal}");
+        }
+    }
+}
+
+#[test]
+fn rows_without_a_table_are_salvaged_by_their_keys_from_files_that_are_damaged_everywhere() {
+    let two = Two::new(schema(64, Repeats::Keep), 3000);
+    let left = remains(&two.pair.replica, &two.pair.dir, |it| it.name.starts_with("versions.5."));
+    fs::remove_file(left.dir.join(format!("contents.{}", left.lost().next().unwrap().name)))
+        .unwrap();
+    // The replica's file is read first for its keys, and last for its rows. Its first block has 4,096 cells of
+    // 144 bytes, and then their keys.
+    let salvage = |own: Range<usize>, peer: Range<usize>| {
+        let mut reads = 0;
+        two.salvage([&["versions.5."], &["versions."]], |bytes| {
+            reads += 1;
+            destroy(&mut bytes[if [1, 4].contains(&reads) { own.clone() } else { peer.clone() }]);
+        })
+    };
+    salvage(100_000..200_000, 400_000..500_000).unwrap();
+    salvage(800_000..900_000, 400_000..500_000).unwrap();
+    let refusal = salvage(0..500_000, 0..500_000).unwrap_err();
+    assert!(refusal.contains("of its rows are in no file"), "{refusal}");
+    let refusal = salvage(589_824..589_848, 0..1).unwrap_err();
+    assert!(refusal.contains("no sound table of contents"), "{refusal}");
+}
+
+#[test]
+fn rows_without_a_table_are_not_read_at_epochs_that_their_lender_has_let_expire() {
+    let Two { pair, peer, peer_dir } = Two::new(schema(8, Repeats::Keep), 30);
+    peer.retain(Epoch(7), &[Epoch(3)]);
+    peer.compact_fully(&mut |_| ()).unwrap();
+    let own = remains(&pair.replica, &pair.dir, FileEntry::has_versions);
+    own.lost()
+        .for_each(|it| fs::remove_file(own.dir.join(format!("contents.{}", it.name))).unwrap());
+    let goal = Goal { epoch: Epoch(7), horizon: Epoch::IMPORT, pins: Vec::new() };
+    let dir = salvage(&own, &[remains(&peer, &peer_dir, |_| false)], &goal, destroy).unwrap();
+    let replica = Replica::open(dir.path()).unwrap();
+    let views = Vec::from_iter((1..=7).filter_map(|epoch| replica.view(Epoch(epoch)).ok()));
+    assert_eq!(Vec::from_iter(views.iter().map(View::epoch)), [Epoch(3), Epoch(7)]);
+    views.iter().for_each(|view| pair.model.check(view).unwrap());
 }
 
 /// A replica of a graph with a window that has saved sixteen new entries, and a peer that had compacted
@@ -276,6 +346,32 @@ fn a_stripe_is_written_again_from_peers_with_other_slots() {
 }
 
 #[test]
+fn nodes_are_taken_from_a_peer_with_other_slots_that_has_all_the_writes() {
+    let (mut pair, [first, second], horizon) = with_reused_slots();
+    let (later, epoch) =
+        (pair.model.part(&mut pair.random, 3, 3, 50), pair.replica.applied().next());
+    let clock = later.edges.times.iter().chain(&later.row_times).max().copied().unwrap();
+    second.0.apply_at(epoch, clock, [&later]).unwrap();
+    second.0.compact(&mut |_| ()).unwrap();
+    // One peer has lost its nodes too, and the other, which is ahead, its lists.
+    let peers = [
+        remains(&first.0, &first.1, |file| file.name.starts_with("timeline.")),
+        remains(&second.0, &second.1, |file| file.name.starts_with("starts.")),
+    ];
+    let is_lost =
+        |file: &FileEntry| ["slots.", "versions."].iter().any(|it| file.name.starts_with(it));
+    let without_rows = remains(&pair.replica, &pair.dir, is_lost);
+    let goal = Goal { epoch: without_rows.manifest.epoch, horizon, pins: Vec::new() };
+    assert!(salvage(&without_rows, &peers, &goal, destroy).is_err());
+
+    check_salvage(&mut pair, "timeline.", &peers, horizon);
+    pair.apply(&later);
+    pair.write(20, 5, 100);
+    pair.replica.compact_fully(&mut |_| ()).unwrap();
+    pair.check(pair.replica.applied());
+}
+
+#[test]
 fn a_stripe_of_a_later_epoch_is_written_again_without_its_last_epochs() {
     for schema in [schema(8, Repeats::Merge), timed_schema(Some(30), false)] {
         let Two { mut pair, peer, peer_dir } = Two::new(schema, 10);
@@ -299,6 +395,50 @@ fn a_stripe_of_a_later_epoch_is_written_again_without_its_last_epochs() {
 }
 
 #[test]
+fn a_later_stripe_that_has_forgotten_the_epoch_is_cut_back_by_its_log_if_it_has_dropped_nothing() {
+    let windows = [(1 << 40, true), (30, false)]
+        .map(|(it, is_whole)| (timed_schema(Some(it), false), is_whole));
+    let others = [(schema(8, Repeats::Keep), true)];
+    for (seed, (schema, is_whole)) in (0..).zip(windows.into_iter().chain(others)) {
+        let mut pair = Pair::with_stripes_of(1 << 20, schema, &[20; 400], seed);
+        let peer_dir = copy(&pair.replica.checkpoint());
+        let peer = Replica::open(peer_dir.path()).unwrap();
+        for epoch in [Epoch(2), Epoch(3)] {
+            let part = pair.write(2, 2, 100);
+            peer.apply_at(epoch, pair.model.clock(epoch), [&part]).unwrap();
+        }
+        pair.replica.compact(&mut |_| ()).unwrap();
+        let later = pair.model.part(&mut pair.random, 2, 2, 1 << 19);
+        let clock =
+            later.edges.times.iter().chain(&later.row_times).max().copied().unwrap_or(Time::MIN);
+        peer.apply_at(Epoch(4), clock, [&later]).unwrap();
+        peer.retain(Epoch(4), &[Epoch(2)]);
+        // One step merges the stripe. The log stays until the nodes have been saved too.
+        peer.merge(&mut |_| ()).unwrap();
+        let files = peer.checkpoint().manifest().files.clone();
+        assert!(
+            ["neighbors.4.", "log.4."]
+                .iter()
+                .all(|it| files.iter().any(|file| file.name.starts_with(it))),
+            "{files:?}"
+        );
+
+        let own = remains(&pair.replica, &pair.dir, |file| file.name.starts_with("starts."));
+        let goal = Goal { epoch: Epoch(3), horizon: Epoch(3), pins: vec![Epoch(2)] };
+        assert!(
+            salvage(&own, &[remains(&peer, &peer_dir, FileEntry::is_log)], &goal, destroy).is_err()
+        );
+        let salvaged = salvage(&own, &[remains(&peer, &peer_dir, |_| false)], &goal, destroy);
+        assert_eq!(salvaged.is_ok(), is_whole);
+        if let Ok(dir) = salvaged {
+            (pair.replica, pair.dir) = (Replica::open(dir.path()).unwrap(), dir);
+            pair.apply(&later);
+            (2..=4).for_each(|epoch| pair.check(Epoch(epoch)));
+        }
+    }
+}
+
+#[test]
 fn two_copies_are_spliced_only_if_one_is_right_in_each_place() {
     let two = Two::new(schema(8, Repeats::Keep), 10);
     let checkpoint = two.pair.replica.checkpoint();
@@ -313,6 +453,11 @@ fn two_copies_are_spliced_only_if_one_is_right_in_each_place() {
     let spliced = file.splice(damaged(&[0, 2000, 4000, 6000]), &damaged(&[1000, 3000, 5000, last]));
     assert_eq!(spliced.as_ref(), Some(&sound));
     assert_eq!(file.splice(damaged(&[0, 2000]), &damaged(&[2050])), None);
+
+    // Zeros may be in any number of places.
+    let [even, odd] = [0, 200].map(|first| Vec::from_iter((first..last).step_by(400)));
+    assert!(odd.len() > 16);
+    assert_eq!(file.splice(damaged(&even), &damaged(&odd)).as_ref(), Some(&sound));
 }
 
 #[test]
