@@ -15,4 +15,5 @@ choose anew.
 
 **Cost.** Changing the direction takes an edit of `export.json`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the case, which is now refused, also with `--empty` and for an export of 3343da7. The direction is still not checked
+if the edges come as a data frame with `bookmarks=`, through a link of another name, or by an ingest into an undirected graph.

@@ -15,4 +15,5 @@ writer that had stayed with the first copy wrote to it, and dropping that copy s
 
 **Cost.** The catalog keeps about 60 bytes for each swap of related graphs.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the case, which is now refused. In 200,000 random series on a model of the guards, without restores or forced swaps,
+no drop lost a write. Where every import named its origin, no harmless swap or drop was newly refused.

@@ -15,4 +15,5 @@ had 61 edges for 31.
 
 **Cost.** None. The exports of 3343da7 name no history, and are still told apart only by their columns.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the case, which is now refused, also with string ids. The same import can still be run again, also across an upgrade
+from 3343da7. Two exports that are given as data frames with `bookmarks=` are still taken for one another.

@@ -15,4 +15,5 @@ swap lost a write. On a graph that awaited an export, the feed was let in early,
 
 **Cost.** An edited copy of an export's table counts as the export only once the count in `export.json` has been corrected.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran both forms of the case, which pass. Both still fail if the feed has the export's counts of rows, as the only feed of
+a graph does. And an edited copy of the export's edges now silently does not count as the export, which let a swap lose a write that it had guarded before.

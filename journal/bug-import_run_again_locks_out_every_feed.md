@@ -15,4 +15,5 @@ refused every feed. A full import that was run again brought back a deleted book
 
 **Cost.** 16 bytes in the catalog for each thousand imported bookmarks. Before format version 10 the bookmarks are still set after the commit, by every run.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran both forms of the case, and tried string ids, 10,000 bookmarks and a restart. All were right, and the digest appears
+in no export. A graph that the earlier release imported has no digest, so its import, run again after the upgrade, still ends with the false warning of doubled records.

@@ -15,4 +15,5 @@ every later run. With `--create-missing` and times, the nodes got rows of zeros 
 
 **Cost.** The folder of nodes is listed twice.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the case, which failed before the fix and now passes, with and without times. An ingest was then run 22 times while
+a producer published 1,644 pairs of files. No run failed, and every row and edge was right.

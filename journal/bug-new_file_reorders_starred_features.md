@@ -16,4 +16,6 @@ better, since a graph keeps no names of columns, and import.md now says so.
 
 **Cost.** Such an ingest opens its files twice.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the case, and ran an ingest 22 times over files with random names and orders of features and edge attributes, with
+every value right. A file that has no rows and sorts first can still stop an ingest, in one case newly. Under a new name, a file with another order is still stored with
+its columns exchanged, without a warning.

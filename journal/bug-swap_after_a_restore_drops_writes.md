@@ -16,4 +16,6 @@ bookmark, as renewal.md always said. Of a graph that has been swapped, no other 
 
 **Cost.** After any restore, a renewal that was under way must begin again or be forced, if the graph has ever taken a write without a bookmark.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the case, which lost the write before the fix and is now refused, also when the import is run again. A fresh renewal
+after the restore needs no force. The write is still lost if the copy came as data frames without `bookmarks=`, because a restore that goes back takes the export's pin
+out of the log.

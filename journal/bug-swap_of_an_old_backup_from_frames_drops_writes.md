@@ -16,4 +16,6 @@ less than that.
 
 **Cost.** A second renewal from data frames without `bookmarks=` needs `--force` if the graph in service has taken a write without a bookmark.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the case, which is now refused, and searched a model of the guards with 200,000 random series of exports, imports,
+swaps and drops. No drop lost a write. A few series with data frames swapped to a graph that lacks a write which another graph still holds, and these were not run on a
+cluster.
