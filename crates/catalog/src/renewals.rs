@@ -129,15 +129,14 @@ impl Renewals {
     pub fn note_restore(&mut self, newest: &BTreeMap<GraphId, Epoch>) {
         let swapped = self.copied.keys().filter(|&&(one, other)| self.were_swapped(one, other));
         let swapped = BTreeSet::from_iter(swapped.map(|it| it.0));
-        let Presumptions { exported, copied: presumed } = &mut self.presumptions;
-        for ((original, copy), epoch) in self.copied.iter_mut().chain(presumed) {
+        for ((original, copy), epoch) in self.copied.iter_mut().chain(&mut self.presumptions.copied)
+        {
             if let Some(&newest) = newest.get(original) {
                 *epoch = if swapped.contains(copy) { newest.min(*epoch) } else { Epoch(0) };
             }
         }
-        for (graph, epoch) in exported {
-            *epoch = newest.get(graph).map_or(*epoch, |&newest| newest.min(*epoch));
-        }
+        // The lost end of the log may have held an export of any graph.
+        newest.iter().for_each(|(&graph, &epoch)| self.presumptions.note_export(graph, epoch));
     }
 
     fn raise(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {

@@ -40,3 +40,14 @@ pub fn record(origin: Origin, cluster: &str, name: &str, patience: Duration) -> 
     }
     Ok(())
 }
+
+/// Warns if an export is being loaded into a graph that will give its nodes other neighbors.
+pub fn check_direction(export: &Origin, is_directed: bool) {
+    if export.directed == Some(!is_directed) {
+        let remedy = if is_directed { "leave out" } else { "add" };
+        eprintln!(
+            "warning: the exported graph had the other direction, so the copy will have other neighbors. \
+             Unless you mean that, drop it, and {remedy} --directed in its import"
+        );
+    }
+}

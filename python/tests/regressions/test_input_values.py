@@ -411,6 +411,9 @@ def test_the_type_of_the_features_is_chosen_by_all_files(load, tmp_path):
         pq.write_table(pa.table({"id": [node], "x": x}), tmp_path / f"{node}.parquet")
     graph = load(tmp_path, {"src": [0], "dst": [1]}, round=True)
     assert graph.features([0, 1]).x.tolist() == [[1], [40_015]]
+    nodes = pa.table({"id": [0], "a": np.float16([1]), "b": pa.nulls(1)})
+    graph = load(nodes, {"src": [0], "dst": [0]}, features=["a", "b"], fill_nulls=9999)
+    assert graph.features([0]).x.tolist() == [[1, 9999]]
 
 
 def test_a_new_file_does_not_change_what_a_star_stands_for(server, load, file):
@@ -418,7 +421,9 @@ def test_a_new_file_does_not_change_what_a_star_stands_for(server, load, file):
     graph = load(folder, {"src": [1], "dst": [1]}, features="risk_*", name=name)
     ingest = ["ingest", "--graph", name, "--name", "feed", "--nodes", folder]
     server.must(*ingest, "--features", "risk_*")
-    file("nodes/a.csv", "id,risk_b,risk_a\n2,20,10\n")
+    file("nodes/a.csv", "id,risk_b,risk_a\n")
+    server.must(*ingest, "--features", "risk_*")
+    file("nodes/b.csv", "id,risk_b,risk_a\n2,20,10\n")
     server.must(*ingest, "--features", "risk_*")
     graph.bookmark("feed")  # Later reads are at least as new as this.
     assert graph.features([1, 2]).x.tolist() == [[10, 20], [10, 20]]

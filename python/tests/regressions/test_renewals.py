@@ -391,8 +391,48 @@ def test_a_feed_that_lies_beside_an_export_does_not_pass_for_it(servers, tmp_pat
     cluster.must("import", *export(cluster, tmp_path / "renewal"), "--graph", "next")
     cluster.connect().write(src=[1], dst=[2])
     export(cluster, out)
-    (feed := out / "payments.csv").write_text("src,dst\n3,4\n")
+    (feed := out / "payments.csv").write_text("src,dst\n" + "3,4\n" * 501)
     cluster.must("ingest", "--graph", "next", "--name", "feed", "--edges", feed)
+    assert is_swap_refused(cluster)
+    cluster.must("drop", "next")
+    cluster.must("import", "--graph", "next", "--edges", feed)
+    assert is_swap_refused(cluster)
+
+
+def test_an_edited_copy_of_an_exports_edges_counts_as_the_export(servers, tmp_path):
+    cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
+    cluster.connect().write(src=[1], dst=[2])
+    cluster.connect().write(bookmark=("feed", "", "1"))
+    cluster.must(*printed_import(cluster, out), "--empty")
+    pq.write_table(pq.read_table(out / "edges").slice(1), out / "clean.parquet")
+    tables = ["--nodes", out / "nodes", "--edges", out / "clean.parquet"]
+    cluster.must("ingest", "--graph", "next", "--name", "load", *tables)
+    assert cluster.connect(graph="next").bookmark("feed") == b"1"
+    assert not is_swap_refused(cluster)
+
+
+@pytest.mark.parametrize("is_imported_before", [False, True])
+def test_a_restore_that_gives_up_an_exported_epoch_remembers_the_export(
+    servers, tmp_path, is_imported_before
+):
+    cluster = servers(5).up().load(100, 500, 4, "--partitions", 1)
+    eventually(cluster.is_healthy)
+    down, *lost = [it["server"] for it in cluster.status()["partitions"][0]["replicas"]]
+    cluster.kill(down)
+    cluster.connect().write(src=[1], dst=[2])
+    export(cluster, tmp_path / "renewal")
+    frames = [pq.read_table(tmp_path / "renewal" / table) for table in ("nodes", "edges")]
+    if is_imported_before:
+        eventually(lambda: str(down) in cluster.command("status").stdout)
+        shoal.import_graph(cluster.address, *frames, name="next", partitions=1)
+    cluster.kill(*lost)
+    cluster.wipe(*lost)
+    cluster.start(down, *lost)
+    restore(cluster)
+    eventually(cluster.is_healthy)
+    cluster.connect().write(src=[1], dst=[3])
+    if not is_imported_before:
+        shoal.import_graph(cluster.address, *frames, name="next", partitions=1)
     assert is_swap_refused(cluster)
 
 

@@ -493,8 +493,10 @@ fn epoch_of_plain_write((command, verdict): (&Command, &Verdict)) -> Option<Epoc
 
 /// The epoch that a command pins for an export.
 fn epoch_of_export((command, verdict): (&Command, &Verdict)) -> Option<Epoch> {
-    let (Command::Pin { name, epoch, .. }, Ok(_)) = (command, verdict) else { return None };
-    name.starts_with(EXPORT_PIN_PREFIX).then_some(*epoch)
+    let Command::Pin { name, epoch, .. } = command else { return None };
+    // A restore that gives up an exported epoch leaves its pin in the log, with the epoch 0.
+    let is_made = verdict.is_ok() || *epoch == Epoch(0);
+    (is_made && name.starts_with(EXPORT_PIN_PREFIX)).then_some(*epoch)
 }
 
 fn name_table(graph: &Catalog) -> Option<NameTable> {

@@ -5,7 +5,7 @@ mod settle;
 mod summary;
 mod time;
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 
 use anyhow::Context;
 use bytesize::ByteSize;
@@ -162,9 +162,11 @@ enum BalanceArg {
 }
 
 impl Args {
-    fn source(&self) -> anyhow::Result<Box<dyn Source>> {
+    fn source(&self, origin: Option<&Origin>) -> anyhow::Result<Box<dyn Source>> {
         let Some(shape) = self.generate else {
-            return Ok(Box::new(self.tables()?));
+            let mut tables = self.tables()?;
+            origin.filter(|_| self.empty).into_iter().for_each(|it| tables.await_export(it));
+            return Ok(Box::new(tables));
         };
         let nodes = self
             .nodes
@@ -198,40 +200,23 @@ impl Args {
         Ok(tables)
     }
 
-    /// If the input is an export, which graph it is of, and up to which epoch the import copies it.
+    /// If the input is an export, which graph it is of, and at which epoch.
     fn origin(&self) -> anyhow::Result<Option<Origin>> {
-        let origin = match &self.bookmarks {
-            Some(description) => Origin::read(&description.to_string_lossy())?,
-            None if self.generate.is_some() => None,
-            None => Origin::beside(&self.edges)?,
+        let of_tables = match self.generate {
+            Some(_) => None,
+            None => Origin::of_tables(self.nodes.as_deref(), &self.edges)?,
         };
-        // An empty graph has none of the export's writes until `shoal ingest` has loaded them.
-        Ok(origin.map(|it| if self.empty { Origin { epoch: Epoch(0), ..it } } else { it }))
-    }
-
-    /// If the edges are those of an export, fails if the bookmarks are another's, and warns if the
-    /// graph will have other neighbor lists.
-    fn check_export(&self) -> anyhow::Result<()> {
-        let is_named_so = Path::new(&self.edges).ends_with("edges");
-        let beside = if is_named_so { Origin::beside(&self.edges)? } else { None };
-        let Some(export) = beside else { return Ok(()) };
-        if let Some(path) = &self.bookmarks
-            && let Some(named) = Origin::read(&path.to_string_lossy())?
-        {
-            anyhow::ensure!(
-                (&named.history, named.epoch) == (&export.history, export.epoch),
-                "--bookmarks is of another export than the edges, so feeds would skip or repeat \
-                 records: give the export.json that lies beside the edges"
-            );
-        }
-        if export.directed == Some(!self.directed) {
-            let remedy = if self.directed { "leave out" } else { "add" };
-            eprintln!(
-                "warning: the exported graph had the other direction, so the copy will have other \
-                 neighbors. Unless you mean that, drop it and {remedy} --directed"
-            );
-        }
-        Ok(())
+        let Some(description) = &self.bookmarks else { return Ok(of_tables) };
+        let named = Origin::read(&description.to_string_lossy())?;
+        anyhow::ensure!(
+            of_tables
+                .filter(Origin::is_certain)
+                .zip(named.as_ref())
+                .is_none_or(|it| it.0.is_same(it.1)),
+            "--bookmarks is of another export than the edges, so feeds would skip or repeat records: \
+             give the export.json that lies beside the edges"
+        );
+        Ok(named)
     }
 
     fn options(&self) -> Options {
@@ -273,8 +258,9 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let read_bookmarks = |path| Bookmarks::read(path, args.empty);
     let bookmarks = args.bookmarks.as_deref().map(read_bookmarks).transpose()?;
     let bars = bars::Bars::new();
-    let (source, options, origin) = (args.source()?, args.options(), args.origin()?);
-    args.check_export()?;
+    let origin = args.origin()?;
+    let (source, options) = (args.source(origin.as_ref())?, args.options());
+    origin.iter().for_each(|it| origin::check_direction(it, args.directed));
     let options = Options {
         dialer: shoal_protocol::Dialer::from_environment()?,
         bookmarks: bookmarks.as_ref().map(|it| it.0.clone()).unwrap_or_default(),
@@ -286,6 +272,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         && imported.committed
     {
         if let Some(origin) = origin {
+            // An empty graph has none of the export's writes until `shoal ingest` has loaded them.
+            let origin = if args.empty { Origin { epoch: Epoch(0), ..origin } } else { origin };
             origin::record(origin, &args.cluster.addresses, &options.graph, options.patience)?;
         }
         settle::wait(&args.cluster.addresses, &options.graph)?;

@@ -165,18 +165,16 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
 
-    // A feed's files may happen to lie beside an export. The export's own tables have its counts of rows.
-    let rows = files.as_ref().map(|(source, _)| source.shape()).map(|it| [it.nodes, it.edges]);
-    let export_of = |table: &Option<String>, at: usize| -> Result<_> {
-        let origin = table.as_deref().map(Origin::beside).transpose()?.flatten();
-        Ok(origin.filter(|it| it.rows[at] == rows.map(|rows| rows[at])))
-    };
-    let (has_nodes, origin) = (export_of(&nodes, 0)?.is_some(), export_of(&edges, 1)?);
+    let origin = edges.as_deref().map(|it| Origin::of_tables(nodes.as_deref(), it));
+    let origin = origin.transpose()?.flatten();
+    origin.iter().for_each(|it| origin::check_direction(it, ingest.client.schema().directed));
+    let has_nodes = nodes.as_deref().map(|it| Origin::of_table(it, "nodes"));
+    let has_nodes = has_nodes.transpose()?.flatten().is_some();
     let is_early = !has_nodes && Bookmarks::are_awaited(&ingest.client, patience)?;
     ensure!(
-        !is_early || origin.is_some(),
-        "this graph was made to be loaded with an export and its bookmarks: ingest that export first, or \
-         import the graph again without --bookmarks"
+        !is_early || origin.as_ref().is_some_and(Origin::is_certain),
+        "this graph was made to be loaded with an export and its bookmarks: ingest that export first, \
+         from its own folders `nodes` and `edges`, or import the graph again without --bookmarks"
     );
     // The bookmarks are set with the export's edges, so its nodes must not be left for later.
     let create_missing = create_missing && !is_early;

@@ -16,6 +16,7 @@ use shoal_catalog::{Catalogs, ClusterId, Command, Entry, Order, Receipt, State, 
 use shoal_protocol::history::{HistoryId, Lineage};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::RestoredGraph;
+use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_replication::{LogIndex, SavedLog};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
@@ -196,26 +197,26 @@ fn undo_commits(
 ) -> Result<(), String> {
     use Command::{Checkpointed, Commit, MoveClock, Pin, Settle, Unpin};
     for (index, bytes) in log.commands().filter(|(index, _)| from.values().any(|it| it <= index)) {
-        let stays = |(at, order): &(usize, Order)| match order {
-            Order::Command(graph, command) => {
-                let is_undone = graph.and_then(|id| from.get(&id)).is_some_and(|&it| it <= index);
-                let is_of_epochs = matches!(
-                    **command,
-                    Commit(_)
-                        | Settle(..)
-                        | MoveClock(_)
-                        | Pin { .. }
-                        | Unpin { .. }
-                        | Checkpointed { .. }
-                );
-                !(is_undone && is_of_epochs)
+        let is_undone = |id: GraphId| from.get(&id).is_some_and(|&it| it <= index);
+        let remains = |(at, order): (usize, Order)| match order {
+            Order::Command(Some(graph), command) if is_undone(graph) => {
+                let command = match *command {
+                    // This pins nothing, but still tells the guard of swaps that there is an export.
+                    Pin { name, nonce, .. } if name.starts_with(EXPORT_PIN_PREFIX) => {
+                        Pin { name, epoch: Epoch(0), nonce }
+                    }
+                    Commit(_) | Settle(..) | MoveClock(_) | Checkpointed { .. } => return None,
+                    Pin { .. } | Unpin { .. } => return None,
+                    other => other,
+                };
+                Some(Order::Command(Some(graph), Box::new(command)))
             }
+            Order::Command(..) => Some(order),
             // A swap or a drop that was refused for the sake of an undone write must not succeed now.
-            _ => !whole.refused.contains(&(index, *at)),
+            _ => (!whole.refused.contains(&(index, at))).then_some(order),
         };
         let mut entry = decode(index, bytes)?;
-        let orders = entry.commands.into_iter().enumerate().filter(stays);
-        entry.commands = orders.map(|(_, order)| order).collect();
+        entry.commands = entry.commands.into_iter().enumerate().filter_map(remains).collect();
         *bytes = wire::encode(&entry);
     }
     Ok(())

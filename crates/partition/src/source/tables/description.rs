@@ -19,9 +19,6 @@ pub const DESCRIPTION: &str = "export.json";
 pub(super) struct Description {
     nodes: u64,
     edges: u64,
-    /// The export of an earlier release has none.
-    history: Option<String>,
-    epoch: u64,
     /// The graph's clock. If it was moved over a gap, it is later than any time in the tables.
     pub clock: Option<Time>,
     time: Option<TimeSettings>,
@@ -36,11 +33,6 @@ struct TimeSettings {
 }
 
 impl Description {
-    /// A digest of the history and the epoch that were exported.
-    pub fn identity(&self) -> Option<u64> {
-        Some(xxh3_64_with_seed(self.history.as_ref()?.as_bytes(), self.epoch))
-    }
-
     /// The clock in the unit of the graph that the export is loaded into, which may be another unit.
     pub fn clock_in(&self, unit: Option<TimeUnit>) -> Option<Time> {
         let clock = self.clock.filter(|&clock| clock != Time::MIN)?;
@@ -92,8 +84,6 @@ pub struct Origin {
     pub epoch: Epoch,
     /// The value of each bookmark at that epoch, in hexadecimal, if the export could record them.
     pub bookmarks: Option<BTreeMap<String, String>>,
-    /// How many rows the tables of nodes and of edges have.
-    pub rows: [Option<u64>; 2],
     /// Whether the graph was directed.
     pub directed: Option<bool>,
 }
@@ -107,8 +97,6 @@ impl Origin {
             history: Option<String>,
             epoch: Epoch,
             bookmarks: Option<BTreeMap<String, String>>,
-            nodes: Option<u64>,
-            edges: Option<u64>,
             directed: Option<bool>,
             #[serde(rename = "dtype")]
             _dtype: Value,
@@ -120,18 +108,53 @@ impl Origin {
             history: it.history,
             epoch: it.epoch,
             bookmarks: it.bookmarks,
-            rows: [it.nodes, it.edges],
             directed: it.directed,
         }))
     }
 
-    /// Reads the description beside a table, or else beside the one that it is a link to. The table may
-    /// have any name, since it may be an edited copy of the export's.
-    pub fn beside(table: &str) -> Result<Option<Self>> {
-        let beside = |table: &str| match split(table).0 {
+    /// The export whose own table `name` this is, or is a link to.
+    pub fn of_table(table: &str, name: &str) -> Result<Option<Self>> {
+        Self::beside(table, |last| last == name)
+    }
+
+    /// The export that these edges are of. Edges that merely lie beside an export may be an edited copy of
+    /// its own, or a feed's. They count as the export's if the nodes are its own. Otherwise the result
+    /// only says which graph they may stand for, and vouches for none of its writes.
+    pub fn of_tables(nodes: Option<&str>, edges: &str) -> Result<Option<Self>> {
+        if let Some(own) = Self::of_table(edges, "edges")? {
+            return Ok(Some(own));
+        }
+        let Some(near) = Self::beside(edges, |_| true)? else { return Ok(None) };
+        let of_nodes = nodes.map(|nodes| Self::of_table(nodes, "nodes")).transpose()?.flatten();
+        Ok(Some(match of_nodes.is_some_and(|it| it.is_same(&near)) {
+            true => near,
+            false => Self { epoch: Epoch(0), bookmarks: None, directed: None, ..near },
+        }))
+    }
+
+    /// Whether the tables are known to be the export's. See [`Origin::of_tables`].
+    pub fn is_certain(&self) -> bool {
+        self.epoch >= Epoch::IMPORT
+    }
+
+    /// Whether both describe the same epoch of the same history.
+    pub fn is_same(&self, other: &Self) -> bool {
+        (&self.history, self.epoch) == (&other.history, other.epoch)
+    }
+
+    /// A digest of the history and the epoch, if both are known.
+    pub fn digest(&self) -> Option<u64> {
+        let history = self.history.as_ref().filter(|_| self.is_certain())?;
+        Some(xxh3_64_with_seed(history.as_bytes(), self.epoch.0))
+    }
+
+    /// Reads the description beside a table, or else beside the one that it is a link to, if the table's
+    /// name `counts`.
+    fn beside(table: &str, counts: impl Fn(&str) -> bool) -> Result<Option<Self>> {
+        let beside = |table: &str| match split(table) {
             // A whole bucket has nothing beside it.
-            folder if folder.ends_with("://") => Ok(None),
-            folder => Self::read(&format!("{folder}{DESCRIPTION}")),
+            (folder, last) if folder.ends_with("://") || !counts(last) => Ok(None),
+            (folder, _) => Self::read(&format!("{folder}{DESCRIPTION}")),
         };
         match (beside(table)?, std::fs::canonicalize(table)) {
             (None, Ok(target)) => beside(&target.to_string_lossy()),

@@ -161,7 +161,10 @@ impl Tables {
             names.iter().for_each(|name| table.expect(name, DataType::Boolean));
             let first = if names.is_empty() { Vec::new() } else { table.first_row()? };
             let first = &first[first.len().saturating_sub(names.len())..];
-            let kinds = names.iter().flat_map(|name| table.value_types_of(name));
+            let kinds = names.iter().flat_map(|name| match table.value_types_of(name) {
+                kinds if kinds.is_empty() => vec![("", &DataType::Null)],
+                kinds => kinds,
+            });
             let dtype = dtype.unwrap_or_else(|| Numbers::dtype_for(kinds.map(|(_, kind)| kind)));
             Ok(Numbers::new(&names, first, dtype, columns.casts))
         };
@@ -222,7 +225,6 @@ impl Tables {
             tables.columns.time_unit = time_unit(time, &tables.edges, &tables.nodes)?;
         }
         if is_empty {
-            tables.awaited_export = tables.description.identity();
             let has_no_rows = tables.nodes.rows() + tables.edges.rows() == 0;
             tables.nodes.clear();
             tables.edges.clear();
@@ -281,6 +283,11 @@ impl Tables {
             edge_attr: order(edge_attr, &self.attributes, &self.edges, edges),
             ..self.columns.clone()
         }
+    }
+
+    /// Says that this empty graph is to be loaded with an export.
+    pub fn await_export(&mut self, export: &Origin) {
+        self.awaited_export = export.digest();
     }
 
     /// Treats the input's ids as string ids of an existing graph, which `look_up` turns into integers.

@@ -149,10 +149,13 @@ impl Table {
         self.files.iter().map(|it| it.file.name.as_str()).find(is_in_one)
     }
 
-    /// The columns of any of the files that are not being read, each once.
+    /// The columns of any of the files that are not being read, each once. Those of the first file
+    /// that has rows come first.
     pub fn unread(&self) -> impl Iterator<Item = &str> {
         let mut met: HashSet<_> = self.names.iter().map(String::as_str).collect();
-        let fields = self.files.iter().flat_map(|file| file.format.schema().fields());
+        let files =
+            self.chunks.first().map(|it| &self.files[it.file]).into_iter().chain(&self.files);
+        let fields = files.flat_map(|file| file.format.schema().fields());
         fields.map(|field| field.name().as_str()).filter(move |name| met.insert(name))
     }
 
@@ -299,9 +302,11 @@ fn nulls(kind: DataType) -> Option<ArrayRef> {
 
 fn holds_durations(kind: &DataType) -> bool {
     match kind {
-        DataType::List(item) | DataType::LargeList(item) | DataType::FixedSizeList(item, _) => {
-            holds_durations(item.data_type())
-        }
+        DataType::List(item)
+        | DataType::LargeList(item)
+        | DataType::ListView(item)
+        | DataType::LargeListView(item)
+        | DataType::FixedSizeList(item, _) => holds_durations(item.data_type()),
         DataType::Dictionary(_, values) => holds_durations(values),
         kind => matches!(kind, DataType::Duration(_)),
     }
