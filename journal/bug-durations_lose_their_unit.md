@@ -17,3 +17,5 @@ against it.
 
 **Review.** A tester who had not seen the fix reran the case, and tried NumPy's durations, lists of durations and times of day, which are all refused. A column of
 durations that is not read does no harm. Durations in Arrow's `list_view` are still taken for their ticks.
+
+Those are now refused too.

@@ -17,3 +17,5 @@ had 61 edges for 31.
 
 **Review.** A tester who had not seen the fix reran the case, which is now refused, also with string ids. The same import can still be run again, also across an upgrade
 from 3343da7. Two exports that are given as data frames with `bookmarks=` are still taken for one another.
+
+The digest now also comes from `--bookmarks`, which tells those apart.

@@ -9,11 +9,14 @@ swap lost a write. On a graph that awaited an export, the feed was let in early,
 
 **Cause.** An ingest took any table beside an `export.json` for the export's.
 
-**Fix.** The table must also have the count of rows that `export.json` gives.
+**Fix.** Edges count as the export's if they, or the nodes that come with them, are its own folder (`Origin::of_tables`). Other edges beside an export vouch for none of its
+writes, in an import too. A first fix compared the counts of rows instead.
 
 **Test.** `test_renewals.py::test_a_feed_that_lies_beside_an_export_does_not_pass_for_it`.
 
-**Cost.** An edited copy of an export's table counts as the export only once the count in `export.json` has been corrected.
+**Cost.** If both of an export's tables are edited copies under other names, the import needs `--bookmarks`, or the swap `--force`.
 
 **Review.** A tester who had not seen the fix reran both forms of the case, which pass. Both still fail if the feed has the export's counts of rows, as the only feed of
 a graph does. And an edited copy of the export's edges now silently does not count as the export, which let a swap lose a write that it had guarded before.
+
+That review was of the first fix. The present one ends both cases, and `test_an_edited_copy_of_an_exports_edges_counts_as_the_export` shows the second.

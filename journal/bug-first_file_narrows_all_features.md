@@ -16,3 +16,5 @@
 
 **Review.** A tester who had not seen the fix reran the case, and mixed bfloat16 with float32, float16 and integers, which all gave the right values in float32. A
 column of Arrow's null type beside float16 columns now makes the graph float16, so `--fill-nulls 9999 --round` stores 10000, where it stored 9999 before.
+
+That has since been mended, and the test has that case too.

@@ -19,3 +19,5 @@ better, since a graph keeps no names of columns, and import.md now says so.
 **Review.** A tester who had not seen the fix reran the case, and ran an ingest 22 times over files with random names and orders of features and edge attributes, with
 every value right. A file that has no rows and sorts first can still stop an ingest, in one case newly. Under a new name, a file with another order is still stored with
 its columns exchanged, without a warning.
+
+A `*` now passes over files without rows, and the test has such a file. The other case [is open](bug-star_takes_another_order_under_a_new_name.md).

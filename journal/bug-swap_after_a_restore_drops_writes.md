@@ -19,3 +19,5 @@ bookmark, as renewal.md always said. Of a graph that has been swapped, no other 
 **Review.** A tester who had not seen the fix reran the case, which lost the write before the fix and is now refused, also when the import is run again. A fresh renewal
 after the restore needs no force. The write is still lost if the copy came as data frames without `bookmarks=`, because a restore that goes back takes the export's pin
 out of the log.
+
+That last case [has since been fixed](bug-restore_forgets_an_export.md).

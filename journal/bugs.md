@@ -14,6 +14,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client is told to try again | no |
 | [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overrules the majority, and writes are lost | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | no |
+| [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | no |
 
 ## Shown impossible
@@ -55,17 +56,17 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [degraded_while_the_catalogs_disks_hang](bug-degraded_while_the_catalogs_disks_hang.md) | The status said that all writes work while the catalog's disks hung | no |
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
-| [directed_export_is_imported_undirected](bug-directed_export_is_imported_undirected.md) | The export of a directed graph was imported as an undirected one, in silence | no |
+| [directed_export_is_imported_undirected](bug-directed_export_is_imported_undirected.md) | The export of a directed graph was imported as an undirected one, in silence | yes |
 | [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
 | [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | yes |
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
 | [drop_after_two_renewals_loses_a_write](bug-drop_after_two_renewals_loses_a_write.md) | After two renewals, the first graph was dropped with a write that no other had | yes |
-| [drop_of_an_abandoned_copy_loses_a_write](bug-drop_of_an_abandoned_copy_loses_a_write.md) | The drop of a copy that had been in service for a while lost a write | no |
-| [durations_lose_their_unit](bug-durations_lose_their_unit.md) | Times that were durations lost their unit | no |
+| [drop_of_an_abandoned_copy_loses_a_write](bug-drop_of_an_abandoned_copy_loses_a_write.md) | The drop of a copy that had been in service for a while lost a write | yes |
+| [durations_lose_their_unit](bug-durations_lose_their_unit.md) | Times that were durations lost their unit | yes |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
 | [edge_attributes_without_edge_index](bug-edge_attributes_without_edge_index.md) | A `Data` that was sorted and lost its `edge_index` gave each edge the attributes of another | no |
 | [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | yes |
-| [empty_import_takes_a_full_graph_for_its_own](bug-empty_import_takes_a_full_graph_for_its_own.md) | An empty import took the graph of another export for its own | no |
+| [empty_import_takes_a_full_graph_for_its_own](bug-empty_import_takes_a_full_graph_for_its_own.md) | An empty import took the graph of another export for its own | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
 | [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
@@ -78,11 +79,11 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
 | [failed_stat_empties_the_only_copy](bug-failed_stat_empties_the_only_copy.md) | A repair emptied a replica's file through its own hard link | yes |
 | [feature_store_reads_another_graphs_epoch](bug-feature_store_reads_another_graphs_epoch.md) | PyG's `FeatureStore` read its graph at the number of another graph's epoch | no |
-| [feed_beside_an_export_passes_for_it](bug-feed_beside_an_export_passes_for_it.md) | A feed whose files lay beside an export passed for that export | no |
+| [feed_beside_an_export_passes_for_it](bug-feed_beside_an_export_passes_for_it.md) | A feed whose files lay beside an export passed for that export | yes |
 | [feed_overtakes_imported_bookmarks](bug-feed_overtakes_imported_bookmarks.md) | A running feed overtook the bookmarks of an import, and wrote its input twice | yes |
 | [file_names_collide_and_jam_ingest](bug-file_names_collide_and_jam_ingest.md) | Two file names with the same short hash jammed an ingest | yes |
 | [file_replaced_during_ingest_invents_an_edge](bug-file_replaced_during_ingest_invents_an_edge.md) | A file that was replaced during an ingest gave an edge that was in neither version | yes |
-| [first_file_narrows_all_features](bug-first_file_narrows_all_features.md) | The first file alone chose the type of the features | no |
+| [first_file_narrows_all_features](bug-first_file_narrows_all_features.md) | The first file alone chose the type of the features | yes |
 | [flipped_bit_hides_later_parts](bug-flipped_bit_hides_later_parts.md) | One damaged record hid every later part in its file | yes |
 | [flipped_bit_is_never_repaired](bug-flipped_bit_is_never_repaired.md) | One flipped bit was never repaired on a disk that was half full | yes |
 | [flipped_bits_erase_the_catalog](bug-flipped_bits_erase_the_catalog.md) | Members overwrote their damaged logs of the catalog | yes |
@@ -107,6 +108,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [healthy_with_a_single_replica](bug-healthy_with_a_single_replica.md) | The status was healthy while partitions had one replica | yes |
 | [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | yes |
 | [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |
+| [hints_are_dropped_when_the_leader_loses_links](bug-hints_are_dropped_when_the_leader_loses_links.md) | Hints were dropped while the catalog's leader could not reach a partition's servers | no |
 | [hints_are_dropped_with_a_short_timeout](bug-hints_are_dropped_with_a_short_timeout.md) | Hints were dropped for good when a look-up was slow | yes |
 | [holders_without_a_seat_follow_a_restore](bug-holders_without_a_seat_follow_a_restore.md) | Servers without a seat followed a restore, and deleted the only parts of a later write | yes |
 | [hub_is_unreadable_while_memory_is_full](bug-hub_is_unreadable_while_memory_is_full.md) | Every neighbor of a very large hub could not be read while memory was full | yes |
@@ -117,13 +119,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
-| [import_run_again_locks_out_every_feed](bug-import_run_again_locks_out_every_feed.md) | An import with `--bookmarks` that was run again locked out every feed | no |
+| [import_run_again_locks_out_every_feed](bug-import_run_again_locks_out_every_feed.md) | An import with `--bookmarks` that was run again locked out every feed | yes |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
 | [import_takes_the_bookmarks_of_another_export](bug-import_takes_the_bookmarks_of_another_export.md) | An import took the bookmarks of another export than its tables | no |
 | [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
-| [ingest_finds_edges_without_their_nodes](bug-ingest_finds_edges_without_their_nodes.md) | An ingest found a new file of edges without the nodes that had come before it | no |
+| [ingest_finds_edges_without_their_nodes](bug-ingest_finds_edges_without_their_nodes.md) | An ingest found a new file of edges without the nodes that had come before it | yes |
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
 | [ingest_ignores_a_missing_time_column](bug-ingest_ignores_a_missing_time_column.md) | Rows whose column of times was missing got the clock's time | yes |
 | [ingest_ignores_column_options_on_stdin](bug-ingest_ignores_column_options_on_stdin.md) | An ingest of standard input ignored the names of its fields | yes |
@@ -172,7 +174,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | yes |
 | [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | yes |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
-| [new_file_reorders_starred_features](bug-new_file_reorders_starred_features.md) | A new file changed what a `*` stood for, and stopped an ingest | no |
+| [new_file_reorders_starred_features](bug-new_file_reorders_starred_features.md) | A new file changed what a `*` stood for, and stopped an ingest | yes |
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
@@ -233,6 +235,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
 | [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | yes |
 | [restore_deletes_replicas_that_had_moved](bug-restore_deletes_replicas_that_had_moved.md) | A restore deleted replicas that had moved | yes |
+| [restore_forgets_an_export](bug-restore_forgets_an_export.md) | A restore that went back forgot an export, and the swap of its data frames lost a write | no |
 | [restore_in_doubt_loses_later_writes](bug-restore_in_doubt_loses_later_writes.md) | Writes that are acknowledged while a restore is in doubt can be lost | yes |
 | [restore_leaves_the_graph_unreadable](bug-restore_leaves_the_graph_unreadable.md) | A restore left the graph unreadable | yes |
 | [restore_of_a_working_cluster_destroys_partitions](bug-restore_of_a_working_cluster_destroys_partitions.md) | A restore of a working cluster destroyed partitions | yes |
@@ -285,11 +288,11 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [string_ids_outlast_the_deadline](bug-string_ids_outlast_the_deadline.md) | Calls with string ids outlasted their deadline | yes |
 | [string_import_is_not_replaced](bug-string_import_is_not_replaced.md) | An unfinished import with string ids had to be dropped by hand | yes |
 | [suspended_server_understates_lag](bug-suspended_server_understates_lag.md) | A suspended server understated its lag | yes |
-| [swap_after_a_restore_drops_writes](bug-swap_after_a_restore_drops_writes.md) | A swap after a restore that went back lost a write | no |
+| [swap_after_a_restore_drops_writes](bug-swap_after_a_restore_drops_writes.md) | A swap after a restore that went back lost a write | yes |
 | [swap_drops_keyed_writes_in_silence](bug-swap_drops_keyed_writes_in_silence.md) | A renewal lost the writes that had no bookmark | yes |
 | [swap_in_doubt_says_to_try_again](bug-swap_in_doubt_says_to_try_again.md) | A swap in doubt said that it was safe to try again | yes |
 | [swap_of_an_earlier_copy_drops_writes](bug-swap_of_an_earlier_copy_drops_writes.md) | A swap lost writes if the copy was older than the graph in service, or came from a dropped copy | yes |
-| [swap_of_an_old_backup_from_frames_drops_writes](bug-swap_of_an_old_backup_from_frames_drops_writes.md) | The swap of an older backup that came as data frames lost writes | no |
+| [swap_of_an_old_backup_from_frames_drops_writes](bug-swap_of_an_old_backup_from_frames_drops_writes.md) | The swap of an older backup that came as data frames lost writes | yes |
 | [swap_of_an_older_graphs_export_drops_writes](bug-swap_of_an_older_graphs_export_drops_writes.md) | A swap lost writes if the export was of an ancestor or a copy of the graph in service | yes |
 | [swap_of_an_unrelated_import_drops_writes](bug-swap_of_an_unrelated_import_drops_writes.md) | A swap lost writes when the import did not say what it had copied | yes |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lost a partition whose replicas had different files | yes |

@@ -14,7 +14,8 @@ import pytest
 
 import shoal
 from attacks import Keys
-from cluster import eventually, run
+from cluster import PATIENCE, eventually, run
+from hazards import Links
 
 NUMBERS = itertools.count()
 
@@ -227,3 +228,27 @@ def test_a_hint_is_followed_however_short_the_timeout(servers):
                 pass
     new, hints = np.array(placed).T
     assert (graph.owner(new) == graph.owner(hints)).all()
+
+
+@pytest.mark.isolated
+def test_a_hint_is_followed_although_the_leader_does_not_hear_its_servers(servers):
+    cluster = servers(8)
+    links = Links(cluster)
+    cluster.up().load(4000, 1000, 4, "--partitions", 16, "--partitioner", "hash")
+    eventually(cluster.is_healthy)
+    status = cluster.status()
+    leader, members = status["catalog"]["leader"], set(status["catalog"]["members"])
+    holders = [{it["server"] for it in part["replicas"]} for part in status["partitions"]]
+    unheard = next(it for it in holders if leader not in it and len(it & members) < 3)
+    links.cut([leader], unheard)
+    eventually(lambda: cluster.log(leader).count("silent: true") >= 3)
+    graph = shoal.connect(cluster.addresses[min(unheard)], timeout=PATIENCE)
+
+    def are_followed(first):
+        hints = np.arange(100)
+        graph.write(ids=first + hints, x=np.zeros((100, 4), np.float32), near=hints)
+        return (graph.owner(first + hints) == graph.owner(hints)).all()
+
+    # Such servers are not waited for long, so a busy machine may still drop a hint.
+    firsts = itertools.count(10_000, 100)
+    eventually(lambda: are_followed(next(firsts)))

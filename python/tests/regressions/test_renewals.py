@@ -423,7 +423,7 @@ def test_a_restore_that_gives_up_an_exported_epoch_remembers_the_export(
     export(cluster, tmp_path / "renewal")
     frames = [pq.read_table(tmp_path / "renewal" / table) for table in ("nodes", "edges")]
     if is_imported_before:
-        eventually(lambda: str(down) in cluster.command("status").stdout)
+        eventually(lambda: f"({down}), silent: true" in "".join(map(cluster.log, cluster.all)))
         shoal.import_graph(cluster.address, *frames, name="next", partitions=1)
     cluster.kill(*lost)
     cluster.wipe(*lost)

@@ -22,6 +22,9 @@ use super::{Gateway, INLINE_BYTES, store};
 /// A node is never moved, so its [hint](Gateway::follow_hints) is given up only if no replica has answered
 /// for it in half of the write's time, and in this long.
 const HINT_PATIENCE: Duration = Duration::from_secs(2);
+/// Servers that the catalog's leader does not hear may still answer this one. They get only this long for a
+/// hint, and an eighth of the write's time.
+const SILENT_PATIENCE: Duration = Duration::from_millis(250);
 
 impl Gateway {
     /// Looks up a write's nodes. With `is_retry`, the answers come from the newest epoch, and not from
@@ -150,10 +153,30 @@ impl Gateway {
         let is_up =
             |server| state.layout.servers.get(server).is_some_and(|it| it.silent_since.is_none());
         let has_server = |at| state.placement(at).is_some_and(|it| it.replicas.iter().any(is_up));
-        let mut ids =
-            Vec::from_iter(ids.iter().copied().filter(|&id| has_server(schema.shard_of(id))));
-        let patience = deadline.saturating_duration_since(Instant::now()) / 2;
-        let give_up = deadline.min(Instant::now() + patience.max(HINT_PATIENCE));
+        let (heard, silent): (Vec<_>, Vec<_>) =
+            ids.iter().partition(|&&id| has_server(schema.shard_of(id)));
+        let now = Instant::now();
+        let left = deadline.saturating_duration_since(now);
+        let give_up = deadline.min(now + HINT_PATIENCE.max(left / 2));
+        if silent.is_empty() {
+            return self.ask_for_homes(schema, heard, at_least, [give_up, deadline]).await;
+        }
+        let brief = SILENT_PATIENCE.min(left / 8);
+        let (heard, silent) = tokio::join!(
+            self.ask_for_homes(schema, heard, at_least, [give_up, deadline]),
+            self.ask_for_homes(schema, silent, at_least, [now + brief, now + 2 * brief]),
+        );
+        Ok(heard?.into_iter().chain(silent.unwrap_or_default()).collect())
+    }
+
+    /// As [`Gateway::homes_of`]. It leaves out the ids for which nobody has answered by `give_up`.
+    async fn ask_for_homes(
+        &self,
+        schema: &Schema,
+        mut ids: Vec<NodeId>,
+        at_least: Epoch,
+        [give_up, deadline]: [Instant; 2],
+    ) -> Result<BTreeMap<NodeId, Option<PartitionId>>, Error> {
         let answers = match self.directory.locate(schema, &ids, at_least, give_up).await {
             Err(Error::Unavailable { partitions, .. }) if give_up < deadline => {
                 ids.retain(|&id| !partitions.contains(&schema.shard_of(id)));

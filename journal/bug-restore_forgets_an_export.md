@@ -1,0 +1,19 @@
+# A restore that went back forgot an export, and the swap of its data frames lost a write
+
+**Status:** fixed
+
+**Found by.** A tester of the latest fixes.
+
+**How it showed.** A restore took a graph back to before its exported epoch. The export was imported as data frames, before or after that. The swap and the drop
+succeeded, and a write from after the restore was gone.
+
+**Cause.** The restore took the export's pin out of the log, and that pin is all that the catalog knows of an export.
+
+**Fix.** The pin stays in the log with the epoch 0, which pins nothing and counts as an export. A restore can also lose the end of the log, so each graph counts as
+exported where it goes on.
+
+**Test.** `test_renewals.py::test_a_restore_that_gives_up_an_exported_epoch_remembers_the_export`.
+
+**Cost.** After a restore, replacing a graph with data of unknown origin needs `--force` once the graph has taken a write without a bookmark.
+
+**Review.** Not yet reviewed.
