@@ -17,3 +17,5 @@ gets other options, and `test_names.py` has always changed the direction in this
 
 **Review.** A tester who had not seen the fix reran the case, which is now refused, also with `--empty` and for an export of 3343da7. The direction is still not checked
 if the edges come as a data frame with `bookmarks=`, through a link of another name, or by an ingest into an undirected graph.
+
+That review was of the refusal. The warning covers those three cases too.
