@@ -17,8 +17,8 @@ takes no feed from a log that predates its own, and no Raft request from a major
 **Cost.** Each Raft message and each message of a feed is longer by the voters' addresses. They are appended, so no format version is needed. A mirror starts only once its server has tried to read its log. If exactly half of the voters
 run on such images, or too few of the others return, the whole servers keep their files and wait, where they used to join the old side.
 
-**Limits.** An image cannot be told from a restart, so the old side serves and takes writes until the others return. Those writes are then only in its folders `lost-*`. A server without a seat has no log to compare, and joins whichever side
-it reaches first. If the old side changes its own members, by seating such a server, its list of voters may be the later entry, and then [it is not recognized](bug-old_image_seats_a_server_and_overrules_the_majority.md). Nor is it while it runs an earlier release.
+**Limits.** An image cannot be told from a restart, so the old side serves and takes writes until the others return. Those writes are then only in its folders `lost-*`. The old side is not recognized while it runs an earlier release.
+Servers without a seat, and an old side that changes its own members, needed [a further fix](bug-old_image_seats_a_server_and_overrules_the_majority.md).
 
 With images of a *majority* that have reached a later term than the servers added since, those servers serve the images' history but the cluster does not become whole. It was the same before this fix.
 

@@ -59,6 +59,7 @@ async fn live(member: &Arc<Member>, mut admissions: mpsc::Receiver<AdmissionRequ
         wait_because(member, Waiting::Disk(error.to_string()));
         sleep(SLOW_RETRY).await;
     }
+    member.machine.lock().await.preview(&member.store);
     wait_because(member, Waiting::CatchingUp);
     member.memory.lock().loaded = true;
     loop {
@@ -78,7 +79,7 @@ async fn take_part(member: &Arc<Member>) -> std::convert::Infallible {
         tokio::select! {
             biased;
             () = founding::found(member) => {}
-            () = salvage::salvage(member) => {}
+            () = salvage::salvage(member) => member.machine.lock().await.preview(&member.store),
         }
     }
     loop {

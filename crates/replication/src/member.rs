@@ -37,7 +37,7 @@ pub struct Member {
     /// Held during a change of seats.
     pub changing_seats: tokio::sync::Mutex<()>,
     pub memory: Mutex<Memory>,
-    transport: Box<dyn Transport>,
+    pub transport: Box<dyn Transport>,
     rng: Mutex<SmallRng>,
     process_id: u64,
 }

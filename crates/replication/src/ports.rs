@@ -47,6 +47,11 @@ pub trait StateMachine: Send + Sync + 'static {
 
     /// Replaces the state with a snapshot, which is never older than what was applied.
     fn restore(&mut self, snapshot: &[Bytes]) -> io::Result<()>;
+
+    /// Shows what the disk holds, before this member talks to any other: the snapshot, if there is one,
+    /// and the commands after it that are known to be committed. The state must not change, since the
+    /// same commands are applied later.
+    fn preview(&self, _snapshot: Option<&[Bytes]>, _commands: &[Bytes]) {}
 }
 
 /// Carries one request to the [`Group::handle`](crate::Group::handle) of the server at an address,
@@ -57,4 +62,10 @@ pub trait StateMachine: Send + Sync + 'static {
 pub trait Transport: Send + Sync + 'static {
     /// Makes one call.
     fn call(&self, address: &str, request: Bytes) -> BoxFuture<'static, io::Result<Bytes>>;
+
+    /// Whether the last answer from `address` showed that its server has gone on from an old disk, so
+    /// that its log is not a continuation of this member's, however long it is.
+    fn has_gone_astray(&self, _address: &str) -> bool {
+        false
+    }
 }

@@ -78,7 +78,8 @@ async fn ask_members(member: &Member) -> Result<Survey, Waiting> {
     let request = Request::Recover { group: first.own.charter.group, heard };
     let answers = member.ask_all(first.answers.keys().cloned(), &request).await;
     let process_ids = first.process_ids();
-    let second = Survey { answers, ..first };
+    let mut second = Survey { answers: BTreeMap::new(), ..first };
+    second.note(member, answers);
     second.judge()?;
     if second.process_ids() == process_ids { Ok(second) } else { Err(Waiting::CatchingUp) }
 }
@@ -87,6 +88,8 @@ struct Survey {
     own: MemberState,
     own_address: String,
     answers: BTreeMap<String, Response>,
+    /// The addresses that the transport knows to have gone on from old disks.
+    astray: BTreeSet<String>,
 }
 
 impl Survey {
@@ -95,7 +98,14 @@ impl Survey {
             own: member.state()?,
             own_address: member.config.address.clone(),
             answers: BTreeMap::new(),
+            astray: BTreeSet::new(),
         })
+    }
+
+    fn note(&mut self, member: &Member, answers: BTreeMap<String, Response>) {
+        self.astray
+            .extend(answers.keys().filter(|it| member.transport.has_gone_astray(it)).cloned());
+        self.answers.extend(answers);
     }
 
     async fn explore(&mut self, member: &Member) {
@@ -104,21 +114,25 @@ impl Survey {
             let caller = member.memory.lock().caller.clone();
             let named = self.best().membership.nodes().map(|(_, node)| node.addr.clone());
             let new: Vec<_> = named.chain(caller).filter(|a| asked.insert(a.clone())).collect();
-            self.answers.extend(member.ask_all(new, &Request::Hello).await);
+            self.note(member, member.ask_all(new, &Request::Hello).await);
         }
     }
 
     /// The members of this group that answered, and this one. Those that have gone on from old disks
     /// are left out, like members that have lost their disks, unless they are most of the voters.
     fn members(&self) -> impl Iterator<Item = &MemberState> {
-        let voters_of = |it: &MemberState| Voters::new(Some(&it.charter), &it.membership);
+        let voters_of =
+            |it: &MemberState| Voters::new(Some(it.member), Some(&it.charter), &it.membership);
         let voters = voters_of(&self.own);
-        let has_gone_on = |other: &MemberState| {
-            other.last_log_id > self.own.last_log_id && voters_of(other).predate(&voters)
+        let has_gone_on = |address: &str| {
+            self.member_at(address).is_some_and(|other| {
+                other.last_log_id > self.own.last_log_id
+                    && (self.astray.contains(address) || voters_of(other).predate(&voters))
+            })
         };
-        let is_outvoted = voters.are_mostly(|it| self.member_at(it).is_some_and(has_gone_on));
-        let others = self.answers.keys().filter_map(|address| self.member_at(address));
-        let counted = Vec::from_iter(others.filter(|other| is_outvoted || !has_gone_on(other)));
+        let is_outvoted = voters.are_mostly(has_gone_on);
+        let others = self.answers.keys().filter(|address| is_outvoted || !has_gone_on(address));
+        let counted = Vec::from_iter(others.filter_map(|address| self.member_at(address)));
         counted.into_iter().chain([&self.own])
     }
 

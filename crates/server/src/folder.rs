@@ -85,9 +85,22 @@ struct Identity {
     former: Option<Former>,
 }
 
-#[derive(Deserialize)]
+#[derive(Default, Deserialize)]
 struct Roster {
     addresses: Vec<String>,
+    /// Earlier releases did not save this.
+    #[serde(default)]
+    census: Option<Census>,
+}
+
+/// How far a cluster had grown when a server last heard from its catalog.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Census {
+    pub cluster: ClusterId,
+    /// How many servers had ever joined. Within one history, that never falls.
+    pub servers: usize,
+    /// The addresses of the catalog's members.
+    pub members: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -98,7 +111,7 @@ struct Versioned {
 /// A folder that this process has locked.
 pub(crate) struct DataFolder {
     path: PathBuf,
-    roster: Vec<String>,
+    roster: Roster,
     /// The folder itself. The lock ends with the process, however that ends.
     _locked: File,
 }
@@ -125,8 +138,7 @@ impl DataFolder {
         if let Some(parent) = path.parent().and_then(|parent| File::open(parent).ok()) {
             parent.sync_all().map_err(failed)?;
         }
-        let roster = read_sealed(&path.join(ROSTER)).map_err(failed)?;
-        let roster = roster.map_or_else(Vec::new, |Roster { addresses }| addresses);
+        let roster = read_sealed(&path.join(ROSTER)).map_err(failed)?.unwrap_or_default();
         Ok(Self { path, roster, _locked: locked })
     }
 
@@ -230,7 +242,12 @@ impl DataFolder {
 
     /// The servers' addresses as they were saved when the folder was opened, or none.
     pub fn roster(&self) -> Vec<String> {
-        self.roster.clone()
+        self.roster.addresses.clone()
+    }
+
+    /// The census that was saved with that roster.
+    pub fn census(&self) -> Option<Census> {
+        self.roster.census.clone()
     }
 
     /// Whether this server is known never to have given up its place in `cluster`.
@@ -247,8 +264,8 @@ impl DataFolder {
         entries.any(|entry| entry.file_name().to_string_lossy().starts_with(&kept_in))
     }
 
-    pub fn remember_roster(&self, addresses: &[String]) -> io::Result<()> {
-        self.write(ROSTER, json!({ "addresses": addresses }))
+    pub fn remember_roster(&self, addresses: &[String], census: Option<&Census>) -> io::Result<()> {
+        self.write(ROSTER, json!({ "addresses": addresses, "census": census }))
     }
 
     fn write(&self, name: &str, json: serde_json::Value) -> io::Result<()> {

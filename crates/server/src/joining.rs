@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::StartError;
 use crate::catalog::wire::{Greeting, Request};
 use crate::catalog::{Peers, ProposeError};
-use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
+use crate::folder::{Census, ClusterIdentity, DataFolder, once_disk_works, retry_folder};
 use crate::server::Server;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
@@ -225,22 +225,31 @@ impl Server {
         }
     }
 
-    /// Keeps the roster's addresses in the folder, for the next start.
+    /// Keeps the roster's addresses and a census in the folder, for the next start.
     pub(crate) async fn remember_roster(self: Arc<Self>) {
-        let (mut remembered, mut version) = (self.folder.roster(), 0);
+        let mut remembered = (self.folder.roster(), self.folder.census());
+        let mut seats = self.mirror.seats();
         loop {
-            let state = self.mirror.wait_for(|state| state.layout.version > version).await;
-            let addresses =
-                Vec::from_iter(state.layout.roster().map(|(_, server)| server.address.clone()));
-            if addresses != remembered {
-                let (server, saved) = (self.clone(), addresses.clone());
-                let saving = spawn_blocking(move || server.folder.remember_roster(&saved));
-                if !matches!(saving.await, Ok(Ok(()))) {
+            let layout =
+                self.mirror.wait_for(|state| state.layout.version > 0).await.layout.clone();
+            let addresses = Vec::from_iter(layout.roster().map(|(_, it)| it.address.clone()));
+            let (servers, members) =
+                (layout.servers.len(), seats.borrow_and_update().members.clone());
+            let now =
+                (addresses, layout.cluster.map(|cluster| Census { cluster, servers, members }));
+            if now != remembered {
+                let (server, (addresses, census)) = (self.clone(), now.clone());
+                let save = move || server.folder.remember_roster(&addresses, census.as_ref());
+                if !matches!(spawn_blocking(save).await, Ok(Ok(()))) {
                     sleep(ATTEMPT).await;
                     continue;
                 }
             }
-            (remembered, version) = (addresses, state.layout.version);
+            remembered = now;
+            tokio::select! {
+                _ = self.mirror.wait_for(|state| state.layout.version > layout.version) => {}
+                _ = seats.changed() => {}
+            }
         }
     }
 

@@ -11,8 +11,8 @@ use shoal_replication::Folder;
 use tokio::task::JoinSet;
 
 use crate::catalog::steward::Steward;
-use crate::catalog::{Feeder, Hold, Member, Mirror, Peers, Proposer};
-use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
+use crate::catalog::{Feeder, Hold, Member, Mirror, Peers, Proposer, Recollection};
+use crate::folder::{Census, ClusterIdentity, DataFolder, once_disk_works, retry_folder};
 use crate::server::Server;
 use crate::serving::{Context, Serving};
 use crate::{Config, StartError, joining, listener, restore};
@@ -153,12 +153,15 @@ impl Server {
         let mirror = Mirror::new(seats);
         let contacts = [config.cluster.clone(), roster].concat();
         let own = address.clone();
+        let is_of_this_cluster =
+            |it: &Census| peers.charter().is_some_and(|own| own.cluster == it.cluster);
         let feeder = Feeder {
             mirror: mirror.clone(),
             peers: peers.clone(),
             own,
             contacts: contacts.clone(),
             seniority: member.seniority().clone(),
+            recollection: Recollection::new(folder.census().filter(is_of_this_cluster)),
         };
         let steward = Steward {
             member: member.clone(),

@@ -1,17 +1,23 @@
 """Images of disks from before the cluster grew meet the servers that were added since."""
 
+import json
 import shutil
 
 import pytest
 
 from cluster import eventually
+from servers import command
 from test_content import put_back_image
-from test_copied_folders import is_whole, read, write
+from test_copied_folders import addresses, is_whole, read, write
 
 
-def grown_and_put_back(servers, first, total, restarts=0):
-    """The first servers run alone, on images from before the others joined and took a write."""
-    cluster, old, added = servers(total, founders=first), range(first), range(first, total)
+def grown_and_put_back(servers, first, total, restarts=0, new=0):
+    """The first servers run alone, on images from before the others joined and took a write.
+
+    The cluster has room for `new` more servers, which have never run.
+    """
+    cluster, old, added = servers(total + new, founders=first), range(first), range(first, total)
+    cluster.all = range(total)
     cluster.up(*old).load(100, 300).kill(*old)
     for server in old:
         shutil.copytree(cluster.data(server), cluster.folder / f"image-{server}")
@@ -34,6 +40,7 @@ def grown_and_put_back(servers, first, total, restarts=0):
     value, history = eventually(lambda: read(cluster, old))
     assert value != written[0]
     assert history == written[1], "the servers noticed, so this was no image"
+    cluster.all = range(total + new)
     return cluster, old, added, written
 
 
@@ -52,3 +59,99 @@ def test_servers_that_were_added_later_follow_old_images_of_a_majority(servers):
     kept = eventually(lambda: read(cluster, old))
     cluster.start(*added)
     eventually(lambda: read(cluster, added) == kept)
+
+
+def seat_newcomers(cluster, old, newcomers):
+    """Servers with empty folders join the images, which give them seats in a later Raft term."""
+    cluster.start(*newcomers)
+    side = addresses(cluster, [*old, *newcomers])
+
+    def has_seated_them():
+        status = status_at(side)
+        members = len(old) + len(newcomers)
+        return status and status["healthy"] and len(status["catalog"]["members"]) == members
+
+    eventually(has_seated_them)
+
+
+def status_at(addresses):
+    return json.loads(command("status", "--json", "--cluster", addresses).stdout or "null")
+
+
+def has_set_files_aside(cluster, servers):
+    return any(list(cluster.data(server).glob("lost-*")) for server in servers)
+
+
+@pytest.mark.parametrize(("first", "total", "new"), [(1, 3, 1), (1, 5, 2), (2, 5, 1)])
+def test_old_images_that_have_seated_new_servers_give_way_too(servers, first, total, new):
+    cluster, old, added, written = grown_and_put_back(servers, first, total, restarts=5, new=new)
+    newcomers = range(total, total + new)
+    seat_newcomers(cluster, old, newcomers)
+    cluster.start(*added)
+    for server in cluster.all:
+        eventually(lambda server=server: read(cluster, [server]) == written)
+    eventually(lambda: is_whole(cluster))
+    assert not has_set_files_aside(cluster, added)
+
+
+def test_a_member_that_both_sides_name_keeps_its_log_if_it_has_not_gone_back(servers):
+    cluster = servers(8, founders=3)
+    cluster.all = range(5)
+    cluster.up(0, 1, 2).load(100, 300).kill(0, 1, 2)
+    for server in range(3):
+        shutil.copytree(cluster.data(server), cluster.folder / f"image-{server}")
+    cluster.up(0, 1, 2).start(3, 4)
+    eventually(lambda: is_whole(cluster))
+    cluster.connect().snapshot().pin("grown")
+    cluster.kill(*cluster.all)
+    shutil.copytree(cluster.data(2), cluster.folder / "later")
+    for server in range(3):
+        put_back_image(cluster.folder / f"image-{server}", cluster.data(server))
+    # Server 2 only helps the images to start, and then gets its later disk back.
+    cluster.up(0, 1, 2)
+    seat_newcomers(cluster, range(3), [5, 6])
+    cluster.start(7)
+    eventually(lambda: len(status_at(cluster.addresses[0])["servers"]) == 6)
+    cluster.kill(2)
+    put_back_image(cluster.folder / "later", cluster.data(2))
+
+    cluster.start(2, 3, 4)
+    eventually(lambda: (status_at(cluster.addresses[3]) or {}).get("catalog", {}).get("majority"))
+    assert "grown" in status_at(cluster.addresses[3])["pins"]
+    assert not has_set_files_aside(cluster, [2, 3, 4])
+
+
+def test_both_sides_keep_their_files_if_the_images_have_grown_more(servers):
+    cluster, old, added, written = grown_and_put_back(servers, 1, 3, restarts=5, new=3)
+    seat_newcomers(cluster, old, range(3, 6))
+    cluster.start(*added)
+    eventually(lambda: "run another history" in cluster.log(0) and "run another" in cluster.log(1))
+    assert not has_set_files_aside(cluster, cluster.all)
+
+    cluster.kill(0, 3, 4, 5)
+    cluster.wipe(0, 3, 4, 5)
+    cluster.start(0, 3, 4, 5)
+    eventually(lambda: read(cluster, [0]) == written)
+
+
+def test_servers_without_a_seat_do_not_join_old_images_of_a_minority(servers):
+    cluster = servers(7, founders=1).up(0).load(100, 300, 4, "--partitions", 7)
+    cluster.kill(0)
+    shutil.copytree(cluster.data(0), cluster.folder / "image")
+    cluster.up(0).start(*range(1, 5))
+    eventually(lambda: len(cluster.status()["catalog"]["members"]) == 5 and cluster.is_healthy())
+    cluster.start(5, 6)
+    eventually(lambda: is_whole(cluster))
+    graph = cluster.connect()
+    written = write(graph, 1)
+    eventually(lambda: all((cluster.data(server) / "roster").exists() for server in (5, 6)))
+    cluster.kill(*cluster.all)
+    put_back_image(cluster.folder / "image", cluster.data(0))
+
+    cluster.start(0, 5, 6)
+    warning = "runs a catalog from before some servers joined"
+    eventually(lambda: all(warning in cluster.log(server) for server in (5, 6)))
+    assert len(eventually(lambda: status_at(cluster.addresses[0]))["servers"]) == 1
+    cluster.start(*range(1, 5))
+    eventually(lambda: is_whole(cluster))
+    assert read(cluster, [5, 6]) == written

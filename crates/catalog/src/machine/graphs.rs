@@ -21,7 +21,7 @@ use shoal_types::{Epoch, GraphId, Schema};
 use super::{Catalog, invalid};
 use crate::races::Arbiter;
 use crate::renewals::Renewals;
-use crate::{Command, Entry, Outcome, Refusal, States, Verdict};
+use crate::{Command, Entry, Outcome, Refusal, State, States, Verdict};
 
 /// The most listings of bookmarks that one entry answers. Every member makes each answer, of up to some
 /// megabytes, whenever it applies the entry. Answers are no part of the state, so members of releases
@@ -128,6 +128,7 @@ impl Order {
 /// The catalogs of a cluster, as a member holds them.
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Catalogs {
+    /// It comes first, so that it can be read from a snapshot without the rest.
     root: Catalog,
     graphs: BTreeMap<GraphId, Catalog>,
     /// There is none before format version 10, so a snapshot has it last, and only if there is one.
@@ -186,6 +187,25 @@ impl Catalogs {
         let mut keys = keys.iter().cloned();
         all.graphs.values_mut().try_for_each(|graph| graph.keys.attach(&mut keys))?;
         Some(all)
+    }
+
+    /// The root's state after a snapshot and these entries, as far as its revision, its leaders and the
+    /// addresses on its roster go. That takes far less time and memory than applying the entries does.
+    pub fn outline(
+        snapshot: Option<&[Bytes]>,
+        entries: impl Iterator<Item = Entry<Order>>,
+    ) -> Option<State> {
+        let mut root = match snapshot {
+            Some(parts) => postcard::take_from_bytes(parts.first()?).ok()?.0,
+            None => Catalog::default(),
+        };
+        for Entry { elapsed, retention, leader, commands: orders } in entries {
+            let joins = |it: &&Command| matches!(it, Command::Found { .. } | Command::Add { .. });
+            let commands =
+                orders.iter().filter_map(Order::command).filter(joins).cloned().collect();
+            root.apply(&Entry { elapsed, retention, leader, commands });
+        }
+        Some(root.state)
     }
 
     /// Applies the next entry, and answers its orders in sequence.

@@ -25,6 +25,15 @@ impl Machine {
     pub fn new(state: impl StateMachine) -> Self {
         Self { state: Box::new(state), meta: SnapshotMeta::default() }
     }
+
+    /// Calls [`StateMachine::preview`] with what the store holds.
+    pub fn preview(&self, store: &Store) {
+        let (snapshot, commands) = {
+            let contents = store.contents();
+            (contents.snapshot.clone(), contents.committed_commands())
+        };
+        self.state.preview(snapshot.as_ref().map(|it| &*it.state), &commands);
+    }
 }
 
 /// Openraft's access to the state machine. Raft may be restarted within a process, and the new one

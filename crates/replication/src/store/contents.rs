@@ -94,6 +94,17 @@ impl Contents {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
     }
 
+    /// The commands after the snapshot that are known to be committed.
+    pub fn committed_commands(&self) -> Vec<Bytes> {
+        let entries = self.entries.range(self.snapshot_end().next_index()..).map(|(_, it)| it);
+        let committed =
+            entries.take_while(|entry| entry.log_id.index < self.committed.next_index());
+        Vec::from_iter(committed.filter_map(|entry| match &entry.payload {
+            EntryPayload::Normal(command) => Some(command.0.clone()),
+            _ => None,
+        }))
+    }
+
     /// The last membership, committed or not.
     pub fn membership(&self) -> StoredMembership {
         let mut newest_first = self.entries.range(self.snapshot_end().next_index()..).rev();

@@ -17,9 +17,9 @@ use tokio::time::{sleep, timeout};
 
 use super::member::BEAT;
 use super::moment::Moment;
-use super::seniority::Seniority;
+use super::seniority::{Seniority, Side};
 use super::wire::{Feed, STALE};
-use super::{Mirror, Peers};
+use super::{Mirror, Peers, Recollection};
 
 const LATE: Duration = BEAT.saturating_mul(2);
 /// How long to wait after every member has been asked, before asking them all again.
@@ -37,6 +37,7 @@ pub(crate) struct Feeder {
     /// Whom to ask when no known member answers.
     pub contacts: Vec<String>,
     pub seniority: Seniority,
+    pub recollection: Recollection,
 }
 
 /// A stream that has brought its first message.
@@ -114,6 +115,10 @@ impl Feeder {
     fn candidates(&self, last: Last) -> Vec<String> {
         let seats = self.mirror.seats().borrow().clone();
         let mut members = seats.members;
+        if self.mirror.state().revision == 0 {
+            let recalled = self.recollection.members().iter().filter(|it| !members.contains(it));
+            members.extend(Vec::from_iter(recalled.cloned()));
+        }
         members.shuffle(&mut rand::rng());
         members.sort_by_key(|member| {
             let did_well = last.as_ref().filter(|(last, _)| last == member).map(|&(_, well)| well);
@@ -160,8 +165,14 @@ impl Feeder {
         let mut rest =
             stream.inspect_err(|error| tracing::debug!(address, %error, "no feed")).ok()?;
         let first = rest.next().await?;
-        if self.seniority.outranks(&first.voters.0) {
-            tracing::debug!(address, "its log is from before the catalog's present members");
+        if self.seniority.meet(&first.rank.0, is_fresh(&first), false) == Side::Outranked {
+            tracing::debug!(address, "its log has not gone on from this server's");
+            return None;
+        }
+        if state.root.revision == 0
+            && first.update.is_some()
+            && !self.recollection.admits(&address, first.rank.0.servers(), is_fresh(&first))
+        {
             return None;
         }
         let went_back = first.confirmed.as_ref().is_some_and(|confirmed| {

@@ -23,17 +23,16 @@ use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{State, States};
 use shoal_protocol::proto::Envelope;
-use shoal_replication::Voters;
 use tokio::sync::watch;
 use tonic::{Code, Status};
 
 use super::moment::Moment;
-use super::seniority::Seniority;
+use super::seniority::{Rank, Seniority, Side, have_forked};
 use super::wire::{self, Appended, Newest, STALE};
 use super::{Hold, Peers};
 
 /// How many leaders a message names, unless its receiver needs more.
-const LATEST_LEADERS: usize = 64;
+pub(super) const LATEST_LEADERS: usize = 64;
 
 /// What a Raft message says about its sender's history.
 #[derive(Serialize, Deserialize)]
@@ -46,31 +45,25 @@ pub(crate) struct Past {
     has_majority: bool,
     /// Whether the sender remembers earlier leaders than these.
     knows_more: Appended<bool>,
-    /// The voters that the sender's log names.
-    voters: Appended<Voters>,
+    /// What the sender's log holds, which may be more than it has applied.
+    rank: Appended<Rank>,
 }
 
 impl Past {
     /// Encodes this sender's history. `root` is the state of the catalog that is for the whole cluster,
     /// rather than for one graph.
     pub fn encode(root: &State, has_majority: bool) -> Bytes {
-        Self::encode_since(root.revision, root, has_majority, Voters::default())
+        Self::encode_since(root.revision, root, has_majority, Rank::default())
     }
 
     /// As [`Past::encode`], for a receiver that may have applied nothing after the revision `since`.
-    fn encode_since(since: u64, root: &State, has_majority: bool, voters: Voters) -> Bytes {
+    fn encode_since(since: u64, root: &State, has_majority: bool, rank: Rank) -> Bytes {
         let all = &root.layout.leaders;
         let needless = all.partition_point(|&(first, _)| first <= since).saturating_sub(1);
         let skipped = needless.min(all.len().saturating_sub(LATEST_LEADERS));
         let (leaders, knows_more) = (all[skipped..].to_vec(), Appended(skipped > 0));
-        let voters = Appended(voters);
-        wire::encode(&Self { revision: root.revision, leaders, has_majority, knows_more, voters })
-    }
-
-    /// The voters of a message's sender, if a majority of them has just confirmed its leader.
-    fn majority_in(envelope: &Envelope) -> Option<Voters> {
-        let past = wire::decode::<Self>(&envelope.past).ok()?;
-        past.has_majority.then_some(past.voters.0)
+        let rank = Appended(rank);
+        wire::encode(&Self { revision: root.revision, leaders, has_majority, knows_more, rank })
     }
 
     /// The last revision that the sender of a message has applied, if it says.
@@ -90,9 +83,7 @@ impl Past {
     /// `root`.
     pub fn if_foreign(envelope: &Envelope, root: &State) -> Option<Self> {
         let past: Self = wire::decode(&envelope.past).ok()?;
-        let shared = past.revision.min(root.revision);
-        let &(_, leader) = past.leaders.iter().rfind(|&&(first, _)| first <= shared)?;
-        root.has_diverged(shared, leader).then_some(past)
+        have_forked(root, past.revision, &past.leaders).then_some(past)
     }
 
     /// The error with which a message of another history is answered.
@@ -109,8 +100,6 @@ pub(crate) struct Fence {
     pub(super) state: watch::Receiver<Arc<States>>,
     /// The last time that a majority confirmed the leader: what it confirmed, and when it was asked.
     pub(super) round: watch::Sender<Option<(Newest, Moment)>>,
-    /// Set once this member is known to have applied entries that the majority has lost.
-    pub(super) diverged: watch::Sender<bool>,
     pub(super) hold: Hold,
     pub(super) seniority: Seniority,
 }
@@ -120,52 +109,54 @@ impl Fence {
     pub fn seal(&self, message: Bytes, applied: Option<u64>) -> Envelope {
         let has_majority = self.round.borrow().as_ref().is_some_and(|it| it.1.elapsed() < STALE);
         let since = applied.unwrap_or(u64::MAX);
-        let voters = self.seniority.voters();
-        let past = Past::encode_since(since, &self.state.borrow().root, has_majority, voters);
+        let rank = self.seniority.rank();
+        let past = Past::encode_since(since, &self.state.borrow().root, has_majority, rank);
         Envelope { past, ..self.peers.seal(message) }
     }
 
     /// Unwraps a Raft request. That of an outranked majority is refused even while this member has
     /// applied too little to tell the histories apart, since it could overwrite the log.
     pub fn unseal_request(&self, envelope: Envelope) -> Result<Bytes, Status> {
-        let is_outranked = self.outranks(&envelope);
-        let message = self.unseal(envelope)?;
-        if is_outranked {
+        self.unseal(envelope, None)
+    }
+
+    /// Unwraps a Raft message, unless it comes from another history. If it is a reply, `replier` is the
+    /// address that was called.
+    fn unseal(&self, envelope: Envelope, replier: Option<&str>) -> Result<Bytes, Status> {
+        self.hold.check()?;
+        let root = self.state.borrow().root.clone();
+        let (foreign, is_too_short) =
+            (Past::if_foreign(&envelope, &root), Past::is_too_short(&envelope, &root));
+        let past = wire::decode::<Past>(&envelope.past);
+        let message = self.peers.unseal(envelope, false)?;
+        if is_too_short {
+            return Err(Status::out_of_range("the message names too few of the catalog's leaders"));
+        }
+        let Ok(Past { has_majority, rank: Appended(rank), .. }) = past else { return Ok(message) };
+        if let Some(address) = replier {
+            self.seniority.note(address, &rank, has_majority, foreign.is_some());
+        }
+        let side = self.seniority.meet(&rank, has_majority, foreign.is_some());
+        if let Some(past) = foreign {
+            // The caller may hear from this history in no other way.
+            let (refusal, own) = (past.refusal(), self.seal(Bytes::new(), None).past);
+            return Err(Status::with_details(refusal.code(), refusal.message(), own));
+        }
+        if replier.is_none() && has_majority && side != Side::Same {
             return Err(Status::failed_precondition("the catalog has had other members since"));
         }
         Ok(message)
     }
 
-    fn outranks(&self, envelope: &Envelope) -> bool {
-        Past::majority_in(envelope).is_some_and(|voters| self.seniority.outranks(&voters))
-    }
-
-    /// Notes on which side the member at `address` is, if its reply shows that.
-    fn note_side(&self, address: &str, reply: Result<&Envelope, &Status>) {
-        let is_apart = match reply.map(Past::majority_in) {
-            Ok(voters) => voters.is_some_and(|it| it.predate(&self.seniority.voters())),
-            Err(status) if status.code() == Code::Aborted => true,
-            Err(_) => return,
-        };
-        self.seniority.note(address, is_apart);
-    }
-
-    /// Unwraps a Raft message, unless it comes from another history.
-    fn unseal(&self, envelope: Envelope) -> Result<Bytes, Status> {
-        self.hold.check()?;
-        let root = self.state.borrow().root.clone();
-        let (foreign, is_too_short) =
-            (Past::if_foreign(&envelope, &root), Past::is_too_short(&envelope, &root));
-        let is_outranked = foreign.is_some() && self.outranks(&envelope);
-        let message = self.peers.unseal(envelope, false)?;
-        if is_too_short {
-            return Err(Status::out_of_range("the message names too few of the catalog's leaders"));
+    /// Acts on the answer of the member at `address` that it is in another history.
+    fn note_refusal(&self, address: &str, refusal: &Status) {
+        let past = wire::decode::<Past>(refusal.details());
+        let (has_majority, rank) = past.map(|it| (it.has_majority, it.rank.0)).unwrap_or_default();
+        self.seniority.note(address, &rank, has_majority, true);
+        // A group that was founded by mistake also refuses, and may have a majority.
+        if self.hold.check().is_ok() && self.seniority.is_of_own_group(&rank) {
+            self.seniority.meet(&rank, has_majority, true);
         }
-        let Some(past) = foreign else { return Ok(message) };
-        if past.has_majority && !is_outranked {
-            self.diverged.send_replace(true);
-        }
-        Err(past.refusal())
     }
 }
 
@@ -181,12 +172,18 @@ impl shoal_replication::Transport for Fence {
                 }
                 reply => reply,
             };
-            fence.note_side(&address, reply.as_ref().map(tonic::Response::get_ref));
-            fence.unseal(reply?.into_inner())
+            if let Some(refusal) = reply.as_ref().err().filter(|it| it.code() == Code::Aborted) {
+                fence.note_refusal(&address, refusal);
+            }
+            fence.unseal(reply?.into_inner(), Some(&address))
         };
         Box::pin(async {
             call.await.map_err(|status| io::Error::other(status.message().to_owned()))
         })
+    }
+
+    fn has_gone_astray(&self, address: &str) -> bool {
+        self.seniority.is_junior(address)
     }
 }
 
@@ -213,7 +210,7 @@ mod tests {
         let (lost, lagging, restored) =
             (after(1..1000), after(1..5), after([1, 2, 5000].into_iter()));
         let from = |sender: &State, since| Envelope {
-            past: Past::encode_since(since, sender, true, Voters::default()),
+            past: Past::encode_since(since, sender, true, Rank::default()),
             ..Envelope::default()
         };
         for (other, is_foreign) in [(&lagging, false), (&restored, true)] {

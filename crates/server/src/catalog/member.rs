@@ -24,7 +24,7 @@ use super::fence::{Fence, Past};
 use super::hold::Hold;
 use super::machine::Machine;
 use super::moment::Moment;
-use super::seniority::Seniority;
+use super::seniority::{Rank, Seniority};
 use super::wire::{Appended, Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
@@ -44,8 +44,6 @@ pub(crate) struct Member {
     committer: Committer,
     /// The latest round whose result this member holds, and when its question was asked.
     round: watch::Sender<Option<(Newest, Moment)>>,
-    /// Whether this member has applied entries that the leader has lost.
-    diverged: watch::Sender<bool>,
     fence: Fence,
 }
 
@@ -58,16 +56,16 @@ impl Member {
         peers: &Peers,
         hold: Hold,
     ) -> (Self, impl Future<Output = ()> + use<>) {
-        let recent = Recent::default();
-        let (machine, state) = Machine::new(recent.clone());
-        let (round, diverged, seniority) = Default::default();
-        let fence = Fence { peers: peers.apart(), state, round, diverged, hold, seniority };
+        let (recent, seniority) = (Recent::default(), Seniority::default());
+        let (machine, state) = Machine::new(recent.clone(), seniority.clone());
+        let round = watch::Sender::default();
+        let fence = Fence { peers: peers.apart(), state, round, hold, seniority };
         let group = Group::start(config, disk, fence.clone(), machine);
         fence.seniority.follow(&group);
         let (committer, committing) = Committer::new(group.clone(), retention);
-        let Fence { state, round, diverged, .. } = fence.clone();
+        let Fence { state, round, .. } = fence.clone();
         let comparing = agreement::keep_comparing(group.clone(), state.clone(), peers.clone());
-        let member = Self { group, state, recent, committer, round, diverged, fence };
+        let member = Self { group, state, recent, committer, round, fence };
         let confirming = member.clone().keep_confirming(peers.clone());
         (member, async {
             tokio::join!(committing, confirming, comparing);
@@ -117,7 +115,7 @@ impl Member {
 
     /// Returns if this member finds that it has applied entries which the leader has lost.
     pub async fn divergence(&self) {
-        drop(self.diverged.subscribe().wait_for(|&diverged| diverged).await);
+        self.seniority().has_given_way().await;
     }
 
     /// Whether the graph is replicated but the catalog is on one disk, as it is just after a restore.
@@ -161,13 +159,14 @@ impl Member {
     /// of the group.
     pub fn feed(&self, cursor: Cursors) -> Option<impl Stream<Item = Feed> + use<>> {
         let (member, arrived) = (self.clone(), Moment::now());
-        let messages = futures::stream::unfold(Some(cursor), move |cursor| {
+        let rank = self.seniority().rank();
+        let messages = futures::stream::unfold((Some(cursor), rank), move |(cursor, rank)| {
             let member = member.clone();
             async move {
                 let cursor = cursor.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
                 let feed = member.next_message(&cursor, arrived).await;
                 let cursor = feed.update.as_ref().map(|update| update.advance(&cursor));
-                Some((feed, cursor))
+                Some((Feed { rank: Appended(rank), ..feed }, (cursor, Rank::default())))
             }
         });
         self.group.status().role.is_serving().then_some(messages)
@@ -183,8 +182,7 @@ impl Member {
         let state = self.state();
         let update = state.updates_for(cursor).filter(|_| status.role.is_serving());
         let diverged = state.root.has_diverged(cursor.root.revision, cursor.root.leader);
-        let voters = Appended(status.voters.unwrap_or_default());
-        Feed { seats, update, diverged, confirmed, voters }
+        Feed { seats, update, diverged, confirmed, rank: Appended::default() }
     }
 
     async fn keep_confirming(self, peers: Peers) {
@@ -219,7 +217,7 @@ impl Member {
         let holds = |state: &Arc<States>| state.root.revision >= confirmed.newest.revision;
         self.state.clone().wait_for(holds).await.ok()?;
         if self.state().root.has_diverged(confirmed.newest.revision, confirmed.newest.leader) {
-            self.diverged.send_replace(true);
+            self.seniority().give_way();
             return None;
         }
         let asked = confirmed.asked(sent)?;

@@ -3,7 +3,8 @@
 //! Every server runs a [`Member`], but it is idle except on the five servers that are in the Raft
 //! group. The leader gathers commands into entries (`committer`), and monitors the other servers
 //! (`steward`). The members check that their states are the same (`agreement`), and refuse Raft
-//! messages from another history (`fence`) or from old disks of a minority (`seniority`).
+//! messages from another history (`fence`) or from old disks of a minority (`seniority`). A
+//! server without a seat keeps away from such disks too (`recollection`).
 //!
 //! The gateway and the replicas never use the server's own member directly. They read the catalog
 //! through a [`Mirror`], which any member keeps up to date, and change it through a [`Proposer`], which
@@ -21,6 +22,7 @@ mod mirror;
 mod moment;
 mod peers;
 mod proposer;
+mod recollection;
 mod seniority;
 pub(crate) mod steward;
 pub(crate) mod wire;
@@ -33,3 +35,4 @@ pub(crate) use mirror::Mirror;
 pub(crate) use peers::Peers;
 pub use proposer::ProposeError;
 pub(crate) use proposer::Proposer;
+pub(crate) use recollection::Recollection;

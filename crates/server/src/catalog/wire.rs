@@ -6,10 +6,10 @@ use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use shoal_catalog::{ClusterId, Order, Updates};
-use shoal_replication::Voters;
 use shoal_types::{Epoch, GraphId};
 
 use super::moment::Moment;
+use super::seniority::Rank;
 
 use crate::folder::ClusterIdentity;
 
@@ -58,7 +58,7 @@ pub(crate) enum Request {
 
 /// A value at the very end of a message. Adding one needs no format version: a server of an earlier
 /// release does not read so far, and in a message from such a server the value is its default.
-#[derive(Serialize)]
+#[derive(Default, Serialize)]
 pub(crate) struct Appended<T>(pub T);
 
 impl<'a, T: Deserialize<'a> + Default> Deserialize<'a> for Appended<T> {
@@ -130,8 +130,8 @@ pub(crate) struct Feed {
     /// The mirror has seen entries that are not in this member's history.
     pub diverged: bool,
     pub confirmed: Option<Confirmed>,
-    /// The voters that the sender's log names, if it is a member.
-    pub voters: Appended<Voters>,
+    /// What the sender's log holds, if it is a member. Only the first message of a stream says so.
+    pub rank: Appended<Rank>,
 }
 
 /// A majority's confirmation of the newest epoch, in a form that can be passed between machines. It

@@ -25,8 +25,8 @@ impl Catalog for Server {
         let cursor = wire::decode(&self.peers.unseal(request.into_inner(), false)?)?;
         let messages = self.member.feed(cursor).map(StreamExt::boxed).unwrap_or_else(|| {
             let seats = self.mirror.seats().borrow().clone();
-            let voters = Appended(Default::default());
-            let feed = Feed { seats, update: None, diverged: false, confirmed: None, voters };
+            let rank = Appended::default();
+            let feed = Feed { seats, update: None, diverged: false, confirmed: None, rank };
             stream::iter([feed]).boxed()
         });
         let peers = self.peers.clone();
