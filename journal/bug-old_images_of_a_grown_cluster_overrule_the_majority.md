@@ -27,4 +27,4 @@ group of three, in which a starting member needs an answer from both of the othe
 
 **Review.** A tester who had not seen the fix played 88 rounds of adding, removing, replacing and wiping members under writes, kills and pauses, some with an unreadable log or
 with servers of 3343da7. No write was lost, and the cluster always became whole. Images of a minority gave way, unless the old side seated another server first: with an image of a running server,
-that limit lost an acknowledged write in 4 of 4 runs, as it did before the fix. With images of exactly half of the voters, the status is healthy and does not list the servers that wait.
+that limit lost an acknowledged write in 4 of 4 runs, as it did before the fix. With images of exactly half of the voters, [the status was healthy](bug-healthy_while_images_have_forgotten_servers.md) and did not list the servers that wait.

@@ -92,6 +92,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [greatest_index_in_a_snapshot_stops_a_member](bug-greatest_index_in_a_snapshot_stops_a_member.md) | A snapshot that ended at the greatest index made a starting member panic | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
+| [healthy_while_images_have_forgotten_servers](bug-healthy_while_images_have_forgotten_servers.md) | The status was healthy while half of the members waited with later writes | no |
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
 | [healthy_while_large_writes_find_no_disk](bug-healthy_while_large_writes_find_no_disk.md) | The status was healthy while large writes were refused for lack of disk | yes |
 | [healthy_while_reads_are_stale](bug-healthy_while_reads_are_stale.md) | The status was healthy while a server's reads were stale | yes |

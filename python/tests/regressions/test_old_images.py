@@ -126,6 +126,7 @@ def test_both_sides_keep_their_files_if_the_images_have_grown_more(servers):
     seat_newcomers(cluster, old, range(3, 6))
     cluster.start(*added)
     eventually(lambda: "run another history" in cluster.log(0) and "run another" in cluster.log(1))
+    eventually(lambda: not status_at(cluster.addresses[0])["healthy"])
     assert not has_set_files_aside(cluster, cluster.all)
 
     cluster.kill(0, 3, 4, 5)
@@ -155,3 +156,37 @@ def test_servers_without_a_seat_do_not_join_old_images_of_a_minority(servers):
     cluster.start(*range(1, 5))
     eventually(lambda: is_whole(cluster))
     assert read(cluster, [5, 6]) == written
+
+
+@pytest.mark.parametrize(("first", "total"), [(1, 2), (2, 4)])
+def test_the_status_names_the_servers_that_images_of_half_have_forgotten(servers, first, total):
+    cluster, old, added = servers(total, founders=first), range(first), range(first, total)
+    cluster.up(*old).load(100, 300).kill(*old)
+    for server in old:
+        shutil.copytree(cluster.data(server), cluster.folder / f"image-{server}")
+    cluster.up(*old).start(*added)
+    eventually(lambda: is_whole(cluster))
+    written = write(cluster.connect(), 1)[0]
+    # The pin needs an added server, and the status waits until all of them keep up.
+    cluster.connect().snapshot().pin("written")
+    eventually(lambda: is_whole(cluster))
+    cluster.kill(*cluster.all)
+    for server in old:
+        put_back_image(cluster.folder / f"image-{server}", cluster.data(server))
+    cluster.up(*old).start(*added)
+
+    def names_them():
+        status = status_at(addresses(cluster, old))
+        problems = " ".join(status["problems"])
+        return not status["healthy"] and all(cluster.addresses[it] in problems for it in added)
+
+    eventually(names_them)
+    assert not has_set_files_aside(cluster, cluster.all)
+
+    # What the status advises brings the later write back.
+    cluster.kill(*old)
+    cluster.wipe(*old)
+    cluster.start(*old)
+    if total > 2:
+        eventually(lambda: cluster.command("restore", "--yes").returncode == 0)
+    assert eventually(lambda: read(cluster, cluster.all))[0] == written

@@ -29,6 +29,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// if its server has not heard for this long whether there is such an epoch.
 pub(super) const BEHIND: Duration = Duration::from_secs(3);
 
+/// A server that has claimed this one within this time is taken to be still running.
+const CLAIMED_LATELY: Duration = Duration::from_secs(10);
+
 /// All that a status is made from.
 #[derive(Clone)]
 pub(crate) struct Survey {
@@ -41,6 +44,9 @@ pub(crate) struct Survey {
     /// The catalog's members according to the mirror, in case no leader answers.
     members: Vec<String>,
     leader: Option<String>,
+    /// The addresses of running servers that belong to this cluster, but that its catalog has never heard
+    /// of. They joined after the time to which the members' disks have gone back.
+    pub forgotten: Vec<String>,
     /// Each server's report, with the replicas of this graph alone.
     pub reports: BTreeMap<ServerId, Report>,
     full_reports: Arc<BTreeMap<ServerId, Report>>,
@@ -111,6 +117,9 @@ impl Server {
         drop(asked);
         let full_reports = Arc::new(full_reports);
         let (leader, members) = (seats.leader.filter(|_| majority), seats.members);
+        let (root, mut forgotten) =
+            (self.mirror.state(), self.peers.claimants_within(CLAIMED_LATELY));
+        forgotten.retain(|address| majority && root.layout.server_at(address).is_none());
         let reports = BTreeMap::new();
         let all = Survey {
             state,
@@ -119,6 +128,7 @@ impl Server {
             servers,
             members,
             leader,
+            forgotten: Vec::from_iter(forgotten),
             reports,
             full_reports,
             graphs,
@@ -178,6 +188,7 @@ impl Survey {
             nodes,
             edges,
             healthy: self.majority
+                && self.forgotten.is_empty()
                 && replicas_well
                 && all_take_writes
                 && self.short_of_replicas() == 0

@@ -1,6 +1,6 @@
 //! Calls to other servers about the catalog. Each carries this cluster's identity.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::error::Error;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -18,7 +18,7 @@ use shoal_protocol::proto::catalog_client::CatalogClient;
 use shoal_protocol::version::Versions;
 use shoal_protocol::{Channel, Dialer};
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::Status;
 
 use super::wire::{self, Claim, Feed, Greeting, Request};
@@ -45,8 +45,9 @@ pub(crate) struct Peers {
     /// A restore gives the cluster a new identity. This is set when a server that has the new one
     /// answers a greeting or claims this server, to the address of that server and its identity.
     news: watch::Sender<Option<(String, ClusterIdentity)>>,
-    /// Servers of this cluster that have claimed this one. With an empty folder, it may know no others.
-    claimants: Arc<Mutex<BTreeSet<String>>>,
+    /// Servers of this cluster that have claimed this one, and when each last did. With an empty folder,
+    /// it may know no others.
+    claimants: Arc<Mutex<BTreeMap<String, Instant>>>,
     channels: Arc<Mutex<HashMap<String, Channel>>>,
 }
 
@@ -110,14 +111,20 @@ impl Peers {
     /// Remembers a server of this cluster that has claimed this one.
     pub fn note_claimant(&self, address: String) {
         let mut claimants = self.claimants.lock();
-        if claimants.len() >= MAX_CLAIMANTS && !claimants.contains(&address) {
+        if claimants.len() >= MAX_CLAIMANTS && !claimants.contains_key(&address) {
             claimants.pop_first();
         }
-        claimants.insert(address);
+        claimants.insert(address, Instant::now());
     }
 
     pub fn claimants(&self) -> BTreeSet<String> {
-        self.claimants.lock().clone()
+        self.claimants_within(Duration::MAX)
+    }
+
+    /// The servers of this cluster that have claimed this one within the last `period`.
+    pub fn claimants_within(&self, period: Duration) -> BTreeSet<String> {
+        let claimants = self.claimants.lock();
+        claimants.iter().filter(|(_, at)| at.elapsed() < period).map(|(it, _)| it.clone()).collect()
     }
 
     async fn greet_with(&self, claim: Bytes, address: &str) -> Option<Greeting> {
