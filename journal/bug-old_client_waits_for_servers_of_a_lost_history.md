@@ -1,6 +1,6 @@
-# After a return to a backup of a smaller cluster, an old client is told to try again
+# After a return to a backup of a smaller cluster, an old client was told to try again
 
-**Status:** open
+**Status:** fixed
 
 **Found by.** A tester of the operator's tools.
 
@@ -10,10 +10,12 @@ is wrong.
 
 **Cause.** A client believes that its history is gone only if a majority of a partition's replicas say so, since another cluster may have taken over some addresses.
 
-**Fix.** None has been tried. From where the client stands, three of its six addresses belong to another cluster and the other three are silent.
+**Fix.** A read that has lacked a majority for two seconds, or for a third of its time, asks every server for the graph. It raises `OtherHistory` if a graph with the same id works under another history's name, and no server
+answers for the client's own (client/src/net/successor.rs). A cluster that has taken over some addresses has no graph with that id, so the client goes on waiting.
 
-**Test.** `python/tests/known_bugs/5-hangs-and-failed-calls/old_client_waits_for_servers_of_a_lost_history.py`, which is expected to fail.
+**Test.** python/tests/regressions/test_old_clients.py.
 
-**Cost.** None.
+**Cost.** Such a read asks once, and stops at the first server that has its history. If there is none, asking takes up to two seconds of the read's time. A backup that is tried out at one of the live cluster's addresses,
+while no live server answers, cannot be told from a return to that backup, and raises `OtherHistory` too. The client works again once a live server does.
 
 **Review.** Not yet reviewed.

@@ -12,7 +12,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left raises | no |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
-| [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client is told to try again | no |
 | [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered can outgrow it as it restarts | no |
 | [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | no |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
@@ -160,6 +159,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
+| [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client was told to try again | no |
 | [old_folders_of_a_grown_cluster_overrule_the_majority](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md) | Old folders from before the cluster grew overruled the majority | yes |
 | [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seated another server overruled the majority, and writes were lost | no |
 | [old_images_of_a_grown_cluster_overrule_the_majority](bug-old_images_of_a_grown_cluster_overrule_the_majority.md) | Old images from before the cluster grew overruled the majority | yes |

@@ -7,8 +7,9 @@ use std::time::{Duration, Instant};
 
 use arc_swap::ArcSwap;
 use shoal_protocol::history::{Claim, Mark};
+use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
-use shoal_protocol::{ClusterMap, Dialer, Error};
+use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
 use shoal_types::{Dtype, Epoch, Schema};
 
@@ -206,6 +207,29 @@ impl Cluster {
             self.ask_for_map(&others, deadline);
         }
         !others.is_empty()
+    }
+
+    /// Whether some partition of `map` has no majority without servers that have lately failed.
+    pub fn lacks_a_majority(&self, map: &ClusterMap) -> bool {
+        let (process, now) = (self.process.get(), Instant::now());
+        let health = lock(&process.health);
+        map.placement.iter().any(|replicas| {
+            let answering = replicas.iter().filter(|&&server| !health.avoids(server, now));
+            answering.count() < majority(replicas.len())
+        })
+    }
+
+    /// Fails if the servers of `map` show that the graph lives on only in another history.
+    pub fn check_not_restored(&self, map: &ClusterMap, deadline: Deadline) -> Result<(), Error> {
+        let prefix = self.options.companion_of.map_or("", |_| COMPANION_PREFIX);
+        let name = format!("{prefix}{}", self.options.graph);
+        let deadline = deadline.within(MAP_PATIENCE.min(deadline.left() / 4));
+        let process = self.process.get();
+        let graph = (name.as_str(), map, self.seen.mark());
+        match net::has_successor(graph, &process.connections, &self.dialer, deadline)? {
+            true => Err(Error::other_history()),
+            false => Ok(()),
+        }
     }
 
     /// Adopts the map of one of these servers, and returns whether one answered soon enough.

@@ -64,6 +64,7 @@ impl Client {
         let Options { timeout, token, tls_ca, same_host, .. } = self.options().clone();
         let (companion_of, cache_bytes) = (Some(self.history()), Some(0));
         let options = Options {
+            graph: self.options().graph.clone(),
             companion_of,
             timeout,
             token,

@@ -239,7 +239,7 @@ fn parse(addresses: &str) -> Result<Vec<&str>, Error> {
     addresses.split(',').map(str::trim).map(checked).collect()
 }
 
-fn reply(link: &mut Link) -> io::Result<Option<Reply>> {
+pub(super) fn reply(link: &mut Link) -> io::Result<Option<Reply>> {
     link.flush()?;
     link.receive()?;
     Ok(link.inbox.take()?.map(|(reply, _)| reply))
