@@ -161,6 +161,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
 | [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client was told to try again | no |
 | [old_folders_of_a_grown_cluster_overrule_the_majority](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md) | Old folders from before the cluster grew overruled the majority | yes |
+| [old_image_leads_beside_a_running_majority](bug-old_image_leads_beside_a_running_majority.md) | An old image led for a moment beside a running majority | no |
 | [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seated another server overruled the majority, and writes were lost | no |
 | [old_images_of_a_grown_cluster_overrule_the_majority](bug-old_images_of_a_grown_cluster_overrule_the_majority.md) | Old images from before the cluster grew overruled the majority | yes |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
@@ -168,6 +169,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [one_full_disk_keeps_a_moved_cluster_down](bug-one_full_disk_keeps_a_moved_cluster_down.md) | One full disk kept a moved cluster down | yes |
 | [one_full_gateway_refuses_for_all](bug-one_full_gateway_refuses_for_all.md) | One gateway that lacked memory refused a large write for the whole cluster | yes |
 | [one_large_write_kills_every_server](bug-one_large_write_kills_every_server.md) | One write of 61 MiB killed every server | yes |
+| [one_old_image_overrules_a_running_majority](bug-one_old_image_overrules_a_running_majority.md) | One old image overruled a majority that was running, and writes were lost | no |
 | [one_paused_server_fails_counts_and_pins](bug-one_paused_server_fails_counts_and_pins.md) | Counting waited for a paused server | yes |
 | [one_read_error_stops_a_joining_server](bug-one_read_error_stops_a_joining_server.md) | One read error stopped a joining server | yes |
 | [one_server_away_fills_memory](bug-one_server_away_fills_memory.md) | One absent server filled the memory of the others | yes |

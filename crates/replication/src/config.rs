@@ -26,6 +26,9 @@ pub struct Config {
     /// copy of its disk. The caller can then [found a new group](crate::SavedLog::refound), which no later
     /// member of the old one can mistake for its own. Otherwise the group goes on from the copies.
     pub waits_on_copies: bool,
+    /// Whether a member that restarts as the only voter waits a moment for a call from others. Its disk
+    /// may be an image from before they were seated, and it knows of nobody to ask.
+    pub listens_when_alone: bool,
     /// Seeds the random member ids and election timeouts. It must differ at every start.
     pub seed: u64,
 }
@@ -41,6 +44,7 @@ impl Config {
             snapshot_delay: Duration::ZERO,
             free_memory: None,
             waits_on_copies: false,
+            listens_when_alone: false,
             seed: rand::random(),
         }
     }

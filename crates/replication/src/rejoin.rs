@@ -19,7 +19,7 @@ use crate::member::Member;
 use crate::quorum::{Heard, heard_enough};
 use crate::report::wait_because;
 use crate::store::Record;
-use crate::timing::{RETRY, SLOW_RETRY};
+use crate::timing::{LISTENING, RETRY, SLOW_RETRY};
 use crate::types::{LogId, MemberId};
 use crate::wire::{MemberState, Request, Response};
 use crate::{Voters, Waiting, restore};
@@ -29,6 +29,9 @@ const MAX_HOPS: usize = 4;
 
 /// Returns once this member has its vote and knows its required log.
 pub async fn rejoin(member: &Member) {
+    if member.config.listens_when_alone && has_led_alone(member) {
+        sleep(LISTENING).await;
+    }
     loop {
         match ask_members(member).await.and_then(|survey| survey.unless_copies(member)) {
             Ok(survey) => {
@@ -51,6 +54,14 @@ pub async fn rejoin(member: &Member) {
             }
         }
     }
+}
+
+/// Whether this member has committed entries as the only voter. One that has just founded or restored its
+/// group has not.
+fn has_led_alone(member: &Member) -> bool {
+    let contents = member.store.contents();
+    let membership = contents.membership();
+    membership.voter_ids().eq(contents.member()) && contents.committed > *membership.log_id()
 }
 
 /// Asks the others again, when this member has seen no leader for a while. It may be waiting for

@@ -146,6 +146,7 @@ impl Server {
         group.snapshot_delay = restore::REACH.min(config.retention);
         group.free_memory = Some(|| Memory::now().available_bytes.unwrap_or(u64::MAX));
         group.waits_on_copies = true;
+        group.listens_when_alone = true;
         group.peers = [&seats[..], &roster].concat();
         let (member, working) = Member::start(group, disk, config.retention, &peers, hold);
         tasks.spawn(working);

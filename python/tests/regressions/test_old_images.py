@@ -190,3 +190,37 @@ def test_the_status_names_the_servers_that_images_of_half_have_forgotten(servers
     if total > 2:
         eventually(lambda: cluster.command("restore", "--yes").returncode == 0)
     assert eventually(lambda: read(cluster, cluster.all))[0] == written
+
+
+def grown_from_one(servers, total):
+    """A running cluster with a write, and an image of its first disk from when that was alone."""
+    cluster = servers(total, founders=1).up(0).load(100, 300)
+    cluster.kill(0)
+    shutil.copytree(cluster.data(0), cluster.folder / "image")
+    cluster.up(0).start(*range(1, total))
+    eventually(lambda: is_whole(cluster))
+    return cluster, write(cluster.connect(), 1)
+
+
+def test_running_members_keep_their_logs_if_an_image_takes_their_leaders_place(servers):
+    cluster, written = grown_from_one(servers, 3)
+    cluster.pause(1, 2)
+    cluster.kill(0)
+    put_back_image(cluster.folder / "image", cluster.data(0))
+    cluster.start(0)
+    assert eventually(lambda: read(cluster, [0])) != written
+    cluster.resume(1, 2)
+    eventually(lambda: read(cluster, [0]) == written)
+    assert not has_set_files_aside(cluster, [1, 2])
+
+
+@pytest.mark.parametrize("total", [2, 3])
+def test_an_image_of_the_only_member_does_not_lead_beside_running_members(servers, total):
+    cluster, written = grown_from_one(servers, total)
+    for _ in range(3):
+        cluster.kill(0)
+        put_back_image(cluster.folder / "image", cluster.data(0))
+        cluster.start(0)
+        assert eventually(lambda: read(cluster, [0])) == written
+        eventually(lambda: is_whole(cluster))
+    assert not has_set_files_aside(cluster, cluster.all)

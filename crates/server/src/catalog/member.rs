@@ -216,8 +216,9 @@ impl Member {
         // falls behind then looks stale, and mirrors switch to another.
         let holds = |state: &Arc<States>| state.root.revision >= confirmed.newest.revision;
         self.state.clone().wait_for(holds).await.ok()?;
+        // An old disk image may have taken the leader's place. Which side gives way is decided when they
+        // exchange Raft messages.
         if self.state().root.has_diverged(confirmed.newest.revision, confirmed.newest.leader) {
-            self.seniority().give_way();
             return None;
         }
         let asked = confirmed.asked(sent)?;

@@ -142,7 +142,7 @@ impl Seniority {
             return Side::Outranked;
         }
         if has_forked && has_majority {
-            self.give_way();
+            self.has_given_way.send_replace(true);
         }
         if has_forked { Side::Prevailing } else { Side::Same }
     }
@@ -199,11 +199,6 @@ impl Seniority {
                 Vec::from_iter(other.voters.addresses()).join(", ")
             );
         }
-    }
-
-    /// Has this server set its log aside and restart.
-    pub fn give_way(&self) {
-        self.has_given_way.send_replace(true);
     }
 
     /// Returns once this server is to set its log aside.
