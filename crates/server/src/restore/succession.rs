@@ -90,7 +90,9 @@ impl Stance {
 struct Writes {
     /// The epochs at the end of its log, and the newest that it has otherwise seen.
     epochs: Vec<Epochs>,
-    /// The last of them is at least this old.
+    /// The epochs that its history began with, if a restore began it. They are older than any later restore.
+    inherited: Option<Epochs>,
+    /// The last of the writes is at least this old.
     age: Duration,
     /// The members of its catalog.
     seats: Vec<String>,
@@ -149,12 +151,13 @@ impl Poll {
 
     /// Whether the server that asks has writes that the restore lacks, and that may be later than it.
     fn has_later_writes(&self, terms: &Terms) -> bool {
-        let Writes { epochs, age, .. } = &self.own;
+        let Writes { epochs, inherited, age, .. } = &self.own;
+        let is_new = |epochs: &Epochs| inherited.as_ref().is_none_or(|it| epochs.exceed(it));
         let is_older_than = |stance: &Stance| {
             let same = stance.terms.iter().filter(|it| it.restore == terms.restore);
             same.filter_map(|it| stance.now.since(&it.made)).any(|restored| *age > restored)
         };
-        epochs.iter().any(|it| it.exceed(&terms.weighed))
+        epochs.iter().any(|it| it.exceed(&terms.weighed) && is_new(it))
             && self.own.has_unreached_majority(terms)
             && !self.stances.iter().any(|(_, stance)| is_older_than(stance))
     }
@@ -317,7 +320,9 @@ impl Server {
         }
         let epochs = [logged].into_iter().chain(noted.map(|it| it.epochs)).collect();
         let (log_end, is_copy) = (self.log_end(), self.member.group().is_copy());
-        Ok(Writes { epochs, age, seats, roster: self.last_roster(), log_end, is_copy })
+        let own_terms = self.folder.terms()?.into_iter().find(|it| it.restore == cluster);
+        let inherited = own_terms.map(|it| it.kept);
+        Ok(Writes { epochs, inherited, age, seats, roster: self.last_roster(), log_end, is_copy })
     }
 
     /// The epochs and the members at the end of this server's log, or in its mirror if it has no log.
@@ -500,6 +505,16 @@ mod tests {
         assert_eq!(ruling(11, 61, "second", "abc"), Ruling::Reject);
         assert_eq!(ruling(11, 0, "second", "aab"), Ruling::Follow);
         assert_eq!(ruling(10, 0, "second", "abc"), Ruling::Follow);
+    }
+
+    #[test]
+    fn what_a_restore_in_doubt_began_with_is_not_later_than_the_next_restore() {
+        let ruling = |epoch| {
+            let (epochs, inherited, seats) = (vec![at(epoch)], Some(at(11)), vec!["c".into()]);
+            let own = Writes { epochs, inherited, seats, ..Writes::default() };
+            Poll { own, ..poll([maker(true, None)]) }.ruling()
+        };
+        assert_eq!([11, 12].map(ruling), [Ruling::Follow, Ruling::Reject]);
     }
 
     #[test]
