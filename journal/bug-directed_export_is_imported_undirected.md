@@ -19,3 +19,5 @@ gets other options, and `test_names.py` has always changed the direction in this
 if the edges come as a data frame with `bookmarks=`, through a link of another name, or by an ingest into an undirected graph.
 
 That review was of the refusal. The warning covers those three cases too.
+
+Another tester saw the warning with data frames and `bookmarks=`, with a link, and in an ingest. The copy still gets the other direction.

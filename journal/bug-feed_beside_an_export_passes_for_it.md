@@ -20,3 +20,7 @@ writes, in an import too. A first fix compared the counts of rows instead.
 a graph does. And an edited copy of the export's edges now silently does not count as the export, which let a swap lose a write that it had guarded before.
 
 That review was of the first fix. The present one ends both cases, and `test_an_edited_copy_of_an_exports_edges_counts_as_the_export` shows the second.
+
+Another tester reran those cases, which pass, and found that a feed beside an export still tells the catalog of it, with the epoch 0. Beside another graph's backup,
+that ends the guard of a copy that came as data frames, and a swap lost a write. Beside an old backup of its own graph, it makes the second renewal be refused for no
+reason.

@@ -18,3 +18,5 @@
 column of Arrow's null type beside float16 columns now makes the graph float16, so `--fill-nulls 9999 --round` stores 10000, where it stored 9999 before.
 
 That has since been mended, and the test has that case too.
+
+Another tester reran the case of a column of nulls, which now passes.

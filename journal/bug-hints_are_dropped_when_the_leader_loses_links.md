@@ -15,4 +15,5 @@ hints.
 
 **Cost.** While all three servers of a partition are down, a write with a hint that only they could look up takes up to half a second longer.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the case, in which 117 of 1,000 nodes went astray before the fix and none after it. With a partition's three servers
+paused or killed, writes with a hint for it took about 0.2 s longer. The same writes failed as before, also with a timeout of 0.3 s.

@@ -21,3 +21,5 @@ every value right. A file that has no rows and sorts first can still stop an ing
 its columns exchanged, without a warning.
 
 A `*` now passes over files without rows, and the test has such a file. The other case [is open](bug-star_takes_another_order_under_a_new_name.md).
+
+Another tester reran the case of a file without rows, which now passes.

@@ -16,4 +16,6 @@ exported where it goes on.
 
 **Cost.** After a restore, replacing a graph with data of unknown origin needs `--force` once the graph has taken a write without a bookmark.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran both forms of the case, which are now refused, and restored and then renewed a cluster on the folders of 3343da7.
+The fix as reviewed caused a new bug. If a copy of unknown origin had already been swapped in, the pin with the epoch 0 made the restore refuse that swap as it replayed
+the log, so the old graph silently came back into service.

@@ -18,4 +18,6 @@ protect new graphs. That changes the format, and was not built.
 
 **Cost.** None.
 
-**Review.** A tester of the related fix confirmed that this case remains.
+**Review.** A tester reran the case, and agrees that an ingest cannot learn the right order from a graph that exists today, but not that no fix is possible. An ingest
+could refuse a `*` that matches several columns, at the cost of commands that work now. And an import could keep a digest of the names in a bookmark, which would
+protect new graphs with no change of format.

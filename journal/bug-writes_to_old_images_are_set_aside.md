@@ -17,4 +17,6 @@ must take writes. Both sides then have acknowledged writes under the same epoch 
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester reran the case, read the argument, and agrees that the lone server must take the write, and that no fix is possible once both sides have taken
+writes. But in the test the other two take none after the image, so there the argument does not apply. They could give way without losing a write, as a restore that has
+taken no write does, and that was not tried.
