@@ -8,7 +8,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
-| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
+| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left raises | no |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client is told to try again | no |

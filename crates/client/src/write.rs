@@ -7,11 +7,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use shoal_protocol::limits::{
-    CLOCK_FOLLOWS, GATEWAY_HEADER, MAP_HEADER, MAX_MESSAGE_BYTES, NEARLY_FULL,
+    CLOCK_FOLLOWS, GATEWAY_HEADER, MAP_HEADER, MAX_MESSAGE_BYTES, NEARLY_FULL, new_nodes_in,
 };
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::version::{LISTED_BOOKMARKS, SEQUENCES};
-use shoal_protocol::{COUNTS_HEADER, Channel, Error, ServerId, proto};
+use shoal_protocol::{COUNTS_HEADER, Channel, Error, NEW_NODES_HEADER, ServerId, proto};
 use shoal_types::{Epoch, Position, Time, Timed};
 use tonic::Code;
 use tonic::Request;
@@ -267,11 +267,18 @@ impl Client {
             (router.gateway(bytes), router.overdue_after())
         };
         let plan = Plan::write(is_conditional, bytes, overdue.min(deadline.timeout / 2), planned);
+        let new_nodes = Cell::new(None::<u32>);
         let send = async |mut graph: GraphClient<Channel>, mut request: Request<_>| {
             if let Ok(counts) = format!("{},{}", write.src.len(), write.ids.len()).parse() {
                 request.metadata_mut().insert(COUNTS_HEADER, counts);
             }
-            graph.write(request).await
+            if let Some(count) = new_nodes.get() {
+                request.metadata_mut().insert(NEW_NODES_HEADER, count.into());
+            }
+            let reply = graph.write(request).await;
+            reply.inspect_err(|refusal| {
+                new_nodes.set(new_nodes_in(refusal.message()).or(new_nodes.get()))
+            })
         };
         let (acknowledged_by, reply) = self
             .cluster

@@ -50,6 +50,14 @@ pub const CLOCK_FOLLOWS: &str = "Old edges leave the window as the clock follows
                                  and `shoal clock --move-to` moves it further";
 /// The words in the refusal of a write that a server would have no room for even if it were idle.
 pub const NEVER_FITS: &str = "is too small for this write";
+/// The words in a gateway's refusal for lack of memory that come before the number of the write's new nodes.
+pub const NEW_NODES: &str = "the write's new nodes: ";
+
+/// How many nodes a write creates, if this refusal of it says so.
+pub fn new_nodes_in(refusal: &str) -> Option<u32> {
+    let (_, rest) = refusal.split_once(NEW_NODES)?;
+    rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()
+}
 
 impl Error {
     /// [`Error::InvalidArgument`] for a read whose answer would be over the limits of a batch.

@@ -1,5 +1,8 @@
 """Large writes to small servers take turns, and are answered within their time."""
 
+import itertools
+import re
+import resource
 import struct
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -132,3 +135,41 @@ def test_a_large_write_that_cannot_fit_is_refused_unread_unless_it_is_a_repeat(s
 
     eventually(is_refused_unread)
     eventually(lambda: is_acknowledged(graph, **large, key="large"))
+
+
+def test_the_new_nodes_of_a_refused_write_are_looked_up_by_one_gateway_only(servers):
+    """Each gateway that the client tried took a whole turn to find that they did not fit."""
+    cluster = limited(servers(3), 200, 200, 200).load(1000, 1000, 8)
+    graph, firsts, count = cluster.connect(), itertools.count(1 << 32, 1 << 20), 200_000
+
+    def is_looked_up_and_refused(server):
+        """A server that refuses the write even sooner than that gets a little more memory."""
+        large = rows(next(firsts), count, 8)
+        key, ids, x = b"%d" % large["ids"][0], large["ids"].tobytes(), large["x"].tobytes()
+        fields = {b"\x0a": key, b"\x22": ids, b"\x2a": x}
+        message = b"".join(tag + varints(len(it)) + it for tag, it in fields.items())
+        with grpc.insecure_channel(
+            cluster.addresses[server], [("grpc.enable_http_proxy", 0)]
+        ) as it:
+            write = it.unary_unary("/shoal.v1.Graph/Write")
+            error = str(write.future(message, 30, [("shoal-counts", f"0,{count}")]).exception())
+        if (
+            re.search(r"written: server \d: the memory is nearly full", error)
+            and "new nodes" not in error
+        ):
+            pid = cluster.processes[server].pid
+            limit, most = resource.prlimit(pid, resource.RLIMIT_RSS)
+            resource.prlimit(pid, resource.RLIMIT_RSS, (limit + 10 * MIB, most))
+        return f"new nodes: {count}" in error
+
+    def is_refused_unread_by_the_second_gateway():
+        is_acknowledged(graph, **rows(next(firsts), 20_000, 8))
+        if not all(map(is_looked_up_and_refused, cluster.all)):
+            return False
+        try:
+            graph.write(**rows(next(firsts), count, 8), timeout=30)
+        except (shoal.Unavailable, shoal.WriteInDoubt) as error:
+            return "memory is nearly full" in str(error) and "new nodes" not in str(error)
+        return False
+
+    eventually(is_refused_unread_by_the_second_gateway)

@@ -71,7 +71,7 @@ use self::newcomers::Newcomers;
 use self::placing::Choices;
 use self::request::Write;
 pub(crate) use self::room::Counts;
-use self::room::{Attempt, Step};
+use self::room::{Attempt, Step, with_new_nodes};
 use self::rounds::{Rounds, Traffic};
 use self::split::Split;
 use self::stalled::Stall;
@@ -188,7 +188,7 @@ impl Gateway {
     ) -> Result<Ack, Error> {
         let mut is_retry = false;
         loop {
-            let began = Instant::now();
+            let (began, newest) = (Instant::now(), self.ports().state().newest());
             let room = self.room_for(Step::resolve(&schema, &write, bytes), deadline).await?;
             let resolving = self.resolve(&schema, &write, bytes, is_retry, deadline);
             let shards = || write.ids().iter().map(|&id| schema.shard_of(id));
@@ -218,7 +218,11 @@ impl Gateway {
             // newer format, the commit does too.
             let settles = self.ports().state().layout.uses(SETTLED_RACES);
             let sizes = self.directory.sizes.lock().estimate(schema.partitions);
-            let room = self.room_for(Step::place(&resolved, bytes), deadline).await?;
+            // To a replica that is behind, nodes seem new that are not.
+            let new_nodes = if resolved.looked >= newest { resolved.created.len() } else { 0 };
+            let refuse = |refusal| with_new_nodes(refusal, new_nodes);
+            let room =
+                self.room_for(Step::place(&resolved, bytes), deadline).await.map_err(refuse)?;
             let place = move || {
                 write.set_created(&resolved.created[..resolved.created.len() - resolved.zero_rows]);
                 (placing::place(&schema, &write, &resolved, sizes), write.name(), write, resolved)
@@ -226,7 +230,7 @@ impl Gateway {
             let (mut homes, name, placed, resolved) =
                 self.compute(room, bytes, deadline, place).await?;
             let step = Step::split(&schema, &placed, &resolved, bytes);
-            let room = self.room_for(step, deadline).await?;
+            let room = self.room_for(step, deadline).await.map_err(refuse)?;
             // Reserving the new nodes' partitions takes a call to the catalog, so it is done only for a
             // write that is likely to meet another.
             if settles && (is_retry || (bytes > INLINE_BYTES && !resolved.fading.is_empty())) {

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use shoal_catalog::{State, WriteId};
-use shoal_protocol::limits::{MEMORY_FULL, NEVER_FITS};
+use shoal_protocol::limits::{MEMORY_FULL, NEVER_FITS, NEW_NODES};
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId, Handle, NodeId, Schema};
@@ -40,26 +40,31 @@ const AFTER_COMMIT: Duration = Duration::from_secs(1);
 const SETTLING_BYTES: u64 = 128;
 /// The members are not asked about less than this, which their reserves cover.
 const LEAST_SETTLING_BYTES: u64 = 16 << 20;
+/// The memory that splitting takes for each time that a write names a new node.
+const UNBORN_BYTES: usize = 48;
 
-/// How many edges and rows a write has.
+/// How many edges, rows and new nodes a write has.
 #[derive(Clone, Copy)]
 pub(crate) struct Counts {
     pub edges: usize,
     pub rows: usize,
+    /// How many nodes it is known to create.
+    pub new_nodes: usize,
 }
 
 impl Counts {
     /// The memory that such a write of this `length` has at its gateway while it is split, if it creates no
-    /// node. Its ids have been copied and looked up by then, and its rows are still in its message.
+    /// other node. Its ids have been copied and looked up by then, and its rows are still in its message.
     pub(super) fn least_bytes(self, schema: &Schema, length: usize) -> usize {
         let ids = 2 * self.edges + self.rows;
         let message = if self.rows > 0 { length } else { 0 };
         message
             + ids * (size_of::<NodeId>() + size_of::<Option<Handle>>())
+            + self.new_nodes * (size_of::<NodeId>() + UNBORN_BYTES)
             + self.split_bytes(schema)
     }
 
-    /// What splitting it takes, whichever of its nodes exist.
+    /// What splitting it takes, however often it names its new nodes.
     fn split_bytes(self, schema: &Schema) -> usize {
         let (ends, rows) = (2 * self.edges, self.rows);
         let entries = if schema.directed { ends / 2 } else { ends };
@@ -67,6 +72,7 @@ impl Counts {
             + 8 * (usize::from(schema.timed.is_some()) + usize::from(schema.edge_ids));
         entries * (56 + 3 * data)
             + rows * (48 + 3 * schema.row_bytes())
+            + self.new_nodes * 200
             + if schema.drops_idle() { (ends + rows) * 80 } else { 0 }
     }
 }
@@ -103,9 +109,8 @@ impl Step {
     /// The parts are built and then encoded, to a buffer that is copied as it grows.
     pub fn split(schema: &Schema, write: &Write, resolved: &Resolved, bytes: usize) -> Self {
         let (edges, rows) = (write.src().len(), write.rows().len() + resolved.zero_rows);
-        let takes = Counts { edges, rows }.split_bytes(schema)
-            + unborn(resolved) * 48
-            + resolved.created.len() * 200
+        let takes = Counts { edges, rows, new_nodes: resolved.created.len() }.split_bytes(schema)
+            + unborn(resolved) * UNBORN_BYTES
             + resolved.fading.len() * 48
             + if write.keeps_rows { edges * 48 } else { 0 };
         Self { takes, holds: bytes + size_of_val(&resolved.found[..]) }
@@ -130,6 +135,18 @@ impl Step {
         let listed = size_of_val(&split.unsettled[..]);
         Self { takes: 2 * listed, holds: split.bytes() + listed }
     }
+}
+
+/// Adds to a refusal for lack of memory how many nodes the write creates. The client passes that on, so
+/// that the next gateway can refuse the write unread.
+pub(super) fn with_new_nodes(mut refusal: Error, count: usize) -> Error {
+    if let Error::Unavailable { message, .. } = &mut refusal
+        && message.contains(MEMORY_FULL)
+        && count > 0
+    {
+        *message += &format!(" ({NEW_NODES}{count})");
+    }
+    refusal
 }
 
 /// How many of a write's ids name a node that it may create.

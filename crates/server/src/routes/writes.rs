@@ -10,7 +10,7 @@ use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use http_body_util::BodyExt;
-use shoal_protocol::COUNTS_HEADER;
+use shoal_protocol::{COUNTS_HEADER, NEW_NODES_HEADER};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tonic::body::Body;
@@ -132,5 +132,6 @@ async fn admitted(
 fn counts_in(headers: &HeaderMap) -> Option<Counts> {
     let (edges, rows) = headers.get(COUNTS_HEADER)?.to_str().ok()?.split_once(',')?;
     let count = |text: &str| text.parse::<u32>().ok().map(|count| count as usize);
-    Some(Counts { edges: count(edges)?, rows: count(rows)? })
+    let new_nodes = headers.get(NEW_NODES_HEADER).and_then(|it| count(it.to_str().ok()?));
+    Some(Counts { edges: count(edges)?, rows: count(rows)?, new_nodes: new_nodes.unwrap_or(0) })
 }
