@@ -9,7 +9,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image overrules the cluster if it has outgrown it and the image is gone | no |
-| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
+| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | no |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | no |
@@ -21,7 +21,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
-| [writes_to_old_images_are_set_aside](bug-writes_to_old_images_are_set_aside.md) | Writes that old images take before the other servers return are set aside | no |
+| [writes_to_old_images_are_set_aside](bug-writes_to_old_images_are_set_aside.md) | Writes that old images take before the other servers return are set aside | yes |
 
 ## Fixed
 
@@ -108,7 +108,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [healthy_with_a_single_replica](bug-healthy_with_a_single_replica.md) | The status was healthy while partitions had one replica | yes |
 | [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | yes |
 | [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |
-| [hints_are_dropped_when_the_leader_loses_links](bug-hints_are_dropped_when_the_leader_loses_links.md) | Hints were dropped while the catalog's leader could not reach a partition's servers | no |
+| [hints_are_dropped_when_the_leader_loses_links](bug-hints_are_dropped_when_the_leader_loses_links.md) | Hints were dropped while the catalog's leader could not reach a partition's servers | yes |
 | [hints_are_dropped_with_a_short_timeout](bug-hints_are_dropped_with_a_short_timeout.md) | Hints were dropped for good when a look-up was slow | yes |
 | [holders_without_a_seat_follow_a_restore](bug-holders_without_a_seat_follow_a_restore.md) | Servers without a seat followed a restore, and deleted the only parts of a later write | yes |
 | [hub_is_unreadable_while_memory_is_full](bug-hub_is_unreadable_while_memory_is_full.md) | Every neighbor of a very large hub could not be read while memory was full | yes |
@@ -121,7 +121,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
 | [import_run_again_locks_out_every_feed](bug-import_run_again_locks_out_every_feed.md) | An import with `--bookmarks` that was run again locked out every feed | yes |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
-| [import_takes_the_bookmarks_of_another_export](bug-import_takes_the_bookmarks_of_another_export.md) | An import took the bookmarks of another export than its tables | no |
+| [import_takes_the_bookmarks_of_another_export](bug-import_takes_the_bookmarks_of_another_export.md) | An import took the bookmarks of another export than its tables | yes |
 | [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
@@ -239,7 +239,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
 | [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | yes |
 | [restore_deletes_replicas_that_had_moved](bug-restore_deletes_replicas_that_had_moved.md) | A restore deleted replicas that had moved | yes |
-| [restore_forgets_an_export](bug-restore_forgets_an_export.md) | A restore that went back forgot an export, and the swap of its data frames lost a write | no |
+| [restore_forgets_an_export](bug-restore_forgets_an_export.md) | A restore that went back forgot an export, and the swap of its data frames lost a write | yes |
 | [restore_in_doubt_loses_later_writes](bug-restore_in_doubt_loses_later_writes.md) | Writes that are acknowledged while a restore is in doubt can be lost | yes |
 | [restore_leaves_the_graph_unreadable](bug-restore_leaves_the_graph_unreadable.md) | A restore left the graph unreadable | yes |
 | [restore_of_a_working_cluster_destroys_partitions](bug-restore_of_a_working_cluster_destroys_partitions.md) | A restore of a working cluster destroyed partitions | yes |
