@@ -9,12 +9,12 @@ swap lost a write. On a graph that awaited an export, the feed was let in early,
 
 **Cause.** An ingest took any table beside an `export.json` for the export's.
 
-**Fix.** Edges count as the export's if they, or the nodes that come with them, are its own folder (`Origin::of_tables`). Other edges beside an export vouch for none of its
-writes, in an import too. A first fix compared the counts of rows instead.
+**Fix.** Edges count as the export's only if they, or the nodes that come with them, are its own folder (`Origin::of_tables`), in an import too. A first fix compared the
+counts of rows instead, and a second still told the catalog of other edges, with the epoch 0.
 
 **Test.** `test_renewals.py::test_a_feed_that_lies_beside_an_export_does_not_pass_for_it`.
 
-**Cost.** If both of an export's tables are edited copies under other names, the import needs `--bookmarks`, or the swap `--force`.
+**Cost.** If both of an export's tables are edited copies under other names, they count as data of unknown origin unless the import is given `--bookmarks`.
 
 **Review.** A tester who had not seen the fix reran both forms of the case, which pass. Both still fail if the feed has the export's counts of rows, as the only feed of
 a graph does. And an edited copy of the export's edges now silently does not count as the export, which let a swap lose a write that it had guarded before.
@@ -24,3 +24,5 @@ That review was of the first fix. The present one ends both cases, and `test_an_
 Another tester reran those cases, which pass, and found that a feed beside an export still tells the catalog of it, with the epoch 0. Beside another graph's backup,
 that ends the guard of a copy that came as data frames, and a swap lost a write. Beside an old backup of its own graph, it makes the second renewal be refused for no
 reason.
+
+Such a feed now tells the catalog nothing (`test_a_feed_beside_the_backup_of_another_graph_does_not_end_the_guard`).

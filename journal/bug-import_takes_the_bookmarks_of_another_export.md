@@ -18,3 +18,5 @@ records.
 **Review.** A tester who had not seen the fix gave the edges in seven ways, among them by links, by relative paths and as an edited copy, and another export's bookmarks
 were refused each time. The export's own are accepted, also from a copy of its folder. Only the edges are compared, so Monday's `nodes` still pass with Tuesday's
 bookmarks if the edges are Tuesday's or lie in another folder.
+
+The nodes of one export are now refused with the edges of another.

@@ -9,8 +9,8 @@ succeeded, and a write from after the restore was gone.
 
 **Cause.** The restore took the export's pin out of the log, and that pin is all that the catalog knows of an export.
 
-**Fix.** The pin stays in the log with the epoch 0, which pins nothing and counts as an export. A restore can also lose the end of the log, so each graph counts as
-exported where it goes on.
+**Fix.** An export's pin stays in the log, and counts as an export even if it is now refused. A restore can also lose the end of the log, so each graph counts as exported
+where it goes on. A first fix gave the pin the epoch 0 instead.
 
 **Test.** `test_renewals.py::test_a_restore_that_gives_up_an_exported_epoch_remembers_the_export`.
 
@@ -19,3 +19,5 @@ exported where it goes on.
 **Review.** A tester who had not seen the fix reran both forms of the case, which are now refused, and restored and then renewed a cluster on the folders of 3343da7.
 The fix as reviewed caused a new bug. If a copy of unknown origin had already been swapped in, the pin with the epoch 0 made the restore refuse that swap as it replayed
 the log, so the old graph silently came back into service.
+
+The pin now keeps its epoch, so the replay judges a swap as it was judged the first time. The test has that case too.

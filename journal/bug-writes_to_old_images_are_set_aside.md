@@ -1,6 +1,6 @@
 # Writes that old images take before the other servers return are set aside
 
-**Status:** shown impossible
+**Status:** shown impossible if both sides have taken writes. If only the images have, a fix is conceivable and was not tried.
 
 **Found by.** A developer, while fixing a related bug.
 

@@ -167,6 +167,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
 | [lost_replica_of_a_hub_is_never_rebuilt](bug-lost_replica_of_a_hub_is_never_rebuilt.md) | A lost replica with a very long list was never rebuilt | yes |
+| [maker_of_a_restore_in_doubt_rejects_the_next_one](bug-maker_of_a_restore_in_doubt_rejects_the_next_one.md) | A server that died as it made a restore sometimes rejected the next one | no |
 | [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |
 | [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |

@@ -411,27 +411,34 @@ def test_an_edited_copy_of_an_exports_edges_counts_as_the_export(servers, tmp_pa
     assert not is_swap_refused(cluster)
 
 
-@pytest.mark.parametrize("is_imported_before", [False, True])
-def test_a_restore_that_gives_up_an_exported_epoch_remembers_the_export(
-    servers, tmp_path, is_imported_before
-):
+@pytest.mark.parametrize("before", ["nothing", "import", "swap"])
+def test_a_restore_that_gives_up_an_exported_epoch_remembers_the_export(servers, tmp_path, before):
     cluster = servers(5).up().load(100, 500, 4, "--partitions", 1)
     eventually(cluster.is_healthy)
     down, *lost = [it["server"] for it in cluster.status()["partitions"][0]["replicas"]]
+    graph = cluster.connect()
+    graph.write(src=[1], dst=[4])
+    # Each replica now has that write, and only two get the next.
+    eventually(lambda: {it["epoch"] for it in cluster.status()["partitions"][0]["replicas"]} == {2})
     cluster.kill(down)
-    cluster.connect().write(src=[1], dst=[2])
+    graph.write(src=[1], dst=[2])
     export(cluster, tmp_path / "renewal")
     frames = [pq.read_table(tmp_path / "renewal" / table) for table in ("nodes", "edges")]
-    if is_imported_before:
+    if before != "nothing":
         eventually(lambda: f"({down}), silent: true" in "".join(map(cluster.log, cluster.all)))
         shoal.import_graph(cluster.address, *frames, name="next", partitions=1)
+    if before == "swap":
+        cluster.must("swap", "default", "next")
     cluster.kill(*lost)
     cluster.wipe(*lost)
     cluster.start(down, *lost)
     restore(cluster)
     eventually(cluster.is_healthy)
+    if before == "swap":
+        assert cluster.connect().num_edges == 502
+        return
     cluster.connect().write(src=[1], dst=[3])
-    if not is_imported_before:
+    if before == "nothing":
         shoal.import_graph(cluster.address, *frames, name="next", partitions=1)
     assert is_swap_refused(cluster)
 
@@ -442,4 +449,19 @@ def test_the_tables_of_one_export_are_not_given_the_bookmarks_of_another(servers
     cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
     export(cluster, tmp_path / "tuesday")
     assert "another export" in cluster.command(*run, tmp_path / "tuesday/export.json").stderr
+    mixed = ["--nodes", tmp_path / "monday/nodes", "--edges", tmp_path / "tuesday/edges"]
+    assert "another export" in cluster.command("import", *mixed, "--graph", "next").stderr
     cluster.must(*run, tmp_path / "monday/export.json")
+
+
+def test_a_feed_beside_the_backup_of_another_graph_does_not_end_the_guard(servers, tmp_path):
+    cluster, out = servers(1).up().load(100, 500), tmp_path / "data"
+    shoal.import_graph(cluster.address, edges={"src": [0], "dst": [1]}, name="other")
+    cluster.must("export", "--graph", "other", "--out", out)
+    export(cluster, tmp_path / "renewal")
+    cluster.connect().write(src=[1], dst=[2])
+    frames = [pq.read_table(tmp_path / "renewal" / table) for table in ("nodes", "edges")]
+    shoal.import_graph(cluster.address, *frames, name="next")
+    (feed := out / "payments.csv").write_text("src,dst\n3,4\n")
+    cluster.must("ingest", "--graph", "next", "--name", "feed", "--edges", feed)
+    assert is_swap_refused(cluster)

@@ -258,11 +258,11 @@ impl Catalogs {
             let entry = Entry { elapsed, retention, leader, commands };
             let answers = graph.apply(&entry);
             if let Some(renewals) = &mut self.renewals {
-                let answered = || entry.commands.iter().zip(&answers);
-                if let Some(epoch) = answered().filter_map(epoch_of_plain_write).max() {
+                let answered = entry.commands.iter().zip(&answers);
+                if let Some(epoch) = answered.filter_map(epoch_of_plain_write).max() {
                     renewals.note_plain_write(*id, epoch);
                 }
-                if let Some(epoch) = answered().filter_map(epoch_of_export).min() {
+                if let Some(epoch) = entry.commands.iter().filter_map(epoch_of_export).min() {
                     renewals.presumptions.note_export(*id, epoch);
                 }
             }
@@ -512,11 +512,10 @@ fn epoch_of_plain_write((command, verdict): (&Command, &Verdict)) -> Option<Epoc
 }
 
 /// The epoch that a command pins for an export.
-fn epoch_of_export((command, verdict): (&Command, &Verdict)) -> Option<Epoch> {
+fn epoch_of_export(command: &Command) -> Option<Epoch> {
     let Command::Pin { name, epoch, .. } = command else { return None };
-    // A restore that gives up an exported epoch leaves its pin in the log, with the epoch 0.
-    let is_made = verdict.is_ok() || *epoch == Epoch(0);
-    (is_made && name.starts_with(EXPORT_PIN_PREFIX)).then_some(*epoch)
+    // A refused pin counts too. That is what becomes of it if a restore gives up the exported epoch.
+    name.starts_with(EXPORT_PIN_PREFIX).then_some(*epoch)
 }
 
 fn name_table(graph: &Catalog) -> Option<NameTable> {

@@ -209,10 +209,7 @@ impl Args {
         let Some(description) = &self.bookmarks else { return Ok(of_tables) };
         let named = Origin::read(&description.to_string_lossy())?;
         anyhow::ensure!(
-            of_tables
-                .filter(Origin::is_certain)
-                .zip(named.as_ref())
-                .is_none_or(|it| it.0.is_same(it.1)),
+            of_tables.zip(named.as_ref()).is_none_or(|it| it.0.is_same(it.1)),
             "--bookmarks is of another export than the edges, so feeds would skip or repeat records: \
              give the export.json that lies beside the edges"
         );

@@ -172,7 +172,7 @@ pub fn run(args: Args) -> Result<()> {
     let has_nodes = has_nodes.transpose()?.flatten().is_some();
     let is_early = !has_nodes && Bookmarks::are_awaited(&ingest.client, patience)?;
     ensure!(
-        !is_early || origin.as_ref().is_some_and(Origin::is_certain),
+        !is_early || origin.is_some(),
         "this graph was made to be loaded with an export and its bookmarks: ingest that export first, \
          from its own folders `nodes` and `edges`, or import the graph again without --bookmarks"
     );

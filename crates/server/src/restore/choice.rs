@@ -197,26 +197,23 @@ fn undo_commits(
 ) -> Result<(), String> {
     use Command::{Checkpointed, Commit, MoveClock, Pin, Settle, Unpin};
     for (index, bytes) in log.commands().filter(|(index, _)| from.values().any(|it| it <= index)) {
-        let is_undone = |id: GraphId| from.get(&id).is_some_and(|&it| it <= index);
-        let remains = |(at, order): (usize, Order)| match order {
-            Order::Command(Some(graph), command) if is_undone(graph) => {
-                let command = match *command {
-                    // This pins nothing, but still tells the guard of swaps that there is an export.
-                    Pin { name, nonce, .. } if name.starts_with(EXPORT_PIN_PREFIX) => {
-                        Pin { name, epoch: Epoch(0), nonce }
-                    }
-                    Commit(_) | Settle(..) | MoveClock(_) | Checkpointed { .. } => return None,
-                    Pin { .. } | Unpin { .. } => return None,
-                    other => other,
+        let stays = |(at, order): &(usize, Order)| match order {
+            Order::Command(graph, command) => {
+                let is_undone = graph.and_then(|id| from.get(&id)).is_some_and(|&it| it <= index);
+                let is_of_epochs = match &**command {
+                    // The guard of swaps knows an export by its pin, even if that is now refused.
+                    Pin { name, .. } | Unpin { name, .. } => !name.starts_with(EXPORT_PIN_PREFIX),
+                    Commit(_) | Settle(..) | MoveClock(_) | Checkpointed { .. } => true,
+                    _ => false,
                 };
-                Some(Order::Command(Some(graph), Box::new(command)))
+                !(is_undone && is_of_epochs)
             }
-            Order::Command(..) => Some(order),
             // A swap or a drop that was refused for the sake of an undone write must not succeed now.
-            _ => (!whole.refused.contains(&(index, at))).then_some(order),
+            _ => !whole.refused.contains(&(index, *at)),
         };
         let mut entry = decode(index, bytes)?;
-        entry.commands = entry.commands.into_iter().enumerate().filter_map(remains).collect();
+        let orders = entry.commands.into_iter().enumerate().filter(stays);
+        entry.commands = orders.map(|(_, order)| order).collect();
         *bytes = wire::encode(&entry);
     }
     Ok(())

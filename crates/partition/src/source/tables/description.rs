@@ -118,23 +118,18 @@ impl Origin {
     }
 
     /// The export that these edges are of. Edges that merely lie beside an export may be an edited copy of
-    /// its own, or a feed's. They count as the export's if the nodes are its own. Otherwise the result
-    /// only says which graph they may stand for, and vouches for none of its writes.
+    /// its own, or a feed's. They count as the export's only if the nodes are its own.
     pub fn of_tables(nodes: Option<&str>, edges: &str) -> Result<Option<Self>> {
-        if let Some(own) = Self::of_table(edges, "edges")? {
-            return Ok(Some(own));
-        }
-        let Some(near) = Self::beside(edges, |_| true)? else { return Ok(None) };
         let of_nodes = nodes.map(|nodes| Self::of_table(nodes, "nodes")).transpose()?.flatten();
-        Ok(Some(match of_nodes.is_some_and(|it| it.is_same(&near)) {
-            true => near,
-            false => Self { epoch: Epoch(0), bookmarks: None, directed: None, ..near },
-        }))
-    }
-
-    /// Whether the tables are known to be the export's. See [`Origin::of_tables`].
-    pub fn is_certain(&self) -> bool {
-        self.epoch >= Epoch::IMPORT
+        let Some(own) = Self::of_table(edges, "edges")? else {
+            let near = Self::beside(edges, |_| true)?;
+            return Ok(near.filter(|near| of_nodes.is_some_and(|it| it.is_same(near))));
+        };
+        if of_nodes.is_some_and(|it| !it.is_same(&own)) {
+            let problem = "these are of another export than the nodes";
+            return Err(Error::input(edges, problem, "Give both tables of one export"));
+        }
+        Ok(Some(own))
     }
 
     /// Whether both describe the same epoch of the same history.
@@ -142,10 +137,9 @@ impl Origin {
         (&self.history, self.epoch) == (&other.history, other.epoch)
     }
 
-    /// A digest of the history and the epoch, if both are known.
+    /// A digest of the history and the epoch, if the export names its history.
     pub fn digest(&self) -> Option<u64> {
-        let history = self.history.as_ref().filter(|_| self.is_certain())?;
-        Some(xxh3_64_with_seed(history.as_bytes(), self.epoch.0))
+        Some(xxh3_64_with_seed(self.history.as_ref()?.as_bytes(), self.epoch.0))
     }
 
     /// Reads the description beside a table, or else beside the one that it is a link to, if the table's
