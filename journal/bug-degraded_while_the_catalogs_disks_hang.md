@@ -14,4 +14,5 @@
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix read it and reran the first script. With three hanging disks the status showed an outage. With two it was degraded, and
+writes worked.

@@ -15,4 +15,5 @@ may be what slows its disk.
 
 **Cost.** A server whose syncs keep taking over about a second is not ready, and the status is then not healthy.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script and its control, which passed, and tried faster syncs. Up to 1.15 seconds the status stayed
+healthy, and at most one write in twelve failed. At 1.4 seconds four in ten failed, it showed an outage, and the slow servers were not ready.

@@ -17,4 +17,6 @@ worst of those that are still counting, and says no unless that leaves half of t
 
 **Cost.** Opening goes twice more over one count for each node. A server that said no refuses writes until it has the memory that they are owed, as it did before its restart.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script with 120 MiB to spare: the server took 531 MiB of 871, and 929 of 890 without the fix. But
+assuming the worst of unread replicas partly brings back [the earlier bug](bug-rolling_restart_stops_writes_with_row_versions.md). With four partitions, twelve
+million nodes of two versions and up to 100 MiB to spare under an unchanged limit, writes were refused after 13 of 13 restarts, and after 5 of 13 without the fix.

@@ -67,7 +67,11 @@ readable epoch is compared with the model. Without the check of the files' epoch
 - With `--drop-idle`, a salvage of lists reserves three times the memory of the replica's lists and nodes, since it may load both peers'. The memory of a large salvage was not measured.
 - A splice reads up to 256 mixtures of a file in memory. A lost stripe of string ids may be written up to 32 times for each gap between the sound ones.
 
-**Review.** Not yet reviewed: the two ways for rows without a table, taking a peer's nodes, cutting a stripe back by its log, splicing zeros, and rebuilding stripes of string ids. The rest has had these reviews.
+**Review.** A tester who had not seen the later ways damaged files on all three real servers in 150 rounds, with pins, windows, `--drop-idle`, string ids, a replica
+that was behind, restores and files of the last release. Every answer was as before the damage, both in the 121 rounds that mended themselves and in 29 that stayed
+down until it was undone, and a server of a lost history lent no row. Writes under 57 kills, with servers going back and forth between releases, met no panic, and
+the changed tests are as strict as before. No run is known to have cut a stripe back by its log or rebuilt a stripe of string ids, so those two were only read. The
+earlier ways have had these reviews.
 
 - One review showed that a fix was possible, and wrote the first. A second could not make it give a wrong or stale answer.
 - A tester damaged random files on three real servers in 184 rounds, with pins, windows, `--drop-idle`, string ids, merged repeats, a replica that was behind, and kills during the repair. Every answer matched that of an unharmed
