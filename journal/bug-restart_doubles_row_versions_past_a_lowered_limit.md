@@ -20,3 +20,6 @@ worst of those that are still counting, and says no unless that leaves half of t
 **Review.** A tester who had not seen the fix reran the first script with 120 MiB to spare: the server took 531 MiB of 871, and 929 of 890 without the fix. But
 assuming the worst of unread replicas partly brings back [the earlier bug](bug-rolling_restart_stops_writes_with_row_versions.md). With four partitions, twelve
 million nodes of two versions and up to 100 MiB to spare under an unchanged limit, writes were refused after 13 of 13 restarts, and after 5 of 13 without the fix.
+
+A replica now waits for the others that are being read, for up to 20 seconds, before it takes no for an answer
+(`a_replica_is_judged_by_what_the_others_turn_out_to_take`). It also measures memory only if it has a choice, since a test counts those measurements.

@@ -14,7 +14,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | no |
 | [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
-| [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | no |
+| [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
 ## Shown impossible
 
@@ -52,7 +52,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [dead_idle_connections_fail_reads](bug-dead_idle_connections_fail_reads.md) | Calls failed after a firewall had forgotten idle connections | yes |
 | [dead_partition_starves_other_writes](bug-dead_partition_starves_other_writes.md) | Writes to a dead partition shut out those to healthy ones | yes |
 | [degraded_while_a_move_stops_writes](bug-degraded_while_a_move_stops_writes.md) | A move to a dead server stopped writes, and the status said that they worked | yes |
-| [degraded_while_the_catalogs_disks_hang](bug-degraded_while_the_catalogs_disks_hang.md) | The status said that all writes work while the catalog's disks hung | no |
+| [degraded_while_the_catalogs_disks_hang](bug-degraded_while_the_catalogs_disks_hang.md) | The status said that all writes work while the catalog's disks hung | yes |
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
 | [directed_export_is_imported_undirected](bug-directed_export_is_imported_undirected.md) | The export of a directed graph was imported as an undirected one, in silence | yes |
@@ -104,7 +104,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
 | [healthy_while_large_writes_find_no_disk](bug-healthy_while_large_writes_find_no_disk.md) | The status was healthy while large writes were refused for lack of disk | yes |
 | [healthy_while_reads_are_stale](bug-healthy_while_reads_are_stale.md) | The status was healthy while a server's reads were stale | yes |
-| [healthy_while_slow_syncs_fail_every_write](bug-healthy_while_slow_syncs_fail_every_write.md) | The status was healthy while slow syncs failed every write | no |
+| [healthy_while_slow_syncs_fail_every_write](bug-healthy_while_slow_syncs_fail_every_write.md) | The status was healthy while slow syncs failed every write | yes |
 | [healthy_with_a_single_replica](bug-healthy_with_a_single_replica.md) | The status was healthy while partitions had one replica | yes |
 | [heartbeat_stops_for_good](bug-heartbeat_stops_for_good.md) | A rank's signs of life stopped for good | yes |
 | [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |
@@ -234,7 +234,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [repair_stops_writes_on_disks_two_thirds_full](bug-repair_stops_writes_on_disks_two_thirds_full.md) | One server's repair stopped writes on disks that were two thirds full | yes |
 | [repair_waits_for_ever_on_a_failing_disk](bug-repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
 | [reported_restore_loses_later_writes](bug-reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | yes |
-| [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered could outgrow it as it restarted | no |
+| [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered could outgrow it as it restarted | yes |
 | [restart_outgrows_memory_with_row_versions](bug-restart_outgrows_memory_with_row_versions.md) | A restart needed twice the index of row versions, so full servers never started again | yes |
 | [restart_waits_for_every_row](bug-restart_waits_for_every_row.md) | After a restart on a slow disk, replicas waited for their rows far longer than 11 seconds | yes |
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |

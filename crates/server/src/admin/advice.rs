@@ -55,7 +55,8 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     let seats = survey.seats();
     for (id, report) in &survey.reports {
         if let Some(trouble) = report.vitals.disk_trouble().filter(|it| !it.starts_with(UNOPENED)) {
-            let remedy = format!("free some space, add servers, or `shoal server drain {id}`");
+            let first = if report.vitals.is_disk_slow() { "check it" } else { "free some space" };
+            let remedy = format!("{first}, add servers, or `shoal server drain {id}`");
             problems.push(format!("server {id} cannot write to its disk ({trouble}): {remedy}"));
         }
         if let Some(trouble) = report.vitals.memory_trouble() {

@@ -182,7 +182,7 @@ impl Copier<'_> {
         // Reserve the memory for this replica's neighbor lists, or the replicas that are open already
         // would fill it with their rows.
         let claim = self.replicas.headroom.claim_to_open(memory);
-        let opening = Opening::begin(&self.replicas.budget, most);
+        let opening = Opening::announce(&self.replicas.budget, most);
         self.replicas.upload_claims.lock().remove(&slot.partition);
         let (budget, disk) = (self.replicas.budget.clone(), ports.disk.clone());
         let job = move || {
@@ -191,10 +191,11 @@ impl Copier<'_> {
                 return Err(StoreError::Absent(dir));
             }
             let _claim = claim;
+            opening.begin();
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
             let mut replica =
-                Replica::open_asking(&dir, |sizes| opening.may_be_roomy(&*disk, sizes))?;
+                Replica::open_asking(&dir, |sizes| opening.may_be_roomy(sizes, || disk.memory()))?;
             replica.ask_before_merging(move |room| budget.grant_merge(&*disk, room));
             replica.retain(horizon, &pinned);
             Ok((Arc::new(replica), dir, opening))

@@ -23,6 +23,7 @@ use tokio::time::{Instant, sleep};
 use super::backlog::LogBytes;
 use super::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
 use super::merging::{self, Merges};
+use super::opening::Openings;
 use super::turns::Turns;
 use super::upkeep::SmallJobs;
 use super::{Disk, Replicas};
@@ -98,8 +99,7 @@ pub struct Budget {
     /// The most bytes of applied writes that one replica may hold in memory without having saved them.
     /// Beyond that it must write a checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
-    /// The memory that the replicas which are being [opened](super::opening) will take in the end.
-    pub(super) opening_bytes: Mutex<u64>,
+    pub(super) openings: Openings,
     pub(crate) headroom: Arc<Headroom>,
     pub(super) log_bytes: LogBytes,
     pub(super) turns: Mutex<Turns>,
@@ -116,12 +116,12 @@ pub struct Budget {
 impl Default for Budget {
     fn default() -> Self {
         let (replicas, headroom, log_bytes, turns, measurements, measuring) = Default::default();
-        let (small_checkpoints, earlier_checkpoints, merges, opening_bytes) = Default::default();
+        let (small_checkpoints, earlier_checkpoints, merges, openings) = Default::default();
         let unsaved_bytes = UNSAVED_BYTES.start.into();
         Self {
             replicas,
             unsaved_bytes,
-            opening_bytes,
+            openings,
             headroom,
             log_bytes,
             turns,
