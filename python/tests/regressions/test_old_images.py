@@ -135,6 +135,21 @@ def test_both_sides_keep_their_files_if_the_images_have_grown_more(servers):
     eventually(lambda: read(cluster, [0]) == written)
 
 
+def test_returning_members_keep_their_logs_if_the_image_has_been_seated_anew(servers):
+    cluster, old, added, _ = grown_and_put_back(servers, 1, 3, new=3)
+    seat_newcomers(cluster, old, range(3, 6))
+    cluster.kill(0)
+    cluster.wipe(0)
+    cluster.start(0)
+    eventually(lambda: "role=Follower" in cluster.log(0).rpartition("listening")[2])
+    eventually(lambda: (status_at(cluster.addresses[3]) or {}).get("healthy"))
+    cluster.start(*added)
+    eventually(
+        lambda: "run another history" in cluster.log(1) or has_set_files_aside(cluster, added)
+    )
+    assert not has_set_files_aside(cluster, added)
+
+
 def test_servers_without_a_seat_do_not_join_old_images_of_a_minority(servers):
     cluster = servers(7, founders=1).up(0).load(100, 300, 4, "--partitions", 7)
     cluster.kill(0)

@@ -10,7 +10,7 @@
 //! which this server's own side has fallen back ([`Seniority::yields`]). If each of two histories takes the
 //! other for junior, both keep their files, and an operator must choose.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -67,6 +67,8 @@ pub(crate) struct Seniority {
     has_applied: Arc<AtomicBool>,
     /// The addresses whose last answer came from another history, and whether that history is junior.
     apart: Arc<Mutex<BTreeMap<String, bool>>>,
+    /// The addresses of the voters that this process has ever met in its own history.
+    companions: Arc<Mutex<BTreeSet<String>>>,
     /// Set once this server's log is known to hold entries that the prevailing history has lost.
     has_given_way: watch::Sender<bool>,
     warned: Arc<Mutex<Option<Instant>>>,
@@ -135,6 +137,9 @@ impl Seniority {
     /// `is_foreign` says that the server is already known to be in another history.
     pub fn meet(&self, other: &Rank, has_majority: bool, is_foreign: bool) -> Side {
         let (has_forked, is_junior) = self.compare(other, is_foreign);
+        if !has_forked && !is_junior && self.is_of_own_group(other) {
+            self.companions.lock().extend(other.voters.owners_address().map(str::to_owned));
+        }
         if is_junior && !self.voters().are_mostly(|it| self.apart.lock().contains_key(it)) {
             if has_forked && has_majority {
                 self.warn_of(other);
@@ -180,9 +185,14 @@ impl Seniority {
         if other.voters.addresses().all(|address| root.layout.server_at(address).is_some()) {
             return has_gone_back && other.servers >= servers && own.predate(&other.voters);
         }
-        // The last of two members stands alone when its partner has left, and then names no other.
-        let has_lost_a_voter = own.addresses().count() == 1
-            || own.addresses().any(|own| other.voters.addresses().any(|it| it == own));
+        // This server must itself have seen a voter go over. One that has only just returned cannot tell
+        // whether that voter left this history by giving way, or by going back to an image.
+        let has_gone_over = |address: &str| {
+            self.companions.lock().contains(address)
+            // The last of two members stands alone when its partner has left, and then names no other.
+            && (own.addresses().count() == 1 || own.addresses().any(|own| own == address))
+        };
+        let has_lost_a_voter = other.voters.addresses().any(has_gone_over);
         // The other side has seated a server that this one has never heard of. Images lack all that joined
         // after they were taken, so they are expected to know of fewer servers.
         other.servers > servers && (has_gone_back || (shared.is_empty() && has_lost_a_voter))
