@@ -16,4 +16,5 @@ before.
 
 **Cost.** A script that deleted `edge_index` to save memory, and takes attributes of edges from its `Data`, must now keep it, even if it never sorted.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix found a `Data` refused whose `edge_index` was deleted or `None`, also for bidirectional batches, and one with only
+attributes of nodes accepted. If no attribute's name tells PyG how many edges there are, an attribute of edges is passed whole to each batch, as before.

@@ -14,4 +14,5 @@
 
 **Cost.** To add the rows of another graph to a batch, read them with that graph's `features`.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix found another graph refused under `NodeLoader`, also with workers, and under `LinkLoader`. Two connections to one graph, a
+snapshot on either side, workers and a restart of the server all still worked.

@@ -14,4 +14,5 @@
 
 **Cost.** The memory of one more copy of the labels. Changing them in place no longer reaches a loader.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script, and changed `edge_label`, the pairs, the negatives and their weights in place, none of which reached
+a loader. Gradients still reach labels that require them, but a loader with such labels can no longer be deep-copied.

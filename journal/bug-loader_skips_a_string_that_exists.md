@@ -16,4 +16,6 @@ that each is going to get.
 
 **Cost.** One more look-up for a batch that has such a string. A state that an earlier release saved while a string was unknown is refused.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix created strings between passes, within one and from another client, for nodes and pairs, given as lists, tuples, NumPy and
+Arrow arrays, with `locality`, `disjoint` and a pickled loader. All were found, earlier states were accepted, and a snapshot still left them out. A member of an `Enum` of
+strings is still left out, since `str` gives its name and not its value.

@@ -19,4 +19,6 @@ hang scripts that work today.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester repeated it, and found that it failed alike before the ranks' rule. The two scripts do look the same, but one answer suits both: a rank that finds
+that the others left its turn unfinished and then chose a pass can make that turn again, since a look may have any batches. Three lines to that effect mended this test,
+and were not tried on the random scripts.

@@ -16,4 +16,6 @@ have got as far. If they are in a collective, or reach the empty pass only after
 
 **Cost.** Such a look takes about two seconds if the other ranks are in a collective.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix found the look mended, with and without `set_epoch` and `shuffle`. But if the ranks have counted different numbers of
+choices, every loop after such a resume is empty until `set_epoch`, and nothing is raised. It is enough that rank 0 loads the state and broadcasts it for all to load,
+which worked before.

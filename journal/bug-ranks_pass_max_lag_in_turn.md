@@ -14,4 +14,5 @@
 
 **Cost.** A few batches are fetched again that would have stayed within the limit.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran its test, and ran five ranks under `in_step` with prefetch depths of 2 to 10, uneven steps and a `max_lag` of one
+second. All made their 50 steps, and no batch's lag was over the limit.

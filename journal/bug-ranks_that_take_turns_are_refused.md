@@ -18,4 +18,6 @@ pass `rank=` and `world_size=`.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester repeated both cases, and found that `rank=` and `world_size=` avoid the error. The argument holds for ranks that take turns: until its loop returns,
+rank 0 cannot tell them from ranks that will never come. It is weaker for a rank that is merely slow after an asynchronous collective, whose own stack might show that it
+is not waiting, which was not tried.

@@ -28,4 +28,6 @@ script](bug-long_look_without_collectives_splits_the_ranks.md) still goes wrong,
 leaves a loop after one batch while others take more, that loop now counts as its look, and it makes the pass again. After a `set_epoch` or `load_state_dict` of only some
 ranks, those may once wait a pass for the others.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix found the first script mended, and ran 275 scripts on two and three ranks before and after it. Lightning, and `torchrun`
+with restarts and server faults, got the same batches as before, but 46 of the scripts got worse, with no error. Ranks whose stacks differ repeat passes or deal different
+ones, all ranks stay in one pass if one of them takes a single batch of each loop, and one-batch loops repeat after a rank was frozen or made a choice of its own.

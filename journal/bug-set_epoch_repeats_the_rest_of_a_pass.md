@@ -15,4 +15,5 @@ four batches and not ten.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran its test, and took the last four and the last two batches of resumed passes, after which `set_epoch` gave a whole
+pass. If only one batch was left, taking it still counts as a look, and `set_epoch` gives that batch again.
