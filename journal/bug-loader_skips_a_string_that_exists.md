@@ -18,4 +18,4 @@ that each is going to get.
 
 **Review.** A tester who had not seen the fix created strings between passes, within one and from another client, for nodes and pairs, given as lists, tuples, NumPy and
 Arrow arrays, with `locality`, `disjoint` and a pickled loader. All were found, earlier states were accepted, and a snapshot still left them out. A member of an `Enum` of
-strings is still left out, since `str` gives its name and not its value.
+strings was still left out, since `str` gives its name and not its value. That is mended (`test_a_loader_awaits_a_member_of_an_enum_by_its_value`).

@@ -66,7 +66,8 @@ class Awaited:
             unknown = np.flatnonzero(ids == NO_ID).tolist()
             if unknown and are_strings(graph, given):
                 given = given if isinstance(given, list | tuple) else _checks.array("ids", given)
-                self._strings = {at: str(given[at]) for at in unknown}
+                # For a member of an Enum of strings, `str` would give its name and not its value.
+                self._strings = {at: str.__str__(given[at]) for at in unknown}
 
     def look_up(self, positions: Ids, timeout: float | None, *, surely: bool = False) -> None:
         """Asks again for the strings at these positions. If `surely`, the answer does not lag."""

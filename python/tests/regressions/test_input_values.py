@@ -2,6 +2,7 @@
 
 import datetime
 import decimal
+import enum
 import itertools
 import json
 import subprocess
@@ -443,6 +444,15 @@ def test_a_loader_finds_a_string_that_was_created_after_it(load):
     for loader, late, state in zip(early, make(), states, strict=True):
         late.load_state_dict(state)
         assert [it.input_id.tolist() for it in (*loader, *late)] == [[0, 1], [0, 1]]
+
+
+def test_a_loader_awaits_a_member_of_an_enum_by_its_value(load):
+    graph = load({"id": ["a", "b"], "x": [1.0, 2.0]}, {"src": ["a"], "dst": ["b"]})
+    shops = enum.Enum("Shop", {"OLD": "a", "NEW": "c"}, type=str)
+    given = [list(shops), np.array(["a", "c"]), pa.array(["a", "c"])]
+    loaders = [shoal.Loader(graph, [1], it, skip_unknown=True, batch_size=2) for it in given]
+    graph.write(ids=["c"], x=[[3.0]])
+    assert [it.input_id.tolist() for loader in loaders for it in loader] == [[0, 1]] * 3
 
 
 def test_a_loader_keeps_its_labels_as_it_keeps_its_seeds(load):
