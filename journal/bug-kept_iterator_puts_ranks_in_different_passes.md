@@ -16,5 +16,5 @@ overwrote its word that it had paused, before the other had read it.
 
 **Cost.** None.
 
-**Review.** A tester who had not seen the fix fuzzed it, and found [a case that it got wrong](bug-set_epoch_hides_a_restart_from_a_rank.md). The fix for that one has replaced
-the count, and this test still passes.
+**Review.** The tester who found it wrote the fix, and nobody else has tried to break it. The fuzzer that had met the bug in 2 of 55 cases met it in none of 421.
+A later tester fuzzed it, and found [a case that it gets wrong](bug-set_epoch_hides_a_restart_from_a_rank.md).

@@ -20,4 +20,4 @@ others have left a loop early.
 loop. Both are mended, with two cases in `test_every_pass_is_whole`, so a lone pass after the other ranks have exited now warns after 10 s and raises after ten minutes.
 Ranks that take turns at a pass, with a barrier between them, look like lone ranks and are refused, as they already were in a first pass. A second tester ran random
 loaders on three ranks. If a state is from a pass's last step, and one rank looks at a batch after loading it, that rank could be refused as a lone one,
-[which is fixed](bug-look_at_an_empty_resumed_pass_fails.md).
+[which is partly fixed](bug-look_at_an_empty_resumed_pass_fails.md).

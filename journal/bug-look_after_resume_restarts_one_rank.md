@@ -17,4 +17,4 @@ and 24 of 80 seeds came twice.
 
 **Review.** A tester who had not seen the fix finished a resumed pass without asking for a batch after the last. `set_epoch` with the same number then gave only the
 rest of that pass again. It now gives the whole pass (`test_set_epoch_gives_a_whole_pass_after_the_last_batch_of_a_resumed_one`).
-A look by one rank into a resumed pass that has no steps left still split the ranks once they called `set_epoch`, [which is fixed](bug-look_at_an_empty_resumed_pass_fails.md).
+A look by one rank into a resumed pass that has no steps left [can still split the ranks](bug-look_at_an_empty_resumed_pass_fails.md) once they call `set_epoch`.

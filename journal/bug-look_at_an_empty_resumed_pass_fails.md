@@ -1,21 +1,25 @@
-# One rank's look into a resumed pass that had no steps left raised
+# One rank's look into a resumed pass that has no steps left can put it ahead of the others
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** An independent audit of the promises.
 
 **How it showed.** Ranks resumed from a state that was saved after a pass's last step. One called `next(iter(loader), None)` while another waited in a collective, and got
-`InvalidArgument`. With `set_epoch` in place of the collective, that rank made the whole pass again, and the others did not.
+`InvalidArgument`. That case is fixed.
 
-**Cause.** That look ended the pass, which was then taken for a pass that one rank had made alone.
+If no collective follows the look, it still counts as that rank's loop over the empty pass. Its next loop is then the next pass, or after `set_epoch` the whole of the
+same one, while the other ranks make the empty one.
 
-**Fix.** A loop without steps is a look by [the ranks' rule](bug-set_epoch_hides_a_restart_from_a_rank.md), and has no shares to check. It waits until the other ranks
-have got as far. If they are in a collective, or reach the empty pass only after a further `set_epoch`, this rank's next loop is that empty pass again.
+**Cause.** That look ends the pass. It was then taken for a pass that one rank had made alone. If the other ranks go on to their own empty loops, nothing tells it from
+those.
 
-**Test.** `python/tests/regressions/test_shares.py::test_a_look_at_an_empty_resumed_pass_changes_nothing`.
+**Fix.** If the other ranks are blocked in a collective, the look is no error, and the rank's next loop is the empty pass again. A second such look before that loop still
+raises, since a rank that loops until it gets a batch would otherwise never stop. [A new rule for agreeing on the pass](bug-new_rule_for_ranks_repeats_passes.md) ended
+the other case too, but left every later loop empty in scripts that had no look, and was undone.
 
-**Cost.** Such a look takes about two seconds if the other ranks are in a collective.
+**Test.** `python/tests/regressions/test_shares.py::test_a_look_at_an_empty_resumed_pass_before_a_collective_changes_nothing`. The open case is
+`python/tests/known_bugs/2-wrong-answers/look_at_an_empty_resumed_pass_fails.py`, which is expected to fail.
 
-**Review.** A tester who had not seen the fix found the look mended, with and without `set_epoch` and `shuffle`. But if the ranks have counted different numbers of
-choices, every loop after such a resume is empty until `set_epoch`, and nothing is raised. It is enough that rank 0 loads the state and broadcasts it for all to load,
-which worked before.
+**Cost.** Such a look takes about two seconds.
+
+**Review.** Not yet reviewed.

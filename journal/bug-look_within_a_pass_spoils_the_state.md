@@ -20,4 +20,5 @@ later loop has been dropped after a single batch.
 good. Of two open loops, the state is now that of the one which has made more steps since the later one began
 (`test_an_iterator_that_is_kept_for_examples_leaves_the_state_alone`). If such an iterator is used just after a pass has ended, or after only its first step, it still
 looks like the script's own loop. A second tester read that change and ran random habits on two ranks. With or without it, ranks dealt different passes in silence if one
-looked before training and another looked before its first collective, [which is fixed](bug-two_looks_put_ranks_in_different_passes.md).
+looked before training and another looked before its first collective, [which is fixed](bug-two_looks_put_ranks_in_different_passes.md) unless
+[the first keeps its iterator](bug-kept_look_and_another_look_split_the_ranks.md).

@@ -1,33 +1,26 @@
-# Ranks that called `set_epoch` before only some loops could deal different passes
+# Ranks that call `set_epoch` before only some loops can deal different passes
 
-**Status:** fixed
+**Status:** open
 
 **Found by.** A tester of the latest fixes.
 
 **How it showed.** Two ranks left two loops early, with no collective in them. One kept its first iterator, and both called `set_epoch` only before the third loop. The
-second loop had 26 distinct seeds of 32, and nothing was raised. A second case needed a number that `set_epoch` had been given before.
+second loop had 26 distinct seeds of 32, and nothing was raised. That case is fixed.
 
-**Cause.** Each rank decided alone whether a pass was over, from the last word of each other rank. That word named a pass by its number, and the next word replaced it. So
-a rank could miss a word, or take an old one for news. Three earlier fixes had each added a field to it.
+A second case is open. The ranks finish a pass, give `set_epoch` its number again, and leave two loops early. If one rank is late for those, the other makes the pass a
+third time, and the late one may go on to the next.
 
-**Fix.** `torch/_turns.py` replaces all of that with one rule. Each rank has a position in the script: the passes that the script has chosen, the loops of more than one
-batch since, and whether it has had a look since. A rank follows any that is further on, and is told its last eight turns. Ranks at the same position meet in one log in
-the store, and so take one decision. There they also compare where in the script their loops began, which tells a look from a short loop. A rank that another waits for in
-a collective joins that rank's loop.
+**Cause.** The first case came from [a fix](bug-kept_iterator_puts_ranks_in_different_passes.md): a rank told the restarts of its present pass only, so `set_epoch` erased
+the count before the other rank had read it. In the second, a rank names a pass by its number alone. So what the late rank told of the earlier pass with that number is
+taken for news.
 
-Also, `set_epoch` now goes back to a resumed pass however many looks have come between.
+**Fix.** A rank now tells the restarts of all its passes, which ends the first case. [A new rule for agreeing on the pass](bug-new_rule_for_ranks_repeats_passes.md) ended
+both, but broke commoner scripts and was undone. It told old news from new by how often a rank had called `set_epoch` or `load_state_dict`, and that count differs between
+the ranks of scripts that work today.
 
-`random_scripts.py` runs random scripts on real ranks, with looks, early breaks, kept iterators, repeated numbers, resumes, delays, and collectives or none. Before the
-fix, the ranks made different passes in 28 of its first 100 scripts. With it they did in none of 400, on two to four ranks. [One kind of
-script](bug-long_look_without_collectives_splits_the_ranks.md) still goes wrong, and is left out of those.
+**Test.** `python/tests/regressions/test_shares.py::test_ranks_that_leave_loops_early_make_the_same_passes`, with `set_epoch_after_two_loops_that_all_leave`. The open
+case is `python/tests/known_bugs/2-wrong-answers/set_epoch_hides_a_restart_from_a_rank.py`, which is expected to fail.
 
-**Test.** `python/tests/regressions/test_shares.py::test_ranks_that_leave_loops_early_make_the_same_passes`, which has both cases, and
-`test_ranks_make_the_same_passes_in_random_scripts`.
+**Cost.** What a rank tells the others grows by one number for each restart. All ranks must run the same version of the package.
 
-**Cost.** A few more writes to the store in each pass, and one in `set_epoch` and `load_state_dict`. All ranks must run the same version of the package. If one rank
-leaves a loop after one batch while others take more, that loop now counts as its look, and it makes the pass again. After a `set_epoch` or `load_state_dict` of only some
-ranks, those may once wait a pass for the others.
-
-**Review.** A tester who had not seen the fix found the first script mended, and ran 275 scripts on two and three ranks before and after it. Lightning, and `torchrun`
-with restarts and server faults, got the same batches as before, but 46 of the scripts got worse, with no error. Ranks whose stacks differ repeat passes or deal different
-ones, all ranks stay in one pass if one of them takes a single batch of each loop, and one-batch loops repeat after a rank was frozen or made a choice of its own.
+**Review.** Not yet reviewed.

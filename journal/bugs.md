@@ -9,10 +9,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image overrules the cluster if it has outgrown it and the image is gone | no |
+| [kept_look_and_another_look_split_the_ranks](bug-kept_look_and_another_look_split_the_ranks.md) | If one rank keeps the iterator of a look and another looks in its first step, they deal different passes | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
-| [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | no |
+| [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | yes |
+| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | no |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
-| [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | no |
+| [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
+| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | no |
 | [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | no |
 
@@ -63,7 +66,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [drop_of_an_abandoned_copy_loses_a_write](bug-drop_of_an_abandoned_copy_loses_a_write.md) | The drop of a copy that had been in service for a while lost a write | yes |
 | [durations_lose_their_unit](bug-durations_lose_their_unit.md) | Times that were durations lost their unit | yes |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
-| [edge_attributes_without_edge_index](bug-edge_attributes_without_edge_index.md) | A `Data` that was sorted and lost its `edge_index` gave each edge the attributes of another | no |
+| [edge_attributes_without_edge_index](bug-edge_attributes_without_edge_index.md) | A `Data` that was sorted and lost its `edge_index` gave each edge the attributes of another | yes |
 | [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | yes |
 | [empty_import_takes_a_full_graph_for_its_own](bug-empty_import_takes_a_full_graph_for_its_own.md) | An empty import took the graph of another export for its own | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
@@ -77,7 +80,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
 | [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
 | [failed_stat_empties_the_only_copy](bug-failed_stat_empties_the_only_copy.md) | A repair emptied a replica's file through its own hard link | yes |
-| [feature_store_reads_another_graphs_epoch](bug-feature_store_reads_another_graphs_epoch.md) | PyG's `FeatureStore` read its graph at the number of another graph's epoch | no |
+| [feature_store_reads_another_graphs_epoch](bug-feature_store_reads_another_graphs_epoch.md) | PyG's `FeatureStore` read its graph at the number of another graph's epoch | yes |
 | [feed_beside_an_export_passes_for_it](bug-feed_beside_an_export_passes_for_it.md) | A feed whose files lay beside an export passed for that export | yes |
 | [feed_overtakes_imported_bookmarks](bug-feed_overtakes_imported_bookmarks.md) | A running feed overtook the bookmarks of an import, and wrote its input twice | yes |
 | [file_names_collide_and_jam_ingest](bug-file_names_collide_and_jam_ingest.md) | Two file names with the same short hash jammed an ingest | yes |
@@ -139,7 +142,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [kept_iterator_puts_ranks_in_different_passes](bug-kept_iterator_puts_ranks_in_different_passes.md) | One rank's kept iterator put the ranks in different passes | yes |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
-| [labels_follow_the_callers_array](bug-labels_follow_the_callers_array.md) | A loader copied its seeds but not their labels | no |
+| [labels_follow_the_callers_array](bug-labels_follow_the_callers_array.md) | A loader copied its seeds but not their labels | yes |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | yes |
@@ -151,7 +154,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [loader_goes_back_an_epoch](bug-loader_goes_back_an_epoch.md) | A loader went back to an older epoch | yes |
 | [loader_hangs_in_a_new_group](bug-loader_hangs_in_a_new_group.md) | A loader hung in a new process group | yes |
 | [loader_refused_as_overloaded](bug-loader_refused_as_overloaded.md) | Batches were refused as overloaded with their whole timeout left | yes |
-| [loader_skips_a_string_that_exists](bug-loader_skips_a_string_that_exists.md) | A loader left out for ever a string id that was created after it | no |
+| [loader_skips_a_string_that_exists](bug-loader_skips_a_string_that_exists.md) | A loader left out for ever a string id that was created after it | yes |
 | [local_data_overrides_the_batch](bug-local_data_overrides_the_batch.md) | The user's `Data` replaced fields of the batch | yes |
 | [local_stranger_hangs_all_reads](bug-local_stranger_hangs_all_reads.md) | A passed descriptor blocked every read thread | yes |
 | [lone_founder_founds_a_second_cluster](bug-lone_founder_founds_a_second_cluster.md) | A cluster's only founder founded a second one | yes |
@@ -162,7 +165,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [long_log_keeps_servers_from_starting](bug-long_log_keeps_servers_from_starting.md) | A long log kept every server from starting | yes |
 | [look_after_resume_restarts_one_rank](bug-look_after_resume_restarts_one_rank.md) | After a look at a resumed pass, `set_epoch` began it again on that rank alone | yes |
 | [look_at_a_last_step_splits_the_ranks](bug-look_at_a_last_step_splits_the_ranks.md) | One rank's look at the last batch of a pass counted as that pass | yes |
-| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that had no steps left raised | no |
 | [look_within_a_pass_spoils_the_state](bug-look_within_a_pass_spoils_the_state.md) | After a look at a batch within a pass, a resumed run skipped seeds | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
@@ -175,6 +177,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | yes |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
 | [new_file_reorders_starred_features](bug-new_file_reorders_starred_features.md) | A new file changed what a `*` stood for, and stopped an ingest | yes |
+| [new_rule_for_ranks_repeats_passes](bug-new_rule_for_ranks_repeats_passes.md) | A new rule by which ranks agreed on the pass made ordinary scripts repeat or lose seeds | no |
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
@@ -207,7 +210,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [pyg_workers_hide_their_lag](bug-pyg_workers_hide_their_lag.md) | PyG's workers handed over stale batches with a false lag | yes |
 | [pyg_workers_miss_the_trainers_write](bug-pyg_workers_miss_the_trainers_write.md) | PyG's workers hand over batches from before the trainer's own write | yes |
 | [ranks_deal_by_different_graphs](bug-ranks_deal_by_different_graphs.md) | Ranks dealt their seeds by different states of the graph | yes |
-| [ranks_pass_max_lag_in_turn](bug-ranks_pass_max_lag_in_turn.md) | Under `in_step`, ranks passed `max_lag` in turn until all raised | no |
+| [ranks_pass_max_lag_in_turn](bug-ranks_pass_max_lag_in_turn.md) | Under `in_step`, ranks passed `max_lag` in turn until all raised | yes |
 | [read_error_after_restore_deletes_every_catalog](bug-read_error_after_restore_deletes_every_catalog.md) | One read error after a restore deleted every catalog | yes |
 | [read_error_at_a_start_ends_the_server](bug-read_error_at_a_start_ends_the_server.md) | A passing disk error at a start ended the server | yes |
 | [read_error_deletes_acknowledged_writes](bug-read_error_deletes_acknowledged_writes.md) | A failed read deleted acknowledged writes | yes |
@@ -267,8 +270,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [server_hoards_dropped_batches](bug-server_hoards_dropped_batches.md) | A server kept the batches that its clients had dropped | yes |
 | [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
 | [servers_own_user_takes_its_socket](bug-servers_own_user_takes_its_socket.md) | A process of the server's own user could be sent a client's token | yes |
-| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that called `set_epoch` before only some loops could deal different passes | no |
-| [set_epoch_repeats_the_rest_of_a_pass](bug-set_epoch_repeats_the_rest_of_a_pass.md) | After a resumed pass, `set_epoch` with its number gave only the rest of it again | no |
+| [set_epoch_repeats_the_rest_of_a_pass](bug-set_epoch_repeats_the_rest_of_a_pass.md) | After a resumed pass, `set_epoch` with its number gave only the rest of it again | yes |
 | [short_absence_never_catches_up](bug-short_absence_never_catches_up.md) | A server on a nearly full disk never caught up | yes |
 | [short_of_memory_reads_fail](bug-short_of_memory_reads_fail.md) | Reads failed while servers were short of memory | yes |
 | [short_timeout_is_never_hedged](bug-short_timeout_is_never_hedged.md) | Reads with a short timeout were never hedged | yes |

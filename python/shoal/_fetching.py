@@ -191,7 +191,6 @@ class Loop(Steps[LoaderBatch]):
         self.planned.moved_at = time.monotonic()
         if self.planned.is_finished:
             self._ahead, self.planned.has_ended = None, True
-            self._plan.note_progress(self.planned)
             raise StopIteration
         try:
             self._fetcher.waiting_since = began = time.monotonic()
@@ -226,7 +225,6 @@ class Loop(Steps[LoaderBatch]):
         totals.fetching += timing.fetching
         totals.waiting += timing.waiting
         self.planned.handed += 1
-        self._plan.note_progress(self.planned)
 
     def _start(self) -> _Ahead:
         ahead = _Ahead(self._fetcher.new_queue(), self.planned.handed)

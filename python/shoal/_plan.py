@@ -149,7 +149,6 @@ class Plan:
         # If a pass is resumed part of the way through, the state that it is resumed from. The pass
         # must go on with the same shares, even if the ranks are now on other hosts.
         self._resumed: Mapping[str, Any] = {}
-        self._partial: Place | None = None  # Where that pass is resumed, until it is done.
         self._course = Course(Place(0, 0), is_chosen=False, latest=None)
 
     def __len__(self) -> int:
@@ -200,30 +199,23 @@ class Plan:
         if latest is not None and latest.start.number == planned.start.number:
             self._course = self._course._replace(latest=planned)
 
-    def note_progress(self, planned: "Pass") -> None:
-        """Forgets a resumed pass once it is done, or once another pass has had more than a look."""
-        if planned.was_gone_through or (planned.steps_made > 1 and planned.start != self._partial):
-            self._partial = None
-
     def set_pass(self, number: int) -> None:
-        number, partial = _checks.integer("the number of a pass", number), self._partial
+        number, latest = _checks.integer("the number of a pass", number), self._course.latest
         if number == self._course.next.number:
             self._course = self._course._replace(is_chosen=True)
-        elif partial is not None and partial.number == number:
-            # The loops since may have been this rank's alone, and then the others will resume it.
-            self.move_to(partial)
+        elif latest is not None and latest.start.number == number and not latest.was_gone_through:
+            # If that loop was only a look into a resumed pass, the other ranks will resume it too.
+            self.move_to(latest.start)
         else:
             self.move_to(Place(number, 0))
-        self._partial = self._course.next if self._course.next.step else None
 
     def move_to(self, place: Place) -> None:
         """Makes the next loop start at a place."""
         self._course = Course(place, is_chosen=True, latest=None)
-        self._partial = place if place.step else None
 
-    def repeat(self, place: Place) -> None:
+    def repeat(self, planned: "Pass") -> None:
         """Makes the next loop start where an earlier one did, which may still be under way."""
-        self._course = self._course.with_latest(None, place)
+        self._course = self._course.with_latest(None, planned.start)
 
     def state(self) -> dict[str, Any]:
         place, latest = self._course.next, self._course.current
@@ -388,19 +380,9 @@ class Pass:
         return self.handed >= self.length
 
     @property
-    def steps_made(self) -> int:
-        """How many batches this loop has handed over."""
-        return self.handed - self.start.step
-
-    @property
-    def has_no_steps_left(self) -> bool:
-        """Whether the pass was resumed after its last step."""
-        return self.start.step >= max(self.length, 1)
-
-    @property
     def was_gone_through(self) -> bool:
         """Whether the loop has finished the pass, and was more than a look at its last batch."""
-        return self.has_ended or (self.is_finished and self.steps_made > 1)
+        return self.has_ended or (self.is_finished and self.handed > self.start.step + 1)
 
     def step(self, number: int) -> Step:
         """The step with this number, which is the same however often it is asked for."""

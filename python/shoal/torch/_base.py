@@ -143,7 +143,6 @@ class BaseLoader:
     def set_epoch(self, number: int) -> None:
         """Sets the number of the next pass, as `DistributedSampler.set_epoch` does. Optional."""
         self._loader.set_epoch(number)
-        self._note_choice()
 
     def state_dict(self) -> dict[str, Any]:
         """The loader's position, in plain values. One rank's state can be loaded on every rank."""
@@ -152,11 +151,6 @@ class BaseLoader:
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next loop resume at the first batch that had not been returned."""
         self._ready().load_state_dict(state)
-        self._note_choice()
-
-    def _note_choice(self) -> None:
-        if self._comparison is not None and self._comparison.presence.is_current():
-            self._comparison.note_choice()
 
     def _complete(self, data: Data) -> None:
         """Adds the fields that are particular to the kind of loader."""
@@ -251,21 +245,24 @@ class DataLoop(Steps[Data]):
     def __init__(self, loader: BaseLoader, loop: Loop) -> None:
         self._loader, self.loop, self._comparison = loader, loop, loader._comparison
         self._plan = loader._loader.plan
-        self._is_announced = False  # Whether the other ranks have been told of this loop.
 
     def __len__(self) -> int:
         return len(self._loader)
 
     def peek(self) -> Data:
-        if self._comparison is not None:
-            self._stay_with_the_other_ranks(self._comparison)
+        if not self.loop.has_begun:
+            self._stay_with_the_other_ranks()
+            if self._comparison is not None:
+                self._comparison.begin_loop()
+        self.loop.begin()
+        self._report()
+        comparison, planned = self._comparison, self.loop.planned
+        if comparison is not None and planned.is_finished and not comparison.end_pass(planned):
+            planned.has_ended = True
+            self._plan.repeat(planned)
         # A batch that waited in the queue may pass `max_lag` during its transform.
         for _ in range(2):
-            try:
-                batch = self.loop.peek()
-            except StopIteration:
-                self._report()
-                raise
+            batch = self.loop.peek()
             try:
                 data: Data = self._loader._finish(batch)
             except StopIteration as error:
@@ -277,32 +274,21 @@ class DataLoop(Steps[Data]):
 
     def advance(self) -> None:
         self.loop.advance()
-        self._report()
+        if self.loop.planned.was_gone_through:
+            self._report()
 
     def _report(self) -> None:
-        if self._comparison is not None:
-            planned = self.loop.planned
-            self._comparison.report(planned, self._plan.course.latest in (None, planned))
+        """Tells the other ranks of this loop, unless they have been told of a later one."""
+        latest = self._plan.course.latest
+        if self._comparison is not None and latest in (None, self.loop.planned):
+            self._comparison.report(self.loop.planned)
 
-    def _stay_with_the_other_ranks(self, comparison: _ranks.Comparison) -> None:
-        """Begins the pass that the other ranks make, and at its end checks that they made it."""
-        plan, course = self._plan, self._plan.course
-        if not self.loop.has_begun:
-            # A resumed pass has fewer steps than the next one, even if it has the same order.
-            is_resumed = course.latest is not None and course.latest.start.step > 0
-            self._turn = comparison.next_loop(course, must_agree=plan.deals_by_pass or is_resumed)
-            if self._turn.place != course.next:
-                plan.repeat(self._turn.place)
-        self.loop.begin()
-        if not self._is_announced:
-            comparison.begin_loop(self.loop.planned, self._turn)
-            self._is_announced = True
-        planned = self.loop.planned
-        if planned.has_ended:
+    def _stay_with_the_other_ranks(self) -> None:
+        """Begins the last pass again, if the loop over it was this rank's alone."""
+        _, is_chosen, latest, _ = self._plan.course
+        if self._comparison is None or is_chosen or latest is None:
             return
-        if planned.has_no_steps_left:
-            if comparison.is_alone_in_an_empty_pass():
-                plan.repeat(planned.start)
-        elif planned.is_finished:
-            self._report()
-            comparison.end_pass(planned)
+        # A resumed pass has fewer steps than the next one, even if it has the same order.
+        differs_from_next = self._plan.deals_by_pass or latest.start.step > 0
+        if differs_from_next and not self._comparison.is_over(latest):
+            self._plan.repeat(latest)

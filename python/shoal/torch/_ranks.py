@@ -1,5 +1,5 @@
 """Decides whether a loader shares its seeds among the ranks of `torch.distributed`, and keeps the
-ranks that share them in the same pass, by the rules of `_turns`.
+ranks that share them in the same pass.
 
 Some scripts give every rank all the seeds and expect the loader to split them. Others, as in PyG's
 examples, split the seeds first, or evaluate on rank 0 alone. Guessing wrong would silently repeat
@@ -10,7 +10,7 @@ key-value store and not with a collective, so a loader that only one rank uses c
 import json
 import time
 import weakref
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Sequence
 from contextlib import suppress
 from typing import Any, ClassVar, Literal, NamedTuple
 
@@ -19,11 +19,10 @@ from numpy.typing import NDArray
 
 from .._fetching import Fetcher, Totals
 from .._inputs import digest
-from .._plan import Course, Pass, Place
+from .._plan import Pass
 from ..errors import InvalidArgument, warn
 from . import _presence
 from ._presence import Presence, describe, store
-from ._turns import Arrival, History, Turn, Turns, first_full_meeting
 
 # How long a rank waits for the others to make the same loader.
 PATIENCE_SECONDS = 600.0
@@ -34,6 +33,10 @@ ALONE = "If only some ranks use this loader, pass rank=0, world_size=1"
 
 Verdict = Literal["shared", "own", "alone"]
 """All ranks have the same seeds, or each has its own, or some ranks do not have this loader."""
+
+
+State = Literal["begun", "finished", "abandoned", "paused"]
+"""A rank that begins another loop has abandoned the last, or paused it if it keeps the iterator."""
 
 
 class Findings(NamedTuple):
@@ -47,53 +50,18 @@ class Findings(NamedTuple):
 
 
 class Progress(NamedTuple):
-    """What one rank tells the others of its loops."""
+    """Which pass one rank's latest loop is over."""
 
-    number: int = -1
-    """The pass of its latest loop."""
-    deal: int = 0
-    is_under_way: bool = False
-    """False once that loop has finished the pass, or the rank waits to begin another."""
-    loops: int = 0
+    number: int
+    deal: int
+    state: State
+    finished: int | None
+    """The last pass that the rank has finished, unless it has begun that one again."""
+    loops: int
     """How many loops the rank has begun."""
-    emptied: Sequence[int] = ()
-    """Its `History.slot` when it last began a resumed pass that had no steps left."""
-    empty_site: int = 0
-    """Where in the script that loop was."""
-    history: History = History()
-
-    @classmethod
-    def from_json(cls, told: list[Any]) -> "Progress":
-        return cls(*told)._replace(history=History.from_json(told[-1]))
-
-
-class Meeting:
-    """A log in the store, to which ranks append that they have arrived or left.
-
-    The store puts the entries in one order, so either all ranks find that they met or none does.
-    """
-
-    def __init__(self, key: str, presence: Presence, own: Arrival) -> None:
-        self.key, self._presence, self._own, self._has_arrived = key, presence, own, False
-
-    def arrive(self) -> None:
-        if not self._has_arrived:
-            self._has_arrived = True
-            self._append(self._own)
-
-    def leave(self) -> list[Arrival]:
-        """Leaves, and returns the arrivals if all ranks had met by then."""
-        if self._has_arrived and not self.arrivals():
-            self._append(None)
-        return self.arrivals()
-
-    def arrivals(self) -> list[Arrival]:
-        """Those of all ranks if they have met, and otherwise none."""
-        lines = store().get(self.key).splitlines() if self._has_arrived else []
-        return first_full_meeting(map(json.loads, lines), self._presence.world_size)
-
-    def _append(self, arrival: Arrival | None) -> None:
-        store().append(self.key, json.dumps([self._presence.rank, arrival]) + "\n")
+    restarts: list[int]
+    """A pass's number for each time that all ranks began it again, as some had paused it and some
+    abandoned it. Earlier passes stay in the list, since a slow rank may still be in one."""
 
 
 class Comparison:
@@ -119,11 +87,11 @@ class Comparison:
         """Publishes this rank's inputs without waiting. `settings` includes a digest of them."""
         self.presence = presence = Presence.current()
         self._verdict: Verdict | None = None
-        self._progress, self._turns = Progress(), Turns()
-        self._meetings = 0  # How often all ranks have met.
-        self._last_meeting: str | None = None  # The key of that meeting's log.
+        self._progress: Progress | None = None
+        self._restarts: list[int] = []  # See `Progress.restarts`.
+        self._has_looked_at_empty_pass = False  # Since the last pass that all ranks made.
         self._is_used_by_all = False
-        self._whole_passes = 0
+        self._loops = self._whole_passes = 0
         # The ranks that had yet to join this rank's latest loop as it began, with their `loops`.
         self._absent: dict[int, int] = {}
         presence.loaders += 1
@@ -154,131 +122,74 @@ class Comparison:
                 store().delete_key(self._key(self.presence.rank, self._unshared))
         return self._verdict
 
-    def note_choice(self) -> None:
-        """Tells the other ranks that the script has chosen the next pass."""
-        self._turns.note_choice()
-        self._tell_progress()
+    def is_over(self, latest: Pass) -> bool:
+        """Whether the ranks are done with the pass of this rank's latest loop.
 
-    def next_loop(self, course: Course, must_agree: bool) -> Turn:
-        """Where the next loop starts. This may wait until the others have left the last pass."""
-        turns, latest, turn = self._turns, course.latest, None
-        if latest is not None and not self._progress.loops:  # It came before this process group.
-            turns.note_beginning(latest, turns.next_turn(latest.start))
-        turns.note_site()
-        if must_agree and self._verdict == "shared" and not course.is_chosen:
-            with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
-                while latest is not None and turn is None:
-                    turn = self._agree(latest, course.next)
-        return turn or turns.next_turn(course.next)
+        They are not if that loop was this rank's alone, such as one that looked at a first batch.
+        This waits until the others have left the pass too, or are known to be staying in it.
+        """
+        if self._verdict != "shared":
+            return True
+        number = latest.start.number
+        restarts = self._restarts.count(number)
 
-    def _agree(self, latest: Pass, upcoming: Place) -> Turn | None:
-        """The next loop, or None if a meeting has shown that other ranks must catch up first."""
-        turns, arrival = self._turns, self._turns.arrival(latest)
-        self._tell_progress(is_under_way=False)
-        name = "-".join(map(str, (self._meetings, *turns.history.position)))
-        meeting = Meeting(f"{self.name}/meeting-{name}", self.presence, arrival)
+        def has_left(_: int, told: Any) -> bool:
+            other = Progress(*told)
+            if other.number != number:
+                return other.number > number
+            if other.restarts.count(number) != restarts:
+                return other.restarts.count(number) > restarts or other.state == "finished"
+            return other.state != "begun"
+
         try:
-            decision = self._wait_for_a_decision(meeting, latest, upcoming)
-        finally:
-            if arrivals := meeting.leave():
-                # Every rank has read the last meeting's log, since it has come to this one.
-                if self._last_meeting is not None:
-                    store().delete_key(self._last_meeting)
-                self._meetings, self._last_meeting = self._meetings + 1, meeting.key
-        if arrivals:
-            return turns.agree(arrival, arrivals)
-        if isinstance(decision, History):
-            return turns.join(decision, latest, upcoming)
-        return decision
+            unfinished: State = "abandoned" if latest.is_left else "paused"
+            self._tell_progress(latest, "finished" if latest.was_gone_through else unfinished)
+            told, obstacles = self._wait_for(
+                "progress", f"left pass {number} over this loader", has_left, is_in_training=True
+            )
+        except RuntimeError:  # Rank 0 hosted the store, and has exited.
+            return True
+        ranks = [Progress(*it) for it in told.values()]
+        is_finished_elsewhere = any(it.finished == number for it in ranks)
+        # One rank may only have looked at the pass, while another is in it and looks at a batch.
+        states = {it.state if it.number == number else None for it in ranks}
+        is_mixed = states == {"abandoned", "paused"} and not obstacles
+        # A rank that has seen that may have told something else since, so it counts the restart.
+        if is_mixed or any(it.restarts.count(number) > restarts for it in ranks):
+            self._restarts.append(number)
+            return False
+        is_awaited = _presence.BLOCKED in obstacles.values()
+        return not is_awaited and (latest.was_gone_through or not is_finished_elsewhere)
 
-    def _wait_for_a_decision(
-        self, meeting: Meeting, latest: Pass, upcoming: Place
-    ) -> Turn | History | None:
-        """The next loop, or the history of a rank to join, or None once all ranks have met."""
-        turns, own = self._turns, self._turns.history
-        done = f"left pass {latest.start.number} over this loader"
-
-        def has_left(rank: int, told: Any) -> bool:
-            return rank == self.presence.rank
-
-        for told, obstacles in self._poll("progress", done, has_left, is_in_training=True):
-            ranks = {rank: Progress.from_json(it) for rank, it in told.items()}
-            histories = {
-                rank: ranks.get(rank, Progress()).history
-                for rank in range(self.presence.world_size)
-                if rank != self.presence.rank
-            }
-            others = list(histories.values())
-            if turn := turns.follow(others, upcoming) or turns.undo_own_choices(others, upcoming):
-                return turn
-            if turns.needs_meeting():
-                meeting.arrive()
-            if meeting.arrivals():
-                return None
-            for rank, reason in obstacles.items():
-                # A rank that is frozen in the first step of a loop will go on with that loop.
-                if reason == _presence.BLOCKED or (own.look and histories[rank].look):
-                    return self._without_a_shared_empty_loop(ranks.get(rank, Progress()))
-            if obstacles:
-                break
-        return turns.next_turn(upcoming)
-
-    def _without_a_shared_empty_loop(self, other: Progress) -> History:
-        """Another rank's history. If this rank has had the same empty loop, that one is over."""
-        own, history = self._progress, other.history
-        is_shared = (list(other.emptied), other.empty_site) == (list(own.emptied), own.empty_site)
-        is_latest = tuple(other.emptied) == history.slot and history.look and history.look.step
-        return history._replace(loop=None) if is_shared and is_latest else history
-
-    def begin_loop(self, planned: Pass, turn: Turn) -> None:
+    def begin_loop(self) -> None:
         """Notes which ranks are between two loops, and have made no more than this one's passes."""
+        self._loops += 1
         self._absent = {}
         if self._verdict == "shared" and self._whole_passes:
             keys = {rank: self._key(rank, f"{self._loader}/progress") for rank in self._lives}
             with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
                 told = {r: Progress(*json.loads(it)) for r, it in _presence.read(keys).items()}
                 # A loop that a rank is still in may go with this one, and not with an earlier one.
-                ended = [it.loops - 1 for it in told.values() if it.is_under_way]
+                ended = [it.loops - 1 for it in told.values() if it.state == "begun"]
                 self._whole_passes = min([self._whole_passes, *ended])
                 self._absent = {
                     rank: it.loops for rank, it in told.items() if it.loops <= self._whole_passes
                 }
-        self._turns.note_beginning(planned, turn)
-        news: dict[str, Any] = {"loops": self._progress.loops + 1, **_describe_loop(planned)}
-        if planned.has_no_steps_left:
-            news |= {"emptied": self._turns.history.slot, "empty_site": self._turns.site}
-        self._tell_progress(**news)
 
-    def report(self, current: Pass, is_latest: bool) -> None:
-        """Tells the other ranks how far a loop has got, if that has changed anything."""
-        self._turns.note_progress(current)
-        self._tell_progress(**(_describe_loop(current) if is_latest else {}))
+    def report(self, current: Pass) -> None:
+        """Tells the other ranks that this one is taking its share of a pass, or has taken it."""
+        if self._verdict == "shared":
+            with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
+                self._tell_progress(current, "finished" if current.is_finished else "begun")
 
-    def is_alone_in_an_empty_pass(self) -> bool:
-        """Whether a loop over a resumed pass that has no steps left is only this rank's look.
+    def end_pass(self, ended: Pass) -> bool:
+        """Raises if the other ranks' shares of a pass were never read, or do not fit this one's.
 
-        Later on nothing would tell the two apart, so this waits for the others to get as far.
+        Returns False if the loop was only this rank's look at a pass that was resumed after its
+        last step. No seed was missed then, but the other ranks have that pass still before them.
         """
-        if self._verdict != "shared":
-            return False
-        own = list(self._progress.emptied)
-
-        def is_as_far(_: int, told: Any) -> bool:
-            other = Progress.from_json(told)
-            has_begun = other.history.loop is not None and list(other.history.slot) >= own
-            return list(other.emptied) >= own or has_begun
-
-        try:
-            told, obstacles = self._wait_for("progress", "used this loader", is_as_far, True)
-        except RuntimeError:  # Rank 0 hosted the store, and has exited.
-            return False
-        is_awaited = _presence.BLOCKED in obstacles.values()
-        return is_awaited or any(list(Progress(*it).emptied) > own for it in told.values())
-
-    def end_pass(self, ended: Pass) -> None:
-        """Raises if the other ranks' shares of a pass were never read, or do not fit this one's."""
         if self._verdict != "shared" or ended.has_ended:
-            return
+            return True
 
         def has_joined(rank: int, told: Any) -> bool:
             return Progress(*told).loops > self._absent.get(rank, 0)
@@ -290,15 +201,20 @@ class Comparison:
             )
         except RuntimeError:
             if self._is_used_by_all:  # Rank 0 hosted the store, and has exited.
-                return
+                return True
             raise
+        is_awaited = set(obstacles.values()) == {_presence.BLOCKED}
+        # A second look raises, or a rank that loops until it gets a batch would never stop.
+        if is_awaited and ended.start.step >= ended.length and not self._has_looked_at_empty_pass:
+            self._has_looked_at_empty_pass = True
+            return False
         if obstacles:
             raise InvalidArgument(
                 "this pass had only one rank's share of the seeds, and other ranks that made the"
                 f" loader have not used it for that pass: {describe(obstacles)}. {ALONE}. If the"
                 " ranks take turns, pass each its rank= and world_size="
             )
-        self._is_used_by_all = True
+        self._is_used_by_all, self._has_looked_at_empty_pass = True, False
         self._whole_passes += 1
         for rank, (number, deal, *_) in told.items():
             if number == ended.start.number and deal != ended.deal:
@@ -306,6 +222,7 @@ class Comparison:
                     f"rank {rank} dealt this pass in another order, so some seeds went to no rank:"
                     " use a sampler that gives every rank the same order, and load a state on all"
                 )
+        return True
 
     def totals(self) -> dict[int, Totals]:
         """What the other ranks last said of this loader."""
@@ -355,11 +272,13 @@ class Comparison:
     def _tell(self, name: str, value: Any) -> None:
         store().set(self._key(self.presence.rank, name), json.dumps(value))
 
-    def _tell_progress(self, **news: Any) -> None:
-        progress = self._progress._replace(history=self._turns.history, **news)
-        if self._verdict == "shared" and progress != self._progress:
-            with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
-                self._tell(f"{self._loader}/progress", progress)
+    def _tell_progress(self, of: Pass, state: State) -> None:
+        number, finished = of.start.number, self._progress and self._progress.finished
+        if state == "finished" or finished == number:
+            finished = number if state == "finished" else None
+        progress = Progress(number, of.deal, state, finished, self._loops, list(self._restarts))
+        if progress != self._progress:
+            self._tell(f"{self._loader}/progress", progress)
             self._progress = progress
 
     def _wait_for(
@@ -377,23 +296,6 @@ class Comparison:
         or saving, so this waits as long as a collective would, unless that rank is surely blocked.
         With `outlasts_silence`, a rank that gives no sign of life has `PATIENCE_SECONDS` to return.
         """
-        polls = self._poll(topic, done, is_enough, is_in_training, outlasts_silence)
-        while True:
-            told, obstacles = next(polls)
-            if obstacles or all(
-                r in told and is_enough(r, told[r]) for r in range(self.presence.world_size)
-            ):
-                return told, obstacles
-
-    def _poll(
-        self,
-        topic: str,
-        done: str,
-        is_enough: Callable[[int, Any], bool],
-        is_in_training: bool,
-        outlasts_silence: bool = False,
-    ) -> Iterator[tuple[dict[int, Any], dict[int, str]]]:
-        """Yields what is known so far, again and again. The arguments are those of `_wait_for`."""
         allowed = store().timeout.total_seconds() if is_in_training else 0
         first_beats: dict[int, int] = {}
         presence, began, has_warned = self.presence, time.monotonic(), False
@@ -425,7 +327,8 @@ class Comparison:
             obstacles = {rank: reason for rank, reason in reasons.items() if reason}
             if outlasts_silence and waited < PATIENCE_SECONDS:
                 obstacles = {rank: it for rank, it in obstacles.items() if it == _presence.BLOCKED}
-            yield told, obstacles
+            if obstacles or not missing:
+                return told, obstacles
             doing = {
                 r: "is busy elsewhere" if r in others else "has made no loader yet" for r in missing
             }
@@ -436,11 +339,6 @@ class Comparison:
                 warn(RuntimeWarning(f"waiting, since {problem}"))
                 has_warned = True
             time.sleep(min(0.001 + waited / 10, 0.5))
-
-
-def _describe_loop(of: Pass) -> dict[str, Any]:
-    """The fields of `Progress` that are about the latest loop."""
-    return {"number": of.start.number, "deal": of.deal, "is_under_way": not of.is_finished}
 
 
 def _are_same(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) -> bool:

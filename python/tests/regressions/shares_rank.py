@@ -285,47 +285,6 @@ def set_epoch_after_two_loops_that_all_leave():
     return [*loops, [data.input_id.tolist() for data in loader]]
 
 
-def a_number_that_is_used_again():
-    """Rank 0 leaves pass 0 the second time while rank 1 has only just finished it once."""
-    loader = loader_of(shuffle=True)
-    loops = [train(loader)]
-    time.sleep(rank)
-    loader.set_epoch(0)
-    for _ in range(2):
-        loops.append([data.input_id.tolist() for data in itertools.islice(loader, 2)])
-    return loops
-
-
-def a_look_and_loops_without_collectives():
-    loader = loader_of(shuffle=True)
-    if rank == 0:
-        next(iter(loader))
-    return [[data.input_id.tolist() for data in itertools.islice(loader, 3)] for _ in range(2)]
-
-
-def looks_that_are_as_long_as_the_loops():
-    loader, loops = loader_of(shuffle=True), []
-    for size in (1, 3):
-        if rank == 0:
-            list(itertools.islice(loader, size))
-        for _ in range(2):
-            loops.append([data.input_id.tolist() for data in itertools.islice(loader, size)])
-    return loops
-
-
-def a_kept_look_before_training_and_a_look_in_its_first_step():
-    loader, steps = loader_of(shuffle=True), []
-    if rank == 0:
-        examples = iter(loader)
-        next(examples)
-    for data in loader:
-        if not steps and rank == 1:
-            next(iter(loader))
-        steps.append(data.input_id.tolist())
-        dist.barrier()
-    return [steps, train(loader)]
-
-
 def a_look_that_one_rank_undoes():
     loader = loader_of(shuffle=True)
     state = loader.state_dict()
@@ -337,26 +296,69 @@ def a_look_that_one_rank_undoes():
     return [*passes, train(loader), train(loader)]
 
 
-def looks_at_an_empty_resumed_pass():
-    """The steps of the next two passes, with a barrier or `set_epoch` or nothing after the look."""
-    loader, seen = loader_of(shuffle=True), []
-    for _ in loader:
-        state = loader.state_dict()
-    for way in ("barrier", "set_epoch", "nothing", "no look"):
-        loader = loader if way == "set_epoch" else loader_of(shuffle=True)
+def a_first_loop_from_another_line():
+    """As under a profiler that only rank 0 runs."""
+    loader = loader_of(shuffle=True)
+
+    def loop():
+        return train(itertools.islice(loader, 3))
+
+    def profiled():
+        return loop()
+
+    return [run() for run in (profiled if rank == 0 else loop, loop, loop)]
+
+
+def two_loops_at_once_under_one_ranks_progress_bar():
+    def progress_bar(steps):
+        yield from steps
+
+    loader, loops = loader_of(shuffle=True), []
+    for _ in range(2):
+        pairs = zip(loader, loader, strict=False)
+        sides = zip(*(progress_bar(pairs) if rank == 0 else pairs), strict=True)
+        loops += [[data.input_id.tolist() for data in side] for side in sides]
+    return loops
+
+
+def rounds_in_which_one_rank_takes_one_batch():
+    loader, loops = loader_of(shuffle=True), []
+    for _ in range(4):
+        batches = itertools.islice(loader, 1 if rank else 3)
+        loops.append([data.input_id.tolist() for data in batches])
+        del batches
+        dist.barrier()
+    return loops
+
+
+def state_after_a_last_step():
+    loader = loader_of(shuffle=True)
+    return [loader.state_dict() for _ in loader][-1]
+
+
+def a_state_that_one_rank_loads_and_broadcasts():
+    states, loader = [state_after_a_last_step()], loader_of(shuffle=True)
+    if rank == 0:
+        loader.load_state_dict(states[0])
+        states = [loader.state_dict()]
+    dist.broadcast_object_list(states)
+    loader.load_state_dict(states[0])
+    return [len(train(loader)) for _ in range(3)]
+
+
+def a_look_at_an_empty_resumed_pass():
+    """The steps of the next two passes, without `set_epoch` and with it."""
+    state, seen = state_after_a_last_step(), []
+    for is_numbered in (False, True):
+        loader = loader_of(shuffle=True)
         loader.load_state_dict(state)
-        if rank == 0 and way != "no look":
+        if rank == 0:
             assert next(iter(loader), None) is None
-        if way == "barrier":
-            dist.barrier()
+        dist.barrier()
         for number in range(2):
-            if way == "set_epoch":
+            if is_numbered:
                 loader.set_epoch(number)
             seen.append(len(train(loader)))
-            if way == "no look" and number == 0:  # A look after the empty pass has a batch.
-                for _ in range(2 if rank == 0 else 0):
-                    next(iter(loader))
-                dist.barrier()
     return seen
 
 

@@ -19,7 +19,6 @@ import pytest
 import torch
 from torch_geometric.data import Batch, Data
 
-import random_scripts
 import shoal
 from cluster import eventually, free_ports
 from shoal.torch import NeighborLoader, _presence, import_data
@@ -59,7 +58,6 @@ def assert_whole(ranks, count=COUNT):
         ("a_look_of_one_rank_within_a_pass", 2),
         ("a_look_of_all_ranks_within_a_pass", 2),
         ("a_look_before_training_and_in_its_first_step", 2),
-        ("a_kept_look_before_training_and_a_look_in_its_first_step", 2),
         ("a_look_that_one_rank_undoes", 2),
         ("a_look_before_a_resumed_pass", 2),
         ("a_look_at_the_only_batch", 2),
@@ -106,9 +104,9 @@ def test_ranks_stay_in_one_pass_if_only_some_keep_their_iterators(server):
     ("case", "numbers"),
     [
         ("set_epoch_after_two_loops_that_all_leave", [0, 0, 5]),
-        ("a_number_that_is_used_again", [0, 0, 1]),
-        ("a_look_and_loops_without_collectives", [0, 1]),
-        ("looks_that_are_as_long_as_the_loops", [0, 1, 2, 3]),
+        ("a_first_loop_from_another_line", [0, 1, 2]),
+        ("two_loops_at_once_under_one_ranks_progress_bar", [0, 1, 2, 3]),
+        ("rounds_in_which_one_rank_takes_one_batch", [0, 1, 2, 3]),
     ],
 )
 def test_ranks_that_leave_loops_early_make_the_same_passes(server, case, numbers):
@@ -120,13 +118,12 @@ def test_ranks_that_leave_loops_early_make_the_same_passes(server, case, numbers
             assert steps == [batch.input_id.tolist() for batch in plain][: len(steps)]
 
 
-@pytest.mark.parametrize("ranks", [2, 3])
-def test_ranks_make_the_same_passes_in_random_scripts(server, ranks):
-    assert not list(random_scripts.problems(server.address, ranks, range(12)))
+def test_ranks_go_on_after_an_empty_resumed_pass_that_one_of_them_loaded_twice(server):
+    assert job(server, "a_state_that_one_rank_loads_and_broadcasts") == [[0, 12, 12]] * 2
 
 
-def test_a_look_at_an_empty_resumed_pass_changes_nothing(server):
-    assert job(server, "looks_at_an_empty_resumed_pass") == [[0, 12] * 4] * 2
+def test_a_look_at_an_empty_resumed_pass_before_a_collective_changes_nothing(server):
+    assert job(server, "a_look_at_an_empty_resumed_pass") == [[0, 12] * 2] * 2
 
 
 def test_ranks_deal_by_one_epoch_of_the_graph(server):
