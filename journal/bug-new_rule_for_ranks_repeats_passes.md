@@ -21,5 +21,6 @@ broke. Comparing no lines ended one of the regressions. Mending the others was n
 **Cost.** What only the rule had mended is open again: [a number that `set_epoch` is given twice](bug-set_epoch_hides_a_restart_from_a_rank.md), [looks next to short
 loops](bug-long_look_without_collectives_splits_the_ranks.md), [a kept look and another](bug-kept_look_and_another_look_split_the_ranks.md), and [a look at an empty pass
 that no collective follows](bug-look_at_an_empty_resumed_pass_fails.md).
+The ranks make different passes in 27 of those 100 random scripts, which are dense with such steps.
 
 **Review.** Not yet reviewed.

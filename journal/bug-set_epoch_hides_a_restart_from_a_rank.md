@@ -9,6 +9,7 @@ second loop had 26 distinct seeds of 32, and nothing was raised. That case is fi
 
 A second case is open. The ranks finish a pass, give `set_epoch` its number again, and leave two loops early. If one rank is late for those, the other makes the pass a
 third time, and the late one may go on to the next.
+A lower number, followed by one rank's look, can split the ranks even if every step has a collective.
 
 **Cause.** The first case came from [a fix](bug-kept_iterator_puts_ranks_in_different_passes.md): a rank told the restarts of its present pass only, so `set_epoch` erased
 the count before the other rank had read it. In the second, a rank names a pass by its number alone. So what the late rank told of the earlier pass with that number is
