@@ -8,7 +8,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | bug | what happened | reviewed |
 | --- | --- | --- |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
-| [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image overrules the cluster if it has outgrown it and the image is gone | no |
+| [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image can overrule members that were paused, if it has outgrown the cluster | yes |
 | [kept_look_and_another_look_split_the_ranks](bug-kept_look_and_another_look_split_the_ranks.md) | If one rank keeps the iterator of a look and another looks in its first step, they deal different passes | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | yes |
@@ -119,6 +119,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [huge_length_in_a_snapshot_stops_a_member](bug-huge_length_in_a_snapshot_stops_a_member.md) | A snapshot that claimed a huge length stopped its reader | yes |
 | [idle_client_ignores_its_other_addresses](bug-idle_client_ignores_its_other_addresses.md) | A client that was idle while the cluster grew ignored its other addresses | yes |
 | [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes filled memory and disk | yes |
+| [image_of_a_reseated_server_outgrows_the_cluster](bug-image_of_a_reseated_server_outgrows_the_cluster.md) | Returning members gave way to an image whose server had once had a new disk | no |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
