@@ -16,4 +16,5 @@ is not healthy. Its status names that server, and says what to do (server/src/ad
 
 **Cost.** The status stays `DEGRADED` for ten seconds after such a server has stopped. The images still serve and take writes. A new server that has joined them is not greeted, so its own status does not show the problem.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix found that the status names the waiting servers when half of the members are on images. It also spoke of old disks where
+there were none, for up to ten seconds, after a new server had been started during an outage. The waiting servers' own status advises waiting for an election.

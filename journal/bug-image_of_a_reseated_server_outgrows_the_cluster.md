@@ -16,4 +16,6 @@ The returning members took themselves for such servers.
 
 **Cost.** A server that an image has seated, and that restarts just as the image gives way, keeps its files and warns. An operator must then empty its folder.
 
-**Review.** Not yet reviewed.
+**Review.** The tester who found the bug and proposed the fix reran the script twice, and both sides kept their files. New servers that an image had seated still followed
+it. With the two members paused and not stopped, [the write is still lost](bug-images_that_outgrow_the_cluster_overrule_it.md), in a case that kept it before the fix that
+is named under Cause.

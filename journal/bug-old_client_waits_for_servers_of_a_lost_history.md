@@ -18,4 +18,5 @@ answers for the client's own (client/src/net/successor.rs). A cluster that has t
 **Cost.** Such a read asks once, and stops at the first server that has its history. If there is none, asking takes up to two seconds of the read's time. A backup that is tried out at one of the live cluster's addresses,
 while no live server answers, cannot be told from a return to that backup, and raises `OtherHistory` too. The client works again once a live server does.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script, and all twelve calls raised `OtherHistory`. The fix also raised it falsely, when one of three servers had
+started on an old backup and the other two started 14 seconds later. The history then stayed, and before the fix that read had waited and succeeded.

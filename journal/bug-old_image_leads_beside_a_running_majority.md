@@ -18,4 +18,5 @@ sometimes halted for good. With two servers, the image went on as the cluster.
 **Limits.** If no other member can reach the image in that time, it [leads until one does](bug-writes_to_old_images_are_set_aside.md). The halt was probably a race between the image's first entry and the real leader's first message.
 That race has not been removed, and can still be met if the first call comes just as the listening ends.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script: none of 5,320 writes was lost, no read was stale, and the member did not halt. Under load, new clients got
+old rows with a small lag only from an image that was cut off from the others, and for about a second afterwards.

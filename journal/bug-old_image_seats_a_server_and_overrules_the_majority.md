@@ -27,4 +27,6 @@ and is also written when the members change. None of this needs a format version
 **Limits.** If the images' side has taken in as many new servers as the cluster had gained, neither side gives way. Both keep their files, and say so in their logs.
 If the images are then wiped while their side runs, [the wrong side can still win](bug-images_that_outgrow_the_cluster_overrule_it.md). A server of an earlier release decides as before.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script, and put images back after 58 random series of changes of members. A minority of images overruled no write
+in those, and restarts, wipes, backups, restores, cuts and upgrades under load lost none. The fix did bring [a new way to lose
+one](bug-image_of_a_reseated_server_outgrows_the_cluster.md), and an image of a server that had since lost its seat went on as a cluster of its own, as it did before.

@@ -15,4 +15,5 @@ was only in their folders `lost-*`.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script with two and with three servers, and the write was kept. In two runs under load, the first of three and of
+five servers went back to its image twelve times in all, and no acknowledged write was lost.

@@ -103,7 +103,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [greatest_index_in_a_snapshot_stops_a_member](bug-greatest_index_in_a_snapshot_stops_a_member.md) | A snapshot that ended at the greatest index made a starting member panic | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
-| [healthy_while_images_have_forgotten_servers](bug-healthy_while_images_have_forgotten_servers.md) | The status was healthy while half of the members waited with later writes | no |
+| [healthy_while_images_have_forgotten_servers](bug-healthy_while_images_have_forgotten_servers.md) | The status was healthy while half of the members waited with later writes | yes |
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
 | [healthy_while_large_writes_find_no_disk](bug-healthy_while_large_writes_find_no_disk.md) | The status was healthy while large writes were refused for lack of disk | yes |
 | [healthy_while_reads_are_stale](bug-healthy_while_reads_are_stale.md) | The status was healthy while a server's reads were stale | yes |
@@ -119,7 +119,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [huge_length_in_a_snapshot_stops_a_member](bug-huge_length_in_a_snapshot_stops_a_member.md) | A snapshot that claimed a huge length stopped its reader | yes |
 | [idle_client_ignores_its_other_addresses](bug-idle_client_ignores_its_other_addresses.md) | A client that was idle while the cluster grew ignored its other addresses | yes |
 | [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes filled memory and disk | yes |
-| [image_of_a_reseated_server_outgrows_the_cluster](bug-image_of_a_reseated_server_outgrows_the_cluster.md) | Returning members gave way to an image whose server had once had a new disk | no |
+| [image_of_a_reseated_server_outgrows_the_cluster](bug-image_of_a_reseated_server_outgrows_the_cluster.md) | Returning members gave way to an image whose server had once had a new disk | yes |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
@@ -183,17 +183,17 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
-| [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client was told to try again | no |
+| [old_client_waits_for_servers_of_a_lost_history](bug-old_client_waits_for_servers_of_a_lost_history.md) | After a return to a backup of a smaller cluster, an old client was told to try again | yes |
 | [old_folders_of_a_grown_cluster_overrule_the_majority](bug-old_folders_of_a_grown_cluster_overrule_the_majority.md) | Old folders from before the cluster grew overruled the majority | yes |
-| [old_image_leads_beside_a_running_majority](bug-old_image_leads_beside_a_running_majority.md) | An old image led for a moment beside a running majority | no |
-| [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overruled the majority, and writes were lost | no |
+| [old_image_leads_beside_a_running_majority](bug-old_image_leads_beside_a_running_majority.md) | An old image led for a moment beside a running majority | yes |
+| [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overruled the majority, and writes were lost | yes |
 | [old_images_of_a_grown_cluster_overrule_the_majority](bug-old_images_of_a_grown_cluster_overrule_the_majority.md) | Old images from before the cluster grew overruled the majority | yes |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
 | [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
 | [one_full_disk_keeps_a_moved_cluster_down](bug-one_full_disk_keeps_a_moved_cluster_down.md) | One full disk kept a moved cluster down | yes |
 | [one_full_gateway_refuses_for_all](bug-one_full_gateway_refuses_for_all.md) | One gateway that lacked memory refused a large write for the whole cluster | yes |
 | [one_large_write_kills_every_server](bug-one_large_write_kills_every_server.md) | One write of 61 MiB killed every server | yes |
-| [one_old_image_overrules_a_running_majority](bug-one_old_image_overrules_a_running_majority.md) | One old image overruled a majority that was running, and writes were lost | no |
+| [one_old_image_overrules_a_running_majority](bug-one_old_image_overrules_a_running_majority.md) | One old image overruled a majority that was running, and writes were lost | yes |
 | [one_paused_server_fails_counts_and_pins](bug-one_paused_server_fails_counts_and_pins.md) | Counting waited for a paused server | yes |
 | [one_read_error_stops_a_joining_server](bug-one_read_error_stops_a_joining_server.md) | One read error stopped a joining server | yes |
 | [one_server_away_fills_memory](bug-one_server_away_fills_memory.md) | One absent server filled the memory of the others | yes |
