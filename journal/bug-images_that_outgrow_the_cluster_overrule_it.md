@@ -1,21 +1,22 @@
-# The side of an old image can overrule members that were paused, if it has outgrown the cluster
+# The side of an old image overruled the cluster if it had outgrown it and the image was gone
 
-**Status:** open, and fixed for members that were stopped
+**Status:** fixed
 
 **Found by.** A developer, while fixing [a related bug](bug-old_image_seats_a_server_and_overrules_the_majority.md).
 
 **How it showed.** A cluster had grown from one server to three. The first was started alone on an image from before that, and three new servers joined it. It was then
 wiped, and seated again. When the other two returned, they set their logs aside, and an acknowledged write was only in their folders `lost-*`.
 
-**Cause.** Only a member that both sides name shows which side went on from images. Once there is none, the side that knows of more servers wins.
+**Cause.** The servers that an image has seated must follow it when it gives way. They did so once a history with more servers had seated it anew, but the two returning
+servers saw just the same. The logs cannot tell the two cases apart.
 
-**Fix.** Members that had been stopped [now keep their logs](bug-image_of_a_reseated_server_outgrows_the_cluster.md). That leaves those that were paused or cut off all
-the while. Comparing the logs was tried, and cannot decide this. They see exactly what two new servers see whose image has just given way to a larger cluster: a history
-with more servers, in which a voter that they have met has been seated anew. Those must give way, or they would go on as a second cluster. The image could leave word with
-them before it gives way, which has not been tried.
+**Fix.** A server that gives way notes the leaders that only its old history had, in the file `renounced`, and tells them in its messages. Only such word makes the others
+follow (`catalog/seniority.rs`). A first fix went by whether the process had met that voter before. It failed for members that were paused, and [for new servers that had
+restarted](bug-restarted_newcomers_of_an_image_stay_a_second_cluster.md).
 
-**Test.** `python/tests/known_bugs/1-lost-data/images_that_outgrow_the_cluster_overrule_it.py`, which is expected to fail.
+**Test.** `test_old_images.py::test_members_keep_their_logs_if_the_image_has_been_seated_anew`, with stopped and with paused members.
 
-**Cost.** None.
+**Cost.** One small file, and eight bytes or so in a Raft message for each such leader. If the image's server is wiped or stays down, the servers that it has seated keep
+their history and warn, until an operator empties their folders.
 
-**Review.** A tester agreed that the logs cannot tell the two cases apart, and proposed the partial fix.
+**Review.** Not yet reviewed.

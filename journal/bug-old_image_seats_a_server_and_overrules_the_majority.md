@@ -25,7 +25,7 @@ if most of them are on their own side, and the other side knows of more servers.
 and is also written when the members change. None of this needs a format version. If most of the later members are lost for good, a server without a seat now waits for `shoal restore`, where it used to join the images.
 
 **Limits.** If the images' side has taken in as many new servers as the cluster had gained, neither side gives way. Both keep their files, and say so in their logs.
-If the images are then wiped while their side runs, [the wrong side can still win](bug-images_that_outgrow_the_cluster_overrule_it.md). A server of an earlier release decides as before.
+A server of an earlier release decides as before.
 
 **Review.** A tester who had not seen the fix reran the script, and put images back after 58 random series of changes of members. A minority of images overruled no write
 in those, and restarts, wipes, backups, restores, cuts and upgrades under load lost none. The fix did bring [a new way to lose

@@ -65,11 +65,6 @@ impl Voters {
         other.owner.is_some_and(|owner| self.members.contains_key(&owner))
     }
 
-    /// The address of the member whose log this is, if it is a voter.
-    pub fn owners_address(&self) -> Option<&str> {
-        self.members.get(&self.owner?).map(String::as_str)
-    }
-
     /// The addresses of the members that are in both lists, and have not been seated anew in either.
     pub fn shared_with(&self, other: &Self) -> Vec<&str> {
         let shared = self.members.iter().filter(|(id, _)| other.members.contains_key(id));

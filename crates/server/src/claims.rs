@@ -45,7 +45,9 @@ impl Server {
                 Some(_) => layout.roster().any(|(_, server)| server.address == *address),
                 None => saved.contains(address),
             };
-            let call = async |address: String| match is_on_roster(&address) {
+            // A new server that has yet to join speaks for no cluster.
+            let has_joined = is_on_roster(&self.address);
+            let call = async |address: String| match has_joined && is_on_roster(&address) {
                 true => self.peers.claim(&address).await,
                 false => self.peers.greet(&address).await,
             };

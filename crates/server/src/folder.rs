@@ -250,6 +250,16 @@ impl DataFolder {
         self.roster.census.clone()
     }
 
+    /// The leaders of the history of the catalog that this server last gave up. Without them it only helps
+    /// no other server to follow it, so a file that cannot be read counts as empty.
+    pub fn renounced(&self) -> Vec<u64> {
+        read_sealed(&self.path.join("renounced")).ok().flatten().unwrap_or_default()
+    }
+
+    pub fn remember_renounced(&self, leaders: &[u64]) -> io::Result<()> {
+        write_sealed(&self.path.join("renounced"), serde_json::json!(leaders))
+    }
+
     /// Whether this server is known never to have given up its place in `cluster`.
     pub fn has_never_left(&self, cluster: ClusterId) -> bool {
         let kept_in = format!("lost-{cluster}-");

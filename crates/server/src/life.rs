@@ -106,6 +106,12 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     tokio::time::timeout(STOP_TIMEOUT, server.member.group().shutdown()).await.ok();
     stop_feeding.abort();
     tasks.shutdown().await;
+    let renounced = server.member.seniority().renounced();
+    if !renounced.is_empty() && matches!(ending, Err(StartError::Restart(_))) {
+        let note =
+            tokio::task::spawn_blocking(move || server.folder.remember_renounced(&renounced));
+        tokio::time::timeout(STOP_TIMEOUT, note).await.ok();
+    }
     ending
 }
 
@@ -149,6 +155,7 @@ impl Server {
         group.listens_when_alone = true;
         group.peers = [&seats[..], &roster].concat();
         let (member, working) = Member::start(group, disk, config.retention, &peers, hold);
+        member.seniority().recall(folder.renounced());
         tasks.spawn(working);
 
         let mirror = Mirror::new(seats);

@@ -1,10 +1,12 @@
 """A client outlives most of the servers that it knows."""
 
+import threading
+
 import numpy as np
 import pytest
 
 import shoal
-from cluster import eventually
+from cluster import PATIENCE, eventually
 from test_copied_folders import back_up, go_back, is_whole
 
 
@@ -49,3 +51,11 @@ def test_a_client_waits_if_another_cluster_has_taken_a_minority_of_the_addresses
     cluster.wipe(0)
     cluster.up(0).load(100, 300)
     assert errors_of_each_partition(graph, owners) == {shoal.Unavailable}
+
+
+def test_a_read_waits_for_servers_whose_return_ends_a_restore_of_a_minority(servers):
+    cluster, graph, _ = grown_and_stopped(servers, 1, 3, timeout=PATIENCE)
+    go_back(cluster, [0])
+    eventually(lambda: cluster.is_healthy() and cluster.connect().history != graph.history)
+    threading.Timer(4, cluster.start, (1, 2)).start()
+    assert len(graph.features(np.arange(100)).x) == 100

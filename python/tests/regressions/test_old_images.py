@@ -2,6 +2,7 @@
 
 import json
 import shutil
+import time
 
 import pytest
 
@@ -135,19 +136,73 @@ def test_both_sides_keep_their_files_if_the_images_have_grown_more(servers):
     eventually(lambda: read(cluster, [0]) == written)
 
 
-def test_returning_members_keep_their_logs_if_the_image_has_been_seated_anew(servers):
-    cluster, old, added, _ = grown_and_put_back(servers, 1, 3, new=3)
-    seat_newcomers(cluster, old, range(3, 6))
+@pytest.mark.parametrize("are_paused", [False, True])
+def test_members_keep_their_logs_if_the_image_has_been_seated_anew(servers, are_paused):
+    cluster, _ = grown_from_one(servers, 3, new=3)
+    (cluster.pause if are_paused else cluster.kill)(1, 2)
+    cluster.kill(0)
+    put_back_image(cluster.folder / "image", cluster.data(0))
+    cluster.start(0)
+    seat_newcomers(cluster, [0], range(3, 6))
     cluster.kill(0)
     cluster.wipe(0)
     cluster.start(0)
     eventually(lambda: "role=Follower" in cluster.log(0).rpartition("listening")[2])
     eventually(lambda: (status_at(cluster.addresses[3]) or {}).get("healthy"))
-    cluster.start(*added)
+    (cluster.resume if are_paused else cluster.start)(1, 2)
     eventually(
-        lambda: "run another history" in cluster.log(1) or has_set_files_aside(cluster, added)
+        lambda: "run another history" in cluster.log(1) or has_set_files_aside(cluster, [1, 2])
     )
-    assert not has_set_files_aside(cluster, added)
+    assert not has_set_files_aside(cluster, [1, 2])
+
+
+def test_servers_that_an_image_has_seated_follow_it_although_they_were_down(servers):
+    cluster, old, added, written = grown_and_put_back(servers, 1, 5, new=2)
+    seat_newcomers(cluster, old, [5, 6])
+    cluster.kill(5, 6)
+    cluster.start(*added)
+    eventually(lambda: read(cluster, old) == written)
+    cluster.start(5, 6)
+    eventually(lambda: all(has_set_files_aside(cluster, [server]) for server in (5, 6)))
+    eventually(lambda: is_whole(cluster))
+    assert read(cluster, [5, 6]) == written
+
+
+def test_the_image_of_a_server_that_has_lost_its_seat_gives_way(servers):
+    cluster = servers(6, founders=1).up(0).load(100, 300)
+    cluster.kill(0)
+    shutil.copytree(cluster.data(0), cluster.folder / "image")
+    cluster.up(0).start(*range(1, 6))
+    eventually(lambda: len(cluster.status()["servers"]) == 6 and cluster.is_healthy())
+    cluster.must("server", "drain", 0)
+    eventually(lambda: len(set(cluster.status()["catalog"]["members"]) - {0}) == 5)
+    cluster.must("server", "add", cluster.addresses[0])
+    eventually(cluster.is_healthy)
+    written = write(cluster.connect(), 1)
+    cluster.kill(*cluster.all)
+    put_back_image(cluster.folder / "image", cluster.data(0))
+    cluster.start(0)
+    assert eventually(lambda: read(cluster, [0])) != written
+    cluster.start(*range(1, 6))
+    eventually(lambda: read(cluster, [0]) == written)
+
+
+def test_a_server_that_could_not_join_is_not_taken_for_a_forgotten_one(servers):
+    cluster = servers(4, founders=3)
+    cluster.all = range(3)
+    cluster.up().load(100, 300).kill(1, 2)
+    eventually(lambda: not cluster.status()["catalog"]["majority"])
+    cluster.start(3)
+    time.sleep(3)
+    cluster.kill(3)
+    cluster.start(1, 2)
+
+    def has_majority():
+        status = cluster.status()
+        assert not any("old disks" in it for it in status["problems"])
+        return status["catalog"]["majority"]
+
+    eventually(has_majority)
 
 
 def test_servers_without_a_seat_do_not_join_old_images_of_a_minority(servers):
@@ -207,13 +262,15 @@ def test_the_status_names_the_servers_that_images_of_half_have_forgotten(servers
     assert eventually(lambda: read(cluster, cluster.all))[0] == written
 
 
-def grown_from_one(servers, total):
+def grown_from_one(servers, total, new=0):
     """A running cluster with a write, and an image of its first disk from when that was alone."""
-    cluster = servers(total, founders=1).up(0).load(100, 300)
-    cluster.kill(0)
+    cluster = servers(total + new, founders=1)
+    cluster.all = range(total)
+    cluster.up(0).load(100, 300).kill(0)
     shutil.copytree(cluster.data(0), cluster.folder / "image")
     cluster.up(0).start(*range(1, total))
     eventually(lambda: is_whole(cluster))
+    cluster.all = range(total + new)
     return cluster, write(cluster.connect(), 1)
 
 

@@ -45,8 +45,9 @@ const INSIST_AFTER: Duration = Duration::from_millis(250);
 const REDIAL_AFTER: (u32, Duration) = (3, Duration::from_secs(1));
 
 /// A round that lacks a majority asks whether the graph has been restored on other servers. It does so once,
-/// after the read's time divided by the first of these, or after the second if that is sooner.
-const SUSPECT_RESTORE_AFTER: (u32, Duration) = (3, Duration::from_secs(2));
+/// when only the read's time divided by the first of these is left, or the second if that is less. Until
+/// then the silent servers may still return, and such a restore may be given up.
+const SUSPECT_RESTORE_WITH: (u32, Duration) = (3, Duration::from_secs(2));
 
 pub struct Session<'a> {
     pub cluster: &'a Cluster,
@@ -213,8 +214,8 @@ impl<'a> Session<'a> {
         // How long the round has been waiting for a connection since it last got one.
         let mut starved = Duration::ZERO;
         let mut has_looked_beyond = false;
-        let patience = (self.allowed / SUSPECT_RESTORE_AFTER.0).min(SUSPECT_RESTORE_AFTER.1);
-        let mut suspect_at = Some(Instant::now() + patience);
+        let last_part = (self.allowed / SUSPECT_RESTORE_WITH.0).min(SUSPECT_RESTORE_WITH.1);
+        let mut may_suspect = true;
         self.map = self.cluster.map.load_full();
         loop {
             let (leases_ended, mut lacks_connection) = (connections.leases_ended(), false);
@@ -255,10 +256,11 @@ impl<'a> Session<'a> {
                     (self.map, has_looked_beyond) = (self.cluster.map.load_full(), true);
                 }
                 Action::Wait(_)
-                    if suspect_at.is_some_and(|at| at <= Instant::now())
+                    if may_suspect
+                        && self.deadline.left() <= last_part
                         && self.cluster.lacks_a_majority(&self.map) =>
                 {
-                    suspect_at = None;
+                    may_suspect = false;
                     if let Err(error) = self.cluster.check_not_restored(&self.map, self.deadline) {
                         self.read.round().fail(error);
                     }

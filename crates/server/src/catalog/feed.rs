@@ -54,6 +54,33 @@ type Last = Option<(String, bool)>;
 impl Feeder {
     /// Feeds the mirror. It returns only if the catalog has lost entries that the mirror has seen.
     pub async fn run(self) {
+        tokio::select! {
+            () = self.feed() => {}
+            () = self.meet_strangers() => {}
+        }
+    }
+
+    /// While this server is the catalog's only member, looks at the logs of servers that claim it although
+    /// it has never heard of them. It may run on an image from before it lost its seat, and the real leader
+    /// then sends it no Raft message. This never returns.
+    async fn meet_strangers(&self) {
+        loop {
+            sleep(GRACE).await;
+            let (root, claimants) = (self.mirror.state(), self.peers.claimants_within(3 * GRACE));
+            let strangers = claimants.into_iter().filter(|it| root.layout.server_at(it).is_none());
+            let is_alone = self.mirror.seats().borrow().members == [self.own.as_str()];
+            let stranger = strangers.choose(&mut rand::rng()).filter(|_| is_alone);
+            let Some(address) = stranger else { continue };
+            let first = async {
+                self.peers.feed(&address, States::default().cursors()).await.ok()?.next().await
+            };
+            if let Ok(Some(first)) = timeout(GRACE, first).await {
+                self.seniority.meet(&first.rank.0, is_fresh(&first), false);
+            }
+        }
+    }
+
+    async fn feed(&self) {
         let (mut state, mut last, mut changed) = (States::default(), None, Moment::now());
         let mut failures = 0;
         self.seniority.known().await;

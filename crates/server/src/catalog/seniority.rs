@@ -10,7 +10,7 @@
 //! which this server's own side has fallen back ([`Seniority::yields`]). If each of two histories takes the
 //! other for junior, both keep their files, and an operator must choose.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
@@ -36,6 +36,9 @@ pub(crate) struct Rank {
     leaders: Vec<(u64, u64)>,
     /// How many servers have ever joined.
     servers: usize,
+    /// The leaders that only the history had which the sender last gave up. The servers that it had seated
+    /// there learn from this that it gave way, and did not go back to an image.
+    renounced: Vec<u64>,
 }
 
 impl Rank {
@@ -67,8 +70,8 @@ pub(crate) struct Seniority {
     has_applied: Arc<AtomicBool>,
     /// The addresses whose last answer came from another history, and whether that history is junior.
     apart: Arc<Mutex<BTreeMap<String, bool>>>,
-    /// The addresses of the voters that this process has ever met in its own history.
-    companions: Arc<Mutex<BTreeSet<String>>>,
+    /// See [`Rank::renounced`].
+    renounced: Arc<Mutex<Vec<u64>>>,
     /// Set once this server's log is known to hold entries that the prevailing history has lost.
     has_given_way: watch::Sender<bool>,
     warned: Arc<Mutex<Option<Instant>>>,
@@ -105,7 +108,13 @@ impl Seniority {
         let root = self.root.lock().clone();
         let (all, servers) = (&root.layout.leaders, root.layout.servers.len());
         let leaders = all[all.len().saturating_sub(LATEST_LEADERS)..].to_vec();
-        Rank { voters: self.voters(), revision: root.revision, leaders, servers }
+        Rank {
+            voters: self.voters(),
+            revision: root.revision,
+            leaders,
+            servers,
+            renounced: self.renounced(),
+        }
     }
 
     /// Whether the other server is known to be in this one's Raft group.
@@ -137,9 +146,6 @@ impl Seniority {
     /// `is_foreign` says that the server is already known to be in another history.
     pub fn meet(&self, other: &Rank, has_majority: bool, is_foreign: bool) -> Side {
         let (has_forked, is_junior) = self.compare(other, is_foreign);
-        if !has_forked && !is_junior && self.is_of_own_group(other) {
-            self.companions.lock().extend(other.voters.owners_address().map(str::to_owned));
-        }
         if is_junior && !self.voters().are_mostly(|it| self.apart.lock().contains_key(it)) {
             if has_forked && has_majority {
                 self.warn_of(other);
@@ -147,6 +153,10 @@ impl Seniority {
             return Side::Outranked;
         }
         if has_forked && has_majority {
+            let own = self.rank().leaders.into_iter();
+            let since = other.leaders.first().map_or(u64::MAX, |&(first, _)| first);
+            let only_own = own.filter(|it| it.0 >= since && !other.leaders.contains(it));
+            *self.renounced.lock() = only_own.map(|(_, leader)| leader).collect();
             self.has_given_way.send_replace(true);
         }
         if has_forked { Side::Prevailing } else { Side::Same }
@@ -171,7 +181,7 @@ impl Seniority {
     /// The logs alone cannot say which side went on from images, but the members that both sides name can.
     /// Most of them must have gone back for a fork to happen, so the side that holds them is the one on
     /// images. They give way first. The servers that they have seated follow once the other side has
-    /// seated those members anew.
+    /// seated those members anew, and one of them says that it gave way.
     fn yields(&self, own: &Voters, root: &State, other: &Rank) -> bool {
         if other.voters.include(own) {
             return true;
@@ -185,17 +195,12 @@ impl Seniority {
         if other.voters.addresses().all(|address| root.layout.server_at(address).is_some()) {
             return has_gone_back && other.servers >= servers && own.predate(&other.voters);
         }
-        // This server must itself have seen a voter go over. One that has only just returned cannot tell
-        // whether that voter left this history by giving way, or by going back to an image.
-        let has_gone_over = |address: &str| {
-            self.companions.lock().contains(address)
-            // The last of two members stands alone when its partner has left, and then names no other.
-            && (own.addresses().count() == 1 || own.addresses().any(|own| own == address))
-        };
-        let has_lost_a_voter = other.voters.addresses().any(has_gone_over);
+        // The last of two members stands alone when its partner has left, and then names no other.
+        let is_given_up = own.addresses().count() == 1
+            || root.layout.leaders.iter().any(|(_, leader)| other.renounced.contains(leader));
         // The other side has seated a server that this one has never heard of. Images lack all that joined
         // after they were taken, so they are expected to know of fewer servers.
-        other.servers > servers && (has_gone_back || (shared.is_empty() && has_lost_a_voter))
+        other.servers > servers && (has_gone_back || (shared.is_empty() && is_given_up))
     }
 
     fn warn_of(&self, other: &Rank) {
@@ -209,6 +214,16 @@ impl Seniority {
                 Vec::from_iter(other.voters.addresses()).join(", ")
             );
         }
+    }
+
+    /// See [`Rank::renounced`].
+    pub fn renounced(&self) -> Vec<u64> {
+        self.renounced.lock().clone()
+    }
+
+    /// Takes up what an earlier process of this server has [renounced](Self::renounced).
+    pub fn recall(&self, renounced: Vec<u64>) {
+        *self.renounced.lock() = renounced;
     }
 
     /// Returns once this server is to set its log aside.
