@@ -26,3 +26,6 @@ that ends the guard of a copy that came as data frames, and a swap lost a write.
 reason.
 
 Such a feed now tells the catalog nothing (`test_a_feed_beside_the_backup_of_another_graph_does_not_end_the_guard`).
+
+A third tester reran all those cases, which pass, and found a narrow one that was guarded before. If a graph was imported with `--empty` before the export was made, nothing is presumed of it.
+An edited copy of the edges that is then ingested without the export's own `nodes` in the same command leaves it unguarded, with no warning, and a swap lost a write.

@@ -41,4 +41,6 @@ every repeat was acknowledged, and no refused write appeared.
 The tester found the new script less strict than the old in two ways: it has another workload, and does not time the first refusals. Leaving those out is fair, since such a write may wait behind others that commit, but the old script still says `BUG` for them (up to 11 s, at a load of about 50).
 With only the later writes timed, the old workload was refused in 1.5 to 1.7 s in both of two runs, which no test now checks. The new script says `BUG`, with up to 4.6 s.
 
-The header `shoal-new-nodes` came later. Not yet reviewed.
+The header `shoal-new-nodes` came later. Another tester raised a server's limit in 48 steps, and no write of 300,000 new nodes that was refused with the header was then taken without it.
+Every repeat of a committed write was acknowledged, even with a count of four billion in the header. So it was in full clusters of unequal servers and with a server of 3343da7, where no refused write appeared,
+although with that server two of six refusals took 18 s on a busy machine.

@@ -23,3 +23,7 @@ million nodes of two versions and up to 100 MiB to spare under an unchanged limi
 
 A replica now waits for the others that are being read, for up to 20 seconds, before it takes no for an answer
 (`a_replica_is_judged_by_what_the_others_turn_out_to_take`). It also measures memory only if it has a choice, since a test counts those measurements.
+
+Another tester found that no start passed its limit, with 1, 4 or 64 partitions, and that a file that hangs delays the other replicas by those 20 seconds (24 s in all, against 3 s).
+But the case of four partitions still fails, as it now did without either fix too. On the same folders, writes were refused after 4 of 4 restarts under 2,450 MiB, against 1 of 4 without either fix, and never
+from 2,550 MiB on. The likely cause is that the estimate of 64 bytes for each node is more than such nodes hold.

@@ -21,3 +21,6 @@ The fix as reviewed caused a new bug. If a copy of unknown origin had already be
 the log, so the old graph silently came back into service.
 
 The pin now keeps its epoch, so the replay judges a swap as it was judged the first time. The test has that case too.
+
+A third tester reran both cases, which pass, and made twenty restores after random exports, pins, imports, swaps and drops, two to a cluster. Each restore gave up writes, and each
+name stayed with its graph. The exports' pins that remained were exactly those that had been held on an epoch that was kept.

@@ -9,7 +9,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image overrules the cluster if it has outgrown it and the image is gone | no |
-| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
+| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | no |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | no |
