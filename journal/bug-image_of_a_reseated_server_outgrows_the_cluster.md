@@ -19,3 +19,7 @@ The returning members took themselves for such servers.
 **Review.** The tester who found the bug and proposed the fix reran the script twice, and both sides kept their files. New servers that an image had seated still followed
 it. With the two members paused and not stopped, [the write is still lost](bug-images_that_outgrow_the_cluster_overrule_it.md), in a case that kept it before the fix that
 is named under Cause.
+
+A second tester, who had not seen the fix, saw the same for stopped and for paused members, and found that the fix costs more than is said above. If the servers that an
+image has seated are down when it gives way, they do not follow it when they start. Two of them are a majority of their three voters, so they go on as a second cluster
+and acknowledge writes, while the real cluster's status is healthy. That happened in three of three runs, and in neither of two before this fix.

@@ -17,4 +17,4 @@ under one rank's progress bar or profiler, so it was undone.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester reran the script. It still shows the bug, with 51 distinct seeds of 64, and its control has all 64.

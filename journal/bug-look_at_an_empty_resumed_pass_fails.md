@@ -22,4 +22,6 @@ the other case too, but left every later loop empty in scripts that had no look,
 
 **Cost.** Such a look takes about two seconds.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script and the test, which pass, and the open case, which still fails. No script that had worked got worse,
+of 365 on two ranks and 176 on three. But if each rank looks in its turn, with a barrier after each look, the last one now ends up a pass ahead with no error, or the job
+hangs if its steps have collectives. That raised `InvalidArgument` before.

@@ -23,4 +23,5 @@ loops](bug-long_look_without_collectives_splits_the_ranks.md), [a kept look and 
 that no collective follows](bug-look_at_an_empty_resumed_pass_fails.md).
 The ranks make different passes in 27 of those 100 random scripts, which are dense with such steps.
 
-**Review.** Not yet reviewed.
+**Review.** Another tester reran the tests and the three scripts that showed the regressions, which all pass. Of the 275 scripts on two ranks, and 176 of them on three,
+four that used to raise now work. The others make the same passes as before the rule.

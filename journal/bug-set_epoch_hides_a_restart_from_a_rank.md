@@ -24,4 +24,6 @@ case is `python/tests/known_bugs/2-wrong-answers/set_epoch_hides_a_restart_from_
 
 **Cost.** What a rank tells the others grows by one number for each restart. All ranks must run the same version of the package.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the first script and the test, which pass, and the open case, which had 29 distinct seeds of 32. 48 more scripts that
+keep an iterator, have a late rank and use numbers again made the same passes as before the fix. The known bug's script now shows the second case only, and the test
+covers the first.
