@@ -9,13 +9,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image can overrule members that were paused, if it has outgrown the cluster | yes |
-| [kept_look_and_another_look_split_the_ranks](bug-kept_look_and_another_look_split_the_ranks.md) | If one rank keeps the iterator of a look and another looks in its first step, they deal different passes | no |
+| [kept_look_and_another_look_split_the_ranks](bug-kept_look_and_another_look_split_the_ranks.md) | If one rank keeps the iterator of a look and another looks in its first step, they deal different passes | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
 | [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | yes |
-| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | no |
+| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
-| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | no |
+| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | yes |
 | [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
@@ -179,7 +179,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | yes |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
 | [new_file_reorders_starred_features](bug-new_file_reorders_starred_features.md) | A new file changed what a `*` stood for, and stopped an ingest | yes |
-| [new_rule_for_ranks_repeats_passes](bug-new_rule_for_ranks_repeats_passes.md) | A new rule by which ranks agreed on the pass made ordinary scripts repeat or lose seeds | no |
+| [new_rule_for_ranks_repeats_passes](bug-new_rule_for_ranks_repeats_passes.md) | A new rule by which ranks agreed on the pass made ordinary scripts repeat or lose seeds | yes |
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
