@@ -256,10 +256,8 @@ class DataLoop(Steps[Data]):
                 self._comparison.begin_loop()
         self.loop.begin()
         self._report()
-        comparison, planned = self._comparison, self.loop.planned
-        if comparison is not None and planned.is_finished and not comparison.end_pass(planned):
-            planned.has_ended = True
-            self._plan.repeat(planned)
+        if self._comparison is not None and self.loop.planned.is_finished:
+            self._comparison.end_pass(self.loop.planned)
         # A batch that waited in the queue may pass `max_lag` during its transform.
         for _ in range(2):
             batch = self.loop.peek()

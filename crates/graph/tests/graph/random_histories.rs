@@ -289,53 +289,77 @@ impl Run {
     }
 }
 
-proptest! {
-    #![proptest_config(ProptestConfig::with_cases(std::env::var("PROPTEST_CASES").map_or(160, |cases| cases.parse().unwrap())))]
+/// The histories mostly wait for the disk, so they are divided among this many threads.
+const THREADS: u32 = 8;
 
-    #[test]
-    fn a_replica_matches_the_model(
-        schema in schemas(),
-        stripe_bytes in prop::sample::select(vec![600, 6000, 1 << 20]),
-        degrees in prop_oneof![Just(vec![]), prop::collection::vec(0..120_usize, 0..6), prop::collection::vec(0..30_usize, 0..150)],
-        seed: u64,
-        steps in prop::collection::vec(step(), 0..100),
-    ) {
-        let pair = Pair::with_stripes_of(stripe_bytes, schema, &degrees, seed);
-        let import = copy(&pair.replica.checkpoint());
-        let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
-        let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
-        for step in steps {
-            let checks = matches!(step, Step::CompactFully | Step::Merge | Step::Evict(_) | Step::Restart | Step::Copy);
-            run.take(step);
-            if checks {
-                run.check();
-            }
-        }
-        run.check();
-        run.pair.replica.scrub_memory(&mut |_| ()).unwrap();
-        run.pair.replica.scrub(&mut |_| ()).unwrap();
-        let of_lists = [Loss::Log, Loss::Stripes][seed as usize / 2 % 2];
-        for loss in [Loss::OneIn(4 + seed as usize % 40), [Loss::Lists, Loss::Rows][seed as usize % 2], of_lists] {
-            run.salvage(import.path(), loss);
-        }
-        run.take(Step::Write { skipped: 0, parts: 1, created: 2, rows: 5, entries: 20 });
-        run.take(Step::CompactFully);
-        run.check();
+#[test]
+fn a_replica_matches_the_model() {
+    let cases = std::env::var("PROPTEST_CASES").map_or(160, |cases| cases.parse::<u32>().unwrap());
+    let check_some = || {
+        let config = ProptestConfig {
+            source_file: Some(file!()),
+            ..ProptestConfig::with_cases(cases.div_ceil(THREADS))
+        };
+        proptest!(config, |(
+            schema in schemas(),
+            stripe_bytes in prop::sample::select(vec![600, 6000, 1 << 20]),
+            degrees in prop_oneof![Just(vec![]), prop::collection::vec(0..120_usize, 0..6), prop::collection::vec(0..30_usize, 0..150)],
+            seed: u64,
+            steps in prop::collection::vec(step(), 0..100),
+        )| check_history(schema, stripe_bytes, &degrees, seed, steps));
+    };
+    std::thread::scope(|threads| (0..THREADS).for_each(|_| drop(threads.spawn(check_some))));
+}
 
-        // Several small checkpoints leave files of few epochs, which a salvage must not take for more.
-        for loss in [Loss::TablesOneIn(2 + seed as usize % 3), Loss::RowsAndTables] {
-            for rows in [1, 7, 3] {
-                run.take(Step::Write { skipped: 0, parts: 1, created: rows % 3, rows, entries: 3 });
-                run.take(Step::Checkpoint);
-            }
-            run.salvage(import.path(), loss);
+fn check_history(
+    schema: Schema,
+    stripe_bytes: u64,
+    degrees: &[usize],
+    seed: u64,
+    steps: Vec<Step>,
+) {
+    let pair = Pair::with_stripes_of(stripe_bytes, schema, degrees, seed);
+    let import = copy(&pair.replica.checkpoint());
+    let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
+    let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
+    for step in steps {
+        let checks = matches!(
+            step,
+            Step::CompactFully | Step::Merge | Step::Evict(_) | Step::Restart | Step::Copy
+        );
+        run.take(step);
+        if checks {
+            run.check();
         }
-        if schema.drops_idle() {
-            run.salvage(import.path(), Loss::Nodes);
-        }
-        run.take(Step::Write { skipped: 0, parts: 2, created: 5, rows: 5, entries: 20 });
-        run.check();
-        run.take(Step::CompactFully);
-        run.check();
     }
+    run.check();
+    run.pair.replica.scrub_memory(&mut |_| ()).unwrap();
+    run.pair.replica.scrub(&mut |_| ()).unwrap();
+    let of_lists = [Loss::Log, Loss::Stripes][seed as usize / 2 % 2];
+    for loss in [
+        Loss::OneIn(4 + seed as usize % 40),
+        [Loss::Lists, Loss::Rows][seed as usize % 2],
+        of_lists,
+    ] {
+        run.salvage(import.path(), loss);
+    }
+    run.take(Step::Write { skipped: 0, parts: 1, created: 2, rows: 5, entries: 20 });
+    run.take(Step::CompactFully);
+    run.check();
+
+    // Several small checkpoints leave files of few epochs, which a salvage must not take for more.
+    for loss in [Loss::TablesOneIn(2 + seed as usize % 3), Loss::RowsAndTables] {
+        for rows in [1, 7, 3] {
+            run.take(Step::Write { skipped: 0, parts: 1, created: rows % 3, rows, entries: 3 });
+            run.take(Step::Checkpoint);
+        }
+        run.salvage(import.path(), loss);
+    }
+    if schema.drops_idle() {
+        run.salvage(import.path(), Loss::Nodes);
+    }
+    run.take(Step::Write { skipped: 0, parts: 2, created: 5, rows: 5, entries: 20 });
+    run.check();
+    run.take(Step::CompactFully);
+    run.check();
 }
