@@ -89,7 +89,6 @@ class Comparison:
         self._verdict: Verdict | None = None
         self._progress: Progress | None = None
         self._restarts: list[int] = []  # See `Progress.restarts`.
-        self._has_looked_at_empty_pass = False  # Since the last pass that all ranks made.
         self._is_used_by_all = False
         self._loops = self._whole_passes = 0
         # The ranks that had yet to join this rank's latest loop as it began, with their `loops`.
@@ -182,14 +181,10 @@ class Comparison:
             with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
                 self._tell_progress(current, "finished" if current.is_finished else "begun")
 
-    def end_pass(self, ended: Pass) -> bool:
-        """Raises if the other ranks' shares of a pass were never read, or do not fit this one's.
-
-        Returns False if the loop was only this rank's look at a pass that was resumed after its
-        last step. No seed was missed then, but the other ranks have that pass still before them.
-        """
+    def end_pass(self, ended: Pass) -> None:
+        """Raises if the other ranks' shares of a pass were never read, or do not fit this one's."""
         if self._verdict != "shared" or ended.has_ended:
-            return True
+            return
 
         def has_joined(rank: int, told: Any) -> bool:
             return Progress(*told).loops > self._absent.get(rank, 0)
@@ -201,20 +196,15 @@ class Comparison:
             )
         except RuntimeError:
             if self._is_used_by_all:  # Rank 0 hosted the store, and has exited.
-                return True
+                return
             raise
-        is_awaited = set(obstacles.values()) == {_presence.BLOCKED}
-        # A second look raises, or a rank that loops until it gets a batch would never stop.
-        if is_awaited and ended.start.step >= ended.length and not self._has_looked_at_empty_pass:
-            self._has_looked_at_empty_pass = True
-            return False
         if obstacles:
             raise InvalidArgument(
                 "this pass had only one rank's share of the seeds, and other ranks that made the"
                 f" loader have not used it for that pass: {describe(obstacles)}. {ALONE}. If the"
                 " ranks take turns, pass each its rank= and world_size="
             )
-        self._is_used_by_all, self._has_looked_at_empty_pass = True, False
+        self._is_used_by_all = True
         self._whole_passes += 1
         for rank, (number, deal, *_) in told.items():
             if number == ended.start.number and deal != ended.deal:
@@ -222,7 +212,6 @@ class Comparison:
                     f"rank {rank} dealt this pass in another order, so some seeds went to no rank:"
                     " use a sampler that gives every rank the same order, and load a state on all"
                 )
-        return True
 
     def totals(self) -> dict[int, Totals]:
         """What the other ranks last said of this loader."""

@@ -346,22 +346,6 @@ def a_state_that_one_rank_loads_and_broadcasts():
     return [len(train(loader)) for _ in range(3)]
 
 
-def a_look_at_an_empty_resumed_pass():
-    """The steps of the next two passes, without `set_epoch` and with it."""
-    state, seen = state_after_a_last_step(), []
-    for is_numbered in (False, True):
-        loader = loader_of(shuffle=True)
-        loader.load_state_dict(state)
-        if rank == 0:
-            assert next(iter(loader), None) is None
-        dist.barrier()
-        for number in range(2):
-            if is_numbered:
-                loader.set_epoch(number)
-            seen.append(len(train(loader)))
-    return seen
-
-
 def nodes_written_between_the_ranks():
     def create(first):
         return lambda: graph.write(ids=np.arange(first, first + 30), x=np.ones((30, 4), "f4"))

@@ -122,10 +122,6 @@ def test_ranks_go_on_after_an_empty_resumed_pass_that_one_of_them_loaded_twice(s
     assert job(server, "a_state_that_one_rank_loads_and_broadcasts") == [[0, 12, 12]] * 2
 
 
-def test_a_look_at_an_empty_resumed_pass_before_a_collective_changes_nothing(server):
-    assert job(server, "a_look_at_an_empty_resumed_pass") == [[0, 12] * 2] * 2
-
-
 def test_ranks_deal_by_one_epoch_of_the_graph(server):
     listed, placed = zip(*job(server, "nodes_written_between_the_ranks"), strict=True)
     assert_whole(listed, COUNT + 30)
