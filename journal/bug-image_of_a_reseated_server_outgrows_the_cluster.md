@@ -7,10 +7,10 @@
 **How it showed.** A cluster grew from one server to three, and the first later got a new disk. After a stop, that server started on an image from when it was alone, and
 three new servers joined it. The other two returned, and set aside their logs, with an acknowledged write.
 
-**Cause.** It has the cause of [a related bug](bug-images_that_outgrow_the_cluster_overrule_it.md), and came with [the same earlier
+**Cause.** It has the cause of [a related bug](bug-images_that_outgrow_the_cluster_overrule_it.md), and came with [an earlier
 fix](bug-old_image_seats_a_server_and_overrules_the_majority.md).
 
-**Fix.** See that bug.
+**Fix.** See the related bug.
 
 **Test.** `test_old_images.py::test_members_keep_their_logs_if_the_image_has_been_seated_anew`.
 

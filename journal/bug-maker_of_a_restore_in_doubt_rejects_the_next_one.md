@@ -16,4 +16,5 @@ might have acknowledged after the second restore.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix gave the server the longest log on purpose. It followed the next restore in two of two runs, and was stuck without the fix. If it had acknowledged
+writes since, it kept them.

@@ -11,7 +11,7 @@ limit, no server passed it in six runs.
 longer has that memory.
 
 **Fix.** A replica that has counted its versions asks before it takes that memory (`Replica::open_asking`). The server adds up what all its replicas will take, assuming the
-worst of those that are still counting, and says no unless that leaves half of the reserve (`server/src/replicas/opening.rs`).
+worst of those that are still counting, and says no unless that leaves 64 MiB (`server/src/replicas/opening.rs`).
 
 **Test.** `test_row_versions.py::test_a_restart_gives_histories_room_to_grow_only_if_the_limit_has_it`. Without the fix, three partitions take 313 MiB of 280.
 

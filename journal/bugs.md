@@ -7,14 +7,15 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [cut_off_image_answers_new_clients_stale](bug-cut_off_image_answers_new_clients_stale.md) | An image that is cut off from the other servers gives new clients old data with a false lag | yes |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
-| [kept_look_and_another_look_split_the_ranks](bug-kept_look_and_another_look_split_the_ranks.md) | If one rank keeps the iterator of a look and another looks in its first step, they deal different passes | no |
-| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | no |
+| [kept_look_and_another_look_split_the_ranks](bug-kept_look_and_another_look_split_the_ranks.md) | If one rank keeps the iterator of a look and another looks in its first step, they deal different passes | yes |
+| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | yes |
-| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | no |
+| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
-| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | no |
+| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | yes |
 | [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
@@ -68,6 +69,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
 | [edge_attributes_without_edge_index](bug-edge_attributes_without_edge_index.md) | A `Data` that was sorted and lost its `edge_index` gave each edge the attributes of another | yes |
 | [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | yes |
+| [edited_export_in_an_older_empty_graph_is_not_guarded](bug-edited_export_in_an_older_empty_graph_is_not_guarded.md) | An edited export was not guarded in an empty graph that was older than the export | no |
 | [empty_import_takes_a_full_graph_for_its_own](bug-empty_import_takes_a_full_graph_for_its_own.md) | An empty import took the graph of another export for its own | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
@@ -172,7 +174,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
 | [lost_replica_of_a_hub_is_never_rebuilt](bug-lost_replica_of_a_hub_is_never_rebuilt.md) | A lost replica with a very long list was never rebuilt | yes |
-| [maker_of_a_restore_in_doubt_rejects_the_next_one](bug-maker_of_a_restore_in_doubt_rejects_the_next_one.md) | A server that died as it made a restore sometimes rejected the next one | no |
+| [maker_of_a_restore_in_doubt_rejects_the_next_one](bug-maker_of_a_restore_in_doubt_rejects_the_next_one.md) | A server that died as it made a restore sometimes rejected the next one | yes |
 | [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |
 | [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
@@ -181,7 +183,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | yes |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
 | [new_file_reorders_starred_features](bug-new_file_reorders_starred_features.md) | A new file changed what a `*` stood for, and stopped an ingest | yes |
-| [new_rule_for_ranks_repeats_passes](bug-new_rule_for_ranks_repeats_passes.md) | A new rule by which ranks agreed on the pass made ordinary scripts repeat or lose seeds | no |
+| [new_rule_for_ranks_repeats_passes](bug-new_rule_for_ranks_repeats_passes.md) | A new rule by which ranks agreed on the pass made ordinary scripts repeat or lose seeds | yes |
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |

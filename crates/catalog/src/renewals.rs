@@ -80,6 +80,21 @@ impl Renewals {
         *last = epoch.max(*last);
     }
 
+    /// Notes an export. A graph that is still `empty` may be about to be loaded with it.
+    pub fn note_export(
+        &mut self,
+        graph: GraphId,
+        epoch: Epoch,
+        empty: impl Iterator<Item = GraphId>,
+    ) {
+        self.presumptions.note_export(graph, epoch);
+        for copy in empty.filter(|&copy| copy != graph) {
+            if self.copied.keys().all(|&(_, known)| known != copy) {
+                self.presumptions.copied.entry((graph, copy)).or_insert(epoch);
+            }
+        }
+    }
+
     /// Notes that the import of `copy` has begun. It may be of any export, even of a graph that has been
     /// dropped. So it is presumed to have no more of a graph than the export of any relative has.
     pub fn note_import(&mut self, copy: GraphId) {

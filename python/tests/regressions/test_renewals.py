@@ -465,3 +465,15 @@ def test_a_feed_beside_the_backup_of_another_graph_does_not_end_the_guard(server
     (feed := out / "payments.csv").write_text("src,dst\n3,4\n")
     cluster.must("ingest", "--graph", "next", "--name", "feed", "--edges", feed)
     assert is_swap_refused(cluster)
+
+
+def test_a_graph_that_was_empty_at_an_export_is_presumed_to_be_loaded_with_it(servers, tmp_path):
+    cluster, payments = servers(1).up().load(100, 500), tmp_path / "payments.csv"
+    payments.write_text("src,dst\n3,4\n")
+    cluster.must("import", "--graph", "next", "--edges", payments, "--empty")
+    export(cluster, tmp_path / "renewal")
+    cluster.must(
+        "ingest", "--graph", "next", "--name", "load", "--edges", payments, "--create-missing"
+    )
+    cluster.connect().write(src=[1], dst=[2])
+    assert is_swap_refused(cluster)

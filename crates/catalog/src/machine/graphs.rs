@@ -253,6 +253,7 @@ impl Catalogs {
             let newest = self.graphs.iter().map(|(&id, graph)| (id, graph.state.newest()));
             self.renewals = Some(Renewals::after(newest));
         }
+        let mut exports = Vec::new();
         for (id, graph) in &mut self.graphs {
             let (places, commands) = by_graph.remove(id).unwrap_or_default();
             let entry = Entry { elapsed, retention, leader, commands };
@@ -262,11 +263,15 @@ impl Catalogs {
                 if let Some(epoch) = answered.filter_map(epoch_of_plain_write).max() {
                     renewals.note_plain_write(*id, epoch);
                 }
-                if let Some(epoch) = entry.commands.iter().filter_map(epoch_of_export).min() {
-                    renewals.presumptions.note_export(*id, epoch);
-                }
             }
+            exports.extend(entry.commands.iter().filter_map(epoch_of_export).map(|it| (*id, it)));
             places.into_iter().zip(answers).for_each(|(at, answer)| verdicts[at] = answer);
+        }
+        for (id, epoch) in exports {
+            let empty = self.graphs.iter().filter(|(_, graph)| is_empty(graph)).map(|(&id, _)| id);
+            if let Some(renewals) = &mut self.renewals {
+                renewals.note_export(id, epoch, empty);
+            }
         }
         self.forget_aborted_imports();
         for (at, order) in naming {
@@ -516,6 +521,12 @@ fn epoch_of_export(command: &Command) -> Option<Epoch> {
     let Command::Pin { name, epoch, .. } = command else { return None };
     // A refused pin counts too. That is what becomes of it if a restore gives up the exported epoch.
     name.starts_with(EXPORT_PIN_PREFIX).then_some(*epoch)
+}
+
+/// Whether a graph was imported without nodes, and has taken no write.
+fn is_empty(graph: &Catalog) -> bool {
+    graph.state.newest() == Epoch::IMPORT
+        && graph.state.schema().is_some_and(|it| it.imported_nodes == 0)
 }
 
 fn name_table(graph: &Catalog) -> Option<NameTable> {

@@ -67,7 +67,8 @@ impl Opening {
         let fits = |sum: &Share| {
             let open: u64 = self.budget.replicas().iter().map(|it| it.fixed_bytes()).sum();
             let fixed = open + sum.bytes - sizes.tight_bytes + sizes.roomy_bytes;
-            PROCESS_BYTES + fixed + memory.write_reserve_bytes(fixed) / 2 <= room
+            // These estimates err on the high side, so little is set aside besides.
+            2 * PROCESS_BYTES + fixed <= room
         };
 
         let mut sum = sum.lock();
