@@ -16,4 +16,5 @@ seconds, although the history stayed.
 **Cost.** An old client learns of such a backup only near its timeout. If the others return later than that, the read has raised `OtherHistory` in place of `Unavailable`,
 and the connection works again once they are back.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script, and the read waited ten seconds and got its rows. In the earlier bug's script, all twelve calls of an old
+client still raised `OtherHistory`.

@@ -16,4 +16,6 @@ came before the import.
 
 **Cost.** If such a graph is loaded with other data, it needs `--force` to replace the exported one.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script in two forms, and the swap was refused, as it was after a restart in a like case. Renewals after an earlier
+backup, or after the backup of an unrelated graph, still needed no `--force`, and the old graph could be dropped. A graph that took a write before the export is not empty, so
+data of unknown origin in it is still not guarded.

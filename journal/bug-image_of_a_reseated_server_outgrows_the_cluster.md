@@ -16,4 +16,5 @@ fix](bug-old_image_seats_a_server_and_overrules_the_majority.md).
 
 **Cost.** None of its own.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script, with the other two servers stopped and with them paused. Both times they kept their logs and answered with the
+acknowledged write, while the image's side kept its own history.

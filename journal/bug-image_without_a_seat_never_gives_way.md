@@ -15,4 +15,5 @@ own beside them, served old rows, and took writes.
 
 **Cost.** None while no such server calls.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script twice, and all six servers answered with the acknowledged write and then with a new one. By reading, asking a
+stranger for a feed adds no rule for giving way, and only a server that is the sole member does it.

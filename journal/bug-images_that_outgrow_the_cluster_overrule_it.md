@@ -19,4 +19,6 @@ restarted](bug-restarted_newcomers_of_an_image_stay_a_second_cluster.md).
 **Cost.** One small file, and eight bytes or so in a Raft message for each such leader. If the image's server is wiped or stays down, the servers that it has seated keep
 their history and warn, until an operator empties their folders.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script with paused members, and they kept their logs. The scripts of four earlier bugs with images and backups passed,
+as did six random stories of growth and images, and reading showed no way for `renounced` to mislead a sound server. But the fix let a catalog's only member give way without
+any such word, and in three of three runs it set an acknowledged write aside for an image that two new servers had joined.

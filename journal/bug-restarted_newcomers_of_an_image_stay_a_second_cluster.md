@@ -15,4 +15,5 @@ writes that the cluster never had.
 
 **Cost.** None of its own.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script. The two servers set their logs aside, and a write through them reached the real cluster. By reading, the file
+is written only as the server restarts, so a kill in that moment leaves both sides with their files.

@@ -15,4 +15,5 @@ back to old disks.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script with the new server stopped and with it running, and no status spoke of old disks. In seven runs all founders
+were wiped, and one later server, with or without a seat, ran or started before or after them. No second cluster remained in any.

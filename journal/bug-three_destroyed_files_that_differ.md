@@ -83,3 +83,5 @@ earlier ways have had these reviews.
   salvage of 400,000 nodes changed no row, and nor did upgrading one server, going back and upgrading again. By reading, it found no way to use a stale table or another history's files, or to delete an only copy. A table is decoded only once its
   seal has matched, and is never sent, so it got no fuzzer.
 - The reviewers found the changed tests as strict as before, and the earlier script in `known_bugs` rightly replaced.
+- The random histories were later divided among eight threads. A tester who had not written that change read it, and found it as strict: there are still 160 histories, with
+  the same strategies and checks, and each thread draws its own seed. A failure in any thread fails the test, since the threads' scope then panics.
