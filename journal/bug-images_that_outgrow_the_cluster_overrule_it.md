@@ -22,3 +22,5 @@ their history and warn, until an operator empties their folders.
 **Review.** A tester who had not seen the fix reran the script with paused members, and they kept their logs. The scripts of four earlier bugs with images and backups passed,
 as did six random stories of growth and images, and reading showed no way for `renounced` to mislead a sound server. But the fix let a catalog's only member give way without
 any such word, and in three of three runs it set an acknowledged write aside for an image that two new servers had joined.
+
+That case [has since been fixed](bug-only_member_gives_way_to_an_image_that_grew.md).

@@ -31,4 +31,4 @@ Refusing new nodes from then on does not help, since these were committed before
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** There is no fix to review. The script showed the bug in three of three runs.

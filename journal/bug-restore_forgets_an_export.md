@@ -9,12 +9,13 @@ succeeded, and a write from after the restore was gone.
 
 **Cause.** The restore took the export's pin out of the log, and that pin is all that the catalog knows of an export.
 
-**Fix.** An export's pin stays in the log, and counts as an export even if it is now refused. A restore can also lose the end of the log, so each graph counts as exported
-where it goes on. A first fix gave the pin the epoch 0 instead.
+**Fix.** An export's pin stays in the log, and counts as an export even if it is now refused. A first fix gave the pin the epoch 0 instead.
 
 **Test.** `test_renewals.py::test_a_restore_that_gives_up_an_exported_epoch_remembers_the_export`.
 
-**Cost.** After a restore, replacing a graph with data of unknown origin needs `--force` once the graph has taken a write without a bookmark.
+**Cost.** None. If the pin was in a part of the log that no server has any more, the export is unknown, like one that could not pin its epoch, and only `bookmarks=`
+guards its data frames. Counting every graph as exported at a restore closed that gap too. It was undone, because the audit then could not replace a restored graph with a
+new import unless it forced the swap.
 
 **Review.** A tester who had not seen the fix reran both forms of the case, which are now refused, and restored and then renewed a cluster on the folders of 3343da7.
 The fix as reviewed caused a new bug. If a copy of unknown origin had already been swapped in, the pin with the epoch 0 made the restore refuse that swap as it replayed

@@ -13,8 +13,9 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | yes |
 | [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | yes |
-| [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | no |
+| [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | yes |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
+| [restart_of_several_partitions_stops_writes](bug-restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions can refuse writes after a restart | yes |
 | [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | yes |
 | [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
@@ -38,7 +39,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [audit_raises_false_alarms_after_images](bug-audit_raises_false_alarms_after_images.md) | The audit called right answers wrong after disk images went back | yes |
 | [backup_copied_in_place_keeps_the_history](bug-backup_copied_in_place_keeps_the_history.md) | A backup that was copied into the folders kept the history | yes |
 | [backup_from_before_an_upgrade_keeps_the_history](bug-backup_from_before_an_upgrade_keeps_the_history.md) | A backup from before an upgrade kept the history when it was synced into the folders | yes |
-| [backup_of_one_server_gives_a_false_other_history](bug-backup_of_one_server_gives_a_false_other_history.md) | A read that could have waited was told that its history was gone | no |
+| [backup_of_one_server_gives_a_false_other_history](bug-backup_of_one_server_gives_a_false_other_history.md) | A read that could have waited was told that its history was gone | yes |
 | [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | yes |
 | [batch_fails_on_a_slow_disk_while_memory_is_short](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) | A large batch starved beside smaller readers when rows came from a slow disk | yes |
 | [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | yes |
@@ -69,7 +70,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
 | [edge_attributes_without_edge_index](bug-edge_attributes_without_edge_index.md) | A `Data` that was sorted and lost its `edge_index` gave each edge the attributes of another | yes |
 | [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | yes |
-| [edited_export_in_an_older_empty_graph_is_not_guarded](bug-edited_export_in_an_older_empty_graph_is_not_guarded.md) | An edited export was not guarded in an empty graph that was older than the export | no |
+| [edited_export_in_an_older_empty_graph_is_not_guarded](bug-edited_export_in_an_older_empty_graph_is_not_guarded.md) | An edited export was not guarded in an empty graph that was older than the export | yes |
 | [empty_import_takes_a_full_graph_for_its_own](bug-empty_import_takes_a_full_graph_for_its_own.md) | An empty import took the graph of another export for its own | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
@@ -121,9 +122,9 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [huge_length_in_a_snapshot_stops_a_member](bug-huge_length_in_a_snapshot_stops_a_member.md) | A snapshot that claimed a huge length stopped its reader | yes |
 | [idle_client_ignores_its_other_addresses](bug-idle_client_ignores_its_other_addresses.md) | A client that was idle while the cluster grew ignored its other addresses | yes |
 | [idle_string_ids_are_never_freed](bug-idle_string_ids_are_never_freed.md) | The strings of dropped nodes filled memory and disk | yes |
-| [image_of_a_reseated_server_outgrows_the_cluster](bug-image_of_a_reseated_server_outgrows_the_cluster.md) | Returning members gave way to an image whose server had once had a new disk | no |
-| [image_without_a_seat_never_gives_way](bug-image_without_a_seat_never_gives_way.md) | The image of a founder that had since lost its seat never gave way | no |
-| [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image overruled the cluster if it had outgrown it and the image was gone | no |
+| [image_of_a_reseated_server_outgrows_the_cluster](bug-image_of_a_reseated_server_outgrows_the_cluster.md) | Returning members gave way to an image whose server had once had a new disk | yes |
+| [image_without_a_seat_never_gives_way](bug-image_without_a_seat_never_gives_way.md) | The image of a founder that had since lost its seat never gave way | yes |
+| [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image overruled the cluster if it had outgrown it and the image was gone | yes |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
@@ -206,6 +207,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [one_small_server_fails_reads](bug-one_small_server_fails_reads.md) | One small server failed a read that the others could answer | yes |
 | [one_write_jumps_the_memory_reserve](bug-one_write_jumps_the_memory_reserve.md) | A write of 3 MB took 600 MB | yes |
 | [one_write_kills_every_server](bug-one_write_kills_every_server.md) | One write that creates its nodes killed every server | yes |
+| [only_member_gives_way_to_an_image_that_grew](bug-only_member_gives_way_to_an_image_that_grew.md) | A catalog's only member gave up its log for an image that had grown | no |
 | [overloaded_reads_are_thrown_away_and_misnamed](bug-overloaded_reads_are_thrown_away_and_misnamed.md) | Overloaded reads were started again too late, and blamed a missing majority | yes |
 | [padding_hides_a_real_seed](bug-padding_hides_a_real_seed.md) | Padding hid a real seed | yes |
 | [parity_is_not_counted_in_claims](bug-parity_is_not_counted_in_claims.md) | A copy or an import was promised no room for its parity | yes |
@@ -246,7 +248,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [restart_outgrows_memory_with_row_versions](bug-restart_outgrows_memory_with_row_versions.md) | A restart needed twice the index of row versions, so full servers never started again | yes |
 | [restart_waits_for_every_row](bug-restart_waits_for_every_row.md) | After a restart on a slow disk, replicas waited for their rows far longer than 11 seconds | yes |
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
-| [restarted_newcomers_of_an_image_stay_a_second_cluster](bug-restarted_newcomers_of_an_image_stay_a_second_cluster.md) | Servers that an image had seated stayed a second cluster if they were down as it gave way | no |
+| [restarted_newcomers_of_an_image_stay_a_second_cluster](bug-restarted_newcomers_of_an_image_stay_a_second_cluster.md) | Servers that an image had seated stayed a second cluster if they were down as it gave way | yes |
 | [restore_deletes_a_log_that_it_could_not_read](bug-restore_deletes_a_log_that_it_could_not_read.md) | A restore deleted a log that could not be read | yes |
 | [restore_deletes_replicas_that_had_moved](bug-restore_deletes_replicas_that_had_moved.md) | A restore deleted replicas that had moved | yes |
 | [restore_forgets_an_export](bug-restore_forgets_an_export.md) | A restore that went back forgot an export, and the swap of its data frames lost a write | yes |
@@ -291,7 +293,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [star_drops_columns_of_later_files](bug-star_drops_columns_of_later_files.md) | A `*` in the features left out columns that the first file lacked | yes |
 | [start_hides_the_folder_that_fails](bug-start_hides_the_folder_that_fails.md) | A server that could not list a folder said that it waited for the catalog | yes |
 | [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | yes |
-| [status_takes_a_newcomer_for_a_forgotten_server](bug-status_takes_a_newcomer_for_a_forgotten_server.md) | The status spoke of old disks after a new server had failed to join | no |
+| [status_takes_a_newcomer_for_a_forgotten_server](bug-status_takes_a_newcomer_for_a_forgotten_server.md) | The status spoke of old disks after a new server had failed to join | yes |
 | [stored_parts_outstay_their_time](bug-stored_parts_outstay_their_time.md) | Stored parts stayed for longer than the promised 90 s | yes |
 | [straggler_of_a_restore_takes_over_a_backup](bug-straggler_of_a_restore_takes_over_a_backup.md) | One server that missed the return to a backup made the cluster discard its catalog | yes |
 | [strangers_depose_the_leader](bug-strangers_depose_the_leader.md) | Requests for /ready stopped all writes | yes |

@@ -150,8 +150,9 @@ impl Renewals {
                 *epoch = if swapped.contains(copy) { newest.min(*epoch) } else { Epoch(0) };
             }
         }
-        // The lost end of the log may have held an export of any graph.
-        newest.iter().for_each(|(&graph, &epoch)| self.presumptions.note_export(graph, epoch));
+        for (graph, epoch) in &mut self.presumptions.exported {
+            *epoch = newest.get(graph).map_or(*epoch, |&newest| newest.min(*epoch));
+        }
     }
 
     fn raise(&mut self, original: GraphId, copy: GraphId, epoch: Epoch) {

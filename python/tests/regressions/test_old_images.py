@@ -296,3 +296,23 @@ def test_an_image_of_the_only_member_does_not_lead_beside_running_members(server
         assert eventually(lambda: read(cluster, [0])) == written
         eventually(lambda: is_whole(cluster))
     assert not has_set_files_aside(cluster, cluster.all)
+
+
+def test_an_only_member_keeps_its_log_for_the_image_of_a_server_that_it_replaced(servers):
+    cluster = servers(4, founders=1).up(0)
+    cluster.kill(0)
+    shutil.copytree(cluster.data(0), cluster.folder / "image")
+    cluster.up(0).start(1)
+    eventually(lambda: len(cluster.status()["servers"]) == 2 and cluster.is_healthy())
+    cluster.must("server", "remove", cluster.addresses[0])
+    eventually(
+        lambda: (status_at(cluster.addresses[1]) or {}).get("catalog", {}).get("members") == [1]
+    )
+    cluster.kill(0, 1)
+    (cluster.data(0) / "graphs").mkdir(exist_ok=True)
+    put_back_image(cluster.folder / "image", cluster.data(0))
+    cluster.start(0)
+    seat_newcomers(cluster, [0], [2, 3])
+    cluster.start(1)
+    eventually(lambda: "run another history" in cluster.log(1) or has_set_files_aside(cluster, [1]))
+    assert not has_set_files_aside(cluster, [1])

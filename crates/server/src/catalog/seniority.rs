@@ -195,8 +195,9 @@ impl Seniority {
         if other.voters.addresses().all(|address| root.layout.server_at(address).is_some()) {
             return has_gone_back && other.servers >= servers && own.predate(&other.voters);
         }
-        // The last of two members stands alone when its partner has left, and then names no other.
-        let is_given_up = own.addresses().count() == 1
+        // Nobody can vouch for the image of an only member. It has never heard of any later voter.
+        let knows_a_voter = other.voters.addresses().any(|it| root.layout.server_at(it).is_some());
+        let is_given_up = (own.addresses().count() == 1 && !knows_a_voter)
             || root.layout.leaders.iter().any(|(_, leader)| other.renounced.contains(leader));
         // The other side has seated a server that this one has never heard of. Images lack all that joined
         // after they were taken, so they are expected to know of fewer servers.
