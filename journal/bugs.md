@@ -16,6 +16,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | yes |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [restart_of_several_partitions_stops_writes](bug-restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions can refuse writes after a restart | yes |
+| [restore_that_loses_the_log_forgets_an_export](bug-restore_that_loses_the_log_forgets_an_export.md) | A restore that loses the end of the log forgets an export, and the swap of its data frames can lose a write | yes |
 | [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | yes |
 | [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
