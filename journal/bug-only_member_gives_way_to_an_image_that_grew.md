@@ -15,4 +15,5 @@ second restarted, it set its log aside.
 
 **Cost.** None.
 
-**Review.** Not yet reviewed.
+**Review.** A tester who had not seen the fix reran the script, and the member kept its log and its write. A sibling remains: if the imaged server is removed again from its
+own side, and the real member's `--cluster` names the new servers, it knows none of the voters and sets the write aside, in two of two runs.

@@ -25,3 +25,6 @@ The pin now keeps its epoch, so the replay judges a swap as it was judged the fi
 
 A third tester reran both cases, which pass, and made twenty restores after random exports, pins, imports, swaps and drops, two to a cluster. Each restore gave up writes, and each
 name stayed with its graph. The exports' pins that remained were exactly those that had been held on an epoch that was kept.
+
+A fourth tester reran the first order after the undoing, and the swap was refused. With three servers, where the restore also loses the export's pin, the swap and the drop
+succeeded and an acknowledged write was lost, in two of two runs.

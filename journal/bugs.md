@@ -207,7 +207,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [one_small_server_fails_reads](bug-one_small_server_fails_reads.md) | One small server failed a read that the others could answer | yes |
 | [one_write_jumps_the_memory_reserve](bug-one_write_jumps_the_memory_reserve.md) | A write of 3 MB took 600 MB | yes |
 | [one_write_kills_every_server](bug-one_write_kills_every_server.md) | One write that creates its nodes killed every server | yes |
-| [only_member_gives_way_to_an_image_that_grew](bug-only_member_gives_way_to_an_image_that_grew.md) | A catalog's only member gave up its log for an image that had grown | no |
+| [only_member_gives_way_to_an_image_that_grew](bug-only_member_gives_way_to_an_image_that_grew.md) | A catalog's only member gave up its log for an image that had grown | yes |
 | [overloaded_reads_are_thrown_away_and_misnamed](bug-overloaded_reads_are_thrown_away_and_misnamed.md) | Overloaded reads were started again too late, and blamed a missing majority | yes |
 | [padding_hides_a_real_seed](bug-padding_hides_a_real_seed.md) | Padding hid a real seed | yes |
 | [parity_is_not_counted_in_claims](bug-parity_is_not_counted_in_claims.md) | A copy or an import was promised no room for its parity | yes |
