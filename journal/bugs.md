@@ -14,6 +14,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | yes |
 | [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | yes |
+| [only_member_gives_way_to_an_image_that_moved](bug-only_member_gives_way_to_an_image_that_moved.md) | A catalog's only member gives up its log for an image whose own server has been removed again | yes |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [restart_of_several_partitions_stops_writes](bug-restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions can refuse writes after a restart | yes |
 | [restore_that_loses_the_log_forgets_an_export](bug-restore_that_loses_the_log_forgets_an_export.md) | A restore that loses the end of the log forgets an export, and the swap of its data frames can lose a write | yes |
