@@ -49,7 +49,7 @@ test-known-bugs: build .venv/.test .venv/.torch ## Show each open bug, as a test
 
 test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
 	promtool test rules deploy/alerts.test.yml
-	cargo test --test operations -- --ignored
+	cargo test --test cli -- operations:: --ignored
 
 test-wheel: wheel .venv/.test .venv/.torch ## Follow the guide with the wheel alone installed
 	$(PYTHON) -m venv --clear target/wheel-venv

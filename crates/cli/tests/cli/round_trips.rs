@@ -2,17 +2,13 @@
 //!
 //! The reference is a graph that is given each record in a write of its own, by the plain client.
 
-#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
-
-mod common;
-
 use std::collections::BTreeMap;
 use std::fmt::Write as _;
 use std::io::Write as _;
 use std::path::Path;
 use std::process::{Command, Output, Stdio};
 
-use common::{CALL, PATIENCE, SHOAL};
+use crate::common::{CALL, PATIENCE, SHOAL};
 use rand::prelude::*;
 use shoal_client::{
     At, Client, Error, Options, PartitionId, Sample, Source, Subgraphs, Time, TimeRules, Write,

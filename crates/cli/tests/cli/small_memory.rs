@@ -1,8 +1,6 @@
 //! A server that has far less memory than what it must catch up with, or than its rows.
 
-mod common;
-
-use common::*;
+use crate::common::*;
 use rustix::process::Resource;
 use shoal_check::MemoryLimit;
 use shoal_client::admin::Admin;

@@ -1,14 +1,10 @@
 //! `shoal up` and `shoal down`, and servers that are given the wrong folder or port.
 
-#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
-
-mod common;
-
 use std::net::TcpListener;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use common::*;
+use crate::common::*;
 use shoal_client::{Client, Options};
 use shoal_local::{Layout, Port, http_get};
 use tempfile::TempDir;

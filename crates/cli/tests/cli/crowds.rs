@@ -1,13 +1,9 @@
 //! A server with more readers than it has threads or file descriptors, and with readers that freeze.
 
-#![allow(clippy::unwrap_used)]
-
-mod common;
-
 use std::io::{Read, Write};
 use std::net::TcpStream;
 
-use common::*;
+use crate::common::*;
 use rustix::process::{Pid, Resource, Rlimit, prlimit};
 use shoal_check::record::Contents;
 use shoal_client::{Client, Options, Sample};

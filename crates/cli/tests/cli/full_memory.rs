@@ -1,13 +1,9 @@
 //! Servers whose neighbor lists outgrow their memory. Each is killed if it passes its limit.
 
-#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
-
-mod common;
-
 use std::process::Output;
 use std::time::{Duration, Instant};
 
-use common::*;
+use crate::common::*;
 use rustix::process::Resource;
 use shoal_check::MemoryLimit;
 use shoal_client::{Call, Client, Options, Source, Write};

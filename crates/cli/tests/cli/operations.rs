@@ -1,9 +1,5 @@
 //! What an operator relies on: restarts that nobody notices, and metrics and alerts that tell the truth.
 
-#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
-
-mod common;
-
 use std::collections::BTreeSet;
 use std::fs;
 use std::os::unix::process::CommandExt;
@@ -12,7 +8,7 @@ use std::process::{Child, Command, Stdio};
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Instant;
 
-use common::*;
+use crate::common::*;
 use rustix::process::{Pid, Signal, kill_process_group};
 use shoal_check::{Machine, Switches};
 use shoal_client::{Options, Sample};

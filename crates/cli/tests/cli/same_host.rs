@@ -1,8 +1,6 @@
 //! Batches large enough for a server on this host to write their rows in place.
 
-mod common;
-
-use common::{CALL, DIM, Service, assert_exact};
+use crate::common::{CALL, DIM, Service, assert_exact};
 use shoal_check::record::Contents;
 use shoal_client::{Options, Sample};
 use shoal_workload::{Graph, Shape, Spec};

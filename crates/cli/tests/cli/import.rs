@@ -1,14 +1,11 @@
 //! An import appears whole or not at all, and goes on after it or a server is killed.
-#![allow(clippy::unwrap_used)]
-
-mod common;
 
 use std::io::{BufRead, BufReader};
 use std::process::{Command, Stdio};
 use std::sync::Mutex;
 use std::time::Duration;
 
-use common::{CALL, PATIENCE, SHOAL, assert_exact, eventually, shoal};
+use crate::common::{CALL, PATIENCE, SHOAL, assert_exact, eventually, shoal};
 use shoal_client::{Client, Sample};
 use shoal_generated::Generated;
 use shoal_import::partition::{Progress, Step};

@@ -1,12 +1,8 @@
 //! Servers are replaced, added, drained and removed while a writer and a reader go on unharmed.
 
-#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
-
-mod common;
-
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use common::*;
+use crate::common::*;
 use shoal_client::{Ack, At, Client, Sample};
 use shoal_protocol::status::{ClusterStatus, Standing};
 

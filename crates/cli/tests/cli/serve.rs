@@ -1,12 +1,8 @@
 //! Starting and stopping servers in any order, and what `shoal status` says meanwhile.
 
-#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
-
-mod common;
-
 use std::fs;
 
-use common::*;
+use crate::common::*;
 use shoal_local::{Cluster, Plan, http_get};
 use shoal_protocol::ServerId;
 use shoal_protocol::status::{ClusterStatus, ReplicaState, ServerState};

@@ -1,13 +1,9 @@
 //! A member of the catalog whose log has been changed behind its checksums, as a bug would change it.
 
-#![allow(clippy::unwrap_used)]
-
-mod common;
-
 use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 
-use common::{CALL, Service, eventually};
+use crate::common::{CALL, Service, eventually};
 use shoal_client::At;
 use xxhash_rust::xxh3::xxh3_64;
 

@@ -1,15 +1,11 @@
 //! `shoal export` and `shoal ingest`, against real servers.
 
-#![allow(clippy::unwrap_used)]
-
-mod common;
-
 use std::collections::BTreeMap;
 use std::io::Write;
 use std::path::Path;
 use std::process::{Child, Command, Output, Stdio};
 
-use common::{CALL, ROW_BYTES, SHOAL, Service, eventually, payments, shoal};
+use crate::common::{CALL, ROW_BYTES, SHOAL, Service, eventually, payments, shoal};
 use shoal_check::record::Contents;
 use shoal_client::{At, Client, Dtype, Options, Sample};
 use shoal_import::source::{Memory, Source, Tables};

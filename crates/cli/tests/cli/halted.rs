@@ -1,14 +1,10 @@
 //! A committed write that no replica can apply, as a bug would make one, against real servers.
 
-#![allow(clippy::unwrap_used)]
-
-mod common;
-
 use std::cell::RefCell;
 use std::path::Path;
 use std::sync::Arc;
 
-use common::{BRIEFLY, CALL, Service, assert_exact, eventually, payments, send, shoal};
+use crate::common::{BRIEFLY, CALL, Service, assert_exact, eventually, payments, send, shoal};
 use shoal_client::{At, Error, Sample};
 use shoal_protocol::status::halt_pin;
 use shoal_server::replicas::{PartStore, SealedPart, Threads};

@@ -1,7 +1,5 @@
 //! `shoal plan`, against what was measured on separate machines.
 
-mod common;
-
 use serde_json::Value;
 
 /// The machines of `benchmarks/full-size/capacity`.
@@ -12,7 +10,7 @@ const L: &str = "--nodes 50e6 --edges 1e9 --dim 64 --cache 256MB --servers 64 --
 fn plan(arguments: &str) -> Value {
     let words: Vec<_> =
         ["plan", "--json"].into_iter().chain(arguments.split_whitespace()).collect();
-    serde_json::from_slice(&common::shoal(&words).stdout).expect("an estimate")
+    serde_json::from_slice(&crate::common::shoal(&words).stdout).expect("an estimate")
 }
 
 fn number(value: &Value) -> f64 {
@@ -31,13 +29,13 @@ fn assert_expected(report: &str, keys: &[&str]) {
 
 #[test]
 fn it_expects_the_bytes_and_calls_of_the_run_that_it_was_fitted_to() {
-    let report = include_str!("../../../benchmarks/full-size/capacity/shuffled.json");
+    let report = include_str!("../../../../benchmarks/full-size/capacity/shuffled.json");
     assert_expected(report, &["nodes", "bytes", "calls", "cache_hits"]);
 }
 
 #[test]
 fn it_expects_the_bytes_of_a_later_run_on_another_graph() {
-    let report = include_str!("../../../benchmarks/full-size/apart-shuffled-1.json");
+    let report = include_str!("../../../../benchmarks/full-size/apart-shuffled-1.json");
     assert_expected(report, &["nodes", "bytes", "cache_hits"]);
 }
 
@@ -59,7 +57,7 @@ fn it_explains_why_the_speed_is_below_its_ceiling() {
     let speed = &plan(&arguments)["speed"];
     let [rate, ceiling] = [speed, &speed["ceilings"][0]].map(|it| number(&it["batches_per_s"]));
     let words = Vec::from_iter(["plan"].into_iter().chain(arguments.split_whitespace()));
-    let text = String::from_utf8(common::shoal(&words).stdout).expect("text");
+    let text = String::from_utf8(crate::common::shoal(&words).stdout).expect("text");
     let expected = format!(
         "{rate:.0} batches/s, limited by the servers' links That is {:.0}% of their ceiling of \
          {ceiling:.0}. A batch waits for its slowest server",
@@ -113,6 +111,6 @@ fn beside_servers_it_expects_the_bytes_that_the_full_size_had_and_fits_a_termina
                      --home-seeds --beside-servers --server-memory 1GB --window 2d";
     assert!((38e6..46e6).contains(&number(&plan(arguments)["batch"]["bytes"])));
     let words = Vec::from_iter(["plan"].into_iter().chain(arguments.split_whitespace()));
-    let text = String::from_utf8(common::shoal(&words).stdout).expect("text");
+    let text = String::from_utf8(crate::common::shoal(&words).stdout).expect("text");
     assert!(text.contains("its trainers") && text.lines().all(|line| line.len() <= 80), "{text}");
 }

@@ -1,8 +1,6 @@
 //! A short run of `shoal check`, with most kinds of fault. `make faults` is the long one.
 
-mod common;
-
-use common::shoal;
+use crate::common::shoal;
 
 /// These machines may be small and busy, so the limits on time are loose here.
 fn check(seed: &str, kinds: &[&str]) {

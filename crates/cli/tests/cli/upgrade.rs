@@ -3,13 +3,10 @@
 //! This program pretends to be the newer releases, which only a debug build can do.
 
 #![cfg(debug_assertions)]
-#![allow(clippy::unwrap_used, reason = "helpers fail their tests by panicking")]
-
-mod common;
 
 use std::process::{Command, Output};
 
-use common::*;
+use crate::common::*;
 use shoal_client::{Call, Dtype, Error, Write};
 use shoal_protocol::version::{FLOAT8_ROWS, SEQUENCES, Versions};
 
