@@ -48,3 +48,12 @@ fn set<T: Copy>(name: &str, mut value: T) -> bool {
     // settings in this module is a pointer.
     unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), place, size) == 0 }
 }
+
+/// What this process has in memory, and how much of that is not mapped files. Only Linux tells.
+pub(crate) fn resident_bytes() -> Option<(u64, u64)> {
+    let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
+    let bytes = |pages: &str| Some(pages.parse::<u64>().ok()? * rustix::param::page_size() as u64);
+    let mut sizes = counts.split(' ').skip(1).map(bytes);
+    let (resident, mapped) = (sizes.next()??, sizes.next()??);
+    Some((resident, resident.saturating_sub(mapped)))
+}

@@ -6,7 +6,7 @@ use shoal_types::{Dtype, GraphId, Repeats, Schema};
 
 use crate::catalog::wire::{self, Feed, Greeting, Led, Newest};
 use crate::gateway::request::Write;
-use crate::replicas::messages::{self, Addressed, Fetched, Located, Stored, Surveyed};
+use crate::peers::messages::{self, Addressed, Fetched, Located, Stored, Surveyed};
 
 /// Gives the rest of `input` to the decoder that its first byte chooses.
 pub fn decode(input: &[u8]) {

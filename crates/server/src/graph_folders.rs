@@ -15,7 +15,7 @@ use shoal_catalog::State;
 use shoal_replication::durable::replace_file;
 use shoal_types::GraphId;
 
-use crate::replicas::folder;
+use crate::dirs;
 
 const ORIGIN: &str = "origin";
 
@@ -58,8 +58,8 @@ impl GraphFolders {
     /// Makes a graph's folder if need be. `root` is a state of the root catalog that has the graph.
     pub fn create(&self, graph: GraphId, root: &State) -> io::Result<PathBuf> {
         let own = self.of(graph);
-        folder::create(&self.0)?;
-        folder::create(&own)?;
+        dirs::create(&self.0)?;
+        dirs::create(&own)?;
         let origin = format!("{} {}\n", root.revision, root.layout.leader());
         // A server must start on a full disk too. Without the file, it only deletes less.
         if !self.has_existed(graph, root)
@@ -81,7 +81,7 @@ impl GraphFolders {
     /// Deletes a dropped graph's folder. Its origin goes last, so that a crash leaves the proof.
     pub fn delete(&self, graph: GraphId) {
         let entries = fs::read_dir(self.of(graph)).into_iter().flatten().flatten();
-        entries.map(|it| it.path()).filter(|it| it.is_dir()).for_each(|it| folder::remove(&it));
-        folder::remove(&self.of(graph));
+        entries.map(|it| it.path()).filter(|it| it.is_dir()).for_each(|it| dirs::remove(&it));
+        dirs::remove(&self.of(graph));
     }
 }

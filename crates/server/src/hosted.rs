@@ -22,14 +22,17 @@ use tokio::sync::watch;
 use tokio::task::{AbortHandle, JoinSet};
 use tokio::time::{Instant, timeout, timeout_at};
 
+use crate::budget::Budget;
+use crate::budget::headroom::Headroom;
 use crate::catalog::{Mirror, Proposer};
 use crate::gateway::{Gateway, choice};
 use crate::graph_folders::GraphFolders;
+use crate::ports::live::Catalog;
+use crate::ports::live::Threads;
+use crate::ports::{Disk, Peers, Ports};
 use crate::reads::{self, Holdings};
-use crate::replicas::headroom::Headroom;
+use crate::replicas::Replicas;
 use crate::replicas::holdings::Held;
-use crate::replicas::live::Catalog;
-use crate::replicas::{Budget, Disk, Peers, Ports, Replicas, Threads};
 
 /// How soon a graph that could not be opened, or a folder that could not be deleted, is tried again.
 const RETRY: Duration = Duration::from_secs(1);

@@ -8,22 +8,26 @@
 //! | --- | --- |
 //! | how a write is checked, split, stored and committed | [`gateway`] |
 //! | how replicas follow the log of epochs, are copied and compact | [`replicas`] |
+//! | stored parts, calls between servers, and the interfaces that tests simulate | [`parts`], `peers`, [`ports`] |
+//! | how memory and disk are shared out | [`budget`] |
 //! | what is started for each of the cluster's graphs | `hosted`, `graph_folders` |
 //! | how a batch's calls are answered | [`reads`] |
 //! | Raft, the mirror, and what the leader does by itself | `catalog` |
 //! | how a server with an empty folder is kept from founding a second cluster | `claims` |
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
 //! | who is let in | [`keys`], `listener`, `caller`, `rooms`, `routes` |
-//! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring` |
+//! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring`, `meters`, `vitals` |
 //! | the data folder, the settings, the cores and the heap | `folder`, `ballast`, `disk_space`, `config`, `priority`, `allocator` |
 
 mod admin;
 mod allocator;
 mod ballast;
+pub mod budget;
 mod caller;
 mod catalog;
 mod claims;
 mod config;
+mod dirs;
 mod disk_space;
 mod error;
 mod folder;
@@ -36,7 +40,11 @@ mod joining;
 pub mod keys;
 mod life;
 mod listener;
+mod meters;
 mod monitoring;
+pub mod parts;
+mod peers;
+pub mod ports;
 mod priority;
 pub mod reads;
 pub mod replicas;
@@ -45,6 +53,7 @@ mod rooms;
 mod routes;
 mod server;
 mod serving;
+mod vitals;
 
 pub use allocator::Allocator;
 pub use config::Config;

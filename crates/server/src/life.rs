@@ -149,7 +149,7 @@ impl Server {
         let is_founded = peers.charter().is_some() || !roster.is_empty();
         let first_members = if is_founded { Vec::new() } else { seats.clone() };
         let mut group = shoal_replication::Config::new(&address, first_members);
-        group.snapshot_delay = restore::REACH.min(config.retention);
+        group.snapshot_delay = crate::replicas::REACH.min(config.retention);
         group.free_memory = Some(|| Memory::now().available_bytes.unwrap_or(u64::MAX));
         group.waits_on_copies = true;
         group.listens_when_alone = true;

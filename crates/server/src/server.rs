@@ -8,8 +8,8 @@ use tokio::time::Instant;
 
 use crate::catalog::{Member, Mirror, Peers, Proposer};
 use crate::folder::DataFolder;
-use crate::monitoring::Vitals;
 use crate::serving::Serving;
+use crate::vitals::Vitals;
 
 /// What every call to this process can reach.
 pub(crate) struct Server {

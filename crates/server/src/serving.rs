@@ -8,13 +8,15 @@ use shoal_catalog::Receipt;
 use shoal_graph::Memory;
 use shoal_replication::Group;
 
+use crate::budget::Budget;
+use crate::budget::intake::Intake;
 use crate::catalog::{Mirror, Proposer};
 use crate::hosted::Graphs;
 use crate::keys::Keys;
+use crate::peers::line::Lines;
 use crate::reads::Reads;
-use crate::replicas::intake::Intake;
-use crate::replicas::line::{Answering, Lines};
-use crate::replicas::{Budget, ReplicaReport};
+use crate::replicas::ReplicaReport;
+use crate::replicas::answering::Answering;
 
 /// What those parts are given.
 #[derive(Clone)]

@@ -12,7 +12,9 @@ use futures::future::join_all;
 use shoal_catalog::{Time, WriteId};
 use shoal_graph::Memory;
 use shoal_server::Space;
-use shoal_server::replicas::{Disk, Job, PartName, PartStore, SealedPart, Threads};
+use shoal_server::parts::{PartName, PartStore, SealedPart};
+use shoal_server::ports::live::Threads;
+use shoal_server::ports::{Disk, Job};
 use shoal_types::PartitionId;
 
 #[derive(Default)]

@@ -6,7 +6,7 @@ use std::sync::LazyLock;
 
 use shoal_fuzz::{PARTITION, read_all, replica, schema, sealed};
 use shoal_graph::{Part, Replica};
-use shoal_server::replicas::{PartName, PartStore};
+use shoal_server::parts::{PartName, PartStore};
 use shoal_types::{Epoch, Repeats};
 use tempfile::TempDir;
 

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use crate::common::{BRIEFLY, CALL, Service, assert_exact, eventually, payments, send, shoal};
 use shoal_client::{At, Error, Sample};
 use shoal_protocol::status::halt_pin;
-use shoal_server::replicas::{PartStore, SealedPart, Threads};
+use shoal_server::parts::{PartStore, SealedPart};
+use shoal_server::ports::live::Threads;
 use tempfile::TempDir;
 
 /// Replaces the last write's part for the first partition with nonsense that passes its checksum.

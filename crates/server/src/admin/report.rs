@@ -8,10 +8,11 @@ use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, sleep};
 
 use super::survey::BEHIND;
-use crate::monitoring::{Vitals, resident_bytes};
-use crate::replicas::headroom::REFUSED_LATELY;
-use crate::replicas::{self, ReplicaReport};
+use crate::allocator::resident_bytes;
+use crate::budget::headroom::REFUSED_LATELY;
+use crate::replicas::ReplicaReport;
 use crate::server::Server;
+use crate::vitals::Vitals;
 
 /// How long a report waits for this server's replicas to apply the newest epoch, so that the status
 /// counts the nodes and edges of the last write.
@@ -67,7 +68,7 @@ impl Server {
             seats: (status.role == Role::Leader).then(|| seats.collect()),
             replicas: self.serving.get().map(|serving| serving.replicas()).unwrap_or_default(),
             memory_bytes: resident + rows_on_disk,
-            memory_limit_bytes: replicas::memory_limit_bytes(),
+            memory_limit_bytes: crate::budget::memory_limit_bytes(),
             free_bytes: self.folder.free_bytes(),
             reserve_bytes,
             vitals,

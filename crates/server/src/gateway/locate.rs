@@ -23,8 +23,8 @@ use tokio::time::{Instant, timeout_at};
 use super::no_majority;
 use super::rounds::{Rounds, Traffic};
 use super::sizes::Sizes;
+use crate::peers::messages::{Activity, Locate, LocateActive, Located};
 use crate::replicas::Replicas;
-use crate::replicas::messages::{Activity, Locate, LocateActive, Located};
 
 /// A hedge is sent after this many times the usual latency, within these bounds.
 const HEDGE_FACTOR: u32 = 2;

@@ -18,8 +18,8 @@ use tokio::time::{Instant, timeout};
 
 use super::Gateway;
 use super::room::ANSWER_TIME;
+use crate::peers::messages::Reserve;
 use crate::replicas::Replicas;
-use crate::replicas::messages::Reserve;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
 

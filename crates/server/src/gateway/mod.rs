@@ -76,10 +76,11 @@ use self::rounds::{Rounds, Traffic};
 use self::split::Split;
 use self::stalled::Stall;
 pub(crate) use self::turn::{Outline, Place};
+use crate::budget::headroom::Promise;
 use crate::catalog::ProposeError;
-use crate::replicas::headroom::Promise;
-use crate::replicas::messages::Store;
-use crate::replicas::{Ports, Replicas};
+use crate::peers::messages::Store;
+use crate::ports::Ports;
+use crate::replicas::Replicas;
 
 /// The most bytes of writes that may be in flight, with each write counted as at least
 /// [`SMALLEST_BYTES`].

@@ -23,9 +23,9 @@ use super::resolved::Resolved;
 use super::rounds::SENT_COPIES;
 use super::split::Split;
 use super::{Gateway, members};
+use crate::budget::headroom::{BUSY, MEMORY, Promise, Shortage};
+use crate::peers::messages::{Capacity, Release, Reserve};
 use crate::replicas::Replicas;
-use crate::replicas::headroom::{BUSY, MEMORY, Promise, Shortage};
-use crate::replicas::messages::{Capacity, Release, Reserve};
 
 /// How long a step waits for memory that other writes or feature rows have.
 const PATIENCE: Duration = Duration::from_secs(2);

@@ -23,9 +23,9 @@ use shoal_types::GraphId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
+use crate::budget::headroom::Shortage;
+use crate::peers::messages::{Locate, LocateActive, Question, Store};
 use crate::replicas::Replicas;
-use crate::replicas::headroom::Shortage;
-use crate::replicas::messages::{Locate, LocateActive, Question, Store};
 
 /// The time between rounds, as a base, an addition for each server, and a maximum. Longer gaps in a
 /// larger cluster hold down a gateway's calls a second.

@@ -13,7 +13,7 @@ use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 use super::request::Write;
 use super::resolved::Resolved;
 use super::times::last_of;
-use crate::replicas::SealedPart;
+use crate::parts::SealedPart;
 
 /// A write, ready to be stored.
 #[derive(Default)]

@@ -31,9 +31,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::hopeless::CROWDED;
 use super::split::Split;
 use super::{Gateway, no_majority};
-use crate::replicas::PartName;
-use crate::replicas::headroom::BUSY;
-use crate::replicas::messages::{Store, Stored};
+use crate::budget::headroom::BUSY;
+use crate::parts::PartName;
+use crate::peers::messages::{Store, Stored};
 
 /// How long calls may continue after a majority has answered. A replica that still lacks a part
 /// fetches it later.

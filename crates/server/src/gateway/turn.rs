@@ -1,4 +1,4 @@
-//! Has a large write wait for its [turn](crate::replicas::turns) while memory is short.
+//! Has a large write wait for its [turn](crate::budget::turns) while memory is short.
 //!
 //! It waits before its body is read, so it takes little from the write that is ahead of it. The turns
 //! are given by the first server that is running. If that one does not answer, the write goes ahead.
@@ -18,10 +18,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::{Counts, Gateway};
+use crate::budget::headroom::Shortage;
+use crate::budget::turns::{LEASE, Turn};
 use crate::replicas::Replicas;
-use crate::replicas::headroom::Shortage;
-use crate::replicas::messages::Turn;
-use crate::replicas::turns::LEASE;
 
 /// A write stops waiting when its time divided by this is left, in which it can be told so.
 const LAST_SHARE: u32 = 6;

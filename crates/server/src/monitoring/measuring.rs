@@ -11,10 +11,10 @@ use shoal_protocol::status::DaysLeft;
 use tokio::task::spawn_blocking;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::METERS;
 use super::forecast::{self, Forecast};
-use super::vitals::{TOO_SLOW, cpu_time};
+use crate::meters::METERS;
 use crate::server::Server;
+use crate::vitals::{TOO_SLOW, cpu_time};
 
 const EVERY: Duration = Duration::from_secs(2);
 /// A disk that takes this long over one small write is as good as broken.

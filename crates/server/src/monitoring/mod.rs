@@ -1,15 +1,10 @@
 //! What a server knows of its own condition, for `shoal status` and for Prometheus.
 //!
-//! Events are counted where they happen ([`METERS`]). The process's load and its disk are measured
-//! every two seconds ([`Vitals`]). Everything else on the `/metrics` page is read from the mirror and
+//! Events are counted where they happen (`meters`). The process's load and its disk are measured
+//! every two seconds (`vitals`). Everything else on the `/metrics` page is read from the mirror and
 //! the replicas at the moment of the scrape, so it cannot go stale. No metric holds a node's id, a
 //! write's key or a feature.
 
 mod forecast;
 mod measuring;
-mod meters;
 mod page;
-mod vitals;
-
-pub(crate) use meters::METERS;
-pub(crate) use vitals::{Vitals, resident_bytes};

@@ -12,12 +12,13 @@ use shoal_protocol::majority;
 use shoal_replication::Role;
 use shoal_types::Epoch;
 
-use super::METERS;
-use super::vitals::{cpu_time, resident_bytes};
 use crate::admin::Report;
+use crate::allocator::resident_bytes;
 use crate::catalog::Mirror;
+use crate::meters::METERS;
 use crate::replicas::ReplicaReport;
 use crate::server::Server;
+use crate::vitals::cpu_time;
 
 impl Server {
     /// Every metric, as OpenMetrics text.

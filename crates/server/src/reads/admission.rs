@@ -23,8 +23,10 @@ use shoal_protocol::reads::{Read, Refusal, Work};
 use shoal_types::{Handle, Schema};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
-use crate::replicas::headroom::{Promise, Shortage};
-use crate::replicas::{Budget, Disk, Threads};
+use crate::budget::Budget;
+use crate::budget::headroom::{Promise, Shortage};
+use crate::ports::Disk;
+use crate::ports::live::Threads;
 use crate::rooms::max_descriptors;
 
 /// The bytes that any call may have waiting to be sent, apart from sampled neighbors.

@@ -17,7 +17,7 @@ use super::link::Share;
 use super::piece::{EPOCH_WAIT, FLUSH_IN_PLACE_BYTES, Piece};
 use super::shared::{Buffers, Shared};
 use super::stream::Stream;
-use crate::monitoring::METERS;
+use crate::meters::METERS;
 
 /// After working for this long, a call lets others have its thread.
 pub const TIME_SLICE: Duration = Duration::from_millis(1);

@@ -36,8 +36,8 @@ pub use self::holdings::{At, Graphs, Holdings};
 use self::pool::Pool;
 use self::shared::Shared;
 use self::stream::Stream;
+use crate::budget::Budget;
 use crate::keys::Keys;
-use crate::replicas::Budget;
 use crate::rooms::{Kind, Place, Room};
 
 /// Serves readers' connections, for as long as the process lives.

@@ -16,14 +16,14 @@ use shoal_types::{GraphId, NodeId, PartitionId};
 use tokio::time::Instant;
 
 use super::Replicas;
-use super::headroom::Promise;
-use super::messages::{
+use super::slot::Slot;
+use super::staging::PIECE_BYTES;
+use crate::budget::headroom::Promise;
+use crate::parts::{PartName, SealedPart};
+use crate::peers::messages::{
     Activity, Addressed, EndLoans, Fetch, Fetched, HoldLog, Lend, Locate, LocateActive, Located,
     Question, ReadFile, Request, Store, Stored, Surveyed, Upload, decode, encode,
 };
-use super::parts::{PartName, SealedPart};
-use super::slot::Slot;
-use super::staging::PIECE_BYTES;
 
 /// A replica that has left an epoch unapplied for longer than this no longer counts towards a
 /// write's majority. This is how slow replicas apply backpressure to writers.
@@ -74,7 +74,7 @@ impl Replicas {
         encode(&(self.ports.state().mark(), answer))
     }
 
-    /// Answers a message that another server gave to [`Peers::call`](super::Peers::call).
+    /// Answers a message that another server gave to [`Peers::call`](crate::ports::Peers::call).
     pub async fn answer(&self, message: Bytes) -> Result<Bytes, String> {
         self.answer_within(message, None).await
     }

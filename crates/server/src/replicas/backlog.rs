@@ -4,7 +4,7 @@
 //! the index of its stored parts. The catalog keeps a write for a replica that is away for up to twenty
 //! minutes, which can be more than a server has room for. So each server estimates what the logs of its
 //! graphs take. If that is too much, it asks the catalog to remove the oldest records as soon as a
-//! majority has saved them. The replica that is away will then [copy](super::copy) a peer's checkpoint.
+//! majority has saved them. The replica that is away will then [copy](super::repair::copy) a peer's checkpoint.
 //! A partition without a majority keeps its own last writes in the log, and the later ones go all the same.
 //!
 //! A server that returns loads the whole log before it can ask for anything. So the others remember how
@@ -25,7 +25,7 @@ use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replicas;
-use super::messages::Capacity;
+use crate::peers::messages::Capacity;
 
 const TICK: Duration = Duration::from_millis(500);
 const CUT_TIMEOUT: Duration = Duration::from_secs(5);
@@ -44,13 +44,9 @@ const PART_BYTES: usize = 160;
 /// A record is held by the catalog's member, by its snapshot and by the mirror.
 const COPIES: usize = 3;
 
-/// The estimated memory of the logs of all of a server's graphs.
-#[derive(Default)]
-pub(super) struct LogBytes(AtomicU64);
-
-/// One graph's log, which counts towards [`LogBytes`] until this is dropped.
+/// One graph's log, which counts towards the server's total until this is dropped.
 struct Backlog<'a> {
-    all_graphs: &'a LogBytes,
+    all_graphs: &'a AtomicU64,
     /// The epochs that have a record, oldest first.
     epochs: VecDeque<Estimate>,
     /// The sum of their bytes.
@@ -86,14 +82,14 @@ impl Backlog<'_> {
             self.bytes += new.bytes;
             self.epochs.push_back(new);
         }
-        self.all_graphs.0.fetch_add(self.bytes.wrapping_sub(before), Relaxed);
+        self.all_graphs.fetch_add(self.bytes.wrapping_sub(before), Relaxed);
     }
 
     /// The last epoch that must go, if every graph is to give up the same share of its log and all
     /// together are to take no more than `allowed`. What is left up to the epoch `thinned` could not go
     /// before, so later epochs must make up for it.
     fn excess(&self, allowed: u64, thinned: Epoch) -> Option<Epoch> {
-        let all = self.all_graphs.0.load(Relaxed);
+        let all = self.all_graphs.load(Relaxed);
         let excess = all.checked_sub(allowed).filter(|&excess| excess > 0)?;
         let mut left = (u128::from(self.bytes) * u128::from(excess) / u128::from(all)) as u64;
         let last = self.epochs.iter().filter(|it| it.epoch > thinned).find(|it| {
@@ -106,7 +102,7 @@ impl Backlog<'_> {
 
 impl Drop for Backlog<'_> {
     fn drop(&mut self) {
-        self.all_graphs.0.fetch_sub(self.bytes, Relaxed);
+        self.all_graphs.fetch_sub(self.bytes, Relaxed);
     }
 }
 
@@ -157,7 +153,7 @@ impl Replicas {
                 let writes = record.writes.iter().map(|it| write_bytes(it, partitions, is_held));
                 (EPOCH_BYTES + writes.sum::<usize>()) as u64
             });
-            if all_graphs.0.load(Relaxed) <= LEAST_BYTES || !state.layout.uses(BOUNDED_LOG) {
+            if all_graphs.load(Relaxed) <= LEAST_BYTES || !state.layout.uses(BOUNDED_LOG) {
                 continue;
             }
             let least = capacities.lock().values().copied().min().unwrap_or(u64::MAX);
@@ -175,7 +171,7 @@ impl Replicas {
     /// checkpoint for the sake of an absent server, so that the log and the stored parts can go. That is so
     /// if the disk is short of space, or if the logs take more memory than is left for writes.
     pub(super) fn must_shed_log(&self) -> bool {
-        let log_bytes = self.budget.log_bytes.0.load(Relaxed);
+        let log_bytes = self.budget.log_bytes.load(Relaxed);
         self.headroom.is_disk_short() || log_bytes > self.headroom.spare_memory().max(LEAST_BYTES)
     }
 }

@@ -15,7 +15,7 @@ use futures::future::join_all;
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Replicas;
-use super::messages::HoldLog;
+use crate::peers::messages::HoldLog;
 
 const TICK: Duration = Duration::from_secs(1);
 /// A peer holds the log for this long after it was last asked to.

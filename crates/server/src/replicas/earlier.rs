@@ -9,7 +9,7 @@
 //! A part therefore stays until a checkpoint that holds it has been kept for a minute. So that this is not
 //! much later than a minute after the write, one is kept every [`CHECKPOINT_AGE`] while writes arrive.
 //!
-//! A [repair](super::copy) goes back to such a checkpoint too, if the replica's own cannot be mended.
+//! A [repair](super::repair::copy) goes back to such a checkpoint too, if the replica's own cannot be mended.
 //!
 //! If the retention time is shorter than a minute, that is used instead. A server whose disk is short of
 //! space keeps no earlier checkpoints.
@@ -29,9 +29,14 @@ use shoal_types::{Epoch, PartitionId};
 use tokio::time::sleep;
 
 use super::Replicas;
-use super::folder::{self, Home};
-use super::upkeep::{CHECKPOINT_AGE, SMALL_JOBS};
-use crate::restore::REACH;
+use super::home::Home;
+use super::upkeep::CHECKPOINT_AGE;
+use crate::budget::small_jobs::SMALL_JOBS;
+use crate::dirs;
+
+/// A restore can make up for this much time between the end of the log and the replicas' last write,
+/// whichever of the two is ahead.
+pub(crate) const REACH: Duration = Duration::from_secs(60);
 
 const TICK: Duration = Duration::from_millis(250);
 const RETRY: Duration = Duration::from_secs(5);
@@ -82,7 +87,7 @@ fn names(dir: &Path) -> io::Result<Vec<String>> {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(Vec::new()),
         entries => entries.and_then(io::Result::<Vec<_>>::from_iter),
     };
-    let entries = entries.map_err(folder::error_in(dir))?;
+    let entries = entries.map_err(dirs::error_in(dir))?;
     Ok(entries.iter().filter_map(|it| it.file_name().into_string().ok()).collect())
 }
 
@@ -115,7 +120,7 @@ impl Earlier {
         let this =
             Self { dir: data.join(FOLDER), kept: Mutex::default(), drafts: Mutex::default() };
         for draft in names(&this.dir)?.iter().filter(|name| name.starts_with(DRAFT)) {
-            folder::remove(&this.dir.join(draft));
+            dirs::remove(&this.dir.join(draft));
         }
         for kept in list(data)?.into_iter().rev() {
             let (home, dir) = (home(kept.partition), this.dir.join(kept.name()));
@@ -183,11 +188,11 @@ impl Earlier {
             self.of(manifest.partition).iter().map(|kept| kept.serial + 1).max().unwrap_or(0);
         let (partition, epoch) = (manifest.partition, manifest.epoch);
         let kept = Kept { partition, epoch, serial, manifest: Some(Arc::new(manifest.clone())) };
-        folder::create(&self.dir)?;
-        folder::remove(&draft);
+        dirs::create(&self.dir)?;
+        dirs::remove(&draft);
         let linked = checkpoint.link_into(&draft);
         let named = linked.and_then(|()| fs::rename(&*draft, self.dir.join(kept.name())));
-        named.inspect_err(|_| folder::remove(&draft))?;
+        named.inspect_err(|_| dirs::remove(&draft))?;
         let mut all = self.kept.lock();
         let own = all.entry(partition).or_default();
         own.insert(own.partition_point(|it| it.epoch <= epoch), kept);
@@ -200,10 +205,10 @@ impl Earlier {
         let draft = self.draft(kept.partition);
         let draft = draft.lock();
         self.kept.lock().entry(kept.partition).or_default().retain(|it| it.name() != kept.name());
-        folder::remove(&draft);
+        dirs::remove(&draft);
         fs::rename(self.dir.join(kept.name()), &*draft)?;
         sync_parent(&draft)?;
-        folder::remove(&draft);
+        dirs::remove(&draft);
         Ok(())
     }
 }

@@ -20,11 +20,11 @@ use shoal_protocol::version::ARCHIVED_NAMES;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::headroom::{MEMORY, Promise, Shortage};
-use super::messages::Fetch;
-use super::parts::{PartName, SealedPart};
 use super::slot::Slot;
 use super::{Replicas, halt};
+use crate::budget::headroom::{MEMORY, Promise, Shortage};
+use crate::parts::{PartName, SealedPart};
+use crate::peers::messages::Fetch;
 
 /// Epochs are applied several at a time, in a *step*. No further epoch joins a step of this many parts.
 const STEP_PARTS: usize = 1024;

@@ -1,4 +1,4 @@
-//! What is known of one numbered [folder](super::folder) of a partition, which may be damaged.
+//! What is known of one numbered [folder](super::home) of a partition, which may be damaged.
 
 use std::path::{Path, PathBuf};
 use std::{fs, io};
@@ -7,7 +7,7 @@ use shoal_graph::{Checkpoint, FileEntry, StoreError};
 use shoal_replication::durable::sync_parent;
 use shoal_types::Epoch;
 
-use super::folder::is_absence;
+use crate::dirs::is_absence;
 
 /// A folder that holds or held a replica. All its methods that touch the disk block.
 pub(super) struct Generation {

@@ -8,8 +8,9 @@ use shoal_graph::StoreError;
 use shoal_protocol::history::Lineage;
 use shoal_types::{Epoch, PartitionId};
 
-use super::folder::Home;
-use super::{PartName, PartStore, earlier, lineage};
+use super::home::Home;
+use super::{earlier, lineage};
+use crate::parts::{PartName, PartStore};
 
 #[derive(Default, Serialize, Deserialize)]
 pub(crate) struct Inventory {

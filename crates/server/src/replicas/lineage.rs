@@ -25,10 +25,10 @@ use shoal_replication::durable::replace_file;
 use tokio::sync::Mutex;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::folder::Home;
 use super::generation::Generation;
-use super::messages::{decode, encode};
-use super::{Disk, Ports};
+use super::home::Home;
+use crate::peers::messages::{decode, encode};
+use crate::ports::{Disk, Ports};
 
 /// The file that records which lineage a server's replicas follow.
 pub(super) struct LineageFile {

@@ -1,59 +1,45 @@
 //! This server's replicas. Each is the import, plus the parts that the log of epochs names, in order.
 //!
 //! Partitions have no leader. Replicas ask each other only for bytes, and the catalog alone says which
-//! writes count. Gateways put parts in the [`parts`] store, where readers cannot see them. For each
+//! writes count. Gateways put parts in the [part store](crate::parts), where readers cannot see them. For each
 //! partition that the catalog places here, one task opens a replica or makes a [`copy`] of a peer's,
 //! and has it [`follow`] the log. A [`slot`] here is the holder of a partition's current replica,
 //! through which others reach it. A restart, an old disk, an empty disk and damage all just leave a
 //! replica behind, and it catches up in the same way. It answers nothing until it holds the epoch that
 //! was newest when it was opened, unless a bug has made it [`halt`] before that.
 //!
-//! [`upkeep`] compacts the files and verifies their checksums, [`space`] frees the disk, [`memory`]
-//! decides how many rows are in memory, and [`headroom`] refuses what would fill the disk or the
-//! memory. A message is charged to it by [`intake`], and a stored part has its room [`reserved`].
-//! Large writes for which there is no room together take [`turns`].
-//! [`backlog`] keeps the log of epochs within the memory too, but it waits for a copy that must [`chase`] it.
-//! [`answer`] serves other servers' [`messages`], [`holdings`] serves reads, and [`import`]
-//! takes uploads. For a restore, [`earlier`] keeps older checkpoints and [`inventory`] tells what the
-//! disk holds. Only [`line`](mod@line) and [`live`] know of sockets and threads. The rest reach
-//! those through the traits in [`ports`], so that tests can simulate them.
+//! | subject | modules |
+//! | --- | --- |
+//! | following the log | [`follow`], [`halt`], [`reserved`], [`backlog`], [`chase`] |
+//! | saving, compacting and freeing | [`upkeep`], [`space`], [`memory`], [`strays`] |
+//! | getting a replica | [`repair`], [`upload`], [`staging`] |
+//! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers |
+//! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`inventory`] |
+//!
+//! Sockets and threads are reached through [`ports`](crate::ports), so that tests can simulate them.
 
 mod answer;
+pub(crate) mod answering;
 mod backlog;
 mod chase;
-mod copy;
-mod cramped;
 mod earlier;
-pub(crate) mod folder;
 mod follow;
 mod generation;
 mod halt;
-pub(crate) mod headroom;
 pub(crate) mod holdings;
-pub(crate) mod import;
-pub(crate) mod intake;
+pub(crate) mod home;
 mod inventory;
-pub(crate) mod line;
 mod lineage;
-pub(crate) mod live;
 mod memory;
-mod merging;
-pub(crate) mod messages;
-mod offers;
-mod opening;
-mod parts;
-mod ports;
+mod repair;
 mod report;
 mod reserved;
-mod salvage;
 mod slot;
 mod space;
 mod staging;
 mod strays;
-mod tenancy;
-mod transfer;
-pub(crate) mod turns;
 mod upkeep;
+pub(crate) mod upload;
 
 use std::collections::{BTreeMap, HashSet};
 use std::io;
@@ -70,21 +56,21 @@ use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
 
 use self::earlier::Earlier;
-use self::folder::Home;
-use self::headroom::{Claim, Headroom};
+pub(crate) use self::earlier::REACH;
+use self::home::Home;
 pub(crate) use self::inventory::Inventory;
 use self::lineage::LineageFile;
 pub(crate) use self::lineage::last_shared_epoch;
-pub use self::live::Threads;
-pub use self::memory::Budget;
-pub(crate) use self::memory::memory_limit_bytes;
-pub use self::parts::{Appender, PartName, PartStore, SealedPart, SparseFile};
-pub use self::ports::{CatalogLink, Disk, Job, Lane, Peers, Ports};
+use self::repair::copy;
+use self::repair::tenancy::Tenancy;
 pub(crate) use self::report::ReplicaReport;
 use self::reserved::Reserved;
 use self::slot::Slot;
-use self::tenancy::Tenancy;
-pub use crate::catalog::ProposeError;
+use crate::budget::Budget;
+use crate::budget::headroom::{Claim, Headroom};
+use crate::dirs;
+use crate::parts::{Appender, PartStore};
+use crate::ports::Ports;
 
 /// Thousands of replicas may be opened together, and must leave threads for storing writes.
 const FOLDER_JOBS: usize = 32;
@@ -108,7 +94,7 @@ pub struct Replicas {
     headroom: Arc<Headroom>,
     /// The room that is promised to each partition of an import, until its replica is open.
     upload_claims: Mutex<BTreeMap<PartitionId, Arc<Claim>>>,
-    upload_footprints: import::Footprints,
+    upload_footprints: upload::Footprints,
     /// The room that is promised to stored parts, until they are applied.
     reserved: Reserved,
     copies_made: AtomicU64,
@@ -132,11 +118,8 @@ impl Replicas {
     ) -> io::Result<(Arc<Self>, impl Future<Output = ()> + Send + use<>)> {
         let (root, parts) = (data.join("replicas"), data.join("parts"));
         let job = move || {
-            folder::create(&root).map_err(folder::error_in(&root))?;
-            io::Result::Ok((
-                root,
-                PartStore::open(parts.clone()).map_err(folder::error_in(&parts))?,
-            ))
+            dirs::create(&root).map_err(dirs::error_in(&root))?;
+            io::Result::Ok((root, PartStore::open(parts.clone()).map_err(dirs::error_in(&parts))?))
         };
         let (root, (parts, appender)) = ports.disk.run(job).await?;
         let lineage = LineageFile::open(data.join("lineage"), &root, &ports).await?;
@@ -156,7 +139,7 @@ impl Replicas {
             folder_jobs: Arc::new(Semaphore::new(FOLDER_JOBS)),
             headroom: budget.headroom.clone(),
             upload_claims: Mutex::default(),
-            upload_footprints: import::Footprints::default(),
+            upload_footprints: upload::Footprints::default(),
             reserved: Reserved::default(),
             budget,
             copies_made: AtomicU64::new(0),

@@ -15,9 +15,10 @@ use shoal_graph::Cost;
 use shoal_types::PartitionId;
 use tokio::time::Instant;
 
-use super::headroom::{MEMORY, Need, Promise, Purpose, Shortage};
-use super::messages::{Release, Reserve};
-use super::{PartName, Replicas, SealedPart};
+use super::Replicas;
+use crate::budget::headroom::{MEMORY, Need, Promise, Purpose, Shortage};
+use crate::parts::{PartName, SealedPart};
+use crate::peers::messages::{Release, Reserve};
 
 /// Counting the items of more bytes of parts than this would hold up the other tasks of the thread.
 const INLINE_BYTES: usize = 1 << 20;

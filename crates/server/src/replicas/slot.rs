@@ -13,9 +13,9 @@ use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
 
 use super::chase::{Chase, LEASE};
-use super::folder::Home;
+use super::home::Home;
 use super::report::ReplicaReport;
-use crate::monitoring::METERS;
+use crate::meters::METERS;
 
 /// A checkpoint that a peer copies is *lent*: its files are kept this long after the peer last asked
 /// for them.

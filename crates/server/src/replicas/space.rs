@@ -1,6 +1,6 @@
 //! Measures the disk, and deletes the stored parts that are no longer needed.
 //!
-//! When the disk is [short of space](super::headroom), that includes the parts that only a lagging peer
+//! When the disk is [short of space](crate::budget::headroom), that includes the parts that only a lagging peer
 //! needs.
 
 use std::collections::{HashMap, VecDeque};
@@ -11,10 +11,11 @@ use shoal_catalog::{EpochRecord, State, WriteId};
 use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep};
 
-use super::headroom::Gauge;
+use super::Replicas;
 use super::slot::Slot;
-use super::{PartName, Replicas};
 use crate::Space;
+use crate::budget::headroom::Gauge;
+use crate::parts::PartName;
 
 /// The server keeps a *reserve* of disk free. It is this much plus an eighth of the replicas' size, but
 /// at most a quarter of the disk.

@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use shoal_graph::{FileEntry, Footprint, Manifest, StoreError};
 use shoal_replication::durable::sync_parent;
 
-use super::folder;
+use crate::dirs;
 
 /// Files are written in aligned pieces of this size.
 pub(super) const PIECE_BYTES: u64 = 2 << 20;
@@ -43,8 +43,8 @@ impl Staging {
     /// Starts to fill `dir`. It keeps what an earlier attempt fetched of the same files, and hard-links
     /// the files that are intact in one of the folders `donors`. So a repair fetches only the damaged file.
     pub fn begin(dir: PathBuf, manifest: Manifest, donors: &[PathBuf]) -> io::Result<Self> {
-        dir.parent().map_or(Ok(()), folder::create)?;
-        folder::create(&dir)?;
+        dir.parent().map_or(Ok(()), dirs::create)?;
+        dirs::create(&dir)?;
         let earlier = Self::resume(dir.clone())?.map_or(Vec::new(), |it| it.manifest.files);
         for entry in fs::read_dir(&dir)? {
             let entry = entry?;
@@ -71,7 +71,7 @@ impl Staging {
     /// The attempt that was last begun in `dir`, unless there was none or its manifest is damaged.
     pub fn resume(dir: PathBuf) -> io::Result<Option<Self>> {
         match fs::read(dir.join(EXPECTED)) {
-            Err(error) if folder::is_absence(&error) => Ok(None),
+            Err(error) if dirs::is_absence(&error) => Ok(None),
             bytes => Ok(Manifest::decode(&bytes?).ok().map(|manifest| Self { dir, manifest })),
         }
     }
@@ -79,7 +79,7 @@ impl Staging {
     /// How much of a file is here.
     pub fn held(&self, file: &FileEntry) -> io::Result<u64> {
         match fs::metadata(self.dir.join(&file.name)) {
-            Err(error) if folder::is_absence(&error) => Ok(0),
+            Err(error) if dirs::is_absence(&error) => Ok(0),
             found => Ok(found?.len().min(file.bytes)),
         }
     }
@@ -116,7 +116,7 @@ impl Staging {
 
     fn discard(&self, file: &FileEntry) -> io::Result<()> {
         match fs::remove_file(self.dir.join(&file.name)) {
-            Err(error) if folder::is_absence(&error) => Ok(()),
+            Err(error) if dirs::is_absence(&error) => Ok(()),
             removed => removed,
         }
     }

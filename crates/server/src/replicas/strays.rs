@@ -16,8 +16,8 @@ use shoal_types::Epoch;
 use tokio::time::timeout;
 
 use super::Replicas;
-use super::folder::Home;
-use super::messages::Fetch;
+use super::home::Home;
+use crate::peers::messages::Fetch;
 
 const PATIENCE: Duration = Duration::from_millis(500);
 

@@ -14,12 +14,12 @@ use futures::{StreamExt, stream};
 use shoal_catalog::{Command, State};
 use shoal_graph::{Checkpoint, Replica, StoreError};
 use shoal_types::Epoch;
-use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep};
 
 use super::Replicas;
-use super::headroom::AFTER_DISK_ERROR;
 use super::slot::Slot;
+use crate::budget::headroom::AFTER_DISK_ERROR;
+use crate::budget::small_jobs::{SMALL_JOBS, SmallJobs};
 
 const TICK: Duration = Duration::from_millis(500);
 /// The short pause after a step of compaction, since the next may already be due.
@@ -32,10 +32,6 @@ const BUSY_TICK: Duration = Duration::from_millis(100);
 pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
 /// A checkpoint is small if it has no more than this to save.
 const SMALL_BYTES: u64 = 1 << 20;
-/// So many small checkpoints of a graph are written at once, and so many earlier ones are kept at once.
-pub(super) const SMALL_JOBS: usize = 16;
-/// The same for all graphs together. It is more, so that a graph whose files hang leaves places for others.
-const ALL_SMALL_JOBS: usize = SMALL_JOBS + 4;
 const COMPACTION_BYTES_PER_S: u64 = 128 << 20;
 const COMPACTION_RETRY: Duration = Duration::from_secs(2);
 const SCRUB_BYTES_PER_S: u64 = 8 << 20;
@@ -50,22 +46,6 @@ const RECLAIM_REST: Duration = Duration::from_secs(5);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 type Step = fn(&Replica, &mut dyn FnMut(u64)) -> Result<(), StoreError>;
-
-/// The places for one kind of small job. All graphs share them, since each job takes a thread, buffers and
-/// file descriptors.
-pub(super) struct SmallJobs(Semaphore);
-
-impl Default for SmallJobs {
-    fn default() -> Self {
-        Self(Semaphore::new(ALL_SMALL_JOBS))
-    }
-}
-
-impl SmallJobs {
-    pub async fn place(&self) -> SemaphorePermit<'_> {
-        self.0.acquire().await.expect("the semaphore is never closed")
-    }
-}
 
 impl Replicas {
     /// Writes the checkpoints that are not small, and compacts the files of rows.

@@ -19,7 +19,7 @@ use shoal_replication::durable::sync_parent;
 
 use crate::folder::{ClusterIdentity, DataFolder, Former, Pending, read_sealed, write_sealed};
 use crate::graph_folders::GraphFolders;
-use crate::replicas::folder::UNFINISHED;
+use crate::replicas::home::UNFINISHED;
 
 const KEPT_PREFIX: &str = "lost-";
 /// The file that says, for each cluster that the server has left, in which folder it last kept its files.

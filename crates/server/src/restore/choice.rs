@@ -22,7 +22,8 @@ use shoal_types::{Epoch, GraphId, PartitionId};
 
 use super::terms::Epochs;
 use crate::catalog::wire;
-use crate::replicas::{Inventory, PartName, last_shared_epoch};
+use crate::parts::PartName;
+use crate::replicas::{Inventory, last_shared_epoch};
 
 /// What one server holds of one graph.
 pub(super) struct Stock {

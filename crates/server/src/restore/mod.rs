@@ -46,9 +46,6 @@ use crate::catalog::wire::{self, Request};
 use crate::folder::{ClusterIdentity, Former, Pending, once_disk_works};
 use crate::server::Server;
 
-/// A restore can make up for this much time between the end of the log and the replicas' last write,
-/// whichever of the two is ahead.
-pub(crate) const REACH: Duration = Duration::from_secs(60);
 /// How long the server whose log was chosen waits for the others to be told, before it restarts.
 const FOLLOWING: Duration = Duration::from_secs(3);
 /// The delay before the process is replaced, so that the answer to `shoal restore` can be sent.

@@ -22,7 +22,7 @@ use tonic::{Request, Response, Status};
 
 use super::deadline;
 use crate::catalog::ProposeError;
-use crate::monitoring::METERS;
+use crate::meters::METERS;
 use crate::server::Server;
 
 /// How long a call waits for the mirror to reach what its client has seen, before asking the leader.

@@ -19,7 +19,7 @@ use tonic::{Request, Response, Status, Streaming, async_trait};
 use super::deadline;
 use crate::catalog::ProposeError;
 use crate::replicas::Replicas;
-use crate::replicas::import::{HEARING, next_chunk};
+use crate::replicas::upload::{HEARING, next_chunk};
 use crate::server::Server;
 
 #[async_trait]

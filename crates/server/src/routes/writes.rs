@@ -17,8 +17,8 @@ use tonic::body::Body;
 use tonic::metadata::MetadataMap;
 
 use super::{Deadline, deadline_of, given_patience};
+use crate::budget::intake::{Announced, Intake};
 use crate::gateway::{Counts, Outline, Place};
-use crate::replicas::intake::{Announced, Intake};
 use crate::server::Server;
 
 /// How long a large write waits to find its graph, and then, when it has its turn, for the memory to be read.

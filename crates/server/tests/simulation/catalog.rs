@@ -7,7 +7,7 @@ use std::time::Duration;
 use parking_lot::Mutex;
 use shoal_catalog::{Catalog, Command, Entry, Outcome, State, Verdict};
 use shoal_protocol::Error;
-use shoal_server::replicas::{CatalogLink, ProposeError};
+use shoal_server::ports::{CatalogLink, ProposeError};
 use shoal_types::Epoch;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout, timeout_at};

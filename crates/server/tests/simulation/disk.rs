@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use shoal_graph::Memory;
 use shoal_server::Space;
-use shoal_server::replicas::{Disk, Job};
+use shoal_server::ports::{Disk, Job};
 use tokio::time::sleep;
 use tonic::async_trait;
 

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use shoal_protocol::ServerId;
-use shoal_server::replicas::{Lane, Peers};
+use shoal_server::ports::{Lane, Peers};
 use tokio::sync::oneshot;
 use tokio::time::sleep;
 use tonic::async_trait;

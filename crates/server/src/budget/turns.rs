@@ -7,12 +7,22 @@
 
 use std::time::Duration;
 
+use serde::{Deserialize, Serialize};
 use shoal_catalog::WriteId;
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_types::GraphId;
 use tokio::time::Instant;
 
-use super::messages::Turn;
+/// Asks whether a large write may go ahead, and keeps its place or its turn for a while.
+/// It needs no format version, since a write that gets no answer goes ahead.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Turn {
+    pub write: WriteId,
+    /// How much of a server's free memory the write needs.
+    pub share: f32,
+    /// The time until its deadline, or zero if it has ended.
+    pub left: Duration,
+}
 
 /// A write that has not been asked about for this long is forgotten, since its gateway may have died.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);
@@ -21,7 +31,7 @@ const LONGEST_TURN: Duration = Duration::from_secs(10);
 
 /// The large writes that have a turn or wait for one.
 #[derive(Default)]
-pub(super) struct Turns {
+pub(crate) struct Turns {
     /// In the order of their arrival.
     writes: Vec<Entry>,
     /// About how long the longest of the latest turns took.

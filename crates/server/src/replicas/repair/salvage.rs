@@ -13,11 +13,11 @@ use shoal_graph::{FileEntry, Goal, Manifest, Remains, Salvage, StoreError, Unlis
 use shoal_protocol::ServerId;
 
 use super::copy::{Copier, Staged};
-use super::folder;
-use super::headroom::{Claim, Margin, Need};
 use super::offers::hold_the_same;
-use super::staging::PIECE_BYTES;
 use super::transfer::Source;
+use crate::budget::headroom::{Claim, Margin, Need};
+use crate::dirs;
+use crate::replicas::staging::PIECE_BYTES;
 
 impl Copier<'_> {
     /// Puts a checkpoint into service that has exactly the writes of `own`.
@@ -29,7 +29,7 @@ impl Copier<'_> {
         let dir = self.slot.home.salvage();
         let remove = || {
             let dir = dir.clone();
-            move || folder::remove(&dir)
+            move || dirs::remove(&dir)
         };
         self.replicas.ports.disk.run(self.turn.admit(remove()).await).await;
         let result = self.try_salvage(own, donors).await;
@@ -101,7 +101,7 @@ impl Copier<'_> {
             let (mut own, donors, peers, goal) =
                 (own.clone(), donors.to_vec(), peers.clone(), goal.clone());
             move || {
-                folder::remove(&draft);
+                dirs::remove(&draft);
                 if let Some(damaged) = donors.first().filter(|_| mends_stripes) {
                     own.mend_stripes(damaged, &peers, &guess)?;
                 }

@@ -4,8 +4,6 @@
 //! meant for, so another process that has taken over an address refuses it. Questions carry no format
 //! version, since the catalog starts only servers that support the version in use.
 
-use std::time::Duration;
-
 use bytes::Bytes;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -14,8 +12,9 @@ use shoal_graph::FileEntry;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId};
 
-use super::parts::{PartName, SealedPart};
-use super::ports::Lane;
+use crate::budget::turns::Turn;
+use crate::parts::{PartName, SealedPart};
+use crate::ports::Lane;
 
 /// A kind of question, and what answers it.
 pub(crate) trait Question: Into<Request> {
@@ -132,17 +131,6 @@ pub(crate) struct Reserve {
     pub bytes: u64,
 }
 
-/// Asks whether a large write may [go ahead](super::turns), and keeps its place or its turn for a while.
-/// It needs no format version, since a write that gets no answer goes ahead.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct Turn {
-    pub write: WriteId,
-    /// How much of a server's free memory the write needs.
-    pub share: f32,
-    /// The time until its deadline, or zero if it has ended.
-    pub left: Duration,
-}
-
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Fetch {
@@ -163,7 +151,7 @@ pub(crate) struct Lend {
     pub partition: PartitionId,
 }
 
-/// Asks a replica to [keep the log from being cut](super::chase) for a few seconds. Like [`Release`], it
+/// Asks a replica to [keep the log from being cut](crate::replicas::chase) for a few seconds. Like [`Release`], it
 /// needs no format version.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct HoldLog {

@@ -34,9 +34,9 @@ pub(crate) use self::promise::{BUSY, Promise, Purpose, Shortage};
 use super::merging;
 
 /// After a replica that was being moved here did not fit, the server is given no new one for this long.
-pub(super) const AFTER_MISFIT: Duration = Duration::from_secs(300);
+pub(crate) const AFTER_MISFIT: Duration = Duration::from_secs(300);
 /// The same after an error of the disk, which may well have passed.
-pub(super) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
+pub(crate) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
 /// A write that found too little room counts as a shortage for this long.
 const AFTER_REFUSAL: Duration = Duration::from_secs(10);
 /// What a write of ordinary size may need.
@@ -50,7 +50,7 @@ pub(crate) const REFUSED_LATELY: &str = "it has lately refused a write";
 
 /// One measurement of a disk or of memory, in bytes.
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Gauge {
+pub(crate) struct Gauge {
     pub free: u64,
     /// How much of that must stay free.
     pub reserve: u64,
@@ -62,7 +62,7 @@ pub(super) struct Gauge {
 
 /// What a replica or a write needs, in bytes.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Need {
+pub(crate) struct Need {
     pub disk: u64,
     /// This leaves out the feature rows that can be read from disk on demand.
     pub memory: u64,
@@ -74,7 +74,7 @@ pub(super) struct Need {
 /// It keeps replicas that arrive together from counting on the same room. Writes ignore its memory until
 /// the replica is being opened, since a graph that is in service comes first. They leave its disk alone
 /// only if the server cannot do without the replica.
-pub(super) struct Claim {
+pub(crate) struct Claim {
     /// The disk for the bytes that have yet to arrive.
     disk: AtomicU64,
     memory: u64,
@@ -131,7 +131,7 @@ struct Estimate {
 
 /// How much of the reserves an arriving replica must leave free.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) enum Margin {
+pub(crate) enum Margin {
     /// Twice the reserves, so that the replicas that are here already can go on growing.
     Wide,
     /// Half the reserves, for a replica that the server cannot do without.
@@ -155,7 +155,7 @@ impl Default for Headroom {
 }
 
 impl Headroom {
-    pub(super) fn measure_disk(&self, disk: Gauge) {
+    pub(crate) fn measure_disk(&self, disk: Gauge) {
         self.0.lock().disk = disk;
     }
 
@@ -189,37 +189,37 @@ impl Headroom {
 
     /// Whether disk is so short that the server should delete the parts that it keeps only for a peer
     /// that is behind.
-    pub(super) fn is_disk_short(&self) -> bool {
+    pub(crate) fn is_disk_short(&self) -> bool {
         self.0.lock().disk.is_short()
     }
 
     /// Whether memory is so short that the replicas should compact their lists early.
-    pub(super) fn is_memory_short(&self) -> bool {
+    pub(crate) fn is_memory_short(&self) -> bool {
         self.0.lock().memory.is_short()
     }
 
     /// The memory that writes may still take before they are refused.
-    pub(super) fn spare_memory(&self) -> u64 {
+    pub(crate) fn spare_memory(&self) -> u64 {
         let memory = self.0.lock().memory;
         memory.free.saturating_sub(memory.reserve)
     }
 
     /// Whether the catalog should place no further replica here.
-    pub(super) fn is_short(&self) -> bool {
+    pub(crate) fn is_short(&self) -> bool {
         let Estimate { disk, memory, misfit, .. } = *self.0.lock();
         disk.is_short() || memory.is_short() || misfit.is_some_and(|until| Instant::now() < until)
     }
 
     /// `None` unless less than half of a reserve is free. Then it is how many more bytes of writes a
     /// replica may fetch from its peers before it stops following the log.
-    pub(super) fn overdraft_limit(&self) -> Option<u64> {
+    pub(crate) fn overdraft_limit(&self) -> Option<u64> {
         let Estimate { disk, memory, .. } = *self.0.lock();
         let critical = [disk, memory].into_iter().filter(|it| it.free < it.reserve / 2);
         critical.map(|it| it.reserve / 16).min()
     }
 
     /// Accounts for storing parts that are committed already, unless they would cut into the disk's reserve.
-    pub(super) fn spend(&self, bytes: u64) -> Result<(), String> {
+    pub(crate) fn spend(&self, bytes: u64) -> Result<(), String> {
         let disk = &mut self.0.lock().disk;
         disk.require(DISK, bytes + disk.reserve)?;
         disk.free -= bytes;
@@ -227,7 +227,7 @@ impl Headroom {
     }
 
     /// Promises room to a replica, if it fits beside those that were promised room before.
-    pub(super) fn claim(&self, need: Need, margin: Margin) -> Result<Arc<Claim>, String> {
+    pub(crate) fn claim(&self, need: Need, margin: Margin) -> Result<Arc<Claim>, String> {
         let estimate = self.0.lock();
         let (claimed, promised) = (estimate.claimed(), estimate.ledger.promised());
         estimate.disk.admit(DISK, need.disk + claimed.disk + promised.disk, margin)?;
@@ -236,7 +236,7 @@ impl Headroom {
     }
 
     /// Fails unless a replica that takes this much `memory` would leave room for its largest merge.
-    pub(super) fn check_merge(&self, memory: u64, merge_bytes: u64) -> Result<(), String> {
+    pub(crate) fn check_merge(&self, memory: u64, merge_bytes: u64) -> Result<(), String> {
         let estimate = self.0.lock();
         let taken = estimate.claimed().memory + estimate.ledger.promised().memory;
         // All merges share the room that is kept for the largest.
@@ -250,24 +250,24 @@ impl Headroom {
     }
 
     /// Promises memory to a replica that is being opened, whether or not it fits.
-    pub(super) fn claim_to_open(&self, memory: u64) -> Arc<Claim> {
+    pub(crate) fn claim_to_open(&self, memory: u64) -> Arc<Claim> {
         self.0.lock().add_claim(Need { disk: 0, memory }, true, Margin::Narrow)
     }
 
     /// The memory that has been promised to replicas, which feature rows must leave free.
-    pub(super) fn claimed_memory(&self) -> u64 {
+    pub(crate) fn claimed_memory(&self) -> u64 {
         self.0.lock().claimed().memory
     }
 
     /// Records that a replica which the catalog is moving here did not fit or could not be written, so
     /// that the server is given none for a `rest`.
-    pub(super) fn note_misfit(&self, rest: Duration) {
+    pub(crate) fn note_misfit(&self, rest: Duration) {
         let misfit = &mut self.0.lock().misfit;
         *misfit = (*misfit).max(Some(Instant::now() + rest));
     }
 
     /// Accounts for the next bytes of an arriving replica, unless something else has taken their room.
-    pub(super) fn receive(&self, claim: &Claim, bytes: u64, margin: Margin) -> Result<(), String> {
+    pub(crate) fn receive(&self, claim: &Claim, bytes: u64, margin: Margin) -> Result<(), String> {
         let mut estimate = self.0.lock();
         estimate.disk.admit(DISK, bytes, margin)?;
         estimate.disk.free -= bytes;

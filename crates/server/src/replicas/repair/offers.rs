@@ -14,10 +14,11 @@ use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::messages::{EndLoans, Lend};
-use super::slot::Slot;
 use super::transfer::Source;
-use super::{PartName, PartStore, Replicas};
+use crate::parts::{PartName, PartStore};
+use crate::peers::messages::{EndLoans, Lend};
+use crate::replicas::Replicas;
+use crate::replicas::slot::Slot;
 
 /// How long peers have to offer a checkpoint. Once the offers are enough, the other peers get only
 /// [`LEND_GRACE`] more.
@@ -54,7 +55,7 @@ impl Replicas {
 
     /// Tells the peers of each repair that has finished, for ever. A lent file takes room on a peer's disk
     /// even after compaction has replaced it. A peer that is not reached waits for its loan to run out.
-    pub(super) async fn return_loans(self: Arc<Self>) {
+    pub(in crate::replicas) async fn return_loans(self: Arc<Self>) {
         loop {
             sleep(TICK).await;
             let (state, mut told) = (self.ports.state(), Vec::new());

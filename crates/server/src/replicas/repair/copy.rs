@@ -9,7 +9,7 @@
 //! The server first tries to *mend* its own checkpoint, which fetches only the files that are damaged or
 //! cannot be read, or rebuilds them from their parity. If that fails, it copies a peer's checkpoint, but
 //! only one that holds every write that its own held. Failing that, it goes back to an
-//! [earlier](super::earlier) checkpoint of its own, if it still has the parts of all the writes since. The
+//! [earlier](crate::replicas::earlier) checkpoint of its own, if it still has the parts of all the writes since. The
 //! last resort is to [salvage](super::salvage) what its lost files held from the peers' other files. Its
 //! own folders are deleted last, once the new replica is open. Until then it keeps trying every way, and
 //! lends its sound files to the peers.
@@ -29,17 +29,18 @@ use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
 
 use super::cramped::Needless;
-use super::follow::Follower;
-use super::generation::Generation;
-use super::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
-use super::memory::WARM_UP;
 use super::offers::Wanted;
-use super::opening::Opening;
-use super::slot::Slot;
-use super::staging::{Staging, distinct};
 use super::tenancy::{Tenancy, Turn};
 use super::transfer::{Source, Transfer};
-use super::{Replicas, folder};
+use crate::budget::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
+use crate::budget::opening::Opening;
+use crate::dirs;
+use crate::replicas::Replicas;
+use crate::replicas::follow::Follower;
+use crate::replicas::generation::Generation;
+use crate::replicas::memory::WARM_UP;
+use crate::replicas::slot::Slot;
+use crate::replicas::staging::{Staging, distinct};
 
 /// After a failed attempt the server rests for half as long as the attempt took, within these bounds.
 const LEAST_REST: Duration = Duration::from_millis(250);
@@ -54,7 +55,7 @@ const KEPT: &str = "its old files stay until a majority has sound copies of all 
 
 /// Keeps a replica that follows the log in `slot`, which is this server's holder for one partition's
 /// replica. It runs for as long as it is polled.
-pub(super) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
+pub(in crate::replicas) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slot>) {
     let tenancy = replicas.tenancies.lock().entry(slot.partition).or_default().clone();
     let mut copier = Copier {
         replicas: &replicas,
@@ -486,7 +487,7 @@ impl Copier<'_> {
             .map_err(|error| self.disk_failed(error))?;
         // This copy holds all that the last one held. Failed attempts would otherwise pile up.
         if let Some(last) = self.unopened.replace(dir.clone()) {
-            self.replicas.ports.disk.run(move || folder::remove(&last)).await;
+            self.replicas.ports.disk.run(move || dirs::remove(&last)).await;
         }
         if self.tenancy.was_ever_opened() {
             self.make_way(memory).await;

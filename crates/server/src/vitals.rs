@@ -6,12 +6,12 @@ use rustix::time::{ClockId, clock_gettime};
 use serde::{Deserialize, Serialize};
 use shoal_protocol::status::DaysLeft;
 
-use crate::replicas::headroom;
+use crate::budget::headroom;
 
 /// Trouble begins with these words if the disk works, but too slowly.
-pub(super) const TOO_SLOW: &str = "a write takes over";
+pub(crate) const TOO_SLOW: &str = "a write takes over";
 
-/// A server's condition when it was last [measured](super::measuring).
+/// A server's condition when it was last measured.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub(crate) struct Vitals {
     pub cores_busy: f64,
@@ -39,15 +39,6 @@ impl Vitals {
     }
 }
 
-pub(super) fn cpu_time() -> Duration {
+pub(crate) fn cpu_time() -> Duration {
     clock_gettime(ClockId::ProcessCPUTime).try_into().unwrap_or_default()
-}
-
-/// What this process has in memory, and how much of that is not mapped files. Only Linux tells.
-pub(crate) fn resident_bytes() -> Option<(u64, u64)> {
-    let counts = std::fs::read_to_string("/proc/self/statm").ok()?;
-    let bytes = |pages: &str| Some(pages.parse::<u64>().ok()? * rustix::param::page_size() as u64);
-    let mut sizes = counts.split(' ').skip(1).map(bytes);
-    let (resident, mapped) = (sizes.next()??, sizes.next()??);
-    Some((resident, resident.saturating_sub(mapped)))
 }

@@ -29,11 +29,11 @@ use shoal_protocol::ServerId;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep, timeout};
 
-use super::Replicas;
-use super::headroom::{Claim, Margin, Need};
-use super::messages::ReadFile;
-use super::slot::Slot;
-use super::staging::{PIECE_BYTES, Staging};
+use crate::budget::headroom::{Claim, Margin, Need};
+use crate::peers::messages::ReadFile;
+use crate::replicas::Replicas;
+use crate::replicas::slot::Slot;
+use crate::replicas::staging::{PIECE_BYTES, Staging};
 
 const PIECE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A piece may take this many times as long as the quickest before it counts as delayed.

@@ -27,7 +27,7 @@ use zerocopy::little_endian::{U32, U64};
 use zerocopy::{FromBytes, Immutable, IntoBytes, Unaligned};
 
 use super::{PartName, SealedPart};
-use crate::replicas::Disk;
+use crate::ports::Disk;
 
 const MAGIC: [u8; 4] = *b"SHpl";
 const VERSION: u32 = 1;

@@ -10,32 +10,27 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::stream::{BoxStream, poll_fn};
-use futures::{StreamExt, TryStreamExt};
+use futures::StreamExt;
+use futures::stream::poll_fn;
 use parking_lot::Mutex;
 use shoal_protocol::limits::MAX_PARTS_MESSAGE_BYTES;
 use shoal_protocol::proto::replicas_client::ReplicasClient;
-use shoal_protocol::proto::{ReplicaAnswer, ReplicaQuestion, replicas_server};
+use shoal_protocol::proto::{ReplicaAnswer, ReplicaQuestion};
 use shoal_protocol::{Channel, Dialer, ServerId};
-use shoal_types::GraphId;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::timeout;
 use tonic::body::Body;
 use tonic::codegen::http;
-use tonic::service::Routes;
-use tonic::{Request, Response, Status, Streaming, async_trait};
+use tonic::{Status, async_trait};
 use tower::ServiceExt;
 
-use super::intake::{Admissions, Intake};
-use super::messages::Addressed;
-use super::{Lane, Peers, Replicas};
+use crate::budget::intake::{Admissions, Intake};
 use crate::catalog::Mirror;
+use crate::ports::{Lane, Peers};
 
 /// The most unsent questions on a line. Further callers wait, and take their questions with them if
 /// they give up. So little memory is held for a server that is paused.
 const MAX_UNSENT: usize = 16;
-/// A server reads no further question from a line while this many are unanswered.
-const MAX_UNANSWERED: usize = 2048;
 
 /// An idle line is closed after this long, which is less than the interval between keep-alive
 /// pings.
@@ -216,77 +211,5 @@ impl Line {
         drop(open);
         while answers.message().await?.is_some() {}
         Ok(())
-    }
-}
-
-/// The other end of every line to this server.
-pub(crate) struct Answering(pub Arc<ReplicasOf>);
-
-/// Finds a graph's replicas.
-type ReplicasOf = dyn Fn(GraphId) -> Option<Arc<Replicas>> + Send + Sync;
-
-impl Answering {
-    /// The gRPC service through which other servers reach the replicas.
-    pub fn routes(self, intake: Intake) -> axum::Router {
-        let admit = move |request: axum::extract::Request| {
-            let (mut head, body) = request.into_parts();
-            let (body, admissions) = intake.line(Body::new(body));
-            head.extensions.insert(admissions);
-            http::Request::from_parts(head, axum::body::Body::new(body))
-        };
-        let service = replicas_server::ReplicasServer::new(self)
-            .max_decoding_message_size(MAX_PARTS_MESSAGE_BYTES);
-        Routes::new(service)
-            .prepare()
-            .into_axum_router()
-            .layer(tower::util::MapRequestLayer::new(admit))
-    }
-}
-
-#[async_trait]
-impl replicas_server::Replicas for Answering {
-    type AskStream = BoxStream<'static, Result<ReplicaAnswer, Status>>;
-
-    async fn ask(
-        &self,
-        request: Request<Streaming<ReplicaQuestion>>,
-    ) -> Result<Response<Self::AskStream>, Status> {
-        let replicas_of = self.0.clone();
-        let admissions = request.extensions().get::<Admissions>().cloned().unwrap_or_default();
-        let answer = move |ReplicaQuestion { number, body }| {
-            let room = admissions.take().map_err(|shortage| shortage.to_string());
-            let replicas =
-                room.and_then(|room| Ok((replicas_of(Addressed::graph_of(&body)?), room)));
-            async move {
-                let answer = match replicas {
-                    Ok((Some(replicas), room)) => replicas.answer_within(body, room).await,
-                    Ok((None, _)) => Err("it has not heard of this graph".to_owned()),
-                    Err(why) => Err(why),
-                };
-                Ok(match answer {
-                    Ok(body) => ReplicaAnswer { number, body, failure: None },
-                    Err(why) => ReplicaAnswer { number, body: Bytes::new(), failure: Some(why) },
-                })
-            }
-        };
-        let answers = request.into_inner().map_ok(answer).try_buffer_unordered(MAX_UNANSWERED);
-        Ok(Response::new(answers.boxed()))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use shoal_protocol::limits::MAX_MESSAGE_BYTES;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn a_line_carries_parts_that_are_many_times_as_large_as_their_write() {
-        let routes = Answering(Arc::new(|_| None)).routes(Intake::new(Arc::default()));
-        let question = |(number, bytes)| ReplicaQuestion { number, body: vec![0; bytes].into() };
-        let questions = [(1, 10), (300, MAX_MESSAGE_BYTES + 1), (2, 10)].map(question);
-        let answers = ReplicasClient::new(routes).ask(futures::stream::iter(questions)).await;
-        let numbers = answers.unwrap().into_inner().map_ok(|answer| answer.number);
-        assert_eq!(numbers.try_collect::<Vec<_>>().await.unwrap(), [1, 300, 2]);
     }
 }

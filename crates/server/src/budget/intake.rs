@@ -1,7 +1,7 @@
 //! Charges each gRPC message to the server's budget before its bytes are read.
 //!
 //! gRPC's decoder gathers a whole message before anything sees it. But a message begins with its length.
-//! So the bodies of writes, and of the [lines](super::line) between servers, pass through a [`Reader`]
+//! So the bodies of writes, and of the [lines](crate::peers::line) between servers, pass through a [`Reader`]
 //! first. A message that gets no promise of memory is read and thrown away piece by piece. It does not
 //! wait for room, because the connection would buffer megabytes of it meanwhile. The exception is the few
 //! large writes that take [turns](super::turns).
@@ -25,8 +25,10 @@ use tokio::time::{Instant, timeout};
 use tonic::Status;
 use tonic::body::Body;
 
+use super::Budget;
 use super::headroom::{Promise, Shortage};
-use super::{Budget, Disk, Threads};
+use crate::ports::Disk;
+use crate::ports::live::Threads;
 
 /// A message begins with a byte of flags, and four for its length.
 const HEAD_BYTES: usize = 5;
@@ -75,11 +77,11 @@ impl Drop for Arrival {
 }
 
 /// The room that a line's message was promised, if it needed any, or why it was thrown away.
-pub(super) type Admission = Result<Option<Promise>, Shortage>;
+pub(crate) type Admission = Result<Option<Promise>, Shortage>;
 
 /// Holds the [`Admission`] of the message that a line's decoder has just given.
 #[derive(Clone, Default)]
-pub(super) struct Admissions(Arc<Mutex<Option<Admission>>>);
+pub(crate) struct Admissions(Arc<Mutex<Option<Admission>>>);
 
 impl Admissions {
     pub fn take(&self) -> Admission {
@@ -184,7 +186,7 @@ impl Intake {
 
     /// Admits each message of a line in turn. Of one that is refused only the number is passed on, so
     /// that its caller can be told.
-    pub(super) fn line(&self, body: Body) -> (Body, Admissions) {
+    pub(crate) fn line(&self, body: Body) -> (Body, Admissions) {
         let admissions = Admissions::default();
         let pass = |(mut reader, intake, admissions): (Reader, Self, Admissions)| async move {
             let frame = match reader.left {

@@ -81,7 +81,7 @@ impl Meters {
         self.writes.get_or_create(&[("outcome", outcome)]).inc();
     }
 
-    pub(super) fn register(&self, page: &mut Registry) {
+    pub(crate) fn register(&self, page: &mut Registry) {
         page.register("read_calls", "Readers' calls answered", self.read_calls.clone());
         page.register("read_seconds", "How long they took", self.read_seconds.clone());
         page.register("read_refusals", "Pieces of them refused", self.read_refusals.clone());

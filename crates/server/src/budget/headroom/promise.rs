@@ -4,7 +4,7 @@
 //! leaves behind then shows in the next measurement, and until that the promise counts as *spent*. So
 //! the free memory is what was last measured, less what is promised and what has been spent since.
 //!
-//! [`Budget::promise`](crate::replicas::Budget::promise) is the way to get one. It measures afresh and
+//! [`Budget::promise`](crate::budget::Budget::promise) is the way to get one. It measures afresh and
 //! evicts rows before it gives up.
 
 use std::sync::Arc;
@@ -149,10 +149,7 @@ impl Ledger {
 impl Headroom {
     /// Takes a new measurement of memory, which gives its gauge and how much can be had without
     /// evicting a row.
-    pub(in crate::replicas) fn measure_memory(
-        &self,
-        measure: impl FnOnce() -> Option<(Gauge, u64)>,
-    ) {
+    pub(crate) fn measure_memory(&self, measure: impl FnOnce() -> Option<(Gauge, u64)>) {
         let ended = self.0.lock().ledger.ended;
         let Some((gauge, at_hand)) = measure() else { return };
         let Estimate { memory, ledger, .. } = &mut *self.0.lock();
@@ -163,35 +160,35 @@ impl Headroom {
     }
 
     /// The memory that feature rows must leave free for requests and writes.
-    pub(in crate::replicas) fn promised_memory(&self) -> u64 {
+    pub(crate) fn promised_memory(&self) -> u64 {
         let ledger = &self.0.lock().ledger;
         ledger.promised().memory + ledger.wanted()
     }
 
     /// The memory that the steps under way and the replicas that are being opened may yet allocate.
-    pub(in crate::replicas) fn memory_about_to_be_taken(&self) -> u64 {
+    pub(crate) fn memory_about_to_be_taken(&self) -> u64 {
         let estimate = self.0.lock();
         estimate.ledger.steps + estimate.claimed().opening_memory
     }
 
     /// Whether no further step can begin until rows have been evicted.
-    pub(in crate::replicas) fn is_out_of_memory_at_hand(&self) -> bool {
+    pub(crate) fn is_out_of_memory_at_hand(&self) -> bool {
         let ledger = &self.0.lock().ledger;
         ledger.at_hand <= ledger.unmeasured()
     }
 
     /// Has rows leave room for a step of this size for a while.
-    pub(in crate::replicas) fn note_wanted(&self, bytes: u64) {
+    pub(crate) fn note_wanted(&self, bytes: u64) {
         self.0.lock().ledger.want(bytes);
     }
 
     /// Whether the allocator must not keep freed memory, if a step of this size is to begin.
-    pub(in crate::replicas) fn is_tight(&self, bytes: u64) -> bool {
+    pub(crate) fn is_tight(&self, bytes: u64) -> bool {
         self.0.lock().is_tight(bytes)
     }
 
     /// Whether a step is waiting for rows to leave memory.
-    pub(in crate::replicas) fn wants_rows_gone(&self) -> bool {
+    pub(crate) fn wants_rows_gone(&self) -> bool {
         self.0.lock().ledger.wanted() > 0
     }
 
@@ -206,7 +203,7 @@ impl Headroom {
     }
 
     /// Gives the answer if it is beyond doubt without a fresh measurement of memory.
-    pub(in crate::replicas) fn promise_at_once(
+    pub(crate) fn promise_at_once(
         self: &Arc<Self>,
         need: Need,
         purpose: Purpose,
@@ -224,7 +221,7 @@ impl Headroom {
     }
 
     /// Gives the answer just after a measurement of memory.
-    pub(in crate::replicas) fn promise(
+    pub(crate) fn promise(
         self: &Arc<Self>,
         need: Need,
         purpose: Purpose,
@@ -341,7 +338,7 @@ impl Gauge {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::replicas::headroom::Margin;
+    use crate::budget::headroom::Margin;
 
     const MIB: u64 = 1 << 20;
 

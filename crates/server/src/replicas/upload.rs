@@ -25,10 +25,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Status, Streaming};
 
 use super::Replicas;
-use super::folder::Home;
-use super::headroom::{Margin, Need};
-use super::messages::{Survey, Upload};
+use super::home::Home;
 use super::staging::{PIECE_BYTES, Staging};
+use crate::budget::headroom::{Margin, Need};
+use crate::peers::messages::{Survey, Upload};
 
 /// How long to wait to learn of an import that was begun through another server.
 pub(crate) const HEARING: Duration = Duration::from_secs(3);

@@ -22,8 +22,8 @@ use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::offers::Wanted;
-use super::slot::Slot;
 use super::transfer::{Plan, Source, Transfer};
+use crate::replicas::slot::Slot;
 
 const BLOCK_BYTES: usize = 4 << 10;
 /// A patch waits in memory until it is proved right. A file with more damage than this is not patched.

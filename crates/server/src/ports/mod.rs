@@ -4,6 +4,8 @@
 //! simulation in `tests/simulation` can replace these interfaces, and run the same code on one thread,
 //! repeatably from a random seed.
 
+pub mod live;
+
 use std::fs::File;
 use std::io;
 use std::path::Path;
@@ -19,7 +21,7 @@ use tokio::time::Instant;
 use tonic::async_trait;
 
 use crate::Space;
-use crate::catalog::ProposeError;
+pub use crate::catalog::ProposeError;
 
 /// One server process, with its interfaces to the catalog, its peers and its disk.
 #[derive(Clone)]
@@ -83,7 +85,7 @@ pub enum Lane {
 /// The other servers.
 #[async_trait]
 pub trait Peers: Send + Sync {
-    /// Carries a message to [`Replicas::answer`](super::Replicas::answer) on another server, and its
+    /// Carries a message to [`Replicas::answer`](crate::replicas::Replicas::answer) on another server, and its
     /// answer back. It may never return: callers set their own limits.
     async fn call(&self, to: ServerId, lane: Lane, message: Bytes) -> Result<Bytes, String>;
 }

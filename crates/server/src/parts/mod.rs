@@ -32,8 +32,8 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use self::file::{PartFile, Place};
 use self::unread::Unread;
-use super::folder;
-use super::ports::Disk;
+use crate::dirs;
+use crate::ports::Disk;
 
 /// A file is closed at this size or age, so that it can be deleted in its turn.
 const FILE_BYTES: u64 = 64 << 20;
@@ -121,8 +121,8 @@ pub struct Appender {
 impl PartStore {
     /// Opens the store, with the parts that earlier processes left in `dir`. Blocks.
     pub fn open(dir: PathBuf) -> io::Result<(Arc<Self>, Appender)> {
-        folder::create(&dir)?;
-        let numbers = folder::numbered(&dir)?;
+        dirs::create(&dir)?;
+        let numbers = dirs::numbered(&dir)?;
         let (sender, queue) = mpsc::unbounded_channel();
         let store = Arc::new(Self {
             dir,

@@ -10,15 +10,15 @@ use std::time::Duration;
 use parking_lot::{Condvar, Mutex};
 use shoal_graph::{Memory, Sizes};
 
-use super::memory::{Budget, PROCESS_BYTES};
-use crate::monitoring::resident_bytes;
+use super::{Budget, PROCESS_BYTES};
+use crate::allocator::resident_bytes;
 
 /// A replica waits at most this long for the sizes of the others, one of which may have a disk that hangs.
 const PATIENCE: Duration = Duration::from_secs(20);
 
 /// All the replicas that a server is opening.
 #[derive(Default)]
-pub(super) struct Openings {
+pub(crate) struct Openings {
     sum: Mutex<Share>,
     changed: Condvar,
 }
@@ -32,7 +32,7 @@ struct Share {
 }
 
 /// One replica's part of the [`Openings`]. Drop it once the budget knows the replica itself.
-pub(super) struct Opening {
+pub(crate) struct Opening {
     budget: Arc<Budget>,
     share: Mutex<Share>,
 }

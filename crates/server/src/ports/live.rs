@@ -1,4 +1,4 @@
-//! The catalog and the disk of a real server. They implement the traits in [`ports`](super::ports),
+//! The catalog and the disk of a real server. They implement the traits in [`ports`](super),
 //! which the tests also implement with simulated ones.
 
 use std::fs::File;

@@ -11,14 +11,14 @@ use shoal_graph::Replica;
 use tokio::sync::{OwnedMutexGuard, Semaphore};
 
 #[derive(Default)]
-pub(super) struct Tenancy {
+pub(in crate::replicas) struct Tenancy {
     turn: Arc<tokio::sync::Mutex<()>>,
     /// The last replica that was opened, and the earlier ones that were still in use then.
     opened: Mutex<Vec<Weak<Replica>>>,
 }
 
 /// The sole right to make, rename and delete a partition's folders.
-pub(super) struct Turn {
+pub(in crate::replicas) struct Turn {
     guard: Arc<OwnedMutexGuard<()>>,
     jobs: Arc<Semaphore>,
 }

@@ -1,0 +1,348 @@
+//! This server's budget of memory and disk, which its replicas, reads and writes all share.
+//!
+//! Rows may take what is available, less a reserve for everything else. That is worked out again twice
+//! a second, so when the neighbor lists grow, or another program does, rows give way and are read from
+//! disk. Neighbor lists and the tables of node ids must stay in memory. The memory that they can still
+//! grow into is reported to [`Headroom`], which refuses writes before it runs out. Rows also give way
+//! to what it has promised.
+//!
+//! [`headroom`] refuses what would fill the disk or the memory. A message is charged to it by [`intake`].
+//! Large writes for which there is no room together take [`turns`].
+
+pub(crate) mod headroom;
+pub(crate) mod intake;
+mod merging;
+pub(crate) mod opening;
+pub(crate) mod small_jobs;
+pub(crate) mod turns;
+
+use std::ops::Range;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Relaxed, SeqCst};
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use shoal_graph::{Epoch, Memory, MergeRoom, Replica};
+use shoal_protocol::limits::MEMORY_FULL;
+use shoal_replication::Group;
+use tokio::time::{Instant, sleep};
+
+use self::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
+use self::merging::Merges;
+use self::opening::Openings;
+use self::small_jobs::SmallJobs;
+use self::turns::Turns;
+use crate::allocator;
+use crate::ports::Disk;
+
+/// The bounds on [`Budget::unsaved_bytes`], which is otherwise a share of the reserve.
+const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
+/// Writes are not refused for lack of memory while the neighbor lists and the tables of ids are smaller
+/// than this. If memory is full even then, something else has filled it.
+const GRANTED_BYTES: u64 = 16 << 20;
+/// About what a server holds with no graph, and what its smallest requests need.
+pub(crate) const PROCESS_BYTES: u64 = 32 << 20;
+/// Evicting fewer rows than this gives nothing back to the kernel.
+const LEAST_EVICTION_BYTES: u64 = 8 << 20;
+/// How soon room is asked for again, while other requests or rows have it.
+const ASK_AGAIN: Duration = Duration::from_millis(25);
+
+/// How much memory is free for writes, and how much of it must stay free. `fixed_bytes` is the present
+/// size of the neighbor lists and the tables of ids, which compaction may bring down to `settled_bytes`.
+/// Saving, compacting and reloading them will take `owed_bytes` of the `spare` memory.
+fn gauge(
+    memory: Memory,
+    spare: u64,
+    owed_bytes: u64,
+    fixed_bytes: u64,
+    settled_bytes: u64,
+) -> Gauge {
+    let free = spare.saturating_sub(owed_bytes);
+    let (free, reserve) = match GRANTED_BYTES.checked_sub(fixed_bytes) {
+        Some(granted) => (free.saturating_sub(PROCESS_BYTES).max(granted), 0),
+        None => (free, memory.write_reserve_bytes(fixed_bytes)),
+    };
+    // A write is refused for good only if it would not fit after a compaction either.
+    let least_reserve = reserve.min(memory.write_reserve_bytes(settled_bytes));
+    let held = settled_bytes + 2 * PROCESS_BYTES;
+    Gauge { reserve, ..Gauge::new(memory.total_bytes, held, free, least_reserve) }
+}
+
+/// The most memory that this server's replicas can have.
+pub(crate) fn memory_limit_bytes() -> u64 {
+    let memory = Memory::now();
+    memory.total_bytes - memory.row_reserve_bytes()
+}
+
+/// Divides `budget` in proportion to what each replica wants, and any surplus equally.
+fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
+    let total: u64 = wanted.iter().sum();
+    let share = |&own: &u64| match budget.checked_sub(total) {
+        Some(spare) => own + spare / wanted.len() as u64,
+        None => (u128::from(budget) * u128::from(own) / u128::from(total)) as u64,
+    };
+    wanted.iter().map(share).collect()
+}
+
+/// The replicas that share this server's memory and disk, including those that are warming and do not serve yet.
+pub struct Budget {
+    replicas: Mutex<Vec<Weak<Replica>>>,
+    /// The most bytes of applied writes that one replica may hold in memory without having saved them.
+    /// Beyond that it must write a checkpoint before it applies more.
+    unsaved_bytes: AtomicU64,
+    pub(crate) openings: Openings,
+    pub(crate) headroom: Arc<Headroom>,
+    /// The estimated memory of the logs of all graphs.
+    pub(crate) log_bytes: AtomicU64,
+    pub(crate) turns: Mutex<Turns>,
+    merges: Merges,
+    pub(crate) small_checkpoints: SmallJobs,
+    pub(crate) earlier_checkpoints: SmallJobs,
+    /// How many measurements [`Budget::measure`] has begun. It holds the lock during each.
+    measurements: AtomicU64,
+    measuring: tokio::sync::Mutex<()>,
+    /// Rows and writes leave room for the copies that this member of the catalog makes.
+    group: Option<Group>,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        let (replicas, headroom, log_bytes, turns, measurements, measuring) = Default::default();
+        let (small_checkpoints, earlier_checkpoints, merges, openings) = Default::default();
+        let unsaved_bytes = UNSAVED_BYTES.start.into();
+        Self {
+            replicas,
+            unsaved_bytes,
+            openings,
+            headroom,
+            log_bytes,
+            turns,
+            merges,
+            small_checkpoints,
+            earlier_checkpoints,
+            measurements,
+            measuring,
+            group: None,
+        }
+    }
+}
+
+impl Budget {
+    /// The budget of a server that has this end of the catalog's group.
+    pub(crate) fn beside(group: Group) -> Self {
+        Self { group: Some(group), ..Self::default() }
+    }
+
+    pub(crate) fn add(&self, replica: &Arc<Replica>) {
+        self.replicas.lock().push(Arc::downgrade(replica));
+    }
+
+    /// Fails while this server's member of the catalog is short of memory, and cannot fall behind. A server
+    /// whose replicas are within [`GRANTED_BYTES`] does not refuse a write to one of its own graphs for that.
+    pub(crate) fn check_member(&self, holds_graph: bool) -> Result<(), Shortage> {
+        let Some(lack) = self.group.as_ref().and_then(Group::shortfall) else { return Ok(()) };
+        let fixed_bytes = self.replicas().iter().map(|it| it.fixed_bytes()).sum::<u64>();
+        if holds_graph && fixed_bytes < GRANTED_BYTES {
+            return Ok(());
+        }
+        Err(Shortage::Full(format!(
+            "{MEMORY_FULL}: {} MiB are free, and {} MiB must be for the catalog's log",
+            lack.free_bytes >> 20,
+            lack.needed_bytes.div_ceil(1 << 20)
+        )))
+    }
+
+    pub(crate) fn unsaved_bytes(&self) -> u64 {
+        self.unsaved_bytes.load(Relaxed)
+    }
+
+    /// The bytes of the rows that reads of recent epochs may need, and that are not in memory.
+    pub(crate) fn lacking_bytes(&self) -> u64 {
+        let rows = self.replicas().into_iter().map(|replica| replica.row_memory());
+        rows.map(|rows| rows.wanted_bytes.saturating_sub(rows.used_bytes)).sum()
+    }
+
+    pub(crate) fn has_replicas(&self) -> bool {
+        self.replicas.lock().iter().any(|known| known.strong_count() > 0)
+    }
+
+    /// The replicas of all graphs.
+    pub(crate) fn replicas(&self) -> Vec<Arc<Replica>> {
+        let mut replicas = Vec::new();
+        self.replicas.lock().retain(|known| known.upgrade().map(|it| replicas.push(it)).is_some());
+        replicas
+    }
+
+    /// Promises the memory for a step of a request. While other requests or rows have it, this waits
+    /// `until` then.
+    pub(crate) async fn promise(
+        self: &Arc<Self>,
+        disk: &Arc<dyn Disk>,
+        memory: u64,
+        until: Instant,
+    ) -> Result<Promise, Shortage> {
+        self.promise_for(Purpose::Request, disk, Need { disk: 0, memory }, until).await
+    }
+
+    /// As [`Budget::promise`], for any purpose.
+    pub(crate) async fn promise_for(
+        self: &Arc<Self>,
+        purpose: Purpose,
+        disk: &Arc<dyn Disk>,
+        need: Need,
+        until: Instant,
+    ) -> Result<Promise, Shortage> {
+        loop {
+            if let Some(answer) = self.headroom.promise_at_once(need, purpose) {
+                return answer;
+            }
+            let (budget, own_disk) = (self.clone(), disk.clone());
+            match disk.run(move || budget.make_room(purpose, &*own_disk, need)).await {
+                Err(Shortage::Busy | Shortage::Rows) if Instant::now() + ASK_AGAIN < until => {}
+                answer => return answer,
+            }
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    /// Promises the memory to apply committed parts now. Blocks, but waits for no other request.
+    pub(crate) fn promise_to_apply(
+        &self,
+        disk: &dyn Disk,
+        memory: u64,
+    ) -> Result<Promise, Shortage> {
+        let (need, purpose) = (Need { disk: 0, memory }, Purpose::Committed);
+        let answer = self.headroom.promise_at_once(need, purpose);
+        answer.unwrap_or_else(|| self.make_room(purpose, disk, need))
+    }
+
+    /// Measures memory afresh, evicts the rows that are in the way, and asks for a promise. Blocks.
+    fn make_room(
+        &self,
+        purpose: Purpose,
+        disk: &dyn Disk,
+        need: Need,
+    ) -> Result<Promise, Shortage> {
+        self.divide(disk);
+        if self.headroom.is_tight(need.memory) && allocator::release_freed() {
+            self.divide(disk);
+        }
+        match self.headroom.promise(need, purpose) {
+            Err(Shortage::Rows) => {
+                self.divide(disk).iter().for_each(|replica| replica.evict(Epoch(0)));
+                self.divide(disk);
+                self.headroom.promise(need, purpose)
+            }
+            answer => answer,
+        }
+    }
+
+    /// Grants a merge its room and evicts the rows that are in its way, or says why not. Blocks.
+    pub(crate) fn grant_merge(&self, disk: &dyn Disk, room: &Arc<MergeRoom>) -> Result<(), String> {
+        let bytes = room.pending();
+        if bytes <= merging::SMALL_BYTES {
+            return Ok(());
+        }
+        let _turn = self.merges.asking.lock();
+        let require = |further: u64, evictable: u64| {
+            let promised = self.merges.now().pending + self.headroom.memory_about_to_be_taken();
+            let needed = further + promised + merging::MARGIN_BYTES;
+            let available = disk.memory().available_bytes.ok_or("it cannot be measured")?;
+            let free = available.saturating_add(evictable);
+            let why = || format!("{} MiB are free, and {} MiB must be", free >> 20, needed >> 20);
+            (free >= needed).then_some(()).ok_or_else(why)
+        };
+        if require(bytes, 0).is_err() {
+            allocator::release_freed();
+            // No row is evicted for a merge that would not fit anyway.
+            require(bytes, self.replicas().iter().map(|it| it.row_memory().used_bytes).sum())?;
+        }
+        // From this measurement on, requests and rows leave the room alone.
+        self.merges.add(room);
+        let replicas = self.divide(disk);
+        if self.headroom.is_out_of_memory_at_hand() || require(0, 0).is_err() {
+            replicas.iter().for_each(|replica| replica.evict(Epoch(0)));
+            self.divide(disk);
+        }
+        require(0, 0).inspect_err(|_| self.headroom.note_wanted(bytes))
+    }
+
+    /// Returns once a [`Budget::divide`] that began after this call has ended. It looks at every replica,
+    /// so it runs on the disk's threads, and all callers that wait together share one.
+    pub(crate) async fn measure(self: &Arc<Self>, disk: &Arc<dyn Disk>) {
+        let begun = self.measurements.load(SeqCst);
+        let _turn = self.measuring.lock().await;
+        if self.measurements.compare_exchange(begun, begun + 1, SeqCst, SeqCst).is_ok() {
+            let (budget, own_disk) = (self.clone(), disk.clone());
+            disk.run(move || drop(budget.divide(&*own_disk))).await;
+        }
+    }
+
+    /// Measures memory, divides that for rows among all the replicas, and reports what is left for
+    /// writes. Returns the replicas. Blocks.
+    pub(crate) fn divide(&self, disk: &dyn Disk) -> Vec<Arc<Replica>> {
+        let replicas = self.replicas();
+        self.headroom.measure_memory(|| self.divide_among(&replicas, disk));
+        replicas
+    }
+
+    /// Returns the gauge of memory, and how much can be had without evicting a row.
+    fn divide_among(&self, replicas: &[Arc<Replica>], disk: &dyn Disk) -> Option<(Gauge, u64)> {
+        // Merges are counted first, so that what they allocate meanwhile is counted at least once.
+        let (merging, memory) = (self.merges.now(), disk.memory());
+        let (available_bytes, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
+        if available_bytes < 2 * reserve {
+            allocator::release_freed();
+        }
+        let unsaved = reserve / 4 / replicas.len().max(1) as u64;
+        self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);
+
+        let rows: Vec<_> = replicas.iter().map(|replica| replica.row_memory()).collect();
+        let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
+        let spare = available_bytes.saturating_add(used);
+        let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
+        let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
+        let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
+        let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
+        for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
+            replica.limit_row_memory(bytes);
+        }
+
+        let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
+        // A large snapshot of the catalog is replaced only as writes go on, so it must not stop them all.
+        let owed = sum(|replica| replica.owed().memory) + copies.min(memory.total_bytes / 16);
+        // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
+        // for, such as the buffers of connections.
+        let at_hand = match used > LEAST_EVICTION_BYTES {
+            true => available_bytes.saturating_sub(reserve / 3 + merging.pending),
+            false => u64::MAX,
+        };
+        let (fixed, settled) = (sum(Replica::fixed_bytes), sum(Replica::settled_bytes));
+        let largest = replicas.iter().map(|it| it.largest_merge_bytes()).max().unwrap_or(0);
+        let owed = owed + merging.pending;
+        let for_merging = merging.kept_bytes(largest, memory.write_reserve_bytes(fixed));
+        let for_merging = for_merging.min(spare.saturating_sub(owed));
+        let gauge = gauge(memory, spare, owed + for_merging, fixed, settled);
+        Some((Gauge { for_merging, ..gauge }, at_hand))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_compaction_will_free_makes_no_write_too_large_for_good() {
+        let memory = Memory { total_bytes: 500 << 20, available_bytes: None };
+        let most = |fixed: u64, settled: u64| gauge(memory, 0, 0, fixed << 20, settled << 20).most;
+        assert_eq!(most(90, 40), most(40, 40));
+        assert!(most(90, 90) < most(40, 40));
+    }
+
+    #[test]
+    fn a_shortage_is_shared_in_proportion_and_a_surplus_equally() {
+        assert_eq!(shares(50, &[80, 20, 0]), [40, 10, 0]);
+        assert_eq!(shares(130, &[80, 20, 0]), [90, 30, 10]);
+    }
+}

@@ -1,0 +1,8 @@
+//! Gets a sound replica of a partition, from this server's disk and from its peers.
+
+pub(super) mod copy;
+mod cramped;
+mod offers;
+mod salvage;
+pub(super) mod tenancy;
+mod transfer;
