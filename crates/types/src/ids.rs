@@ -12,6 +12,7 @@ macro_rules! number {
         #[derive(Serialize, Deserialize, FromBytes, IntoBytes, Immutable, KnownLayout)]
         #[repr(transparent)]
         pub struct $name(pub $inner);
+        shoal_wire::newtype! { $name($inner) }
 
         impl fmt::Display for $name {
             fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {

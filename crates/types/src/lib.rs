@@ -19,6 +19,7 @@ pub use time::{TimeUnit, Timed, format_span, format_time};
 /// The most neighbors that one hop samples for each node.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct Fanout(pub u32);
+shoal_wire::newtype! { Fanout(u32) }
 
 impl Fanout {
     /// All neighbors, which users write as `-1`.

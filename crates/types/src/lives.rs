@@ -26,6 +26,7 @@ pub struct Settlement {
     /// The handle and the place of each node that existed already, by ascending partition and then place.
     pub existing: Vec<(Handle, u32)>,
 }
+shoal_wire::message! { Settlement { 1: first_rows, 2: existing } }
 
 impl Settlement {
     /// Whether the write had no unborn nodes.

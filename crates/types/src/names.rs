@@ -20,6 +20,7 @@ pub struct NameTable {
     /// The most bytes that a name may have. It is a multiple of four.
     pub width: u32,
 }
+shoal_wire::message! { NameTable { 1: digest, 2: width } }
 
 impl NameTable {
     /// Appends the row for a name, which must fit.

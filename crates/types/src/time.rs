@@ -27,6 +27,9 @@ pub struct Timed {
     /// The latest time in the import, where the clock starts. [`Time::MIN`] if it had none.
     pub first_clock: Time,
 }
+shoal_wire::message! {
+    Timed { 1: window, 2: row_step, 3: drop_idle, 4: unit, 5: max_late, 6: max_jump, 7: first_clock }
+}
 
 impl Default for Timed {
     fn default() -> Self {
@@ -81,6 +84,7 @@ pub enum TimeUnit {
     #[serde(rename = "ns")]
     Nanos,
 }
+shoal_wire::oneof! { TimeUnit { 1: Millis, 2: Micros, 3: Nanos } }
 
 impl TimeUnit {
     /// The length of one unit.

@@ -36,6 +36,7 @@ pub enum Dtype {
     #[serde(rename = "float8_e4m3fn")]
     Float8,
 }
+shoal_wire::oneof! { Dtype { 1: Float32, 2: Float16, 3: Bfloat16, 4: Float8 } }
 
 impl Dtype {
     /// Every type, in the order of their numbers.

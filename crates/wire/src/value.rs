@@ -1,0 +1,222 @@
+//! The trait that every encoded type has, and the framing of fields.
+
+use std::borrow::Cow;
+use std::io;
+
+use prost::encoding::{WireType, decode_key, decode_varint, encode_key, encode_varint};
+
+/// Bytes that are not an encoding of the expected type.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error("malformed protobuf: {0}")]
+pub struct Malformed(Box<Cow<'static, str>>);
+
+impl Malformed {
+    /// Says what is wrong with the bytes.
+    #[cold]
+    pub fn new(problem: impl Into<Cow<'static, str>>) -> Self {
+        Self(Box::new(problem.into()))
+    }
+}
+
+impl From<prost::DecodeError> for Malformed {
+    #[cold]
+    fn from(error: prost::DecodeError) -> Self {
+        Self::new(error.to_string())
+    }
+}
+
+impl From<Malformed> for io::Error {
+    fn from(error: Malformed) -> Self {
+        Self::new(io::ErrorKind::InvalidData, error)
+    }
+}
+
+/// A type with a protobuf encoding.
+///
+/// [`message!`](crate::message), [`oneof!`](crate::oneof) and [`newtype!`](crate::newtype) implement it. A
+/// bulk array implements only `put` and `take`, in any way that it likes, and is then a field of `bytes`.
+pub trait Wire: Sized {
+    /// How a value is framed.
+    const TYPE: WireType = WireType::LengthDelimited;
+
+    /// Appends the value, without a tag or a length.
+    fn put(&self, out: &mut Vec<u8>);
+
+    /// Reads what [`Wire::put`] wrote, which is all of `bytes`.
+    fn take(bytes: &[u8]) -> Result<Self, Malformed>;
+
+    /// Appends the value as a field, unless it is what an absent field means.
+    #[inline]
+    fn put_field(&self, tag: u32, out: &mut Vec<u8>) {
+        let start = out.len();
+        if put_nested(tag, out, |out| self.put(out)) == 0 {
+            out.truncate(start);
+        }
+    }
+
+    /// Adds one occurrence of a field to what has been read of it.
+    #[inline]
+    fn merge_field(so_far: &mut Option<Self>, field: Field<'_>) -> Result<(), Malformed> {
+        *so_far = Some(field.value()?);
+        Ok(())
+    }
+
+    /// The value of a field that does not occur.
+    fn absent() -> Result<Self, Malformed> {
+        Self::take(&[])
+    }
+
+    /// Appends a list of such values as a field.
+    fn put_list(items: &[Self], tag: u32, out: &mut Vec<u8>) {
+        put_repeated(items, tag, out);
+    }
+
+    /// Adds one occurrence of such a field to the list.
+    fn merge_list(items: &mut Vec<Self>, field: Field<'_>) -> Result<(), Malformed> {
+        field.each(|item| items.push(item))
+    }
+}
+
+/// The bytes of a value. A number by itself is a message that has it as field 1.
+pub fn encode(value: &impl Wire) -> Vec<u8> {
+    let mut out = Vec::new();
+    encode_into(value, &mut out);
+    out
+}
+
+/// Appends what [`encode`] gives.
+pub fn encode_into<T: Wire>(value: &T, out: &mut Vec<u8>) {
+    if T::TYPE == WireType::LengthDelimited { value.put(out) } else { value.put_field(1, out) }
+}
+
+/// Reads what [`encode`] gave, which is all of `bytes`.
+pub fn decode<T: Wire>(bytes: &[u8]) -> Result<T, Malformed> {
+    if T::TYPE == WireType::LengthDelimited { T::take(bytes) } else { Fields(bytes).only(1) }
+}
+
+/// Appends a field whose contents `put` appends, and returns their length.
+#[inline]
+pub fn put_nested(tag: u32, out: &mut Vec<u8>, put: impl FnOnce(&mut Vec<u8>)) -> usize {
+    encode_key(tag, WireType::LengthDelimited, out);
+    out.push(0);
+    let start = out.len();
+    put(out);
+    let length = out.len() - start;
+    match u8::try_from(length) {
+        Ok(short @ ..0x80) => out[start - 1] = short,
+        _ => widen_length(out, start),
+    }
+    length
+}
+
+/// Moving the contents costs less than measuring them beforehand, at every level of nesting.
+fn widen_length(out: &mut Vec<u8>, start: usize) {
+    let (end, length) = (out.len(), (out.len() - start) as u64);
+    let more = prost::encoding::encoded_len_varint(length) - 1;
+    out.resize(end + more, 0);
+    out.copy_within(start..end, start + more);
+    encode_varint(length, &mut &mut out[start - 1..]);
+}
+
+/// Appends one occurrence of a field, whatever its value.
+#[inline]
+pub(crate) fn put_one<T: Wire>(value: &T, tag: u32, out: &mut Vec<u8>) {
+    if T::TYPE == WireType::LengthDelimited {
+        put_nested(tag, out, |out| value.put(out));
+    } else {
+        encode_key(tag, T::TYPE, out);
+        value.put(out);
+    }
+}
+
+pub(crate) fn put_repeated<'a, T: Wire + 'a>(
+    items: impl IntoIterator<Item = &'a T>,
+    tag: u32,
+    out: &mut Vec<u8>,
+) {
+    let mut items = items.into_iter().peekable();
+    if T::TYPE == WireType::LengthDelimited {
+        items.for_each(|item| put_one(item, tag, out));
+    } else if items.peek().is_some() {
+        put_nested(tag, out, |out| items.for_each(|item| item.put(out)));
+    }
+}
+
+/// One occurrence of a field.
+#[derive(Clone, Copy, Debug)]
+pub struct Field<'a> {
+    /// Its tag.
+    pub tag: u32,
+    framing: WireType,
+    /// Its value, without a length.
+    pub bytes: &'a [u8],
+}
+
+impl Field<'_> {
+    /// Decodes the value.
+    #[inline]
+    pub fn value<T: Wire>(self) -> Result<T, Malformed> {
+        self.require(T::TYPE).and_then(|()| T::take(self.bytes))
+    }
+
+    /// Fails unless the value is framed in this way.
+    #[inline]
+    pub fn require(self, framing: WireType) -> Result<(), Malformed> {
+        if self.framing == framing {
+            Ok(())
+        } else {
+            Err(Malformed::new("a field of another type"))
+        }
+    }
+
+    /// Decodes the values of a repeated field, packed or not.
+    pub(crate) fn each<T: Wire>(mut self, mut add: impl FnMut(T)) -> Result<(), Malformed> {
+        if self.framing == T::TYPE {
+            return self.value().map(add);
+        }
+        self.require(WireType::LengthDelimited)?;
+        while !self.bytes.is_empty() {
+            add(T::take(split_value(T::TYPE, &mut self.bytes)?)?);
+        }
+        Ok(())
+    }
+}
+
+/// The fields of a message that have yet to be read.
+#[derive(Clone, Copy, Debug)]
+pub struct Fields<'a>(pub &'a [u8]);
+
+impl<'a> Fields<'a> {
+    /// The next field, if there is one.
+    #[inline]
+    pub fn read(&mut self) -> Result<Option<Field<'a>>, Malformed> {
+        if self.0.is_empty() {
+            return Ok(None);
+        }
+        let (tag, framing) = decode_key(&mut self.0)?;
+        Ok(Some(Field { tag, framing, bytes: split_value(framing, &mut self.0)? }))
+    }
+
+    /// Decodes one field, and skips all others.
+    pub fn only<T: Wire>(mut self, tag: u32) -> Result<T, Malformed> {
+        let mut value = None;
+        while let Some(field) = self.read()? {
+            if field.tag == tag {
+                T::merge_field(&mut value, field)?;
+            }
+        }
+        value.map_or_else(T::absent, Ok)
+    }
+}
+
+#[inline]
+fn split_value<'a>(framing: WireType, bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
+    let length = match framing {
+        WireType::Varint => bytes.iter().position(|&byte| byte < 0x80).map(|last| last + 1),
+        WireType::ThirtyTwoBit => Some(4),
+        WireType::SixtyFourBit => Some(8),
+        WireType::LengthDelimited => decode_varint(bytes)?.try_into().ok(),
+        WireType::StartGroup | WireType::EndGroup => return Err(Malformed::new("a group")),
+    };
+    length.and_then(|it| bytes.split_off(..it)).ok_or_else(|| Malformed::new("a field cut short"))
+}
