@@ -14,7 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _checks, _native, _times
 from ._names import Names
 from .errors import Error, InvalidArgument, LateWarning, Unavailable, warn
-from .history import mark_in, name_in
+from .history import Stamped, unstamp
 from .reader import Reader, view
 from .results import Ack
 
@@ -36,7 +36,7 @@ def connect(
     graph: str = "default",
     cache_bytes: float | None = None,
     share_cache: bool = True,
-    min_epoch: int | None = None,
+    min_epoch: int | str | None = None,
     history: str | None = None,
     # A limit keeps stale answers out of a model. The gain was not measured. It is off so that
     # trainers go on, with a warning, while the catalog is out of reach. Set it where no answer is
@@ -57,7 +57,7 @@ def connect(
             graph's rows for each trainer on this host, up to a quarter of the host's memory.
         share_cache: Whether this user's clients on this host with the same `cache_bytes` use one
             cache between them.
-        min_epoch: Never read an older epoch: pass the newest seen before a restart.
+        min_epoch: Never read an older epoch: pass the newest seen before a restart, or its `stamp`.
         history: The `history.mark` that was saved with `min_epoch`. If the graph has since been
             restored or imported again, this raises `OtherHistory`.
         max_lag: Raise `Unavailable` rather than return a result whose `lag` is over this.
@@ -75,15 +75,15 @@ def connect(
         "timeout": _checks.seconds("timeout", timeout),
         "cache_bytes": None if cache_bytes is None else _checks.size("cache_bytes", cache_bytes),
         "share_cache": _checks.flag("share_cache", share_cache),
-        "history": None if history is None else name_in(_checks.text("history", history)),
         "mark": None,
         "max_lag": _checks.seconds("max_lag", max_lag, zero=True),
         "token": None if token is None else _checks.text("token", token),
         "tls_ca": None if tls_ca is None else _checks.text("tls_ca", tls_ca),
         "same_host": _checks.flag("same_host", same_host),
     }
+    min_epoch, mark = unstamp(min_epoch, history)
     min_epoch = 0 if min_epoch is None else _checks.integer("min_epoch", min_epoch)
-    return Graph(settings, min_epoch, mark_in(history))
+    return Graph(settings, min_epoch, mark)
 
 
 class Graph(Reader):
@@ -281,15 +281,15 @@ class Graph(Reader):
     ) -> "Snapshot":
         """The graph as it was at an epoch, or at a pin's epoch, or by default at the newest.
 
-        With a saved epoch, pass its `history.mark` too. The call then raises `OtherHistory` if the
-        graph has since been restored or imported again.
+        To come back to an epoch from another process, give the `stamp` of a result, or its epoch
+        with `history=history.mark`. The call then raises `OtherHistory` if the graph has since been
+        replaced or restored.
         """
-        if history is not None:
-            self._client.check_history(name_in(_checks.text("history", history)))
+        at, mark = unstamp(at, history)
         if at is not None:
             at = _checks.text("a pin", at) if isinstance(at, str) else _checks.integer("epoch", at)
         timeout = _checks.seconds("timeout", timeout)
-        return Snapshot(self, self._client.snapshot(at, mark_in(history), timeout))
+        return Snapshot(self, self._client.snapshot(at, mark, timeout))
 
     def unpin(self, name: str, *, timeout: float | None = None) -> None:
         """Lets a pinned epoch expire."""
@@ -315,7 +315,7 @@ class Graph(Reader):
         return f"Graph({self._settings['addresses']!r}, {size}{shape})"
 
 
-class Snapshot(Reader):
+class Snapshot(Reader, Stamped):
     """The graph at one epoch, made by `Graph.snapshot`.
 
     It can be read until the retention time after a newer epoch replaced it, or while it is pinned.

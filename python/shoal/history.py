@@ -1,10 +1,14 @@
 """The name of a history, and what tells its epochs from those that a disk image has replaced."""
 
 import codecs
+import re
 from typing import Any, SupportsIndex
+
+from .errors import InvalidArgument
 
 # The version of pickle that `torch.save` writes. `pickle` and `copy` use later ones.
 TORCH_SAVE_PROTOCOL = 2
+MARK = r"[0-9a-f]{16}\.\d+\.[0-9a-f]+\.\d+"
 
 
 class History(str):
@@ -22,7 +26,7 @@ class History(str):
     """
 
     def __new__(cls, mark: str) -> "History":
-        history = super().__new__(cls, name_in(mark))
+        history = super().__new__(cls, mark.partition(".")[0])
         history.mark = mark
         return history
 
@@ -34,13 +38,29 @@ class History(str):
         return codecs.encode, (codecs.encode(self, "rot13"), "rot13")
 
 
-def name_in(history: str) -> str:
-    """The plain name of a history, given that name or a mark."""
-    return str(history).partition(".")[0]
+class Stamped:
+    """Something that has an `epoch` and a `history`."""
+
+    @property
+    def stamp(self: Any) -> str:
+        """Its epoch and its history in one plain string, to save for later.
+
+        Give it to `graph.snapshot(stamp)` or `connect(min_epoch=stamp)`. They raise `OtherHistory`
+        if the graph has since been replaced or restored, and so never give other contents.
+        """
+        return f"{self.epoch}@{self.history.mark}"
 
 
-def mark_in(history: str | None) -> str | None:
-    """The mark in what a user gave as `history=`, if it has one."""
-    if isinstance(history, History):
-        return history.mark
-    return history if history is not None and "." in history else None
+def unstamp(at: Any, history: str | None) -> tuple[Any, str | None]:
+    """The epoch or pin that a user gave, and the mark to check, from a stamp or from `history=`."""
+    mark = history.mark if isinstance(history, History) else history
+    if mark is not None and not (isinstance(mark, str) and re.fullmatch(MARK, mark)):
+        raise InvalidArgument(
+            f"{history!r} is not a history's mark, and a name alone cannot show that an epoch still"
+            " has its contents: save `history.mark`, or the `stamp` of a batch, snapshot or ack"
+        )
+    if not (stamp := isinstance(at, str) and re.fullmatch(rf"(\d+)@({MARK})", at)):
+        return at, mark
+    if mark is not None:
+        raise InvalidArgument("a stamp holds its history, so leave out history=")
+    return int(stamp[1]), stamp[2]

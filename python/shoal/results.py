@@ -10,11 +10,11 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from .history import History
+from .history import History, Stamped
 
 
 @dataclass(frozen=True, eq=False, repr=False)
-class Batch:
+class Batch(Stamped):
     """A sampled subgraph and its rows, laid out as PyG's `NeighborLoader` does it."""
 
     n_id: NDArray[np.int64]
@@ -38,7 +38,7 @@ class Batch:
     epoch: int
     """The graph epoch that every neighbor and every byte of `x` was read at."""
     history: History
-    """The history that `epoch` belongs to. Save `history.mark` with the epoch."""
+    """The history that `epoch` belongs to. `stamp` holds both, for saving."""
     seed: int
     """The random seed. With the epoch, the seed nodes and the fanouts, it replays this batch."""
     lag: float
@@ -82,7 +82,7 @@ class LoaderBatch(Batch):
 
 
 @dataclass(frozen=True, eq=False)
-class Rows:
+class Rows(Stamped):
     """Feature rows at one epoch."""
 
     x: NDArray[Any]
@@ -90,14 +90,14 @@ class Rows:
     epoch: int
     """The graph epoch that every byte of `x` was read at."""
     history: History
-    """The history that `epoch` belongs to. Save `history.mark` with the epoch."""
+    """The history that `epoch` belongs to. `stamp` holds both, for saving."""
     lag: float
     """How stale the result may be. It includes every write that was acknowledged more than `lag`
     seconds before you received it."""
 
 
 @dataclass(frozen=True)
-class Ack:
+class Ack(Stamped):
     """The acknowledgement that a write is durable."""
 
     epoch: int
@@ -111,4 +111,4 @@ class Ack:
     late: int = 0
     """How many edges and rows got the clock's time in place of the earlier one that you gave."""
     history: History = field(kw_only=True)
-    """The history that `epoch` belongs to. Save `history.mark` with the epoch."""
+    """The history that `epoch` belongs to. `stamp` holds both, for saving."""

@@ -30,7 +30,6 @@ from_dictionary! {
         graph: String,
         timeout: Option<f64>,
         cache_bytes: Option<usize>,
-        history: Option<String>,
         mark: Option<String>,
         max_lag: Option<f64>,
         token: Option<String>,
@@ -79,7 +78,6 @@ impl Client {
             graph: settings.graph,
             cache_bytes: settings.cache_bytes,
             min_epoch: Some(Epoch(min_epoch)),
-            history: settings.history.as_deref().map(parse).transpose()?,
             mark: settings.mark.as_deref().map(parse).transpose()?,
             max_lag: settings.max_lag.map(duration).transpose()?,
             on_lag: Some(call::note_lag),
@@ -126,10 +124,6 @@ impl Client {
 
     fn confirm_name(&self, py: Python) -> PyResult<()> {
         call(py, None, |call| self.0.confirm_name(call))
-    }
-
-    fn check_history(&self, history: &str) -> PyResult<()> {
-        self.0.check_history(parse(history)?).map_err(call::exception)
     }
 
     /// The seconds that a call may take unless it has a timeout of its own.

@@ -90,9 +90,29 @@ def test_the_history_is_the_same_everywhere_and_outlasts_a_restart(start_cluster
     graph.write(ids=IDS, x=rows(3))
     assert value_in(graph) == 3
     with pytest.raises(shoal.OtherHistory):
-        graph.snapshot(ack.epoch, history="0" * 16)
-    with pytest.raises(shoal.InvalidArgument, match="not a history"):
-        cluster.connect(history="yesterday")
+        graph.snapshot(ack.epoch, history="0" * 16 + ack.history.mark[16:])
+    for no_mark in "yesterday", str(ack.history):
+        with pytest.raises(shoal.InvalidArgument, match="not a history's mark"):
+            cluster.connect(history=no_mark)
+        with pytest.raises(shoal.InvalidArgument, match="not a history's mark"):
+            graph.snapshot(ack.epoch, history=no_mark)
+
+
+def test_a_stamp_gives_its_epoch_again_or_raises(start_cluster, tmp_path):
+    cluster = loaded(loaded(start_cluster(1), tmp_path), tmp_path, "--graph", "next")
+    graph = cluster.connect()
+    ack = graph.write(ids=IDS, x=rows(1))
+    results = [ack, graph.features([0]), graph.sample([0], [2]), graph.snapshot()]
+    graph.write(ids=IDS, x=rows(2))
+    for result in results:
+        assert value_in(cluster.connect(min_epoch=result.stamp).snapshot(result.stamp)) == 1
+
+    assert cluster.connect(graph="next").write(ids=IDS, x=rows(3)).epoch == ack.epoch
+    run(BIN / "shoal", "swap", "--cluster", cluster.address, "default", "next", "--force")
+    with pytest.raises(shoal.OtherHistory):
+        cluster.connect().snapshot(ack.stamp)
+    with pytest.raises(shoal.OtherHistory):
+        cluster.connect(min_epoch=ack.stamp)
 
 
 @pytest.mark.parametrize("as_image", [False, True])

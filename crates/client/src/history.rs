@@ -44,11 +44,10 @@ impl Client {
 pub struct Seen(ArcSwap<Mark>);
 
 impl Seen {
-    /// Makes the state of a new connection. It fails if the options ask for a history other than
-    /// the one that the cluster has.
+    /// Makes the state of a new connection, which has seen the newest epoch of its first map. So a server
+    /// that has gone on from an old disk refuses even its first read.
     pub fn new(map: &ClusterMap, options: &Options) -> Result<Self, Error> {
-        options.history.map_or(Ok(()), |history| check(history, map.lineage.history()))?;
-        match options.mark.unwrap_or(map.lineage.mark(Epoch::IMPORT)) {
+        match options.mark.unwrap_or(map.lineage.mark(map.newest.max(Epoch::IMPORT))) {
             mark if map.lineage.contradicts(mark) => Err(Error::other_history()),
             mark => Ok(Self(ArcSwap::from_pointee(mark))),
         }

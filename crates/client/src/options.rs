@@ -24,8 +24,6 @@ pub struct Options {
     /// The oldest epoch that a read may return, such as the newest that an earlier run of the
     /// program had seen.
     pub min_epoch: Option<Epoch>,
-    /// Connecting fails unless the graph has this history: the one that `min_epoch` came from.
-    pub history: Option<HistoryId>,
     /// Another client's [`mark`](crate::Client::mark), which identifies the newest epoch that it had
     /// seen. Calls fail if a restore has lost that epoch.
     pub mark: Option<Mark>,
@@ -55,7 +53,6 @@ impl Default for Options {
             cache_bytes: None,
             share_cache: true,
             min_epoch: None,
-            history: None,
             mark: None,
             max_lag: None,
             on_lag: None,

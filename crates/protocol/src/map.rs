@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use shoal_types::{PartitionId, Schema};
+use shoal_types::{Epoch, PartitionId, Schema};
 
 use crate::history::Lineage;
 
@@ -32,6 +32,8 @@ pub struct ClusterMap {
     pub schema: Option<Schema>,
     /// Which history the graph's epochs belong to.
     pub lineage: Lineage,
+    /// The newest epoch when the map was made. It may rise while the version stays the same.
+    pub newest: Epoch,
     /// The address of each server.
     pub servers: BTreeMap<ServerId, String>,
     /// For each partition, the replicas that count towards its majority: not those still being built.

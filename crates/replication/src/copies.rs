@@ -45,7 +45,7 @@ struct Mark {
 #[derive(Debug)]
 pub struct Marker {
     folder: PathBuf,
-    copies: u64,
+    pub copies: u64,
     /// The marks that are to be replaced next. There is just one, unless the disk was full at the start.
     present: Vec<PathBuf>,
     /// When the mark was made, and its time of access then. It is `None` until this process has made one.
@@ -139,7 +139,8 @@ fn is_full(error: &io::Error) -> bool {
     matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
 }
 
-fn birthmark(path: &Path) -> io::Result<u64> {
+/// A number that stays the same for a folder, and differs for a copy of it.
+pub fn birthmark(path: &Path) -> io::Result<u64> {
     let metadata = fs::metadata(path)?;
     // Not every file system records the time of creation.
     let born = metadata.created().ok().and_then(|time| time.duration_since(UNIX_EPOCH).ok());

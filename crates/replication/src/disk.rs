@@ -78,6 +78,11 @@ impl Folder {
         Ok(Self { path, disk_id, marker: Arc::new(Mutex::new(marker)), clock: Bytes::new })
     }
 
+    /// How many times a backup has been copied into the folder.
+    pub fn copies(&self) -> u64 {
+        self.marker.lock().copies
+    }
+
     /// Takes [`Disk::now`] from this clock.
     pub fn with_clock(self, clock: fn() -> Bytes) -> Self {
         Self { clock, ..self }

@@ -62,6 +62,7 @@ mod wire;
 
 pub use abstaining::Shortfall;
 pub use config::Config;
+pub use copies::birthmark;
 pub use disk::{Disk, Folder};
 pub use error::Error;
 pub use group::{Applied, Group};

@@ -204,7 +204,7 @@ fn disk() -> Arc<dyn Disk> {
 
 impl Graphs {
     /// The map of the graph with this history, or of its companion if `name` asks for that.
-    fn map_of_history(&self, name: &str, history: HistoryId) -> Option<Arc<ClusterMap>> {
+    fn map_of_history(&self, name: &str, history: HistoryId) -> Option<ClusterMap> {
         // Both look-ups use one copy of the list of graphs, so that two graphs cannot swap names
         // between them.
         let graphs = self.mirror.graphs();
@@ -213,7 +213,7 @@ impl Graphs {
             COMPANION_PREFIX => graphs.iter().find(|it| it.0 == format!("{name}{}", owner.0))?,
             _ => owner,
         };
-        Some(found.2.map())
+        Some(found.2.first_map())
     }
 
     /// Whether the mirror is shown, by the deadline, to have everything that has been decided so far.
@@ -233,12 +233,12 @@ impl reads::Graphs for Graphs {
     async fn find_map(&self, name: &str, history: Option<HistoryId>) -> Reply {
         let of_history = || self.map_of_history(name, history?);
         if let Some(map) = of_history() {
-            return Reply::Map((*map).clone());
+            return Reply::Map(map);
         }
         let is_confirmed = self.confirm_mirror(Instant::now() + CONFIRMATION).await;
         let root = self.mirror.state();
-        let named = || Some(self.mirror.graph(*root.layout.names.get(name)?)?.map());
-        let map = (*of_history().or_else(named).unwrap_or_else(|| self.mirror.map())).clone();
+        let named = || Some(self.mirror.graph(*root.layout.names.get(name)?)?.first_map());
+        let map = of_history().or_else(named).unwrap_or_else(|| self.mirror.first_map());
         if is_confirmed {
             return Reply::Map(map);
         }

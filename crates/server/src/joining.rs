@@ -147,6 +147,11 @@ impl Server {
             if Instant::now() >= attempt {
                 match self.member_waits() {
                     Some(why) => tracing::warn!("waiting: {why}"),
+                    None if self.peers.charter().is_none() => tracing::warn!(
+                        "waiting: no server on the --cluster list has started. If they have all been \
+                         replaced, put a present one on the list, or run `shoal server add {}`",
+                        self.address
+                    ),
                     None => tracing::warn!("waiting for a majority of the catalog's members"),
                 }
                 if self.peers.charter().is_some() && Instant::now() >= next_greeting {

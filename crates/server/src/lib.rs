@@ -17,7 +17,7 @@
 //! | `shoal restore`, and leaving a history that was lost | `restore`, `replicas::lineage` |
 //! | who is let in | [`keys`], `listener`, `caller`, `rooms`, `routes` |
 //! | `shoal status`, `shoal server` and the metrics | `admin`, `monitoring`, `meters`, `vitals` |
-//! | the data folder, the settings, the cores and the heap | `folder`, `ballast`, `disk_space`, `config`, `priority`, `allocator` |
+//! | the data folder, the settings, the cores and the heap | `folder`, `moved`, `ballast`, `disk_space`, `config`, `priority`, `allocator` |
 
 mod admin;
 mod allocator;
@@ -42,6 +42,7 @@ mod life;
 mod listener;
 mod meters;
 mod monitoring;
+mod moved;
 pub mod parts;
 mod peers;
 pub mod ports;

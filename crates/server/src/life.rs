@@ -48,8 +48,12 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     joining::greet(&peers, &folder, &address, &config.cluster).await?;
 
     let catalog = folder.catalog();
+    let open = || async {
+        let disk = Folder::open(&catalog)?;
+        folder.sync_if_moved(&disk).map(|()| disk)
+    };
     let disk = tokio::select! {
-        disk = once_disk_works(&catalog, || async { Folder::open(&catalog) }) => disk?,
+        disk = once_disk_works(&catalog, open) => disk?,
         () = &mut stop => return Ok(()),
     };
     if let Err(error) = shoal_replication::mend(&disk).await {

@@ -6,7 +6,9 @@ import time
 
 import pytest
 
+import shoal
 from cluster import eventually
+from hazards import Links
 from servers import command
 from test_content import put_back_image
 from test_copied_folders import addresses, is_whole, read, write
@@ -316,3 +318,22 @@ def test_an_only_member_keeps_its_log_for_the_image_of_a_server_that_it_replaced
     cluster.start(1)
     eventually(lambda: "run another history" in cluster.log(1) or has_set_files_aside(cluster, [1]))
     assert not has_set_files_aside(cluster, [1])
+
+
+@pytest.mark.isolated
+def test_an_image_that_is_cut_off_answers_no_new_client(servers):
+    cluster = servers(3, founders=1)
+    links = Links(cluster)
+    cluster.up(0).load(100, 300).kill(0)
+    shutil.copytree(cluster.data(0), cluster.folder / "image")
+    cluster.up(0).start(1, 2)
+    eventually(lambda: is_whole(cluster))
+    written = write(cluster.connect(), 1)
+    cluster.kill(0)
+    put_back_image(cluster.folder / "image", cluster.data(0))
+    links.cut([0], [1, 2])
+    cluster.start(0)
+    assert eventually(lambda: read(cluster, [0])) != written
+    eventually(lambda: status_at(cluster.addresses[1])["catalog"]["majority"])
+    for listed in [cluster.address, addresses(cluster, [1, 2])] * 20:
+        assert shoal.connect(listed, timeout=20).features([7]).x[0, 0] == written[0]

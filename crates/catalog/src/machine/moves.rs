@@ -6,7 +6,7 @@ use shoal_types::{Epoch, PartitionId};
 
 use super::{Catalog, invalid};
 use crate::placement::REPLICAS;
-use crate::{Move, Outcome, Placement, Receipt, Refusal, Verdict};
+use crate::{Move, Outcome, Placement, Receipt, Refusal, Standing, Verdict};
 
 impl Catalog {
     pub(super) fn checkpointed(
@@ -38,8 +38,11 @@ impl Catalog {
             Some(placement) if self.state.layout.uses(DRAINED_IMPORTS) => placement,
             _ => self.placement(partition)?,
         };
-        let makes_room = from
-            .map_or(placement.replicas.len() < REPLICAS, |from| placement.replicas.contains(&from));
+        // A drain may have been accepted since this move was planned, and its replicas need somewhere to go.
+        let serving = self.state.layout.roster().filter(|(_, it)| it.standing == Standing::Serving);
+        let most = serving.count().min(REPLICAS);
+        let makes_room =
+            from.map_or(placement.replicas.len() < most, |from| placement.replicas.contains(&from));
         if !makes_room
             || placement.moving.is_some()
             || placement.is_held_by(to)

@@ -1,6 +1,7 @@
 //! Moving a replica. Here partition 0 is on servers 0, 1 and 3, and moves from 3 to 2.
 
-use shoal_catalog::{Command, Refusal};
+use shoal_catalog::{Command, Refusal, Standing};
+use shoal_protocol::ServerId;
 use shoal_types::{Epoch, PartitionId};
 
 use crate::rig::Rig;
@@ -70,4 +71,19 @@ fn a_move_goes_only_to_a_living_server_without_a_replica_and_one_at_a_time() {
     }
     rig.begin_move(0, 3, 2).unwrap();
     assert!(rig.begin_move(0, 1, 5).is_err());
+}
+
+#[test]
+fn of_a_drain_and_a_third_replica_that_need_the_same_server_only_the_first_is_accepted() {
+    let grow = || Command::BeginMove { partition: PartitionId(0), from: None, to: ServerId(2) };
+    for drains_first in [false, true] {
+        let mut rig = Rig::imported(2, 1);
+        rig.must(Command::Add { address: "third:1".into() });
+        rig.restart(2);
+        if !drains_first {
+            rig.must(grow());
+        }
+        assert_eq!(rig.set_standing(0, Standing::Draining).is_ok(), drains_first);
+        assert!(rig.send(grow()).is_err());
+    }
 }

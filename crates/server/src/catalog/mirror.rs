@@ -97,6 +97,11 @@ impl Mirror {
         self.0.map.read().clone()
     }
 
+    /// The map for a client that connects, which has the newest epoch.
+    pub fn first_map(&self) -> ClusterMap {
+        map_of(&self.state())
+    }
+
     /// Returns a moment such that `epoch` includes every write that was acknowledged before that
     /// moment.
     pub fn confirmed(&self, epoch: Epoch) -> Option<Instant> {
@@ -189,6 +194,7 @@ fn map_of(state: &State) -> ClusterMap {
         version: layout.version,
         schema,
         lineage: layout.lineage.clone(),
+        newest: state.newest(),
         servers: layout.roster().map(|(id, server)| (id, server.address.clone())).collect(),
         placement: placements.map(|placement| placement.replicas.clone()).collect(),
     }
