@@ -18,7 +18,7 @@ use arrow_schema::Field;
 use parquet::arrow::ArrowWriter;
 use parquet::file::properties::WriterProperties;
 use shoal_client::{Call, EdgePage, Names, NodePage};
-use shoal_import::source::FIRST_ROW;
+use shoal_import::source::{FIRST_ROW, KNOWN_AT};
 use shoal_types::{Dtype, Repeats, Schema, Time, TimeUnit};
 
 /// The columns that `shoal export` writes times and edge data to, and that `shoal ingest` looks in.
@@ -70,6 +70,13 @@ pub fn edge_page(page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
         schema.edge_ids.then(|| (EDGE_ID, column(page.e_id))),
     ];
     with_columns(&edges(page.src, page.dst)?, more)
+}
+
+/// Like [`edge_page`]. If edges have times, it adds a column that says when each became known.
+pub fn known_edge_page(mut page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
+    let known_at = std::mem::take(&mut page.known_at);
+    let known_at = schema.timed.map(|timed| (KNOWN_AT, times(known_at, timed.unit)));
+    with_columns(&edge_page(page, schema)?, [known_at])
 }
 
 fn with_columns<'a>(

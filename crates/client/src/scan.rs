@@ -38,6 +38,8 @@ pub struct EdgePage {
     pub dst: Vec<i64>,
     /// Their times, if the graph has any.
     pub time: Vec<Time>,
+    /// When each became known, if the graph has times.
+    pub known_at: Vec<Time>,
     /// Their attributes, as little-endian float32.
     pub edge_attr: Vec<u8>,
     /// Their ids, if the graph has any.
@@ -195,12 +197,14 @@ impl<'a> Scan<'a> {
         let (widths, mut columns) = (edge_data::widths(&schema), [const { Vec::new() }; 3]);
         let (mut neighbors, mut ends, mut listed_at) =
             (entries.neighbors.iter().enumerate(), nodes.clone(), vec![]);
+        let mut known_at = Vec::new();
         for (place, (&node, &count)) in nodes.iter().zip(&entries.counts).enumerate() {
             // An undirected edge is listed at both ends, and taken from the one with the lesser handle.
             for (entry, &neighbor) in neighbors.by_ref().take(count as usize) {
                 if schema.directed || node <= neighbor {
                     ends.push(neighbor);
                     listed_at.push(place);
+                    known_at.extend(entries.known_at.get(entry));
                     for ((kept, all), width) in columns.iter_mut().zip(&entries.columns).zip(widths)
                     {
                         kept.extend_from_slice(&all[entry * width..][..width]);
@@ -214,6 +218,13 @@ impl<'a> Scan<'a> {
         let [time, edge_attr, e_id] = columns;
         let [time, e_id] = [time, e_id]
             .map(|bytes| bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect());
-        Ok(Some(EdgePage { src: ids[nodes.len()..].to_vec(), dst, time, edge_attr, e_id }))
+        Ok(Some(EdgePage {
+            src: ids[nodes.len()..].to_vec(),
+            dst,
+            time,
+            known_at,
+            edge_attr,
+            e_id,
+        }))
     }
 }

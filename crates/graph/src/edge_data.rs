@@ -8,7 +8,7 @@ use crate::{Schema, Time, packed};
 /// empty.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct EdgeData {
-    /// Each edge's time.
+    /// Each edge's time, as it was written.
     #[serde(with = "packed::numbers")]
     pub times: Vec<Time>,
     /// Each edge's attributes, [`Schema::attr_bytes`] wide, end to end.
@@ -17,12 +17,52 @@ pub struct EdgeData {
     /// The user's id of each edge.
     #[serde(with = "packed::numbers")]
     pub ids: Vec<i64>,
+    /// When each edge became known, which is never before its time. It may be empty if no edge is
+    /// *late*, which is to say that each became known at its own time.
+    #[serde(with = "packed::numbers")]
+    pub known_at: Vec<Time>,
 }
 
 impl EdgeData {
+    /// When each edge became known. That orders the lists, and decides which reads see an edge.
+    #[inline]
+    pub fn known(&self) -> &[Time] {
+        if self.known_at.is_empty() { &self.times } else { &self.known_at }
+    }
+
+    /// Appends an edge's time, and when it became known.
+    #[inline]
+    pub fn push_time(&mut self, time: Time, known_at: Time) {
+        if known_at != time || !self.known_at.is_empty() {
+            self.spell_out_known().push(known_at);
+        }
+        self.times.push(time);
+    }
+
+    /// Makes every edge known no earlier than `clock`.
+    pub fn delay_until(&mut self, clock: Time) {
+        if self.known().iter().any(|&known| known < clock) {
+            self.spell_out_known().iter_mut().for_each(|known| *known = clock.max(*known));
+        }
+    }
+
+    /// The index and the own time of each late edge.
+    pub(crate) fn late(&self) -> impl Iterator<Item = (u64, Time)> {
+        let edges = (0..).zip(&self.times).zip(&self.known_at);
+        edges.filter_map(|((at, &time), &known)| (time != known).then_some((at, time)))
+    }
+
+    fn spell_out_known(&mut self) -> &mut Vec<Time> {
+        if self.known_at.is_empty() {
+            self.known_at.extend_from_slice(&self.times);
+        }
+        &mut self.known_at
+    }
+
     /// Whether it has just the schema's columns, for this many entries.
     pub(crate) fn fits(&self, entries: usize, schema: &Schema) -> bool {
         self.times.len() == if schema.timed.is_some() { entries } else { 0 }
+            && self.known().len() == self.times.len()
             && self.ids.len() == if schema.edge_ids { entries } else { 0 }
             && Some(self.attrs.len()) == entries.checked_mul(schema.attr_bytes())
     }
@@ -31,13 +71,18 @@ impl EdgeData {
     #[inline]
     pub fn push_from(&mut self, other: &Self, entry: usize, schema: &Schema) {
         let width = schema.attr_bytes();
-        self.times.extend(other.times.get(entry));
+        if let Some(&time) = other.times.get(entry) {
+            self.push_time(time, other.known()[entry]);
+        }
         self.attrs.extend_from_slice(&other.attrs[entry * width..][..width]);
         self.ids.extend(other.ids.get(entry));
     }
 
     /// Appends all the values of `other`.
     pub(crate) fn append(&mut self, other: &Self) {
+        if !(self.known_at.is_empty() && other.known_at.is_empty()) {
+            self.spell_out_known().extend_from_slice(other.known());
+        }
         self.times.extend_from_slice(&other.times);
         self.attrs.extend_from_slice(&other.attrs);
         self.ids.extend_from_slice(&other.ids);
@@ -48,10 +93,12 @@ impl EdgeData {
         self.times.clear();
         self.attrs.clear();
         self.ids.clear();
+        self.known_at.clear();
     }
 
     /// The size of all its values.
     pub(crate) fn bytes(&self) -> usize {
-        size_of_val(&self.times[..]) + self.attrs.len() + size_of_val(&self.ids[..])
+        (self.times.len() + self.known_at.len() + self.ids.len()) * size_of::<i64>()
+            + self.attrs.len()
     }
 }

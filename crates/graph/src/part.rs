@@ -138,20 +138,21 @@ impl Part {
         }
     }
 
-    /// Replaces each time that is earlier than `clock`, the clock just before this write, by
-    /// `clock`. Then sorts the entries by time, with ties in the write's order.
+    /// Makes every edge and row known no earlier than `clock`, the clock just before this write. Then
+    /// sorts the entries by when they became known, with ties in the write's order.
     pub fn stamp(&mut self, clock: Time, schema: &Schema) {
         let of_ids = self.active_ids.iter_mut().map(|(_, time)| time);
         let active = of_ids.chain(self.active_sources.iter_mut().map(|(_, time)| time));
-        for time in self.edges.times.iter_mut().chain(&mut self.row_times).chain(active) {
+        for time in self.row_times.iter_mut().chain(active) {
             *time = clock.max(*time);
         }
+        self.edges.delay_until(clock);
         // A part that does not fit the schema is left for the replica to refuse.
-        if self.edges.times.is_sorted() || !self.edges.fits(self.entries.len(), schema) {
+        if self.edges.known().is_sorted() || !self.edges.fits(self.entries.len(), schema) {
             return;
         }
         let mut order: Vec<usize> = (0..self.entries.len()).collect();
-        order.sort_by_key(|&entry| self.edges.times[entry]);
+        order.sort_by_key(|&entry| self.edges.known()[entry]);
         let unsorted = std::mem::take(&mut self.edges);
         order.iter().for_each(|&entry| self.edges.push_from(&unsorted, entry, schema));
         self.entries = order.iter().map(|&entry| self.entries[entry]).collect();

@@ -133,7 +133,7 @@ impl SegmentWriter {
             edges.fits(neighbors.len(), &self.schema),
             "a list's edge data do not fit the schema",
         )?;
-        let times = edges.times.iter().copied().chain([self.clock()]);
+        let times = edges.known().iter().copied().chain([self.clock()]);
         require(times.is_sorted(), "a list is not in order of time, or is ahead of the clock")?;
         let self_loops = neighbors.iter().filter(|&&index| index == own).count() as u64;
         self.entries += EntryCount { entries: neighbors.len() as u64, self_loops };
@@ -143,7 +143,7 @@ impl SegmentWriter {
             self.set.clone()
         })?;
         self.lists.push(neighbors.iter().copied().map(Handle::imported), edges)?;
-        edges.times.first().into_iter().for_each(|&time| self.lists.note_oldest(time));
+        edges.known().first().into_iter().for_each(|&time| self.lists.note_oldest(time));
         if self.schema.repeats == Repeats::Merge {
             neighbors.clone_into(&mut self.sorted);
             self.sorted.sort_unstable();

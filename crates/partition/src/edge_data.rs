@@ -16,11 +16,13 @@ use crate::{Error, Result};
 pub(crate) struct Summary {
     /// A digest that does not depend on the order of the edges or on how they are split into runs.
     digest: u64,
+    pub earliest_time: Time,
+    /// When the last edge became known.
     pub latest_time: Time,
 }
 
 impl Summary {
-    pub const EMPTY: Self = Self { digest: 0, latest_time: Time::MIN };
+    pub const EMPTY: Self = Self { digest: 0, earliest_time: Time::MAX, latest_time: Time::MIN };
 
     /// Checks the data of a run of edges, and adds it to the summary. `ends` holds the ranks of the
     /// edges' two ends.
@@ -35,10 +37,11 @@ impl Summary {
         if columns == EdgeColumns::default() {
             return Ok(());
         }
-        let EdgeData { times, attrs, ids } = run.data;
+        let EdgeData { times, attrs, ids, .. } = run.data;
+        let known = run.data.known();
         let (edges, attr_bytes) = (run.src.len(), columns.attr_dim as usize * size_of::<f32>());
         let wanted = [columns.time.into(), attr_bytes, columns.ids.into()].map(|each| each * edges);
-        if [times.len(), attrs.len(), ids.len()] != wanted {
+        if [times.len(), attrs.len(), ids.len()] != wanted || known.len() != times.len() {
             let problem = "the times, attributes or ids are not as many as the edges";
             return Err(Error::input(run.place, problem, "Give one for each edge"));
         }
@@ -47,7 +50,7 @@ impl Summary {
                 return Err(Error::input(run.place.after(at), "the time is missing", "Give one"));
             }
             let mut ranks = ends.iter().map(|ranks| ranks[at]);
-            if let Some(rank) = ranks.find(|&rank| time < nodes.first_time(rank)) {
+            if let Some(rank) = ranks.find(|&rank| known[at] < nodes.first_time(rank)) {
                 let id = source.format_id(nodes.ids[rank as usize]);
                 let [time, first] =
                     [time, nodes.first_time(rank)].map(|it| format_time(it, columns.time_unit));
@@ -56,10 +59,12 @@ impl Summary {
                 let remedy = "Give the node a row that is as early as its first edge";
                 return Err(Error::input(run.place.after(at), problem, remedy));
             }
-            self.latest_time = self.latest_time.max(time);
+            self.earliest_time = self.earliest_time.min(time);
+            self.latest_time = self.latest_time.max(known[at]);
         }
         for at in 0..edges {
-            let numbers = [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at)];
+            let late = known.get(at).filter(|&&known| known != times[at]);
+            let numbers = [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at), late];
             let seed = numbers.into_iter().flatten().fold(0, |seed, &it| mix(!seed ^ it as u64));
             let digest = xxh3_64_with_seed(&attrs[at * attr_bytes..][..attr_bytes], seed);
             self.digest = self.digest.wrapping_add(digest);
@@ -71,26 +76,29 @@ impl Summary {
     pub fn and(self, other: Self) -> Self {
         Self {
             digest: self.digest.wrapping_add(other.digest),
+            earliest_time: self.earliest_time.min(other.earliest_time),
             latest_time: self.latest_time.max(other.latest_time),
         }
     }
 }
 
-/// The format of a neighbor list's entry in a temporary file: its time, its neighbor's rank, its id and
-/// its attributes. Fields that the graph does not have are left out.
+/// The format of a neighbor list's entry in a temporary file: its `known_at`, its time, its neighbor's rank,
+/// its id and its attributes. Fields that the input does not have are left out.
 #[derive(Clone, Copy)]
 pub(crate) struct EntryFormat {
+    known_bytes: usize,
     time_bytes: usize,
     id_bytes: usize,
     attr_bytes: usize,
 }
 
 /// An entry, with its fields in the order that decides its place in a list.
-type Entry<'a> = (Option<Time>, u32, Option<i64>, &'a [u8]);
+type Entry<'a> = (Option<[Time; 2]>, u32, Option<i64>, &'a [u8]);
 
 impl EntryFormat {
-    pub fn of(schema: &Schema) -> Self {
+    pub fn of(schema: &Schema, columns: EdgeColumns) -> Self {
         Self {
+            known_bytes: if columns.known_at { size_of::<Time>() } else { 0 },
             time_bytes: if schema.timed.is_some() { size_of::<Time>() } else { 0 },
             id_bytes: if schema.edge_ids { size_of::<i64>() } else { 0 },
             attr_bytes: schema.attr_bytes(),
@@ -104,6 +112,9 @@ impl EntryFormat {
     /// Appends the entry for one of the edges of `data`.
     #[inline]
     pub fn put(self, out: &mut Vec<u8>, data: &EdgeData, edge: usize, neighbor: u32) {
+        if self.known_bytes > 0 {
+            out.extend_from_slice(data.known()[edge].as_bytes());
+        }
         out.extend_from_slice(data.times.get(edge).map_or(&[], IntoBytes::as_bytes));
         out.extend_from_slice(neighbor.as_bytes());
         out.extend_from_slice(data.ids.get(edge).map_or(&[], IntoBytes::as_bytes));
@@ -118,8 +129,8 @@ impl EntryFormat {
         sorted.sort_unstable();
         neighbors.clear();
         data.clear();
-        for (time, neighbor, id, attrs) in sorted {
-            data.times.extend(time);
+        for (times, neighbor, id, attrs) in sorted {
+            times.into_iter().for_each(|[known_at, time]| data.push_time(time, known_at));
             neighbors.push(neighbor);
             data.ids.extend(id);
             data.attrs.extend_from_slice(attrs);
@@ -127,9 +138,11 @@ impl EntryFormat {
     }
 
     fn take(self, entry: &[u8]) -> Entry<'_> {
-        let (time, rest) = entry.split_at(self.time_bytes);
+        let (times, rest) = entry.split_at(self.known_bytes + self.time_bytes);
+        let times = times.first_chunk().zip(times.last_chunk());
+        let times = times.map(|(known_at, time)| [*known_at, *time].map(Time::from_le_bytes));
         let (neighbor, rest) = u32::read_from_prefix(rest).expect("an entry has a neighbor");
         let (id, attrs) = rest.split_at(self.id_bytes);
-        (Time::read_from_bytes(time).ok(), neighbor, i64::read_from_bytes(id).ok(), attrs)
+        (times, neighbor, i64::read_from_bytes(id).ok(), attrs)
     }
 }

@@ -91,6 +91,7 @@ impl Plan<'_> {
 struct Wave<'a> {
     plan: &'a Plan<'a>,
     schema: Schema,
+    format: EntryFormat,
     lists: Buckets<'a>,
     rows: Buckets<'a>,
     /// The directory's entries, with a bucket for each partition.
@@ -119,7 +120,8 @@ impl<'a> Wave<'a> {
         progress: &dyn Progress,
     ) -> Result<Self> {
         let Plan { graph, nodes, layout, budget, scratch, source, .. } = plan;
-        let (format, row_bytes) = (EntryFormat::of(&schema), schema.row_bytes());
+        let (format, row_bytes) =
+            (EntryFormat::of(&schema, source.shape().edge_data), schema.row_bytes());
         // A plain list is one record. A list with edge data has a record for each entry.
         let list = move |rank| match graph.entries(rank) as usize {
             count if schema.has_edge_data() => Records { count, bytes_each: format.bytes() },
@@ -132,6 +134,7 @@ impl<'a> Wave<'a> {
             activity: Arc::default(),
             plan,
             schema,
+            format,
             lists: Buckets::new(scratch.passing("lists"), members, partitions, buffer_bytes, list)?,
             rows: Buckets::new(scratch.passing("rows"), members, partitions, buffer_bytes, rows)?,
             directories: Spill::create(scratch.passing("directories"), schema.partitions as usize)?,
@@ -185,7 +188,7 @@ impl<'a> Wave<'a> {
         progress: &dyn Progress,
     ) -> Result<()> {
         let Plan { source, nodes, graph, layout, budget, .. } = self.plan;
-        let (format, shape) = (EntryFormat::of(&self.schema), source.shape());
+        let (format, shape) = (self.format, source.shape());
         let state =
             || (self.lists.writer(budget.buffer_bytes), [Vec::new(), Vec::new()], Summary::EMPTY);
         let states = workers::run(budget.threads, shape.edge_chunks, state, |state, chunk| {
@@ -296,7 +299,7 @@ impl<'a> Wave<'a> {
                     <[u32]>::ref_from_bytes(records).map_err(|_| io::ErrorKind::InvalidData.into());
                 return list.and_then(|list| segment.push_list(list)).map_err(&failed);
             }
-            EntryFormat::of(&self.schema).sort(records, &mut neighbors, &mut data);
+            self.format.sort(records, &mut neighbors, &mut data);
             neighbors.iter_mut().for_each(|rank| *rank = layout.handles[*rank as usize]);
             segment.push_list_with(&neighbors, &data).map_err(&failed)
         })?;

@@ -129,7 +129,7 @@ pub enum Work {
         limit: u32,
     },
     /// Returns a range of each node's neighbor list, encoded like a sample with a fanout of
-    /// `limit`.
+    /// `limit`. In a graph with times, a last column has each entry's `known_at`.
     Lists {
         /// How many entries to skip.
         from: u64,

@@ -136,7 +136,8 @@ impl Source for GeneratedWithTimes {
     fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         let graph = &self.plain.0;
         let made = self.timeline.edge_data(graph, range(chunk, CHUNK_EDGES, graph.spec().edges));
-        let data = EdgeData { times: made.time, attrs: made.attr, ids: made.e_id };
+        let data =
+            EdgeData { times: made.time, attrs: made.attr, ids: made.e_id, known_at: Vec::new() };
         self.plain.read_edges(chunk, &mut |run| each(EdgeRun { data: &data, ..run }))
     }
 }

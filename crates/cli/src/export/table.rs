@@ -1,8 +1,7 @@
 //! Writes one table of an export, as a file for each partition.
 //!
 //! In a graph without times, a file holds its partition's nodes or edges. In a graph with times, the
-//! records are instead sorted by time across all the files. Otherwise `shoal ingest` could not restore
-//! them: it would give each record that is out of order the latest time so far, in place of its own.
+//! records are instead sorted across all the files by when they became known.
 
 use std::fs::File;
 use std::path::Path;
@@ -135,16 +134,17 @@ impl Page for NodePage {
     }
 }
 
-/// A record is a time, both ends, the edge's id if it has one, and its attributes.
+/// A record is an edge's `known_at`, its time, both ends, its id if it has one, and its attributes.
 impl Page for EdgePage {
     fn record_bytes(schema: &Schema) -> usize {
-        (3 + usize::from(schema.edge_ids)) * size_of::<i64>() + schema.attr_bytes()
+        (4 + usize::from(schema.edge_ids)) * size_of::<i64>() + schema.attr_bytes()
     }
 
     fn to_records(&self, schema: &Schema) -> Vec<u8> {
         let mut records = Vec::with_capacity(self.src.len() * Self::record_bytes(schema));
         for (at, &time) in self.time.iter().enumerate() {
-            for number in [time, self.src[at], self.dst[at]].iter().chain(self.e_id.get(at)) {
+            let numbers = [self.known_at[at], time, self.src[at], self.dst[at]];
+            for number in numbers.iter().chain(self.e_id.get(at)) {
                 records.extend(number.to_le_bytes());
             }
             let attr_bytes = schema.attr_bytes();
@@ -156,6 +156,7 @@ impl Page for EdgePage {
     fn from_records(records: &[u8], schema: &Schema) -> Self {
         let mut page = Self::default();
         for mut record in records.chunks_exact(Self::record_bytes(schema)) {
+            page.known_at.push(take_number(&mut record));
             page.time.push(take_number(&mut record));
             page.src.push(take_number(&mut record));
             page.dst.push(take_number(&mut record));
@@ -166,7 +167,7 @@ impl Page for EdgePage {
     }
 
     fn into_batch(self, schema: &Schema) -> Result<RecordBatch> {
-        tables::edge_page(self, schema)
+        tables::known_edge_page(self, schema)
     }
 }
 

@@ -71,11 +71,10 @@ fn whole_list(
     let (node, mut all) = (&task.pieces[partition.index()], Entries::default());
     for from in (0..).step_by(page) {
         let work = Work::Lists { from, limit: page as u32 };
-        let Entries { neighbors, columns, .. } =
+        let Entries { neighbors, columns, known_at, .. } =
             entries(session, partition, node, work, page as u32)?;
-        let time_at = |at: usize| Time::from_le_bytes(columns[0].as_chunks().0[at]);
         for (at, &neighbor) in neighbors.iter().enumerate() {
-            if range.as_ref().is_none_or(|range| range.contains(&time_at(at))) {
+            if range.as_ref().is_none_or(|range| range.contains(&known_at[at])) {
                 all.neighbors.push(neighbor);
                 for ((kept, column), width) in all.columns.iter_mut().zip(&columns).zip(widths) {
                     kept.extend_from_slice(&column[at * width..][..width]);

@@ -19,6 +19,8 @@ pub struct Entries {
     pub neighbors: Vec<Handle>,
     /// The bytes of their times, attributes and ids.
     pub columns: [Vec<u8>; 3],
+    /// When each became known, if the graph has times.
+    pub known_at: Vec<Time>,
 }
 
 /// Some versions of the row of each of several nodes. `counts` says how many of each.
@@ -117,9 +119,12 @@ pub fn entries(
         let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
         reads::take_drawn(body, Fanout(limit), nodes.len(), &mut counts, &mut neighbors)?;
         let edges = if matches!(work, Work::Lists { .. }) { neighbors.len() } else { 0 };
+        let rest = body.len().checked_sub(edges * edge_data::widths(&schema)[0]);
+        let (body, known_at) = body.split_at(rest.ok_or(Malformed("edge data too short"))?);
         for (column, values) in all.columns.iter_mut().zip(edge_data::take(body, edges, &schema)?) {
             column.extend_from_slice(values);
         }
+        all.known_at.extend(known_at.as_chunks().0.iter().copied().map(Time::from_le_bytes));
         all.counts.append(&mut counts);
         all.neighbors.append(&mut neighbors);
         Ok(())

@@ -58,6 +58,8 @@ pub(crate) enum Kind {
     Neighbors,
     EdgeTimes,
     EdgeData,
+    LateMarks,
+    LateTimes,
     Members,
     PastStarts,
     PastDegrees,
@@ -66,7 +68,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 17] = [
+const KINDS: [(Kind, &str); 19] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Ids, "ids"),
@@ -78,6 +80,8 @@ const KINDS: [(Kind, &str); 17] = [
     (Kind::Neighbors, "neighbors"),
     (Kind::EdgeTimes, "edge-times"),
     (Kind::EdgeData, "edge-data"),
+    (Kind::LateMarks, "late-marks"),
+    (Kind::LateTimes, "late-times"),
     (Kind::Members, "members"),
     (Kind::PastStarts, "past-starts"),
     (Kind::PastDegrees, "past-degrees"),
@@ -88,11 +92,13 @@ const KINDS: [(Kind, &str); 17] = [
 
 impl Kind {
     /// The kinds of file that a stripe of neighbor lists is made of.
-    pub const OF_STRIPE: [Self; 7] = [
+    pub const OF_STRIPE: [Self; 9] = [
         Self::Starts,
         Self::Neighbors,
         Self::EdgeTimes,
         Self::EdgeData,
+        Self::LateMarks,
+        Self::LateTimes,
         Self::Members,
         Self::PastStarts,
         Self::PastDegrees,

@@ -60,7 +60,7 @@ impl Expiry {
         schema: &Schema,
     ) {
         self.held += added;
-        record.lists.iter().zip(&record.edges.times).for_each(|(&slot, &at)| self.note(slot, at));
+        record.lists.iter().zip(record.edges.known()).for_each(|(&slot, &at)| self.note(slot, at));
         let horizon = schema.horizon(record.clock);
         let before = std::mem::replace(&mut self.horizon, horizon);
         if before == horizon {

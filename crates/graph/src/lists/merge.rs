@@ -227,7 +227,7 @@ impl<'a> Merge<'a> {
                     let address = list.tail.address(position - list.in_stripe);
                     self.neighbors.push(tails.neighbor(address));
                     if schema.timed.is_some() {
-                        self.edges.times.push(tails.time(address));
+                        self.edges.push_time(tails.own_time(address), tails.time(address));
                     }
                     if data_bytes(schema) > 0 {
                         tails.values(address, schema, &mut self.edges);

@@ -5,6 +5,9 @@
 //! has at most two pieces, and a position leads to its entry by arithmetic. Compaction merges the tails
 //! of one stripe at a time into new columns, and leaves out the entries that no readable epoch holds.
 //!
+//! In a graph with times, a list is in the order in which its edges became known. An entry's *time* here
+//! is that `known_at`, and the time that the edge was written with is its *own time*.
+//!
 //! | module | holds |
 //! | --- | --- |
 //! | `appender` | adding entries to the tails, and dropping repeated edges |
@@ -14,6 +17,7 @@
 //! | `list` | one node's list at one epoch |
 //! | `stripe`, `past` | a stripe's columns, and its degrees at earlier epochs |
 //! | `entries` | a stripe's neighbors and their times, side by side in memory |
+//! | `late` | the own times of a stripe's late entries |
 //! | `starts`, `cuts` | where each list starts, and where the window was last found to begin in it |
 //! | `tails` | the entries written since a stripe was made |
 //! | `search` | finding a time in many lists at once |
@@ -22,6 +26,7 @@ pub(crate) mod appender;
 pub(crate) mod cuts;
 pub(crate) mod entries;
 pub(crate) mod expiry;
+pub(crate) mod late;
 pub(crate) mod list;
 pub(crate) mod merge;
 mod past;

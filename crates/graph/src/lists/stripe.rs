@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use super::cuts::Ticks;
 use super::entries::Entries;
+use super::late::Late;
 use super::past::Past;
 use super::starts::Starts;
 use super::tails::Tails;
@@ -58,6 +59,7 @@ pub(crate) struct Stripe {
     pub past: Past,
     pub starts: Starts,
     pub entries: Entries,
+    pub late: Late,
     /// Each entry's id and then its attributes, as far as the graph has them.
     data: Loaded,
     /// In a graph that merges repeated edges, a copy of each list that is sorted by handle.
@@ -105,6 +107,7 @@ impl Stripe {
     ) -> Result<Self, StoreError> {
         let load = |kind| Loaded::read_telling(dir, layout.files.find(kind, files), filled);
         let past = Past::new(load(Kind::PastStarts)?, load(Kind::PastDegrees)?);
+        let late = Late::new(load(Kind::LateMarks)?, load(Kind::LateTimes)?);
         let (starts, neighbors) = (load(Kind::Starts)?, load(Kind::Neighbors)?);
         let (times, data, members) =
             (load(Kind::EdgeTimes)?, load(Kind::EdgeData)?, load(Kind::Members)?);
@@ -123,13 +126,16 @@ impl Stripe {
             && holds(&times, schema.timed.is_some(), size_of::<Time>())
             && holds(&data, true, data_bytes)
             && holds(&members, schema.repeats == Repeats::Merge, width)
+            && late.is_sound()
             && past.is_sound(layout.nodes);
         if !is_sound {
             let path = dir.join(layout.files.of(Kind::Starts));
             return Err(Damage::new(&path, "the columns of its stripe do not agree").into());
         }
 
-        let bytes = total_bytes([&starts, &neighbors, &times, &data, &members]) + past.bytes();
+        let bytes = total_bytes([&starts, &neighbors, &times, &data, &members])
+            + past.bytes()
+            + late.bytes();
         let entries =
             Entries::new(neighbors, width, times.numbers()).map_err(StoreError::at(dir))?;
         let (window, latest) =
@@ -142,6 +148,7 @@ impl Stripe {
             mask: u64::MAX >> (64 - 8 * width),
             past,
             entries,
+            late,
             data,
             members,
             data_bytes,
@@ -166,6 +173,7 @@ impl Stripe {
     pub fn is_intact(&self) -> bool {
         self.starts.is_intact()
             && self.entries.is_intact()
+            && self.late.is_intact()
             && self.data.is_intact()
             && self.members.is_intact()
             && self.past.is_intact()
@@ -175,6 +183,7 @@ impl Stripe {
     pub fn memory_bytes(&self) -> u64 {
         total_bytes([&self.data, &self.members])
             + self.entries.bytes()
+            + self.late.bytes()
             + self.past.bytes()
             + self.starts.bytes()
     }

@@ -8,8 +8,8 @@
 //! count, the epoch of its last entry, and the places of its first five blocks. The places of later
 //! blocks lie in a separate table, the tail's *spine*.
 
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
+use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use super::stripe::data_bytes;
 use crate::machine::Words;
@@ -51,6 +51,10 @@ pub(crate) struct Tails {
     /// The blocks. An entry is its first word, then its time, its id and its attributes, if it has any.
     entries: Words,
     spines: Words,
+    /// For each place in the blocks, how much earlier the entry's own time is than its time. Only late
+    /// entries are written here, so it takes no memory until there is one.
+    delays: Words,
+    has_late: AtomicBool,
     /// The epoch that has the stamp zero.
     origin: AtomicU64,
     entry_words: u64,
@@ -60,6 +64,8 @@ pub(crate) struct Tails {
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Filled {
     pub entries: u64,
+    /// How many of the entries are late.
+    pub late: u64,
     /// The bitwise OR of all the neighbors, from which compaction learns how many bytes each needs.
     pub neighbor_bits: u64,
     /// The sum of the [`digest`] of every entry.
@@ -94,9 +100,10 @@ impl Tails {
     pub const NODE_BYTES: u64 = RECORD_WORDS as u64 * 8;
 
     pub fn new(schema: &Schema) -> Self {
-        let (records, entries, spines) = Default::default();
+        let (records, entries, spines, delays, has_late) = Default::default();
         let origin = AtomicU64::new(u64::MAX);
-        Self { records, entries, spines, origin, entry_words: Self::entry_bytes(schema) / 8 }
+        let entry_words = Self::entry_bytes(schema) / 8;
+        Self { records, entries, spines, delays, has_late, origin, entry_words }
     }
 
     /// The room that one entry takes in a block.
@@ -106,7 +113,8 @@ impl Tails {
 
     /// The memory that the entries take.
     pub fn bytes(&self, filled: &Filled) -> u64 {
-        (filled.units * UNIT * self.entry_words + filled.spines * SPINE_WORDS) * 8
+        let entry_words = self.entry_words + u64::from(filled.late > 0);
+        (filled.units * UNIT * entry_words + filled.spines * SPINE_WORDS) * 8
     }
 
     /// Has the kernel supply the memory for this many records now, so that no append waits for it.
@@ -154,6 +162,17 @@ impl Tails {
         self.entries.get(address + 1) as Time
     }
 
+    /// The time that an entry's edge was written with.
+    #[inline(always)]
+    pub fn own_time(&self, address: u64) -> Time {
+        self.time(address).wrapping_sub_unsigned(self.delay(address))
+    }
+
+    #[inline(always)]
+    fn delay(&self, address: u64) -> u64 {
+        if self.has_late.load(Acquire) { self.delays.get(address / self.entry_words) } else { 0 }
+    }
+
     /// The first word of an entry. This does not read it.
     #[inline(always)]
     pub fn word(&self, address: u64) -> Option<&AtomicU64> {
@@ -189,14 +208,22 @@ impl Tails {
             (block, 0) => self.add_block(filled, node, block),
             _ => tail.address(tail.count()),
         };
-        let mut digest = digest(node, tail.count(), epoch);
+        let delay = edges.known_at.get(index).map_or(0, |known| known.abs_diff(edges.times[index]));
+        if delay > 0 {
+            self.delays.set(address / self.entry_words, delay);
+            if filled.late == 0 {
+                self.has_late.store(true, Release);
+            }
+            filled.late += 1;
+        }
+        let mut digest = digest(node, tail.count(), epoch) ^ delay;
         let mut set = |at, word| {
             self.entries.set(at, word);
             digest = mix(digest ^ word);
         };
         set(address, stamp << STAMP_SHIFT | neighbor.0);
         if self.entry_words > 1 {
-            let numbers = edges.times.get(index).into_iter().chain(edges.ids.get(index));
+            let numbers = edges.known().get(index).into_iter().chain(edges.ids.get(index));
             let attrs = edges.attrs[index * schema.attr_bytes()..][..schema.attr_bytes()].chunks(8);
             let word = |bytes: &[u8]| bytes.iter().rfold(0, |word, &it| word << 8 | u64::from(it));
             let words = numbers.map(|&number| number as u64).chain(attrs.map(word));
@@ -225,7 +252,7 @@ impl Tails {
             for position in 0..count() {
                 let address = tail.address(position);
                 let words = (0..self.entry_words).map(|at| self.entries.get(address + at));
-                let first = digest(node, position, self.epoch(address));
+                let first = digest(node, position, self.epoch(address)) ^ self.delay(address);
                 checksum = checksum.wrapping_add(words.fold(first, |it, word| mix(it ^ word)));
             }
         }

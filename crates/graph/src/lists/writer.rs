@@ -5,6 +5,7 @@ use std::ops::Range;
 use zerocopy::IntoBytes;
 
 use super::begins_bucket;
+use super::late::LateWriter;
 use super::past::PastWriter;
 use super::stripe::{Stripe, StripeLayout, entry_bytes};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
@@ -32,6 +33,7 @@ struct Open {
     times: FileWriter,
     data: FileWriter,
     members: FileWriter,
+    late: LateWriter,
     past: PastWriter,
 }
 
@@ -63,6 +65,7 @@ impl Open {
             times: set.create(Kind::EdgeTimes),
             data: set.create(Kind::EdgeData),
             members: set.create(Kind::Members),
+            late: LateWriter::new(set),
             past: PastWriter::new(set),
         })
     }
@@ -71,6 +74,7 @@ impl Open {
         for column in [self.starts, self.neighbors, self.times, self.data, self.members] {
             column.finish(files)?;
         }
+        self.late.finish(files)?;
         self.past.finish(files)?;
         self.layout.held.retain(|&(_, bytes): &(Epoch, u64)| bytes > 0);
         Ok(self.layout)
@@ -113,9 +117,10 @@ impl ListsWriter {
         edges: &EdgeData,
     ) -> Result<(), StoreError> {
         let (open, attr_bytes) = (&mut self.open, self.plan.schema.attr_bytes());
+        edges.late().try_for_each(|(at, time)| open.late.push(open.entries + at, time))?;
         open.entries += neighbors.len() as u64;
         write_handles(&mut open.neighbors, self.plan.width, neighbors)?;
-        open.times.write(edges.times.as_bytes())?;
+        open.times.write(edges.known().as_bytes())?;
         if edges.ids.is_empty() {
             return open.data.write(&edges.attrs);
         }
@@ -130,6 +135,8 @@ impl ListsWriter {
     #[inline]
     pub fn copy(&mut self, from: &Stripe, positions: Range<u64>) -> Result<(), StoreError> {
         let (open, width) = (&mut self.open, self.plan.width);
+        let mut late = from.late.within(positions.clone());
+        late.try_for_each(|(at, time)| open.late.push(open.entries + at, time))?;
         open.entries += positions.end - positions.start;
         let mut entries = positions.clone().map(from.entries.finder());
         match from.entries.as_in_file(positions.clone(), width.into()) {

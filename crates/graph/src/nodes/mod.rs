@@ -193,7 +193,7 @@ impl Nodes {
         if self.drops_idle {
             self.directory.note_active(&record.active_ids);
             record.lists.iter().take(AHEAD).for_each(|&slot| self.slots.prefetch_life(slot));
-            for (at, (&slot, &time)) in record.lists.iter().zip(&record.edges.times).enumerate() {
+            for (at, (&slot, &time)) in record.lists.iter().zip(record.edges.known()).enumerate() {
                 self.slots.prefetch_life(*record.lists.get(at + AHEAD).unwrap_or(&slot));
                 self.slots.note_active(slot, time);
             }

@@ -208,11 +208,11 @@ impl<'a, 'p> Draft<'a, 'p> {
         let (lists, neighbors): (Vec<_>, Vec<_>) = part.entries.iter().copied().unzip();
         let are_handles = neighbors.iter().all(|&neighbor| neighbor <= Handle::MAX);
         self.require(are_handles, || "a neighbor is not a handle".into())?;
-        let times = [&[self.latest][..], &part.edges.times, &[self.record.clock]];
+        let times = [&[self.latest][..], part.edges.known(), &[self.record.clock]];
         self.require(times.into_iter().flatten().is_sorted(), || {
             "its entries are not in order of time".into()
         })?;
-        self.latest = part.edges.times.last().copied().unwrap_or(self.latest);
+        self.latest = part.edges.known().last().copied().unwrap_or(self.latest);
         self.self_loops += part.entries.iter().filter(|(list, it)| list == it).count() as u64;
         let slots = self.slots_of(&lists)?;
         self.record.lists.extend(slots);

@@ -19,6 +19,7 @@ use super::schedule::{Schedule, Step};
 use crate::disk::folder::{FileSet, Kind};
 use crate::disk::layout::{ListsLayout, Progress};
 use crate::lists::appender::Appender;
+use crate::lists::late::Late;
 use crate::lists::merge::{EntryCount, Merge, Merger, most_kept, width_for};
 use crate::lists::stripe::{LOADING_NODE_BYTES, Stripe, StripeLayout, entry_bytes, loading_bytes};
 use crate::lists::tails::Filled;
@@ -68,7 +69,10 @@ impl Source {
             let nodes = self.end_of(index) - live.stripe.layout.first;
             // An entry of a tail may also need four bytes for its epoch.
             let past = live.stripe.past.bytes() + 4 * self.filled[index].entries;
-            most_kept(live, nodes, epoch, readable) * entry_bytes
+            let kept = most_kept(live, nodes, epoch, readable);
+            let late = live.stripe.late.count() + self.filled[index].late;
+            kept * entry_bytes
+                + Late::most_bytes(late.min(kept), kept)
                 + u64::from(nodes) * LOADING_NODE_BYTES
                 + past
         };

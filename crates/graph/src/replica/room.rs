@@ -65,9 +65,10 @@ impl Replica {
     pub fn largest_merge_bytes(&self) -> u64 {
         let state = self.state.load();
         let clock = state.nodes.timeline.last().clock;
-        let bytes = |Stripe { layout, entries, past, .. }: &Stripe| {
+        let bytes = |Stripe { layout, entries, late, past, .. }: &Stripe| {
             let stride = entries.stride_until(clock, layout.width.into());
             entries.count() * loading_bytes(&self.schema, layout.width, stride)
+                + late.bytes()
                 + u64::from(layout.nodes) * LOADING_NODE_BYTES
                 + past.bytes()
         };

@@ -117,23 +117,28 @@ impl View {
         self.list_with(node, from, limit, neighbors, None)
     }
 
-    /// As [`View::list`]. The entries' times, attributes and ids go to `edges`.
+    /// As [`View::list`]. The entries' times, attributes and ids go to `edges`. Unlike a draw, this also
+    /// gives the `known_at` of each, late or not.
     pub fn list_with(
         &self,
         node: Handle,
         from: u64,
         limit: usize,
         neighbors: &mut Vec<Handle>,
-        edges: Option<&mut EdgeData>,
+        mut edges: Option<&mut EdgeData>,
     ) -> Result<u64, ReadError> {
         let (mut spans, mut degree) = (Spans::new(self, &[], None)?, 0);
         self.with_slots(&[node], |slots| {
             let block = spans.find(0, slots);
             degree = block[0].len;
             let count = degree.saturating_sub(from).min(limit as u64) as usize;
-            let mut picks = Picks::new(&self.state.schema, count, neighbors, edges);
-            picks.add(block, 0, count, |at| block[0].first + from + at as u64);
+            let mut picks = Picks::new(&self.state.schema, count, neighbors, edges.as_deref_mut());
+            let position = |at| block[0].first + from + at as u64;
+            picks.add(block, 0, count, position);
             picks.read(block);
+            if let Some(edges) = edges.as_mut().filter(|_| self.state.schema.timed.is_some()) {
+                edges.known_at.extend((0..count).map(|at| block[0].list.time(position(at))));
+            }
             Ok(())
         })?;
         Ok(degree)

@@ -12,7 +12,7 @@ use crate::lists::entries::Entry;
 use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
-use crate::{EdgeData, Handle, Schema};
+use crate::{EdgeData, Handle, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
 /// cache.
@@ -37,10 +37,12 @@ pub(super) struct Picks<'a> {
     entries: Vec<Entry<'a>>,
     count: usize,
     /// The first `noted_count` of these are the picks that need a second look: those in tails, or all
-    /// of them if attributes or edge ids are wanted.
+    /// of them if attributes or edge ids are wanted or their stripe has late entries.
     noted: Vec<Pick>,
     noted_count: usize,
     wants_values: bool,
+    /// Whether one of the waiting picks is of a stripe that has late entries.
+    may_be_late: bool,
     /// For each pick in a tail, its index among the waiting picks, and where its entry is.
     in_tails: Vec<(u16, &'a Tails, u64)>,
 }
@@ -65,6 +67,7 @@ impl<'a> Picks<'a> {
             noted,
             noted_count: 0,
             wants_values,
+            may_be_late: false,
             in_tails,
         }
     }
@@ -98,7 +101,9 @@ impl<'a> Picks<'a> {
     ) {
         let (entry_at, start, in_stripe) =
             (list.stripe.entries.finder(), list.start, list.in_stripe);
-        let noted_from = if self.wants_values { 0 } else { in_stripe };
+        let has_late = list.stripe.late.count() > 0;
+        self.may_be_late |= has_late;
+        let noted_from = if self.wants_values | has_late { 0 } else { in_stripe };
         let (noted, mut more) = (&mut self.noted[self.noted_count..][..count], 0);
         for (at, entry) in self.entries[self.count..][..count].iter_mut().enumerate() {
             let position = position(at);
@@ -133,6 +138,10 @@ impl<'a> Picks<'a> {
             &mut edges.times[start..]
         });
 
+        if std::mem::take(&mut self.may_be_late) && !times.is_empty() {
+            read_own_times(block, noted, times);
+        }
+
         self.in_tails.clear();
         for pick in noted {
             let list = list_of(pick);
@@ -145,7 +154,7 @@ impl<'a> Picks<'a> {
             for &(place, tails, address) in group {
                 neighbors[usize::from(place)] = tails.neighbor(address);
                 if let Some(time) = times.get_mut(usize::from(place)) {
-                    *time = tails.time(address);
+                    *time = tails.own_time(address);
                 }
             }
         }
@@ -157,6 +166,27 @@ impl<'a> Picks<'a> {
                 fetch.add(list.stripe.values_byte(list.start + pick.position.min(list.in_stripe)));
             });
             group.iter().for_each(|pick| list_of(pick).values(pick.position, self.schema, edges));
+        }
+    }
+}
+
+/// Gives the picks that are late entries of stripes their own times.
+#[inline(never)]
+fn read_own_times(block: &[Span], picks: &[Pick], times: &mut [Time]) {
+    let entry_of = |pick: &Pick| {
+        let list = &block[usize::from(pick.span)].list;
+        (pick.position < list.in_stripe).then_some((&list.stripe.late, list.start + pick.position))
+    };
+    let own_time = |pick: &Pick| entry_of(pick).and_then(|(late, position)| late.find(position));
+    for group in picks.chunks(CAPACITY / 4) {
+        prefetch_all(group, |pick, fetch| {
+            fetch.add(entry_of(pick).and_then(|(late, position)| late.mark(position)));
+        });
+        prefetch_all(group, |pick, fetch| fetch.add(own_time(pick)));
+        for pick in group {
+            if let Some(&time) = own_time(pick) {
+                times[usize::from(pick.place)] = Time::from_le_bytes(time);
+            }
         }
     }
 }

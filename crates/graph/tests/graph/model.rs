@@ -77,13 +77,20 @@ pub struct Model {
     clocks: Vec<(Epoch, Time)>,
 }
 
-/// Random attributes and ids for entries of these times, as far as the schema has them.
+/// Random attributes and ids for entries that became known at these times, as far as the schema has them.
 fn edge_data(schema: &Schema, mut times: Vec<Time>, random: &mut Random) -> EdgeData {
     let count = times.len();
     times.sort_unstable();
     times.retain(|_| schema.timed.is_some());
     let ids = (0..count).filter(|_| schema.edge_ids).map(|_| random.next() as i64).collect();
-    EdgeData { times, ids, attrs: random.bytes(count * schema.attr_bytes()) }
+    let attrs = random.bytes(count * schema.attr_bytes());
+    let mut edges = EdgeData { ids, attrs, ..EdgeData::default() };
+    // Of some lists and parts no edge is late, of others a few, and of the rest most.
+    for (at, known) in (0..).zip(times) {
+        let delay = (mix(at ^ known as u64) % 16).saturating_sub([16, 14, 1][count % 3]);
+        edges.push_time(known - delay as Time, known);
+    }
+    edges
 }
 
 impl Model {
@@ -115,7 +122,7 @@ impl Model {
             let times =
                 list.iter().map(|_| random.below(IMPORTED_TIMES as usize + 1) as Time).collect();
             let edges = edge_data(&schema, times, random);
-            let active = edges.times.last().copied().unwrap_or(Time::MIN);
+            let active = edges.known().last().copied().unwrap_or(Time::MIN);
             activity[handle.0 as usize] = active;
             let (rows, activity) = (vec![(Epoch::IMPORT, bytes)], vec![(Epoch::IMPORT, active)]);
             model.handles.push(handle);
@@ -178,7 +185,7 @@ impl Model {
         part.edges = edge_data(schema, times(entries), random);
         if schema.drops_idle() {
             let nodes = part.entries.iter().map(|(list, _)| list).chain(&part.nodes);
-            let times = part.edges.times.iter().chain(&part.row_times);
+            let times = part.edges.known().iter().chain(&part.row_times);
             part.active_ids = nodes.map(|node| ids[node]).zip(times.copied()).collect();
         }
         part
@@ -202,10 +209,10 @@ impl Model {
             if node.members.insert(neighbor) || self.schema.repeats == Repeats::Keep {
                 node.list.push((epoch, neighbor));
                 node.edges.push_from(&part.edges, at, &self.schema);
-                node.activity.extend(part.edges.times.get(at).map(|&time| (epoch, time)));
+                node.activity.extend(part.edges.known().get(at).map(|&time| (epoch, time)));
             }
         }
-        let latest = part.edges.times.iter().chain(&part.row_times).max();
+        let latest = part.edges.known().iter().chain(&part.row_times).max();
         self.move_clock(epoch, latest.copied().unwrap_or(Time::MIN));
     }
 
@@ -231,7 +238,7 @@ impl Model {
         let (node, horizon) = (&self.nodes[&node], self.schema.horizon(self.clock(epoch)));
         let is_in_time = |time: &Time| *time >= horizon && times.contains(time);
         let is_held = |&at: &usize| {
-            node.list[at].0 <= epoch && node.edges.times.get(at).is_none_or(is_in_time)
+            node.list[at].0 <= epoch && node.edges.known().get(at).is_none_or(is_in_time)
         };
         (0..node.list.len()).filter(is_held).collect()
     }
@@ -403,6 +410,7 @@ impl Model {
                     expected.2.push_from(&node.edges, entry, &self.schema);
                 }
             }
+            expected.2.known_at.clear();
             let subgraphs = Some(Subgraphs { seeds: &seeds, until: &until, window, last });
             let draw = Draw { seed: 0, fanout: Fanout(fanout), limit: usize::MAX, subgraphs };
             view.draw_with(nodes, draw, &mut drawn.0, &mut drawn.1, Some(&mut drawn.2))?;

@@ -113,6 +113,7 @@ impl Source for MemoryWithData {
         let attr_bytes = self.columns.attr_dim as usize * size_of::<f32>();
         let data = EdgeData {
             times: stretch(&self.edges.times, rows(), 1).to_vec(),
+            known_at: stretch(&self.edges.known_at, rows(), 1).to_vec(),
             attrs: stretch(&self.edges.attrs, rows(), attr_bytes).to_vec(),
             ids: stretch(&self.edges.ids, rows(), 1).to_vec(),
         };

@@ -19,7 +19,9 @@ use crate::Result;
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
 pub(crate) use tables::Table;
-pub use tables::{Casts, Columns, DESCRIPTION, FIRST_ROW, Origin, Tables, parse_timestamp};
+pub use tables::{
+    Casts, Columns, DESCRIPTION, FIRST_ROW, KNOWN_AT, Origin, Tables, parse_timestamp,
+};
 
 /// Nodes and edges to import.
 pub trait Source: Sync {
@@ -81,6 +83,8 @@ pub struct Shape {
 pub struct EdgeColumns {
     /// Whether edges have times. Only then may rows have them too.
     pub time: bool,
+    /// Whether an edge may have become known later than its time.
+    pub known_at: bool,
     /// Set if the times are timestamps.
     pub time_unit: Option<TimeUnit>,
     /// How many float32 attributes each edge has.

@@ -61,7 +61,8 @@ impl Times {
             row_times = vec![last_of(&times); rows];
         }
         let attrs = std::mem::take(&mut request.edge_attr).into();
-        let edges = EdgeData { times, attrs, ids: std::mem::take(&mut request.e_id) };
+        let edges =
+            EdgeData { times, attrs, ids: std::mem::take(&mut request.e_id), known_at: Vec::new() };
         Ok(Self { edges, rows: row_times, rows_are_given, first_row_after_edge: None })
     }
 
@@ -135,7 +136,7 @@ impl Times {
 
     /// Adds what the writer sent to the digest of a write's contents.
     pub fn hash(&self, hasher: &mut Xxh3) {
-        let EdgeData { times, attrs, ids } = &self.edges;
+        let EdgeData { times, attrs, ids, .. } = &self.edges;
         for column in [times.as_bytes(), attrs, ids.as_bytes(), self.given_rows().as_bytes()] {
             hasher.update(column);
         }

@@ -61,7 +61,10 @@ impl Answer {
         ANSWER.with_borrow_mut(|answer| {
             let outcome = work(answer);
             let Self { handles, edges, changes, .. } = &*answer;
-            let words = handles.capacity() + edges.times.capacity() + edges.ids.capacity();
+            let words = handles.capacity()
+                + edges.times.capacity()
+                + edges.known_at.capacity()
+                + edges.ids.capacity();
             let changes = changes.capacity() * size_of::<(Handle, Epoch)>();
             if words * size_of::<Handle>() + edges.attrs.capacity() + changes > KEPT_BYTES {
                 *answer = Self::default();
@@ -198,7 +201,8 @@ impl Answer {
             }
             Work::Clock => out.extend(view.clock().to_le_bytes()),
         }
-        for column in [edges.times.as_bytes(), &edges.attrs, edges.ids.as_bytes()] {
+        let EdgeData { times, attrs, ids, known_at } = &*edges;
+        for column in [times.as_bytes(), attrs, ids.as_bytes(), known_at.as_bytes()] {
             out.extend_from_slice(column);
         }
         Ok(())

@@ -48,9 +48,10 @@ fn role(file: &FileEntry) -> Role {
         None | Some(Rows | Ids | Directory) => Role::Imported,
         Some(Versions) => Role::Versions,
         Some(Slots | Names | Timeline | Log) => Role::Lists,
-        Some(Starts | Neighbors | EdgeTimes | EdgeData | Members | PastStarts | PastDegrees) => {
-            Role::Lists
-        }
+        Some(
+            Starts | Neighbors | EdgeTimes | EdgeData | LateMarks | LateTimes | Members
+            | PastStarts | PastDegrees,
+        ) => Role::Lists,
         Some(Strings | NewStrings) => Role::Archive,
     }
 }

@@ -9,6 +9,10 @@ use super::numbers::Casts;
 /// it could not otherwise tell which came first.
 pub const FIRST_ROW: &str = "shoal_first_row";
 
+/// The name of the column that says when each edge became known. An export writes it, and any table of
+/// edges with times may have it.
+pub const KNOWN_AT: &str = "known_at";
+
 /// The columns to read, and how.
 #[derive(Clone, Debug)]
 pub struct Columns {

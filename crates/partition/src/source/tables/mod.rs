@@ -34,7 +34,7 @@ use self::numbers::Numbers;
 use super::{EdgeColumns, EdgeRun, EdgeSink, Names, NodeRun, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
-pub use columns::{Columns, FIRST_ROW};
+pub use columns::{Columns, FIRST_ROW, KNOWN_AT};
 pub use description::{DESCRIPTION, Origin};
 pub use numbers::Casts;
 pub(crate) use table::Table;
@@ -51,11 +51,13 @@ pub struct Tables {
     /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`] if it is
     /// there, the hints, and the features.
     nodes: Table,
-    /// Its columns are read in this order: both ends, the time, the id, the hints, and the attributes.
+    /// Its columns are read in this order: both ends, the time, [`KNOWN_AT`] if it is there, the id, the
+    /// hints, and the attributes.
     edges: Table,
     columns: Columns,
     rows_have_times: bool,
     marks_first_rows: bool,
+    has_known_at: bool,
     features: Numbers,
     attributes: Numbers,
     /// If no table of nodes was given, the distinct endpoints of the edges, in ascending order.
@@ -116,13 +118,18 @@ impl Tables {
         let (mut nodes, mut edges) = (open(nodes)?, open(edges)?);
         let description = Description::check(nodes_at, "nodes", &nodes)?
             .or(Description::check(edges_at, "edges", &edges)?);
-        let (mut rows_have_times, mut marks_first_rows) = (false, false);
+        let (mut rows_have_times, mut marks_first_rows, mut has_known_at) = (false, false, false);
 
         nodes.require(&columns.id, "Name the column of ids with --id")?;
         edges.require(&columns.src, "Name the columns of the edges' ends with --src and --dst")?;
         edges.require(&columns.dst, "Name the columns of the edges' ends with --src and --dst")?;
         if let Some(time) = &columns.time {
             edges.require(time, "Check the name given to --time")?;
+            has_known_at = time != KNOWN_AT && edges.types_of(KNOWN_AT).next().is_some();
+            if has_known_at {
+                edges.require(KNOWN_AT, "Give all of the edges' files that column, or none")?;
+                edges.expect(KNOWN_AT, DataType::Int64);
+            }
             rows_have_times = nodes.types_of(time).next().is_some();
             if rows_have_times {
                 nodes.require(time, "Give all of the nodes' files that column, or none")?;
@@ -186,6 +193,7 @@ impl Tables {
             columns,
             rows_have_times,
             marks_first_rows,
+            has_known_at,
             features,
             attributes,
             implied_nodes: Vec::new(),
@@ -420,6 +428,7 @@ impl Source for Tables {
             dtype: self.features.dtype,
             edge_data: EdgeColumns {
                 time: self.columns.time.is_some(),
+                known_at: self.has_known_at,
                 time_unit: self.columns.time_unit,
                 attr_dim: self.attributes.dim(),
                 ids: self.columns.edge_id.is_some(),
@@ -481,6 +490,13 @@ impl Source for Tables {
                     let remedy = "Give every edge a time, or drop the edge";
                     return Err(Error::input(place.after(at), format!("{name} is null"), remedy));
                 }
+            }
+            if self.has_known_at
+                && let Some(column) = rest.next()
+            {
+                // A null is the least time, so such an edge became known at its own.
+                let known = self.times(column, KNOWN_AT, place)?.into_iter().zip(&data.times);
+                data.known_at = known.map(|(known, &time)| known.max(time)).collect();
             }
             for (name, edge_ids) in self.columns.edge_id.iter().zip(&mut rest) {
                 data.ids = ids::integers(edge_ids, name, place)?.into_owned();
