@@ -97,7 +97,14 @@ pub fn run(args: Args) -> Result<()> {
     write(&folders[1], edges, 2 * ID_BYTES, &|places| {
         let (src, dst) = graph.edge_ids(places.clone()).unzip();
         let data = timeline.map(|it| it.edge_data(&graph, places)).unwrap_or_default();
-        let page = EdgePage { src, dst, time: data.time, edge_attr: data.attr, e_id: data.e_id };
+        let page = EdgePage {
+            known_at: Vec::new(),
+            src,
+            dst,
+            time: data.time,
+            edge_attr: data.attr,
+            e_id: data.e_id,
+        };
         tables::edge_page(page, &schema)
     })?;
     bar.finish_and_clear();

@@ -14,6 +14,7 @@ use crate::envelope::Envelope;
 use crate::lists::expiry::Expiry;
 use crate::lists::stripe::{data_bytes, entry_bytes};
 use crate::lists::tails::Tails;
+use crate::row_times::RowTimes;
 use crate::{Handle, NodeId, Repeats, Schema, Time};
 
 /// The bytes that it takes to apply a part, to save it and to load it again.
@@ -84,7 +85,8 @@ impl Cost {
     /// it also has a line in its file's table of contents.
     fn of_row(schema: &Schema) -> Self {
         let row = schema.row_bytes() as u64;
-        Self { lasting_memory: row + 96, passing_memory: 128, disk: row + 40 + 16 }
+        let bar = schema.timed.map_or(0, |_| RowTimes::ITEM_BYTES);
+        Self { lasting_memory: row + 96 + bar, passing_memory: 128, disk: row + 40 + 16 }
     }
 
     /// A row that is not its node's first joins an array of versions, which grows by doubling.
@@ -166,6 +168,7 @@ mod tests {
             active_ids: vec![(id, -1); 6],
             active_sources: vec![(node, 9); 7],
             contingent: Contingent { rows: vec![(node, None)], ..Contingent::default() },
+            ..Part::default()
         };
         let bytes = part.encode();
         let it: Outline = postcard::from_bytes(Envelope::body(&bytes).unwrap()).unwrap();

@@ -70,10 +70,16 @@ impl EdgeData {
     /// Appends the values of one entry of `other`.
     #[inline]
     pub fn push_from(&mut self, other: &Self, entry: usize, schema: &Schema) {
-        let width = schema.attr_bytes();
         if let Some(&time) = other.times.get(entry) {
             self.push_time(time, other.known()[entry]);
         }
+        self.push_values(other, entry, schema);
+    }
+
+    /// Appends the attributes and the id of one entry of `other`.
+    #[inline]
+    pub(crate) fn push_values(&mut self, other: &Self, entry: usize, schema: &Schema) {
+        let width = schema.attr_bytes();
         self.attrs.extend_from_slice(&other.attrs[entry * width..][..width]);
         self.ids.extend(other.ids.get(entry));
     }

@@ -25,6 +25,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("Shoal's files are little-endian, and are read in place");
 
+mod ahead;
 mod archive;
 mod cost;
 mod disk;
@@ -40,6 +41,7 @@ mod part;
 mod pile;
 mod replica;
 mod retention;
+mod row_times;
 mod rows;
 mod segment;
 mod state;

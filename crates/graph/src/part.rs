@@ -1,7 +1,7 @@
 //! What one write changes in one partition.
 
 use serde::{Deserialize, Serialize};
-use shoal_types::Settlement;
+use shoal_types::{Position, Settlement};
 
 use crate::envelope::Envelope;
 use crate::{DecodeError, EdgeData, Handle, NodeId, PartitionId, Schema, Time, packed};
@@ -26,7 +26,7 @@ pub struct Part {
     pub rows: Vec<u8>,
     /// The time, attributes and id of each of `entries`.
     pub edges: EdgeData,
-    /// The time of each row, if the graph has times.
+    /// When each row became known, if the graph has times.
     #[serde(with = "packed::numbers")]
     pub row_times: Vec<Time>,
     /// The ids of the nodes that the write creates in this partition. They get its next row numbers, in
@@ -42,6 +42,13 @@ pub struct Part {
     /// If such a graph is directed: this partition's nodes that are an edge's source, each with the
     /// edge's time.
     pub active_sources: Vec<(Handle, Time)>,
+    /// The `row_time` that the writer gave each row, or [`Time::MIN`] if it gave none. It may be empty if
+    /// no row was given one.
+    #[serde(with = "packed::numbers")]
+    pub given_row_times: Vec<Time>,
+    /// The write's place in the order of all writes, which is known only after its commit.
+    #[serde(skip)]
+    pub position: Position,
     /// What depends on whether the nodes that the write is to create exist already.
     #[serde(skip)]
     pub contingent: Contingent,
@@ -81,6 +88,7 @@ impl Part {
         self.edges.fits(self.entries.len(), schema)
             && Some(self.rows.len()) == self.nodes.len().checked_mul(schema.row_bytes())
             && self.row_times.len() == if schema.timed.is_some() { self.nodes.len() } else { 0 }
+            && [0, self.row_times.len()].contains(&self.given_row_times.len())
             && ids.into_iter().all(|id| id.0 >= 0)
             && self.named.iter().all(|&(_, handle)| handle <= Handle::MAX)
     }
@@ -125,6 +133,7 @@ impl Part {
         }
         let (nodes, rows) = (std::mem::take(&mut self.nodes), std::mem::take(&mut self.rows));
         let (times, width) = (std::mem::take(&mut self.row_times), schema.row_bytes());
+        let given = std::mem::take(&mut self.given_row_times);
         for (at, node) in nodes.into_iter().enumerate() {
             let time = match changes.next_if(|change| change.0 == node) {
                 Some((_, None)) => continue,
@@ -133,6 +142,7 @@ impl Part {
             };
             self.nodes.push(node);
             self.row_times.extend(time);
+            self.given_row_times.extend(given.get(at));
             // A part that does not fit the schema is left for the replica to refuse.
             self.rows.extend_from_slice(rows.get(at * width..(at + 1) * width).unwrap_or_default());
         }

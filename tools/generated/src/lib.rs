@@ -101,6 +101,7 @@ impl Source for GeneratedWithTimes {
             nodes: plain.nodes + self.rewritten.iter().map(|it| it.1.len() as u64).sum::<u64>(),
             node_chunks: plain.node_chunks + self.rewritten.len(),
             edge_data: EdgeColumns {
+                known_at: false,
                 time: true,
                 time_unit: None,
                 attr_dim: self.timeline.attr_dim,

@@ -54,6 +54,8 @@ pub(crate) enum Kind {
     Slots,
     Names,
     Timeline,
+    Ahead,
+    RowTimes,
     Starts,
     Neighbors,
     EdgeTimes,
@@ -68,7 +70,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 19] = [
+const KINDS: [(Kind, &str); 21] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Ids, "ids"),
@@ -76,6 +78,8 @@ const KINDS: [(Kind, &str); 19] = [
     (Kind::Slots, "slots"),
     (Kind::Names, "names"),
     (Kind::Timeline, "timeline"),
+    (Kind::Ahead, "ahead"),
+    (Kind::RowTimes, "row-times"),
     (Kind::Starts, "starts"),
     (Kind::Neighbors, "neighbors"),
     (Kind::EdgeTimes, "edge-times"),

@@ -6,6 +6,7 @@
 
 use std::hash::BuildHasher;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
@@ -13,7 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::folder::FileEntry;
 use super::loaded::Loaded;
-use crate::{Damage, EdgeData, Epoch, Handle, NodeId, Schema, StoreError, Time, packed};
+use crate::ahead::NewEntries;
+use crate::{Damage, EdgeData, Epoch, Handle, NodeId, Schema, StoreError, Time, packed, row_times};
 
 /// Threads that replay the log take turns at a record that is larger than this on disk.
 const LARGE_RECORD_BYTES: usize = 4 << 20;
@@ -41,6 +43,10 @@ pub(crate) struct Record {
     #[serde(with = "packed::handles")]
     pub neighbors: Vec<Handle>,
     pub edges: EdgeData,
+    /// The entries that must [wait](crate::ahead) for the clock. They are not among those above, which
+    /// include any that have ended their wait.
+    pub ahead: Arc<NewEntries>,
+    pub row_times: row_times::Changes,
     /// The checksum of the other fields, once it has been [sealed](Record::seal).
     #[serde(skip)]
     pub checksum: u64,
@@ -59,14 +65,15 @@ impl Record {
 
     fn digest(&self) -> u64 {
         let nodes = (&self.created, &self.named, &self.active_ids, &self.active_slots);
-        let entries = (&self.lists, &self.neighbors, &self.edges);
-        FixedState::default().hash_one((self.epoch, self.clock, nodes, entries))
+        let entries = (&self.lists, &self.neighbors, &self.edges, &self.ahead);
+        FixedState::default().hash_one((self.epoch, self.clock, nodes, entries, &self.row_times))
     }
 
     /// What it costs to replay, in units of one entry.
     pub fn weight(&self) -> u64 {
         let nodes = self.created.len() + self.named.len();
-        (16 + 4 * nodes + self.active_ids.len() + self.active_slots.len() + self.lists.len()) as u64
+        let times = self.active_ids.len() + self.active_slots.len() + self.row_times.count();
+        (16 + 4 * nodes + times + self.lists.len() + self.ahead.lists.len()) as u64
     }
 
     /// Whether it changes no list and no node.
@@ -79,15 +86,16 @@ impl Record {
         let pairs =
             self.created.len() + self.named.len() + self.active_ids.len() + self.active_slots.len();
         (size_of::<Self>() + pairs * 16 + self.lists.len() * 12 + self.edges.bytes()) as u64
+            + self.row_times.count() as u64 * 24
+            + self.ahead.bytes()
     }
 
-    /// Moves the new neighbor entries out, into a record that has nothing else.
-    pub fn take_entries(&mut self) -> Self {
-        Self {
-            lists: std::mem::take(&mut self.lists),
-            neighbors: std::mem::take(&mut self.neighbors),
-            edges: std::mem::take(&mut self.edges),
-            ..Self::default()
+    /// Exchanges the new neighbor entries for others.
+    pub fn replace_entries(&mut self, new: NewEntries) -> NewEntries {
+        NewEntries {
+            lists: std::mem::replace(&mut self.lists, new.lists),
+            neighbors: std::mem::replace(&mut self.neighbors, new.neighbors),
+            edges: std::mem::replace(&mut self.edges, new.edges),
         }
     }
 
@@ -97,6 +105,7 @@ impl Record {
         let active = self.active_slots.iter().map(|(slot, _)| slot);
         self.lists.len() == self.neighbors.len()
             && self.edges.fits(self.lists.len(), schema)
+            && self.ahead.fits(slots, schema)
             && self.lists.iter().chain(created).chain(active).all(|&slot| slot < slots)
     }
 

@@ -114,7 +114,7 @@ impl Appender {
     /// Removes a record's entries that are in their lists already, or earlier in the record. Those that
     /// are left must then be appended.
     pub fn drop_repeats(&mut self, record: &mut Record) {
-        let (is_old, all) = (self.in_stripes(record), record.take_entries());
+        let (is_old, all) = (self.in_stripes(record), record.replace_entries(Default::default()));
         for (index, (&slot, &neighbor)) in all.lists.iter().zip(&all.neighbors).enumerate() {
             if !is_old[index] && self.see(slot, neighbor) {
                 record.lists.push(slot);

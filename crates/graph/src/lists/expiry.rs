@@ -47,11 +47,16 @@ impl Expiry {
                 expiry.note(slot, list.time(first));
             }
         }
+
+        for (slot, neighbor) in nodes.ahead.later_than(nodes.timeline.last().clock) {
+            let self_loops = (nodes.handle(slot) == neighbor).into();
+            expiry.held += EntryCount { entries: 1, self_loops };
+        }
         Some(expiry)
     }
 
     /// Moves on to the epoch of `record`, which `lists` and `nodes` must already include. `added`
-    /// counts the record's entries.
+    /// counts the entries that the epoch committed.
     pub fn advance(
         &mut self,
         (record, added): (&Record, EntryCount),

@@ -6,12 +6,17 @@
 //! share of the directory. The third is the *timeline*, which has the clock and the number of nodes at
 //! each epoch.
 //!
-//! Compaction rewrites those three from time to time, as it does the stripes. What came later is in the
+//! A graph with times may have two more: the entries that were [ahead](crate::ahead) of the clock, and the
+//! [times that rows were given](crate::row_times).
+//!
+//! Compaction rewrites these from time to time, as it does the stripes. What came later is in the
 //! replica's log.
 
 use std::path::Path;
 use std::sync::Arc;
 
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 use zerocopy::IntoBytes;
 
 use super::Nodes;
@@ -20,12 +25,15 @@ use super::imported::ImportedDirectory;
 use super::life::Life;
 use super::slots::{SlotTable, VACANT};
 use super::timeline::{Moment, Timeline};
-use crate::disk::folder::{FileEntry, FileSet, Kind};
+use crate::ahead::{Ahead, NewEntries};
+use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::disk::loaded::Loaded;
+use crate::row_times::RowTimes;
 use crate::{Damage, Manifest, NodeId, StoreError, Time};
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 3] = [Kind::Slots, Kind::Names, Kind::Timeline];
+pub(crate) const KINDS: [Kind; 5] =
+    [Kind::Slots, Kind::Names, Kind::Timeline, Kind::Ahead, Kind::RowTimes];
 
 impl Nodes {
     /// Loads the nodes as they were when their files were last written. The caller replays the log from
@@ -45,6 +53,8 @@ impl Nodes {
             table: SlotTable::for_nodes(layout.totals.slots),
             directory: Arc::new(Directory::new(ImportedDirectory(load(Kind::Directory)?))),
             scanned: Arc::default(),
+            ahead: Ahead::default(),
+            row_times: RowTimes::default(),
             count: 0,
             census: Arc::default(),
             timeline: moments.and_then(Timeline::new).ok_or_else(nonsense)?,
@@ -56,6 +66,14 @@ impl Nodes {
         let is_whole = nodes.slot_count == nodes.first_saved_slot();
         Life::all_in(load(Kind::Slots)?.numbers()).for_each(|it| nodes.put(nodes.slot_count, it));
         Life::all_in(load(Kind::Names)?.numbers()).for_each(|it| nodes.directory.insert(it));
+        for run in items::<(_, NewEntries)>(load(Kind::Ahead)?.bytes()) {
+            let run = run.filter(|(_, entries)| entries.fits(nodes.slot_count, schema));
+            let (epoch, entries) = run.ok_or_else(nonsense)?;
+            nodes.ahead.push(epoch, entries.into());
+        }
+        for changes in items(load(Kind::RowTimes)?.bytes()) {
+            nodes.row_times.apply(&changes.ok_or_else(nonsense)?);
+        }
         let last = nodes.timeline.last();
         let is_sound = is_whole
             && last.epoch <= layout.nodes.epoch
@@ -112,6 +130,8 @@ impl Nodes {
             pace(lives.as_bytes().len());
         }
         names.finish(files)?;
+        save_items(self.ahead.runs(), set.create(Kind::Ahead), files, pace)?;
+        save_items(self.row_times.pieces(), set.create(Kind::RowTimes), files, pace)?;
         save_timeline(&Vec::from_iter(self.timeline.moments()), set, files)
     }
 
@@ -120,12 +140,38 @@ impl Nodes {
     pub fn saved_bytes(&self) -> u64 {
         let lives = 2 * (self.slot_count - self.first_saved_slot()) as usize;
         (lives * Life::BYTES + self.timeline.moments().len() * size_of::<Moment>()) as u64
+            + self.ahead.bytes()
+            + self.row_times.bytes()
     }
 
     /// The slots before this one never change, and their ids are in the import's file.
     fn first_saved_slot(&self) -> u32 {
         if self.drops_idle { 0 } else { self.imported }
     }
+}
+
+fn save_items(
+    items: impl Iterator<Item = impl Serialize>,
+    mut file: FileWriter,
+    files: &mut Vec<FileEntry>,
+    pace: &mut dyn FnMut(usize),
+) -> Result<(), StoreError> {
+    for item in items {
+        let bytes = postcard::to_stdvec(&item).expect("plain data always serializes");
+        file.write(&bytes)?;
+        pace(bytes.len());
+    }
+    file.finish(files)
+}
+
+/// What [`save_items`] wrote. If an item is malformed, the last is `None`.
+fn items<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = Option<T>> {
+    std::iter::from_fn(move || {
+        let (item, rest) =
+            (!bytes.is_empty()).then(|| postcard::take_from_bytes(bytes))?.ok().unzip();
+        bytes = rest.unwrap_or_default();
+        Some(item)
+    })
 }
 
 pub(crate) fn save_timeline(

@@ -33,7 +33,10 @@ use self::directory::{Directory, PIECES};
 use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
+use crate::ahead::Ahead;
 use crate::disk::log::Record;
+use crate::retention::Retention;
+use crate::row_times::RowTimes;
 use crate::{Epoch, Handle, NodeId, Owners, PartitionId, Schema, Time};
 
 /// How many handles ahead the tables are prefetched.
@@ -55,6 +58,9 @@ pub(crate) struct Nodes {
     table: SlotTable,
     pub directory: Arc<Directory>,
     pub timeline: Timeline,
+    /// The entries that are later than the clock of some epoch in the timeline.
+    pub ahead: Ahead,
+    pub row_times: RowTimes,
     /// How many nodes exist at this value's epoch.
     pub count: u64,
     /// What keeps `count` up to date in a graph that drops idle nodes. All clones share it, and it is
@@ -197,9 +203,24 @@ impl Nodes {
                 self.slots.prefetch_life(*record.lists.get(at + AHEAD).unwrap_or(&slot));
                 self.slots.note_active(slot, time);
             }
+            let ahead = record.ahead.lists.iter().zip(record.ahead.edges.known());
+            ahead.for_each(|(&slot, &time)| self.slots.note_active(slot, time));
             record.active_slots.iter().for_each(|&(slot, time)| self.slots.note_active(slot, time));
         }
+        self.ahead.push(record.epoch, record.ahead.clone());
+        self.row_times.apply(&record.row_times);
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
+    }
+
+    /// Forgets what only the epochs outside `kept` need.
+    pub fn keep(&mut self, kept: &Retention) {
+        self.keep_ahead(kept);
+        self.timeline = self.timeline.keeping(kept);
+    }
+
+    /// Forgets the entries that wait for the clock at none of the `kept` epochs.
+    pub fn keep_ahead(&mut self, kept: &Retention) {
+        self.ahead.forget(|epoch| self.timeline.at(kept.first_from(epoch)).clock);
     }
 
     /// Brings `count` up to the last epoch that was applied. `filled` gives the slots that have got a node
@@ -304,11 +325,17 @@ impl Nodes {
         (0..PIECES).inspect(|_| pace(piece_bytes)).all(|piece| self.directory.is_intact(piece))
             && self.directory.imported.0.is_intact()
             && self.timeline.is_intact()
+            && self.ahead.is_intact()
+            && self.row_times.is_intact()
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
         let slot_bytes = if self.drops_idle { 8 + Life::BYTES as u64 } else { 8 };
-        u64::from(self.slot_count) * slot_bytes + self.table.bytes() + self.directory.bytes()
+        u64::from(self.slot_count) * slot_bytes
+            + self.table.bytes()
+            + self.directory.bytes()
+            + self.ahead.bytes()
+            + self.row_times.bytes()
     }
 }

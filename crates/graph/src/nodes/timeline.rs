@@ -10,7 +10,6 @@ use crate::{Epoch, Time, mix};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Moment {
     pub epoch: Epoch,
-    /// The latest time committed anywhere in the graph.
     pub clock: Time,
     /// How many nodes the partition had been given, by the import and by writes, including any that
     /// were dropped since.

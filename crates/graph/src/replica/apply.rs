@@ -7,11 +7,15 @@
 
 use std::sync::Arc;
 
+use shoal_types::Position;
+
 use super::compact::Pacer;
 use super::{Applier, Replica};
+use crate::ahead::NewEntries;
 use crate::disk::log::Record;
 use crate::lists::merge::EntryCount;
 use crate::nodes::When;
+use crate::row_times::Claim;
 use crate::rows::{NewRow, RowStore};
 use crate::state::State;
 use crate::{ApplyError, BrokenInvariant, Epoch, Handle, Part, Repeats, Schema, StoreError, Time};
@@ -56,6 +60,9 @@ impl Replica {
         let mut parts = parts.into_iter();
         let (archive, archived) = self.archive(&state, epoch, &mut parts)?;
         parts.try_for_each(|part| draft.add(part))?;
+        draft.drop_superseded(&self.rows);
+        let mut committed = draft.record.lists.len();
+        draft.hold_back();
         draft.require(RowStore::can_number(epoch, &draft.rows), || {
             "its rows cannot be numbered".into()
         })?;
@@ -71,11 +78,12 @@ impl Replica {
         nodes.recount(record.created.iter().map(|&(slot, _)| slot), &self.schema);
         if self.schema.repeats == Repeats::Merge {
             applier.appender.drop_repeats(&mut record);
+            committed = record.lists.len();
             let entries = record.lists.iter().zip(&record.neighbors);
             self_loops = entries.filter(|&(&slot, &it)| nodes.handle(slot) == it).count() as u64;
         }
         applier.appender.append(&record);
-        let added = EntryCount { entries: record.lists.len() as u64, self_loops };
+        let added = EntryCount { entries: committed as u64, self_loops };
         let Applier { appender, expiry, .. } = &mut *applier;
         let in_window = expiry.as_mut().map(|expiry| {
             expiry.advance((&record, added), &appender.lists, &nodes, &self.schema);
@@ -108,6 +116,11 @@ impl Replica {
         Ok(())
     }
 
+    /// How many rows of an applied write were left out, because their nodes had rows with a later `row_time`.
+    pub fn superseded(&self, write: Position) -> u64 {
+        self.state.load().nodes.row_times.superseded(write)
+    }
+
     /// Takes the steps of compaction that cannot wait until after `epoch`.
     fn make_room(&self, epoch: Epoch) -> Result<(), StoreError> {
         let mut unpaced = |_| ();
@@ -134,10 +147,10 @@ struct Draft<'a, 'p> {
     slot_count: u32,
     /// The clock, the horizon and the number of nodes before this epoch.
     before: When,
-    /// The latest time of any entry so far.
-    latest: Time,
     record: Record,
     rows: Vec<NewRow<'p>>,
+    /// The times of `rows`, if the graph has times.
+    claims: Vec<Claim>,
     recent: Vec<(Handle, Epoch)>,
     self_loops: u64,
 }
@@ -150,9 +163,9 @@ impl<'a, 'p> Draft<'a, 'p> {
             vacant,
             slot_count: state.totals.slots,
             before,
-            latest: before.clock,
             record: Record { epoch, clock: clock.max(before.clock), ..Record::default() },
             rows: Vec::new(),
+            claims: Vec::new(),
             recent: Vec::new(),
             self_loops: 0,
         }
@@ -197,7 +210,13 @@ impl<'a, 'p> Draft<'a, 'p> {
                 .is_some_and(|new| !std::mem::replace(&mut has_row[new as usize], true));
             let time = part.row_times.get(at).copied().unwrap_or(Time::MIN);
             let bytes = &part.rows[at * width..][..width];
-            self.rows.push(NewRow { slot, id, creates, time, bytes });
+            let given = part.given_row_times.get(at).copied().filter(|&it| it != Time::MIN);
+            // A feed that is behind may yet give a new node edges from the clock on.
+            let known_at =
+                if creates && given.is_none() { time.min(self.record.clock) } else { time };
+            self.rows.push(NewRow { slot, id, creates, time: known_at, bytes });
+            let claim = Claim { slot, creates, known_at, given, write: part.position };
+            self.claims.extend(schema.timed.map(|_| claim));
             self.recent.push((node, self.record.epoch));
             self.record.active_slots.extend(nodes.drops_idle.then_some((slot, time)));
         }
@@ -208,17 +227,34 @@ impl<'a, 'p> Draft<'a, 'p> {
         let (lists, neighbors): (Vec<_>, Vec<_>) = part.entries.iter().copied().unzip();
         let are_handles = neighbors.iter().all(|&neighbor| neighbor <= Handle::MAX);
         self.require(are_handles, || "a neighbor is not a handle".into())?;
-        let times = [&[self.latest][..], part.edges.known(), &[self.record.clock]];
-        self.require(times.into_iter().flatten().is_sorted(), || {
+        self.require([self.before.clock].iter().chain(part.edges.known()).is_sorted(), || {
             "its entries are not in order of time".into()
         })?;
-        self.latest = part.edges.known().last().copied().unwrap_or(self.latest);
         self.self_loops += part.entries.iter().filter(|(list, it)| list == it).count() as u64;
         let slots = self.slots_of(&lists)?;
         self.record.lists.extend(slots);
         self.record.neighbors.extend(neighbors);
         self.record.edges.append(&part.edges);
         Ok(())
+    }
+
+    /// Leaves out the rows whose nodes have had one that was given a later time.
+    fn drop_superseded(&mut self, store: &RowStore) {
+        let newest = store.newest_times(&Vec::from_iter(self.claims.iter().map(|it| it.slot)));
+        let (are_kept, changes) = self.state.nodes.row_times.judge(self.claims.iter().zip(newest));
+        let (mut rows, mut recent) = (are_kept.iter(), are_kept.iter());
+        self.rows.retain(|_| rows.next() != Some(&false));
+        self.recent.retain(|_| recent.next() != Some(&false));
+        self.record.row_times = changes;
+    }
+
+    /// Sets aside the entries that are ahead of the clock, and adds the earlier ones that it has reached.
+    fn hold_back(&mut self) {
+        let State { nodes, schema, .. } = self.state;
+        let new = self.record.replace_entries(NewEntries::default());
+        let [due, ahead] = nodes.ahead.sort_out(new, self.before.clock..=self.record.clock, schema);
+        self.record.replace_entries(due);
+        self.record.ahead = ahead.into();
     }
 
     /// The slot of each node, which must exist or have been created by this epoch so far.

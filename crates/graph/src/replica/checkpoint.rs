@@ -59,6 +59,7 @@ impl Replica {
         self.publish(&mut applier, |state| {
             state.unsaved_bytes -= saved_bytes;
             state.unsaved_rows_digest ^= saved_rows;
+            state.nodes.keep_ahead(&readable.epochs);
             state.readable = readable;
             state.archive.adopt(archive_files, epoch);
         });

@@ -309,12 +309,12 @@ impl Replica {
         let mut applier = self.applier.lock();
         applier.vacant.extend(idle.iter().rev());
         self.publish(&mut applier, |state| {
-            state.nodes.timeline = state.nodes.timeline.keeping(&readable.epochs);
+            state.nodes.keep(&readable.epochs);
         });
         drop(applier);
 
         let mut nodes = source.nodes.clone();
-        nodes.timeline = nodes.timeline.keeping(&readable.epochs);
+        nodes.keep(&readable.epochs);
         let mut files = Vec::new();
         nodes.save(&self.next_files(epoch), &mut files, &mut |bytes| pacer.add(bytes))?;
         self.check_nodes(&nodes, &mut |_| ())?;

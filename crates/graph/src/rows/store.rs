@@ -155,6 +155,18 @@ impl RowStore {
         self.ledger.lock().versions
     }
 
+    /// The time of the newest version in each slot, or `i64::MIN` if it has none.
+    pub fn newest_times(&self, slots: &[u32]) -> Vec<i64> {
+        let mut times = Vec::with_capacity(slots.len());
+        for slots in slots.chunks(GROUP) {
+            let _ledger = self.ledger.lock();
+            self.index.prefetch_histories(slots.iter().copied());
+            let newest = slots.iter().map(|&slot| self.index.history(slot).newest());
+            times.extend(newest.map(|version| version.map_or(i64::MIN, |it| it.time)));
+        }
+        times
+    }
+
     /// Adds the rows of an epoch, in commit order, and returns a digest of them.
     pub fn append(&self, epoch: Epoch, rows: &[NewRow]) -> u64 {
         if rows.is_empty() {

@@ -4,9 +4,12 @@
 //! list's *span*, the range of it that may be drawn from. The positions are then drawn, which is only
 //! arithmetic. Last, [`Picks`] reads the entries at those positions.
 
+use std::sync::Arc;
+
 use super::View;
 use super::picks::Picks;
 use super::spans::{BLOCK, Span, Spans};
+use crate::ahead::Waiting;
 use crate::draw::{self, LANES};
 use crate::{EdgeData, Fanout, Handle, ReadError, Time};
 
@@ -74,8 +77,10 @@ impl View {
         assert!(subgraphs.is_none() || seeds.len() == nodes.len());
         assert!(until.is_empty() || until.len() == nodes.len());
         let expected = nodes.len().saturating_mul(fanout.0 as usize);
-        let mut picks = Picks::new(&self.state.schema, expected, neighbors, edges);
-        let (mut spans, mut room) = (Spans::new(self, until, window)?, limit);
+        let waiting = self.waiting(until);
+        let waiting = waiting.as_deref();
+        let mut picks = Picks::new(&self.state.schema, waiting, expected, neighbors, edges);
+        let (mut spans, mut room) = (Spans::new(self, waiting, until, window)?, limit);
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
                 let (block, start) = (spans.find(first, slots), counts.len());
@@ -97,7 +102,8 @@ impl View {
 
     /// The number of entries in each node's list.
     pub fn degrees(&self, nodes: &[Handle], degrees: &mut Vec<u64>) -> Result<(), ReadError> {
-        let mut spans = Spans::new(self, &[], None)?;
+        let waiting = self.waiting(&[]);
+        let mut spans = Spans::new(self, waiting.as_deref(), &[], None)?;
         self.with_slots(nodes, |slots| {
             for slots in slots.chunks(BLOCK) {
                 degrees.extend(spans.find(0, slots).iter().map(|span| span.len));
@@ -127,21 +133,35 @@ impl View {
         neighbors: &mut Vec<Handle>,
         mut edges: Option<&mut EdgeData>,
     ) -> Result<u64, ReadError> {
-        let (mut spans, mut degree) = (Spans::new(self, &[], None)?, 0);
+        let waiting = self.waiting(&[]);
+        let waiting = waiting.as_deref();
+        let (mut spans, mut degree) = (Spans::new(self, waiting, &[], None)?, 0);
         self.with_slots(&[node], |slots| {
             let block = spans.find(0, slots);
             degree = block[0].len;
             let count = degree.saturating_sub(from).min(limit as u64) as usize;
-            let mut picks = Picks::new(&self.state.schema, count, neighbors, edges.as_deref_mut());
+            let mut picks =
+                Picks::new(&self.state.schema, waiting, count, neighbors, edges.as_deref_mut());
             let position = |at| block[0].first + from + at as u64;
             picks.add(block, 0, count, position);
             picks.read(block);
             if let Some(edges) = edges.as_mut().filter(|_| self.state.schema.timed.is_some()) {
-                edges.known_at.extend((0..count).map(|at| block[0].list.time(position(at))));
+                let known_at = |position| match block[0].waiting(position, waiting) {
+                    Some((run, at)) => run.edges.known()[at],
+                    None => block[0].list.time(position),
+                };
+                edges.known_at.extend((0..count).map(position).map(known_at));
             }
             Ok(())
         })?;
         Ok(degree)
+    }
+
+    /// The entries that are ahead of this epoch's clock, unless a read with these bounds sees none.
+    fn waiting(&self, until: &[Time]) -> Option<Arc<Waiting>> {
+        let (ahead, clock) = (&self.state.nodes.ahead, self.when.clock);
+        let is_past = || !until.is_empty() && until.iter().all(|&until| until <= clock);
+        if ahead.bytes() == 0 || is_past() { None } else { ahead.at(self.when.epoch, clock) }
     }
 }
 

@@ -52,7 +52,7 @@ impl View {
         self.when.epoch
     }
 
-    /// The latest time committed up to this epoch, or `Time::MIN` if there is none.
+    /// The graph's clock at this epoch, or `Time::MIN` if there is none.
     pub fn clock(&self) -> Time {
         self.when.clock
     }

@@ -8,6 +8,7 @@
 use std::hint::select_unpredictable;
 
 use super::spans::Span;
+use crate::ahead::Waiting;
 use crate::lists::entries::Entry;
 use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
@@ -31,6 +32,7 @@ struct Pick {
 
 pub(super) struct Picks<'a> {
     schema: &'a Schema,
+    waiting: Option<&'a Waiting>,
     neighbors: &'a mut Vec<Handle>,
     edges: Option<&'a mut EdgeData>,
     /// The first `count` say where each pick's entry is, unless that is in a tail.
@@ -51,6 +53,7 @@ impl<'a> Picks<'a> {
     /// `expected` is about how many entries will be picked in all.
     pub fn new(
         schema: &'a Schema,
+        waiting: Option<&'a Waiting>,
         expected: usize,
         neighbors: &'a mut Vec<Handle>,
         edges: Option<&'a mut EdgeData>,
@@ -60,6 +63,7 @@ impl<'a> Picks<'a> {
         let (wants_values, in_tails) = (edges.is_some() && data_bytes(schema) > 0, Vec::new());
         Self {
             schema,
+            waiting,
             neighbors,
             edges,
             entries,
@@ -121,6 +125,8 @@ impl<'a> Picks<'a> {
         let entries = &self.entries[..std::mem::take(&mut self.count)];
         let noted = &self.noted[..std::mem::take(&mut self.noted_count)];
         let list_of = |pick: &Pick| &block[usize::from(pick.span)].list;
+        let waiting =
+            |pick: &Pick| block[usize::from(pick.span)].waiting(pick.position, self.waiting);
         let (start, (first, later)) =
             (self.neighbors.len(), entries.split_at(entries.len().min(AHEAD)));
         first.iter().for_each(|entry| prefetch(entry.first_byte()));
@@ -145,7 +151,12 @@ impl<'a> Picks<'a> {
         self.in_tails.clear();
         for pick in noted {
             let list = list_of(pick);
-            if let Some(position) = pick.position.checked_sub(list.in_stripe) {
+            if let Some((run, at)) = waiting(pick) {
+                neighbors[usize::from(pick.place)] = run.neighbors[at];
+                if let Some(time) = times.get_mut(usize::from(pick.place)) {
+                    *time = run.edges.times[at];
+                }
+            } else if let Some(position) = pick.position.checked_sub(list.in_stripe) {
                 self.in_tails.push((pick.place, list.tail.tails, list.tail.address(position)));
             }
         }
@@ -165,7 +176,12 @@ impl<'a> Picks<'a> {
                 let list = list_of(pick);
                 fetch.add(list.stripe.values_byte(list.start + pick.position.min(list.in_stripe)));
             });
-            group.iter().for_each(|pick| list_of(pick).values(pick.position, self.schema, edges));
+            for pick in group {
+                match waiting(pick) {
+                    Some((run, at)) => edges.push_values(&run.edges, at, self.schema),
+                    None => list_of(pick).values(pick.position, self.schema, edges),
+                }
+            }
         }
     }
 }

@@ -7,6 +7,7 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
+use crate::ahead::{NewEntries, Waiting};
 use crate::lists::list::{List, Place};
 use crate::lists::search::Search;
 use crate::machine::{Subset, prefetch_all};
@@ -23,9 +24,21 @@ pub(super) struct Span<'a> {
     /// The position in the list at which it begins.
     pub first: u64,
     pub len: u64,
+    /// If it reaches past the end of its list, it goes on with the [`Waiting`] entries from this index.
+    pub ahead: u32,
 }
 
 impl Span<'_> {
+    /// The entry at a position past the end of the list, as its run and its index in that.
+    #[inline(always)]
+    pub fn waiting<'w>(
+        &self,
+        position: u64,
+        all: Option<&'w Waiting>,
+    ) -> Option<(&'w NewEntries, usize)> {
+        Some(all?.entry(self.ahead + position.checked_sub(self.list.len)? as u32))
+    }
+
     /// Makes it the rest of its list, from a position on.
     #[inline(always)]
     fn begin_at(&mut self, first: u64) {
@@ -36,6 +49,7 @@ impl Span<'_> {
 /// Finds the spans of one request.
 pub(super) struct Spans<'a> {
     view: &'a View,
+    waiting: Option<&'a Waiting>,
     /// For each node of the request, the latest time that an entry may have. Empty if there is no bound.
     until: &'a [Time],
     /// How much earlier than that time an entry may be.
@@ -49,10 +63,15 @@ pub(super) struct Spans<'a> {
 
 impl<'a> Spans<'a> {
     /// Fails if the bounds reach below the horizon. A graph without times ignores them.
-    pub fn new(view: &'a View, until: &'a [Time], window: Option<i64>) -> Result<Self, ReadError> {
+    pub fn new(
+        view: &'a View,
+        waiting: Option<&'a Waiting>,
+        until: &'a [Time],
+        window: Option<i64>,
+    ) -> Result<Self, ReadError> {
         let until = if view.state.schema.timed.is_some() { until } else { &[] };
         let (places, found, searches) = Default::default();
-        let spans = Self { view, until, window, places, found, searches };
+        let spans = Self { view, waiting, until, window, places, found, searches };
         let has_expired = until.iter().any(|&until| spans.since(until) < view.when.horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
     }
@@ -64,6 +83,9 @@ impl<'a> Spans<'a> {
             self.cut_to_times(first);
         } else if self.view.when.horizon > Time::MIN {
             self.cut_to_window();
+        }
+        if let Some(waiting) = self.waiting {
+            self.add_waiting(waiting, first, slots);
         }
         &self.found
     }
@@ -87,7 +109,7 @@ impl<'a> Spans<'a> {
             let list = place.newest();
             grown.add_if(list.may_have_grown(epoch), at);
             long.add_if(list.tail.has_spine(), at);
-            Span { list, id: NodeId(id.load(Acquire) as i64), first: 0, len: list.len }
+            Span { list, id: NodeId(id.load(Acquire) as i64), first: 0, len: list.len, ahead: 0 }
         }));
         // A long tail finds its later blocks through a table, its *spine*. Nearly every search or
         // sample of such a tail reads that.
@@ -149,6 +171,17 @@ impl<'a> Spans<'a> {
             let end = span.list.finish(end);
             span.first = span.list.finish(start).min(end);
             span.len = end - span.first;
+        }
+    }
+
+    /// Lengthens each span by its node's entries that are ahead of the clock.
+    #[inline(never)]
+    fn add_waiting(&mut self, waiting: &Waiting, first: usize, slots: &[u32]) {
+        for (at, &slot) in slots.iter().enumerate() {
+            let until = self.until.get(first + at);
+            let times = until.map_or(Time::MIN..=Time::MAX, |&until| self.since(until)..=until);
+            let (entries, span) = (waiting.find(slot, times), &mut self.found[at]);
+            (span.ahead, span.len) = (entries.start, span.len + entries.len() as u64);
         }
     }
 

@@ -75,6 +75,8 @@ pub struct Model {
     nodes: BTreeMap<Handle, Node>,
     writings: Vec<(Handle, Epoch)>,
     clocks: Vec<(Epoch, Time)>,
+    /// How far the clock stays behind the latest time, as it does with feeds.
+    pub lead: Time,
 }
 
 /// Random attributes and ids for entries that became known at these times, as far as the schema has them.
@@ -109,6 +111,7 @@ impl Model {
             nodes: BTreeMap::new(),
             writings: Vec::new(),
             clocks,
+            lead: 0,
         };
         let mut activity = vec![Time::MIN; 3 * degrees.len()];
         for (row, &degree) in degrees.iter().enumerate() {
@@ -179,8 +182,12 @@ impl Model {
             (known[random.skewed(known.len())], neighbor)
         };
         part.entries = (0..entries).map(&mut entry).collect();
-        let mut times =
-            |count| Vec::from_iter((0..count).map(|_| self.clock(now) + random.skewed(12) as Time));
+        let mut times = |count| {
+            Vec::from_iter(
+                (0..count)
+                    .map(|_| self.clock(now) + random.skewed(12 + 2 * self.lead as usize) as Time),
+            )
+        };
         part.row_times = times(if schema.timed.is_some() { part.nodes.len() } else { 0 });
         part.edges = edge_data(schema, times(entries), random);
         if schema.drops_idle() {
@@ -213,7 +220,7 @@ impl Model {
             }
         }
         let latest = part.edges.known().iter().chain(&part.row_times).max();
-        self.move_clock(epoch, latest.copied().unwrap_or(Time::MIN));
+        self.move_clock(epoch, latest.map_or(Time::MIN, |latest| latest - self.lead));
     }
 
     pub fn move_clock(&mut self, epoch: Epoch, time: Time) {
@@ -240,7 +247,9 @@ impl Model {
         let is_held = |&at: &usize| {
             node.list[at].0 <= epoch && node.edges.known().get(at).is_none_or(is_in_time)
         };
-        (0..node.list.len()).filter(is_held).collect()
+        let mut held = Vec::from_iter((0..node.list.len()).filter(is_held));
+        held.sort_by_key(|&at| node.edges.known().get(at));
+        held
     }
 
     pub fn list(&self, node: Handle, epoch: Epoch) -> Vec<Handle> {

@@ -318,7 +318,8 @@ fn check_history(
     seed: u64,
     steps: Vec<Step>,
 ) {
-    let pair = Pair::with_stripes_of(stripe_bytes, schema, degrees, seed);
+    let mut pair = Pair::with_stripes_of(stripe_bytes, schema, degrees, seed);
+    pair.model.lead = [0, 0, 5, 40][seed as usize % 4];
     let import = copy(&pair.replica.checkpoint());
     let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
     let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };

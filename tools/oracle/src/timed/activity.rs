@@ -63,7 +63,8 @@ impl Activity {
         (ids, row_time) = ids.into_iter().zip(row_time).chain(first_edges).unzip();
         let mut x = write.x.to_vec();
         x.resize(ids.len() * self.row_bytes, 0);
-        history.apply(epoch, &Write { ids: &ids, x: &x, row_time: &row_time, ..*write })?;
+        history.add(&Write { ids: &ids, x: &x, row_time: &row_time, ..*write }, false)?;
+        history.advance(None, epoch, write);
 
         self.latest.resize(history.ids.len(), i64::MIN);
         let touched = ends(write).chain(ids.iter().zip(&row_time));

@@ -78,8 +78,10 @@ pub struct History {
     numbers: FxHashMap<i64, u32>,
     /// By node.
     pub(super) ids: Vec<i64>,
-    /// By edge: the imported ones, then the written ones in the order in which lists hold them.
+    /// By edge: the imported ones, then the written ones, write by write and then in order of time.
     pub(super) ends: Vec<[u32; 2]>,
+    /// When each became known, and the time that it was given.
+    pub(super) known_at: Vec<i64>,
     pub(super) time: Vec<i64>,
     pub(super) attr: Vec<u8>,
     pub(super) e_id: Vec<i64>,
@@ -87,6 +89,10 @@ pub struct History {
     pub(super) versions: Vec<Version>,
     /// Ascending. The first is the import's.
     pub(super) extents: Vec<Extent>,
+    /// By node: the latest `row_time` that it was given, and the time of its newest version.
+    newest: Vec<(i64, i64)>,
+    /// The latest time that each feed has written.
+    feeds: Vec<i64>,
 }
 
 impl History {
@@ -95,7 +101,22 @@ impl History {
 
     fn empty(rules: Rules) -> Self {
         let (numbers, ids, ends, time, attr, e_id, versions, extents) = Default::default();
-        Self { rules, generator: None, numbers, ids, ends, time, attr, e_id, versions, extents }
+        let (known_at, newest, feeds) = Default::default();
+        Self {
+            rules,
+            generator: None,
+            numbers,
+            ids,
+            ends,
+            known_at,
+            time,
+            attr,
+            e_id,
+            versions,
+            extents,
+            newest,
+            feeds,
+        }
     }
 
     /// The timed variant of a generated graph.
@@ -131,25 +152,59 @@ impl History {
             }
             versions
         }));
-        let times = history.time.iter().chain(history.versions.iter().map(|it| &it.time));
-        history.close(Self::IMPORT, times.copied().max().unwrap_or(i64::MIN));
+        history.known_at = history.time.clone();
+        history.newest = vec![(0, 0); history.ids.len()];
+        for version in &history.versions {
+            history.newest[version.node as usize] = (version.time, version.time);
+        }
+        history.close(Self::IMPORT, history.time.iter().copied().max().unwrap_or(i64::MIN));
         history
     }
 
     /// Any graph, given whole.
     pub fn imported(graph: &Write, rules: Rules) -> Result<Self, Refused> {
         let mut history = Self::empty(rules);
-        history.apply(Self::IMPORT, graph)?;
+        history.add(graph, true)?;
+        history.close(Self::IMPORT, graph.time.iter().copied().max().unwrap_or(i64::MIN));
         Ok(history)
     }
 
-    /// The latest time committed so far: what the next write's acknowledgement must report.
+    /// The clock so far: what the next write's acknowledgement must report.
     pub fn clock(&self) -> i64 {
         self.extents.last().map_or(i64::MIN, |last| last.clock)
     }
 
+    /// Declares so many feeds, none of which is ever idle.
+    pub fn set_feeds(&mut self, count: usize) {
+        self.feeds = vec![i64::MIN; count];
+    }
+
     /// Adds the write with the next position. One that has an edge to nowhere changes nothing.
     pub fn apply(&mut self, epoch: u64, write: &Write) -> Result<(), Refused> {
+        self.apply_of(None, epoch, write).map(drop)
+    }
+
+    /// As [`History::apply`], for a write that may be a feed's. Returns how many of its rows are superseded.
+    pub fn apply_of(
+        &mut self,
+        feed: Option<usize>,
+        epoch: u64,
+        write: &Write,
+    ) -> Result<u64, Refused> {
+        self.add(write, true).inspect(|_| self.advance(feed, epoch, write))
+    }
+
+    /// Moves the clock as far as a write that has been added allows, and ends that write.
+    pub(super) fn advance(&mut self, feed: Option<usize>, epoch: u64, write: &Write) {
+        let latest = write.time.iter().chain(write.row_time).copied().fold(i64::MIN, i64::max);
+        feed.into_iter().for_each(|feed| self.feeds[feed] = self.feeds[feed].max(latest));
+        let reached = self.feeds.iter().copied().min().unwrap_or(latest);
+        self.close(epoch, reached.max(self.clock()));
+    }
+
+    /// Adds a write's edges and rows, and returns how many of those are superseded. Unless its times of rows
+    /// `are_given`, they are those that the service would choose.
+    pub(super) fn add(&mut self, write: &Write, are_given: bool) -> Result<u64, Refused> {
         let unknown = |id: &&i64| self.number(**id).is_none() && !write.ids.contains(id);
         if let Some(&id) = write.src.iter().chain(write.dst).find(unknown) {
             return Err(Refused::UnknownNode(id));
@@ -157,14 +212,24 @@ impl History {
         let arrival = self.clock();
         let time_at = |times: &[i64], at: usize| times.get(at).map_or(arrival, |&t| t.max(arrival));
 
+        let mut superseded = 0;
         let row_bytes = write.x.len().checked_div(write.ids.len()).unwrap_or(1);
         for (at, (&id, row)) in write.ids.iter().zip(row_hashes(write.x, row_bytes)).enumerate() {
             let node = self.number(id).unwrap_or_else(|| {
                 self.numbers.insert(id, self.ids.len() as u32);
                 self.ids.push(id);
+                self.newest.push((i64::MIN, i64::MIN));
                 self.ids.len() as u32 - 1
             });
-            self.versions.push(Version { node, time: time_at(write.row_time, at), row });
+            let (time, given) =
+                (time_at(write.row_time, at), write.row_time.get(at).filter(|_| are_given));
+            let (latest_given, newest) = &mut self.newest[node as usize];
+            if *given.unwrap_or(&time) < *latest_given {
+                superseded += 1;
+                continue;
+            }
+            (*latest_given, *newest) = (*given.unwrap_or(latest_given), time.max(*newest));
+            self.versions.push(Version { node, time: *newest, row });
         }
 
         let attr_bytes = write.attr.len().checked_div(write.src.len()).unwrap_or(0);
@@ -174,12 +239,12 @@ impl History {
             let number = |id| self.number(id).expect("every end was found above");
             let ends = [write.src[at], write.dst[at]].map(number);
             self.ends.push(ends);
-            self.time.extend(write.time.get(at).map(|&time| time.max(arrival)));
+            self.time.extend(write.time.get(at));
+            self.known_at.extend(write.time.get(at).map(|&time| time.max(arrival)));
             self.attr.extend(&write.attr[at * attr_bytes..][..attr_bytes]);
             self.e_id.extend(write.e_id.get(at));
         }
-        self.close(epoch, write.time.iter().chain(write.row_time).copied().fold(arrival, i64::max));
-        Ok(())
+        Ok(superseded)
     }
 
     /// Gives up the edges and rows that neither `epoch` nor any later one can show, so that a long
@@ -189,9 +254,10 @@ impl History {
         let Some(horizon) = self.rules.window.map(|window| clock.saturating_sub(window)) else {
             return;
         };
-        let expired = self.time.iter().take_while(|&&time| time < horizon).count();
+        let expired = self.known_at.iter().take_while(|&&time| time < horizon).count();
         self.attr.drain(..expired * self.attr_of(0).len());
         self.e_id.drain(..expired.min(self.e_id.len()));
+        self.known_at.drain(..expired);
         self.time.drain(..expired);
         self.ends.drain(..expired);
 

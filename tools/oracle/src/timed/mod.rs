@@ -1,7 +1,7 @@
 //! What every batch of a graph with times or edge data should have been, from `docs/time.md` alone.
 //!
 //! Give a [`History`] the import and then each acknowledged write, in the order of their positions.
-//! It works out the clock, and with it the time that each late edge and row must have been given.
+//! It works out the clock, and with it when each edge and row became known, and which rows are superseded.
 //! The [`Oracle`] made from it answers at any epoch and as of any time.
 
 mod activity;

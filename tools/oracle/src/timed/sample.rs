@@ -1,5 +1,7 @@
 //! Batches and rows at any epoch, as of any time.
 
+use std::borrow::Cow;
+
 use rustc_hash::FxHashMap;
 
 use super::history::{Extent, History, Refused};
@@ -58,6 +60,8 @@ pub struct Oracle {
     versions: Lists,
     /// Whether the edges are numbered in order of time, as those of a generated graph are.
     is_in_time_order: bool,
+    /// Whether the written ones are, as they are without feeds. An epoch then has the start of each list.
+    only_appends: bool,
 }
 
 impl Oracle {
@@ -81,7 +85,7 @@ impl Oracle {
                     history.e_id.get(edge),
                     history.attr_of(edge),
                 )),
-                written => Err(written),
+                written => Err((history.known_at.get(written), written)),
             },
         );
         let versions = Lists::new(
@@ -93,7 +97,14 @@ impl Oracle {
             },
             |version| version,
         );
-        Self { is_in_time_order: history.time.is_sorted(), history, entries, versions }
+        let only_appends = history.known_at.iter().skip(imported).is_sorted();
+        Self {
+            is_in_time_order: history.known_at.is_sorted(),
+            only_appends,
+            history,
+            entries,
+            versions,
+        }
     }
 
     /// The history again, so that more writes can be added to it.
@@ -101,7 +112,7 @@ impl Oracle {
         self.history
     }
 
-    /// The latest time that `epoch` holds.
+    /// The clock at `epoch`.
     pub fn clock(&self, epoch: u64) -> i64 {
         self.history.at(epoch).clock
     }
@@ -132,8 +143,9 @@ impl Oracle {
         }
 
         // Comparing an edge's number spares the cache miss of looking up its time.
-        let expired =
-            self.is_in_time_order.then(|| history.time.partition_point(|&it| it < horizon) as u32);
+        let expired = self
+            .is_in_time_order
+            .then(|| history.known_at.partition_point(|&it| it < horizon) as u32);
 
         // The same node of the graph may be in several subgraphs, so a node of the batch is a pair of a
         // subgraph and a graph node.
@@ -147,14 +159,14 @@ impl Oracle {
         let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![nodes.len()], Vec::new());
         let (mut frontier, mut drawn) = (0..nodes.len(), Vec::new());
         for &fanout in request.fanouts {
-            let (edges_before, mut picks) = (edges.len(), Vec::new());
+            let (edges_before, mut lists, mut picks) = (edges.len(), Vec::new(), Vec::new());
             for drawer in frontier.clone() {
                 let (subgraph, node) = nodes[drawer];
                 self.entries.prefetch(|ahead| Some(nodes.get(drawer + ahead)?.1));
                 let time = time_of(subgraph);
                 let list = match (time, expired) {
                     (Some(time), _) => self.list(extent, node, earliest(time), time),
-                    (None, Some(expired)) => self.entries_of(extent, node, expired),
+                    (None, Some(expired)) => self.entries_of(extent, node, expired).into(),
                     (None, None) => self.list(extent, node, horizon, i64::MAX),
                 };
                 let seed = match is_disjoint {
@@ -166,10 +178,14 @@ impl Oracle {
                 if request.last {
                     drawn = (degree - drawn.len() as u64..degree).collect();
                 }
-                picks.extend(drawn.iter().map(|&position| (drawer, &list[position as usize])));
+                picks.extend(drawn.iter().map(|&position| (drawer, position as usize)));
+                lists.push(list);
             }
             // Each look-up has a loop of its own, so that many of them wait for memory at once.
-            let entries = Vec::from_iter(picks.iter().map(|&(_, &entry)| entry as usize));
+            let entry = |&(drawer, position): &(usize, usize)| {
+                lists[drawer - frontier.start][position] as usize
+            };
+            let entries = Vec::from_iter(picks.iter().map(entry));
             let ends = Vec::from_iter(entries.iter().map(|it| history.ends[it / 2][it % 2]));
             for ((drawer, _), end) in picks.into_iter().zip(ends) {
                 let neighbor = (nodes[drawer].0, end);
@@ -206,15 +222,23 @@ impl Oracle {
         })
     }
 
-    /// A node's entries at an epoch whose times are from `earliest` to `latest`.
-    fn list(&self, extent: Extent, node: u32, earliest: i64, latest: i64) -> &[u32] {
-        let list = self.entries_of(extent, node, 0);
+    /// A node's entries at an epoch that became known from `earliest` to `latest`.
+    fn list(&self, extent: Extent, node: u32, earliest: i64, latest: i64) -> Cow<'_, [u32]> {
+        let list = if self.only_appends {
+            self.entries_of(extent, node, 0)
+        } else {
+            self.entries.of(node)
+        };
         if self.history.time.is_empty() {
-            return list;
+            return list.into();
         }
-        let time = |entry: &u32| self.history.time[*entry as usize / 2];
+        let time = |entry: &u32| self.history.known_at[*entry as usize / 2];
         let list = &list[..list.partition_point(|entry| time(entry) <= latest)];
-        &list[list.partition_point(|entry| time(entry) < earliest)..]
+        let list = &list[list.partition_point(|entry| time(entry) < earliest)..];
+        match self.only_appends {
+            true => list.into(),
+            false => list.iter().copied().filter(|entry| entry / 2 < extent.edges).collect(),
+        }
     }
 
     /// A node's entries at an epoch, without those of the first `expired` edges.

@@ -47,7 +47,7 @@ fn role(file: &FileEntry) -> Role {
     match Kind::of(&file.name) {
         None | Some(Rows | Ids | Directory) => Role::Imported,
         Some(Versions) => Role::Versions,
-        Some(Slots | Names | Timeline | Log) => Role::Lists,
+        Some(Slots | Names | Timeline | Ahead | RowTimes | Log) => Role::Lists,
         Some(
             Starts | Neighbors | EdgeTimes | EdgeData | LateMarks | LateTimes | Members
             | PastStarts | PastDegrees,

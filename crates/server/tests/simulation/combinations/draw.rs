@@ -81,7 +81,8 @@ impl Dice {
         for time in -5..self.below(2 * nodes + 1) as Time - 5 {
             let entry = Entry {
                 neighbor: self.below(nodes) as i64,
-                time: schema.timed.map(|_| time),
+                time: schema.timed.map(|_| time - Time::from(time % 3 == 0)),
+                known_at: schema.timed.map(|_| time),
                 attrs: self.bytes(schema.attr_bytes()),
                 e_id: schema.edge_ids.then(|| self.0.random()),
             };

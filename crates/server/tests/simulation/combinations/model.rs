@@ -18,6 +18,8 @@ pub struct Graph {
     pub clock: Time,
     pub nodes: BTreeMap<i64, Node>,
     pub bookmark: Vec<u8>,
+    /// How many rows of the last write were superseded.
+    pub superseded: u64,
 }
 
 #[derive(Clone)]
@@ -27,12 +29,15 @@ pub struct Node {
     pub list: Vec<Entry>,
     /// The time of its latest row or edge.
     pub active: Time,
+    /// The latest `row_time` that it was given.
+    pub given: Time,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Entry {
     pub neighbor: i64,
     pub time: Option<Time>,
+    pub known_at: Option<Time>,
     pub attrs: Vec<u8>,
     pub e_id: Option<i64>,
 }
@@ -52,7 +57,13 @@ pub struct Visible {
 
 impl Graph {
     pub fn empty(schema: Schema) -> Self {
-        Self { schema, clock: Time::MIN, nodes: BTreeMap::new(), bookmark: Vec::new() }
+        Self {
+            schema,
+            clock: Time::MIN,
+            nodes: BTreeMap::new(),
+            bookmark: Vec::new(),
+            superseded: 0,
+        }
     }
 
     pub fn horizon(&self) -> Time {
@@ -66,6 +77,7 @@ impl Graph {
         self.check_times(write)?;
         self.check_none_goes_idle(write)?;
         let (mut next, width) = (self.clone(), self.schema.row_bytes());
+        next.superseded = 0;
         let edges = 0..write.src.len();
         let edge_time = |edge: usize| write.time.get(edge).map_or(Time::MIN, |&it| self.stamp(it));
         let first_edge = |id: i64| {
@@ -83,7 +95,7 @@ impl Graph {
                 if !write.create_missing {
                     return Err("an end of an edge does not exist yet");
                 }
-                next.add_row(id, first_edge(id).unwrap(), vec![0; width]);
+                next.write_row(id, first_edge(id).unwrap(), None, vec![0; width]);
             }
             let first_edge = first_edge(id).filter(|_| !next.nodes.contains_key(&id));
             let given = write.row_time.get(at).map(|&time| self.stamp(time));
@@ -94,7 +106,12 @@ impl Graph {
             // Each record of a sequence finds the nodes that the records before it have created.
             let earlier = if write.sequence.is_some() { &next } else { self };
             if !(write.keep_rows && earlier.nodes.contains_key(&id)) {
-                next.add_row(id, time, write.x[at * width..][..width].to_vec());
+                next.write_row(
+                    id,
+                    time,
+                    write.row_time.get(at).copied(),
+                    write.x[at * width..][..width].to_vec(),
+                );
             }
         }
         for &id in write.src.iter().chain(&write.dst) {
@@ -102,7 +119,7 @@ impl Graph {
                 if !write.create_missing {
                     return Err("an end of an edge does not exist");
                 }
-                next.add_row(id, first_edge(id).unwrap(), vec![0; width]);
+                next.write_row(id, first_edge(id).unwrap(), None, vec![0; width]);
             }
         }
         if self.schema.names.is_some()
@@ -117,7 +134,8 @@ impl Graph {
             let attr_bytes = self.schema.attr_bytes();
             let entry = Entry {
                 neighbor: write.src[edge],
-                time: self.schema.timed.map(|_| edge_time(edge)),
+                time: write.time.get(edge).copied(),
+                known_at: self.schema.timed.map(|_| edge_time(edge)),
                 attrs: write.edge_attr[edge * attr_bytes..][..attr_bytes].to_vec(),
                 e_id: write.e_id.get(edge).copied(),
             };
@@ -190,11 +208,21 @@ impl Graph {
         Ok(places)
     }
 
+    /// Adds an imported row.
     pub fn add_row(&mut self, id: i64, time: Time, row: Vec<u8>) {
-        let new = Node { rows: Vec::new(), list: Vec::new(), active: time };
+        self.write_row(id, time, Some(time), row);
+    }
+
+    fn write_row(&mut self, id: i64, time: Time, given: Option<Time>, row: Vec<u8>) {
+        let new = Node { rows: Vec::new(), list: Vec::new(), active: time, given: Time::MIN };
         let node = self.nodes.entry(id).or_insert(new);
-        node.rows.push((time, row));
         node.active = node.active.max(time);
+        if given.unwrap_or(time) < node.given {
+            self.superseded += 1;
+            return;
+        }
+        node.given = given.unwrap_or(node.given);
+        node.rows.push((node.rows.last().map_or(time, |last| last.0.max(time)), row));
     }
 
     /// Adds an edge from the entry's neighbor to `dst`.
@@ -204,7 +232,7 @@ impl Graph {
             [(dst, src, true), (src, dst, !self.schema.directed && src != dst)]
         {
             let node = self.nodes.get_mut(&end).unwrap();
-            node.active = node.active.max(entry.time.unwrap_or(Time::MIN));
+            node.active = node.active.max(entry.known_at.unwrap_or(Time::MIN));
             let is_repeat = node.list.iter().any(|it| it.neighbor == neighbor);
             if is_listed && !(is_repeat && self.schema.repeats == Repeats::Merge) {
                 node.list.push(Entry { neighbor, ..entry.clone() });
@@ -238,7 +266,7 @@ impl Graph {
             let keeps_first = self.schema.timed.is_some() && rows[0].0 >= horizon;
             let is_exported =
                 |at: &usize| read.contains(at) || (*at == 0 && keeps_first) || at + 1 == rows.len();
-            let is_in_window = |entry: &&Entry| entry.time.is_none_or(|time| time >= horizon);
+            let is_in_window = |entry: &&Entry| entry.known_at.is_none_or(|time| time >= horizon);
             Visible {
                 row: rows.last().unwrap().1.clone(),
                 list: list.iter().filter(is_in_window).cloned().collect(),

@@ -21,6 +21,7 @@ pub fn write_partition(graph: &Graph, partition: PartitionId, writer: &mut Segme
         writer.push_node_versions(NodeId(id), rows).unwrap();
         let edges = EdgeData {
             times: node.list.iter().flat_map(|entry| entry.time).collect(),
+            known_at: node.list.iter().flat_map(|entry| entry.known_at).collect(),
             attrs: node.list.iter().flat_map(|entry| entry.attrs.clone()).collect(),
             ids: node.list.iter().flat_map(|entry| entry.e_id).collect(),
         };
@@ -66,6 +67,7 @@ fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, No
     let entry = |(at, neighbor): (usize, &Handle)| Entry {
         neighbor: ids[neighbor].0,
         time: edges.times.get(at).copied(),
+        known_at: edges.known_at.get(at).copied(),
         attrs: edges.attrs[at * attr_bytes..][..attr_bytes].to_vec(),
         e_id: edges.ids.get(at).copied(),
     };
