@@ -6,7 +6,7 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
+use shoal_wire::Wire;
 
 use crate::{Digest, Refusal};
 
@@ -15,7 +15,7 @@ const MAX_BOOKMARKS: usize = 10_000;
 const IMPORTED: &str = "";
 
 /// A change of a bookmark that goes with a write. If it cannot be made, the write is refused.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BookmarkMove {
     /// The bookmark's name.
     pub name: String,
@@ -25,9 +25,11 @@ pub struct BookmarkMove {
     /// What it holds afterwards. Only the pipeline knows what that means.
     pub to: Vec<u8>,
 }
+shoal_wire::message! { BookmarkMove { 1: name, 2: from, 3: to } }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Bookmarks(BTreeMap<String, Vec<u8>>);
+shoal_wire::newtype! { Bookmarks(BTreeMap<String, Vec<u8>>) }
 
 impl Bookmarks {
     pub fn get(&self, name: &str) -> &[u8] {
@@ -76,6 +78,13 @@ impl Bookmarks {
     }
 }
 
+/// Catalogs keep these digests, so this function must never change.
 fn digest(bookmarks: &[(String, Vec<u8>)]) -> Digest {
-    Digest::of(&postcard::to_stdvec(bookmarks).expect("bookmarks are plain data"))
+    let mut bytes = Vec::new();
+    bookmarks.len().put(&mut bytes);
+    for text in bookmarks.iter().flat_map(|(name, value)| [name.as_bytes(), value]) {
+        text.len().put(&mut bytes);
+        bytes.extend(text);
+    }
+    Digest::of(&bytes)
 }

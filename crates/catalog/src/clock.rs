@@ -4,13 +4,12 @@
 //! is time order, and nothing before the clock ever changes. These times are the user's own, and have
 //! nothing to do with [catalog time](crate::Time).
 
-use serde::{Deserialize, Serialize};
 use shoal_types::{Time, Timed, format_span, format_time};
 
 use crate::Refusal;
 
 /// What the catalog needs to know of a write's times.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct WriteTimes {
     /// The earliest time that the writer gave.
     pub earliest: Time,
@@ -22,6 +21,7 @@ pub struct WriteTimes {
     /// time.
     pub first_row_after_edge: Option<Time>,
 }
+shoal_wire::message! { WriteTimes { 1: earliest, 2: latest, 3: first_row_after_edge } }
 
 impl WriteTimes {
     /// Refuses a write that cannot be committed while the clock is at `clock`.

@@ -7,7 +7,6 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
 use shoal_protocol::version::Versions;
@@ -19,7 +18,7 @@ use crate::{
 };
 
 /// One entry of the Raft log. All the writes that it commits make one epoch.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Entry<C = Command> {
     /// The time that the leader measured since its previous entry, or zero for its first.
     pub elapsed: Duration,
@@ -32,9 +31,10 @@ pub struct Entry<C = Command> {
     /// The commands. Each is accepted or refused independently of the others.
     pub commands: Vec<C>,
 }
+shoal_wire::message! { Entry<C> { 1: elapsed, 2: retention, 3: leader, 4: commands } }
 
 /// One request to the catalog.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Command {
     /// Names the cluster and its first servers, whose ids are their places in the list.
     Found {
@@ -115,16 +115,6 @@ pub enum Command {
     AbortImport(GraphId),
     /// Makes a stored write part of the next epoch. Gives [`Outcome::Committed`].
     Commit(Commit),
-    /// Sends some of the ids that a write creates ahead of its commit, when they do not all fit in one
-    /// command. Only format version 8 uses it.
-    Announce {
-        /// As [`Commit::write`].
-        write: WriteId,
-        /// The number of this command among the write's announcements, from zero.
-        piece: u32,
-        /// At most [`Births::COMMAND_IDS`](crate::Births::COMMAND_IDS).
-        ids: Arc<Vec<shoal_types::NodeId>>,
-    },
     /// Looks up a write's key and changes nothing. If a write with that key has been committed, the
     /// answer is the one that committing it again would get. Otherwise it is [`Outcome::Done`].
     Recall {
@@ -163,7 +153,7 @@ pub enum Command {
         checkpoints: Vec<(PartitionId, Epoch)>,
     },
     /// Begins a *move*, which builds another replica of a partition on a server called its target.
-    /// In an unfinished import, from format version 10 on, the move is made at once.
+    /// In an unfinished import, the move is made at once.
     BeginMove {
         /// The partition.
         partition: PartitionId,
@@ -191,7 +181,7 @@ pub enum Command {
     },
     /// As [`Command::Commit`], for a write with nodes that may or may not exist by now, because another
     /// write may have created them or they may have been dropped as idle. The [`Listing`] names those
-    /// nodes, and the catalog decides which of them exist. From format version 9.
+    /// nodes, and the catalog decides which of them exist.
     Settle(Commit, Listing),
     /// Sends some of the nodes of a [`Command::Settle`] ahead of it, when they do not all fit in one
     /// command.
@@ -205,7 +195,7 @@ pub enum Command {
     },
     /// Asks that any write that creates one of these nodes puts it in the given partition, its *home*.
     /// This holds until the write with this key is committed, or for ten seconds at most. Gives
-    /// [`Outcome::Homes`]. From format version 9.
+    /// [`Outcome::Homes`].
     Claim {
         /// As [`Commit::key`].
         key: Digest,
@@ -214,17 +204,16 @@ pub enum Command {
         /// The gateway looked up each of these nodes at this epoch or a later one.
         looked: Epoch,
     },
-    /// Changes nothing. Gives [`Outcome::Bookmarks`]. From format version 9.
+    /// Changes nothing. Gives [`Outcome::Bookmarks`].
     ListBookmarks,
     /// Makes sure that a writer's call is never committed. It is refused if the key has been committed.
-    /// From format version 10.
     Withdraw {
         /// As [`Commit::key`].
         key: Digest,
         /// The random number that the writer gave the call.
         call: u64,
     },
-    /// Lets a write commit although another call with its key has been withdrawn. From format version 10.
+    /// Lets a write commit although another call with its key has been withdrawn.
     Admit {
         /// As [`Commit::key`].
         key: Digest,
@@ -235,21 +224,39 @@ pub enum Command {
     },
     /// Asks about a key whose write has not been read. If a write with that key has been committed, the
     /// answer is [`Refusal::KeyReused`](crate::Refusal::KeyReused), and the key is kept for another
-    /// hour. From format version 10.
+    /// hour.
     Prolong {
         /// As [`Commit::key`].
         key: Digest,
     },
     /// Removes the log's oldest records, as far as a majority of their replicas has saved them. A replica
     /// that has not must then copy a peer's files. The writes of a partition without a majority stay, but
-    /// do not keep later ones in the log. From format version 10.
+    /// do not keep later ones in the log.
     CutLog {
         /// The last epoch to remove.
         through: Epoch,
     },
     /// Gives bookmarks these values in a graph whose import is not committed yet, so that they appear
-    /// together with the graph. From format version 10.
+    /// together with the graph.
     ImportBookmarks(Vec<(String, Vec<u8>)>),
+}
+shoal_wire::oneof! {
+    Command {
+        1: Found { 1: cluster, 2: addresses }, 2: Restore { 1: nonce, 2: cluster },
+        3: Add { 1: address }, 4: Start { 1: server, 2: after, 3: zone, 4: versions }, 5: Upgrade,
+        6: SetSilent { 1: server, 2: silent }, 7: SetShortOfSpace { 1: by, 2: short },
+        8: SetStanding { 1: server, 2: standing }, 9: BeginImport { 1: schema, 2: fingerprint },
+        10: CommitImport { 1: graph, 2: partitions, 3: edges }, 11: AbortImport(1: it),
+        12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
+        15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce },
+        17: Unpin { 1: name, 2: nonce }, 18: Checkpointed { 1: by, 2: checkpoints },
+        19: BeginMove { 1: partition, 2: from, 3: to }, 20: CancelMove { 1: partition, 2: moving },
+        21: FinishMove { 1: by, 2: partition, 3: durable }, 22: Settle(1: a, 2: b),
+        23: List { 1: write, 2: piece, 3: nodes }, 24: Claim { 1: key, 2: homes, 3: looked },
+        25: ListBookmarks, 26: Withdraw { 1: key, 2: call },
+        27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
+        30: ImportBookmarks(1: it),
+    }
 }
 
 impl Command {
@@ -263,7 +270,7 @@ impl Command {
 }
 
 /// A write whose parts are stored.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Commit {
     /// The name under which the parts are stored.
     pub write: WriteId,
@@ -280,17 +287,13 @@ pub struct Commit {
     /// the parts. If the placement of one of these partitions has changed since, this commit can never
     /// be accepted, and the parts must be stored again.
     pub layout: u64,
-    /// The nodes that it creates, in format version 8.
-    pub births: crate::Births,
     /// Every node that the write names has had a row or an edge at this time or later, apart from its
     /// new nodes and those that a [`Command::Settle`] lists. While this time is in the window, the
     /// catalog knows that none of them has been dropped as idle.
     pub active_since: shoal_types::Time,
     /// The edges in it.
     pub edges: u64,
-    /// The rows that the writer gave. Only the leader needs this, to limit the rows of one epoch, so it
-    /// is not part of the log's entry.
-    #[serde(skip)]
+    /// The rows that the writer gave. The leader limits those of one epoch.
     pub rows: u64,
     /// Whether writers are waiting to send more, so that the leader should make epochs more often.
     pub urgent: bool,
@@ -299,9 +302,15 @@ pub struct Commit {
     /// Its times, if the writer gave any.
     pub times: Option<WriteTimes>,
 }
+shoal_wire::message! {
+    Commit {
+        1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
+        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times
+    }
+}
 
 /// One uploaded partition.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct ImportedPartition {
     /// The digest of its manifest.
     pub manifest: Digest,
@@ -310,9 +319,10 @@ pub struct ImportedPartition {
     /// The nodes that it owns.
     pub nodes: u64,
 }
+shoal_wire::message! { ImportedPartition { 1: manifest, 2: receipts, 3: nodes } }
 
 /// Where a write appears.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Ack {
     /// The first epoch that holds it.
     pub epoch: Epoch,
@@ -324,12 +334,13 @@ pub struct Ack {
     /// was replaced by this one.
     pub clock: Option<shoal_types::Time>,
 }
+shoal_wire::message! { Ack { 1: epoch, 2: position, 3: mark, 4: clock } }
 
 /// The catalog's answer to one command.
 pub type Verdict = Result<Outcome, Refusal>;
 
 /// What an accepted command did.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Outcome {
     /// The command was carried out.
     Done,
@@ -355,4 +366,11 @@ pub enum Outcome {
     Homes(Homes),
     /// Every bookmark, as the writes up to this epoch left it.
     Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),
+}
+shoal_wire::oneof! {
+    Outcome {
+        1: Done, 2: Added(1: it), 3: Started { 1: incarnation, 2: epoch }, 4: Placed(1: it),
+        5: Committed(1: it), 6: Clock(1: it), 7: Bookmark(1: it), 8: Homes(1: it),
+        9: Bookmarks(1: a, 2: b),
+    }
 }

@@ -8,8 +8,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use postcard::experimental::serialized_size;
-use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, PartitionId};
 
 use crate::{EpochRecord, Layout, State, Time};
@@ -21,7 +19,7 @@ const MAX_WRITES: usize = 5_000;
 pub(crate) const MAX_BYTES: usize = 4 << 20;
 
 /// What a mirror has.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Cursor {
     /// Its [`State::revision`].
     pub revision: u64,
@@ -32,9 +30,10 @@ pub struct Cursor {
     layout: u64,
     base: Epoch,
 }
+shoal_wire::message! { Cursor { 1: revision, 2: leader, 3: newest, 4: layout, 5: base } }
 
 /// The difference between a mirror's state and a member's.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Update {
     revision: u64,
     now: Time,
@@ -47,6 +46,12 @@ pub struct Update {
     last_cut: Option<Arc<BTreeMap<PartitionId, Epoch>>>,
     records: Vec<Arc<EpochRecord>>,
     newest: Epoch,
+}
+shoal_wire::message! {
+    Update {
+        1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: base,
+        9: last_cut, 10: records, 11: newest
+    }
 }
 
 impl Update {
@@ -84,7 +89,7 @@ impl State {
         let fits = |record: &&Arc<EpochRecord>| {
             let room = writes < MAX_WRITES && *bytes_left > 0;
             if room {
-                let bytes = serialized_size(record).expect("a record can always be encoded");
+                let bytes = shoal_wire::encode(*record).len();
                 writes += record.writes.len();
                 *bytes_left = bytes_left.saturating_sub(bytes);
             }

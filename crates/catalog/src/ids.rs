@@ -3,12 +3,12 @@
 use std::fmt;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 
 /// Drawn at random when a cluster is founded, so that servers and folders of two clusters are never mixed up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
 pub struct ClusterId(pub u64);
+shoal_wire::newtype! { ClusterId(u64) }
 
 impl fmt::Display for ClusterId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -18,19 +18,17 @@ impl fmt::Display for ClusterId {
 
 /// The number of times that a server has started. A server may lose its disk at any restart, so what it
 /// stored under an earlier number is not relied on.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Incarnation(pub u64);
+shoal_wire::newtype! { Incarnation(u64) }
 
 /// Catalog time, in microseconds. Each leader measures how long it has led, and this is the sum.
 ///
 /// It stands still while there is no leader, and so never runs ahead of real time. Whatever is kept for
 /// some catalog time is kept at least that long.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Time(pub u64);
+shoal_wire::newtype! { Time(u64) }
 
 impl Time {
     /// The time `duration` later.
@@ -57,7 +55,7 @@ fn micros(duration: Duration) -> u64 {
 
 /// The name of one attempt to store a write. Together with a partition, it is the name of that
 /// partition's part.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct WriteId {
     /// The catalog time that the gateway knew when it began the attempt. The attempt must commit within
     /// a minute of this: see [`State::fence`](crate::State::fence).
@@ -66,10 +64,12 @@ pub struct WriteId {
     /// catalog's leader drew for its term, so that no two attempts share it.
     pub nonce: u64,
 }
+shoal_wire::message! { WriteId { 1: begun, 2: nonce } }
 
 /// A 128-bit hash, which stands for a write's key, a write's contents or a manifest.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Digest(pub [u8; 16]);
+shoal_wire::newtype! { Digest([u8; 16]) }
 
 impl Digest {
     /// The digest of these bytes.
@@ -85,10 +85,11 @@ impl From<u128> for Digest {
 }
 
 /// A server's confirmation that something is on its disk. It stops counting when that server restarts.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Receipt {
     /// The server.
     pub server: ServerId,
     /// Which start of the server gave the confirmation.
     pub incarnation: Incarnation,
 }
+shoal_wire::message! { Receipt { 1: server, 2: incarnation } }

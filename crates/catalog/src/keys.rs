@@ -16,7 +16,6 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, Position};
 
 use crate::{Digest, Refusal, Time};
@@ -42,15 +41,16 @@ const MAX_SEGMENT_KEYS: usize = 3 << (NUMBER_BITS - 2);
 const MIN_SLOTS: usize = 64;
 
 /// What is remembered of a committed write.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Remembered {
     pub epoch: Epoch,
     pub position: Position,
     pub clock: Option<shoal_types::Time>,
 }
+shoal_wire::message! { Remembered { 1: epoch, 2: position, 3: clock } }
 
 /// What the table holds for one key.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Known {
     /// The shortened digest of the write's contents.
     contents: [u8; CONTENTS_BYTES],
@@ -58,40 +58,37 @@ pub(crate) struct Known {
     /// When the write was committed, or its key was last prolonged.
     since: Time,
 }
+shoal_wire::message! { Known { 1: contents, 2: write, 3: since } }
 
 /// The keys of writes that were committed one after another, and so have consecutive *positions* in the
 /// order of all writes. `B` is `Vec<u8>` while the segment is open, and `Bytes` once it is sealed.
-#[derive(Clone, Default, Serialize, Deserialize)]
-#[serde(bound = "B: Default")]
+#[derive(Clone, Default)]
 struct Segment<B> {
     /// The position of the first write.
     first: Position,
     /// Whether each record ends with the graph's clock.
     has_clocks: bool,
     /// A record for each write, with the shortened digests of its key and its contents.
-    #[serde(skip)]
     records: B,
     /// A hash table with linear probing, whose size is a power of two.
-    #[serde(skip)]
     slots: B,
     /// Three `u64`s for each epoch: the index of its first record, the epoch's number, and its catalog
     /// time.
-    #[serde(skip)]
     epochs: B,
 }
+shoal_wire::message! { Segment<B> where [B: Default] { 1: first, 2: has_clocks; records, slots, epochs } }
 
-/// The table of write keys. Serializing it leaves out the segments' bytes, which are saved separately
+/// The table of write keys. Encoding it leaves out the segments' bytes, which are saved separately
 /// by way of [`Keys::seal`].
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Keys {
     /// Oldest first.
     sealed: VecDeque<Segment<Bytes>>,
-    #[serde(skip)]
     open: Segment<Vec<u8>>,
-    /// By the digest of their key. A snapshot has these at its end, and only from format version 10 on.
-    #[serde(skip)]
+    /// By the digest of their key.
     pub prolonged: BTreeMap<[u8; 16], Known>,
 }
+shoal_wire::message! { Keys { 1: sealed, 2: prolonged; open } }
 
 impl Keys {
     /// Where the write with this key was committed, if there was one within [`LIFETIME`]. It fails if
@@ -161,7 +158,7 @@ impl Keys {
         parts.cloned().collect()
     }
 
-    /// Gives a deserialized table the bytes that [`Keys::seal`] gave. `None` if there are too few.
+    /// Gives a decoded table the bytes that [`Keys::seal`] gave. `None` if there are too few.
     pub fn attach(&mut self, parts: &mut impl Iterator<Item = Bytes>) -> Option<()> {
         for it in &mut self.sealed {
             (it.records, it.slots, it.epochs) = (parts.next()?, parts.next()?, parts.next()?);

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Lineage;
 use shoal_protocol::version::Versions;
@@ -11,7 +10,7 @@ use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 use crate::{ClusterId, Digest, Incarnation, Placement, Receipt, Standing, Time};
 
 /// The part of the catalog that changes seldom: the servers, the placement of replicas and the pins.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Layout {
     /// A counter that rises with every change to the layout.
     pub version: u64,
@@ -39,9 +38,15 @@ pub struct Layout {
     /// The epochs that are kept by name.
     pub pins: BTreeMap<String, Epoch>,
 }
+shoal_wire::message! {
+    Layout {
+        1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
+        8: servers, 9: graph, 10: pins
+    }
+}
 
 /// One server on the roster.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Server {
     /// Where it is reached.
     pub address: String,
@@ -59,9 +64,15 @@ pub struct Server {
     /// Whether it lacks the disk or the memory for another replica.
     pub short_of_space: bool,
 }
+shoal_wire::message! {
+    Server {
+        1: address, 2: zone, 3: incarnation, 4: versions, 5: standing, 6: silent_since,
+        7: short_of_space
+    }
+}
 
 /// The graph that a catalog holds.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Graph {
     /// Its schema.
     pub schema: Schema,
@@ -72,6 +83,7 @@ pub struct Graph {
     /// The digest of each partition's imported manifest. None until the import is committed.
     pub manifests: Option<Vec<Digest>>,
 }
+shoal_wire::message! { Graph { 1: schema, 2: fingerprint, 3: placements, 4: manifests } }
 
 impl Server {
     /// Whether it can be given a replica or made a member of the catalog.
@@ -81,11 +93,6 @@ impl Server {
 }
 
 impl Layout {
-    /// Whether the cluster uses this format version, or a later one.
-    pub fn uses(&self, format: u8) -> bool {
-        self.format >= Some(format)
-    }
-
     /// The random tag of the latest term of leadership.
     pub fn leader(&self) -> u64 {
         self.leaders.last().map_or(0, |&(_, leader)| leader)

@@ -34,7 +34,6 @@ mod state;
 mod states;
 mod withdrawals;
 
-pub use births::Births;
 pub use bookmarks::BookmarkMove;
 pub use clock::WriteTimes;
 pub use command::{Ack, Command, Commit, Entry, ImportedPartition, Outcome, Verdict};
@@ -50,14 +49,3 @@ pub use refusal::Refusal;
 pub use shoal_protocol::status::Standing;
 pub use state::State;
 pub use states::{Cursors, Fingerprints, PerCatalog, States, Updates};
-
-/// Decodes a map. `imbl` itself would first reserve memory for whatever length the bytes claim.
-fn decode_map<'de, D, K, V>(bytes: D) -> Result<imbl::OrdMap<K, V>, D::Error>
-where
-    D: serde::Deserializer<'de>,
-    K: serde::Deserialize<'de> + Ord + Clone,
-    V: serde::Deserialize<'de> + Clone,
-{
-    let map: std::collections::BTreeMap<K, V> = serde::Deserialize::deserialize(bytes)?;
-    Ok(map.into_iter().collect())
-}

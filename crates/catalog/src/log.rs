@@ -14,14 +14,14 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, PartitionId, Position, Settlement};
 
 use crate::{State, Time, WriteId};
 
 /// A set of partitions, stored as a bitmap.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct PartitionSet(Vec<u8>);
+shoal_wire::newtype! { PartitionSet(Vec<u8>) }
 
 impl PartitionSet {
     /// Whether the set holds this partition.
@@ -47,7 +47,7 @@ impl FromIterator<PartitionId> for PartitionSet {
 }
 
 /// One committed write.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct WriteRecord {
     /// The name of its parts.
     pub write: WriteId,
@@ -62,9 +62,10 @@ pub struct WriteRecord {
     /// but that existed already.
     pub nodes: Settlement,
 }
+shoal_wire::message! { WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes } }
 
 /// One epoch after the import.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct EpochRecord {
     /// The epoch.
     pub epoch: Epoch,
@@ -75,6 +76,7 @@ pub struct EpochRecord {
     /// The graph's clock at the end of this epoch, if the epoch moved it.
     pub new_clock: Option<shoal_types::Time>,
 }
+shoal_wire::message! { EpochRecord { 1: epoch, 2: at, 3: writes, 4: new_clock } }
 
 impl EpochRecord {
     /// The writes that have a part for this partition, in commit order.
@@ -101,13 +103,14 @@ impl EpochRecord {
 
 /// The epochs after [`Log::base`]. Records and writes may be missing up to [`Log::thinned`], and none
 /// is after that. A clone shares its records.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Log {
     pub(crate) base: Epoch,
     pub(crate) records: imbl::Vector<Arc<EpochRecord>>,
     /// For each partition, the last epoch that changed it and that its replicas can no longer count on.
     pub(crate) last_cut: Arc<BTreeMap<PartitionId, Epoch>>,
 }
+shoal_wire::message! { Log { 1: base, 2: records, 3: last_cut } }
 
 impl Log {
     /// The epoch up to which the log holds nothing: the import, or the last that was cut.

@@ -5,7 +5,6 @@
 //! replicas as they will be. The second step waits until the new replica has on its disk every write
 //! from before the first. So a move can be finished or cancelled at any moment.
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 
@@ -13,7 +12,7 @@ use shoal_types::Epoch;
 pub(crate) const REPLICAS: usize = 3;
 
 /// One partition's replicas.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Placement {
     /// The servers that hold a replica. Only these answer reads.
     pub replicas: Vec<ServerId>,
@@ -23,9 +22,10 @@ pub struct Placement {
     /// changed.
     pub(crate) placed: u64,
 }
+shoal_wire::message! { Placement { 1: replicas, 2: moving, 3: placed } }
 
 /// A replica that is being built.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
     /// The replica that it will replace, unless the partition has too few.
     pub from: Option<ServerId>,
@@ -34,6 +34,7 @@ pub struct Move {
     /// The newest epoch when the move began.
     pub since: Epoch,
 }
+shoal_wire::message! { Move { 1: from, 2: to, 3: since } }
 
 impl Placement {
     /// The servers that a part is sent to: the replicas, and the one being built.

@@ -27,17 +27,22 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::limits::LONGEST_WRITE;
-use shoal_protocol::version::SLOW_WRITES;
 use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, Settlement, is_alive};
 
-use crate::births::{MEMORY, MOST_IDS};
 use crate::{Digest, State, Time, WriteId};
 
+/// How long listed nodes are remembered: as long as a write may take, and much longer than the replica that
+/// answered its look-up is ever expected to be behind.
+const MEMORY: Duration = LONGEST_WRITE.saturating_add(Duration::from_secs(10));
+/// The most nodes that are remembered. A write that looked up its nodes before a forgotten one was listed
+/// must look them up again.
+const MOST_IDS: usize = 1 << 22;
+
 /// A node that may or may not exist when a write is committed.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unsettled {
     /// Its id.
     pub id: NodeId,
@@ -52,9 +57,10 @@ pub struct Unsettled {
     /// Whether the write gives it a row or an edge even if it exists already.
     pub is_refreshed: bool,
 }
+shoal_wire::message! { Unsettled { 1: id, 2: unborn, 3: found, 4: is_refreshed } }
 
 /// The nodes of one write that are [`Unsettled`].
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Listing {
     /// The nodes, by ascending id. A large write [sends its smallest ids ahead](crate::Command::List),
     /// and those are left out here.
@@ -64,6 +70,7 @@ pub struct Listing {
     /// Each of them was looked up at this epoch or a later one.
     pub looked: Epoch,
 }
+shoal_wire::message! { Listing { 1: nodes, 2: count, 3: looked } }
 
 impl Listing {
     /// The most nodes that fit in one command.
@@ -77,7 +84,7 @@ impl Listing {
 pub type Homes = Vec<(NodeId, PartitionId)>;
 
 /// What the arbiter remembers of a commit.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 struct Recent {
     epoch: Epoch,
     at: Time,
@@ -88,13 +95,15 @@ struct Recent {
     /// Every node that the write named but did not list had a row or an edge at this time or later.
     active_since: shoal_types::Time,
 }
+shoal_wire::message! { Recent { 1: epoch, 2: at, 3: nodes, 4: clock, 5: active_since } }
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 struct Claim {
     key: Digest,
     at: Time,
     homes: Arc<Homes>,
 }
+shoal_wire::message! { Claim { 1: key, 2: at, 3: homes } }
 
 /// What a commit would do with its listed nodes.
 #[derive(Default)]
@@ -110,12 +119,11 @@ pub(crate) struct Ruling {
     active: Vec<(NodeId, Handle)>,
 }
 
-/// What the catalog remembers in order to settle races, from format version 9 on.
-#[derive(Clone, Default, Serialize, Deserialize)]
+/// What the catalog remembers in order to settle races.
+#[derive(Clone, Default)]
 pub(crate) struct Arbiter {
     /// The listed nodes that large writes have sent ahead of their commits, by write and by the number
     /// of the command.
-    #[serde(deserialize_with = "crate::decode_map")]
     pieces: imbl::OrdMap<(WriteId, u32), Arc<Vec<Unsettled>>>,
     /// The attempts that were refused here. A late copy of one must be refused too, even if the claim
     /// that it conflicted with has expired.
@@ -128,13 +136,11 @@ pub(crate) struct Arbiter {
     /// The claims that are in force, oldest first. No two have different homes for one id.
     claims: VecDeque<Claim>,
 }
+shoal_wire::message! {
+    Arbiter { 1: pieces, 2: refused, 3: recent, 4: recent_nodes, 5: forgotten, 6: claims }
+}
 
 impl Arbiter {
-    /// An arbiter that knows nothing of the commits up to `newest`.
-    pub fn after(newest: Epoch) -> Self {
-        Self { forgotten: newest, ..Self::default() }
-    }
-
     pub fn add_piece(&mut self, write: WriteId, piece: u32, nodes: &Arc<Vec<Unsettled>>) {
         self.pieces.insert((write, piece), nodes.clone());
     }
@@ -266,8 +272,7 @@ impl Arbiter {
 
     /// Forgets old commits and claims, and the attempts that can no longer commit. Those are the ones
     /// that began before the state's `fence`.
-    pub fn expire(&mut self, &State { now, fence, ref layout, .. }: &State) {
-        let memory = if layout.uses(SLOW_WRITES) { LONGEST_WRITE + MEMORY } else { MEMORY };
+    pub fn expire(&mut self, &State { now, fence, .. }: &State) {
         while self.pieces.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
             self.pieces = self.pieces.without_min().1;
         }
@@ -275,7 +280,7 @@ impl Arbiter {
             self.refused.remove_min();
         }
         while let Some(oldest) = self.recent.front()
-            && (now.since(oldest.at) > memory || self.recent_nodes > MOST_IDS)
+            && (now.since(oldest.at) > MEMORY || self.recent_nodes > MOST_IDS)
         {
             self.recent_nodes -= oldest.nodes.len();
             self.forgotten = oldest.epoch;
@@ -283,7 +288,7 @@ impl Arbiter {
         }
         let mut claimed: usize = self.claims.iter().map(|claim| claim.homes.len()).sum();
         while let Some(oldest) = self.claims.front()
-            && (now.since(oldest.at) > memory || claimed > MOST_IDS)
+            && (now.since(oldest.at) > MEMORY || claimed > MOST_IDS)
         {
             claimed -= oldest.homes.len();
             self.claims.pop_front();

@@ -1,12 +1,11 @@
 //! The reasons for which the catalog refuses a command.
 
-use serde::{Deserialize, Serialize};
 use shoal_types::Epoch;
 
 use crate::Incarnation;
 
 /// Why a command changed nothing.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, thiserror::Error)]
 pub enum Refusal {
     /// Too few of the receipts still count: a server has restarted, or a replica has moved.
     #[error("partitions {0:?} are not on a majority of their replicas; store them again")]
@@ -52,8 +51,14 @@ pub enum Refusal {
     /// The command makes no sense, or no longer does.
     #[error("{0}")]
     Invalid(String),
-    /// A call with this key has been withdrawn, and this attempt is not admitted as another call's. From
-    /// format version 10.
+    /// A call with this key has been withdrawn, and this attempt is not admitted as another call's.
     #[error("nothing was written: the writer has withdrawn a call with this key")]
     Withdrawn,
+}
+shoal_wire::oneof! {
+    Refusal {
+        1: NotDurable(1: it), 2: Fenced, 3: NodesChanged, 4: NoMoreRows(1: it), 5: KeyReused,
+        6: Bookmark(1: it), 7: Time(1: it), 8: NoGraph, 9: AlreadyImported, 10: Expired(1: it),
+        11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn,
+    }
 }

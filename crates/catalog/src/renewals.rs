@@ -19,14 +19,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, GraphId};
 
 /// The graphs that one is known or presumed to be a copy of, each with the epoch up to which it is.
 type Ancestors = BTreeMap<GraphId, Epoch>;
 
 /// What the catalog knows of plain writes and of copies.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Renewals {
     /// The last epoch of each graph that may hold a plain write.
     last_plain: BTreeMap<GraphId, Epoch>,
@@ -35,18 +34,19 @@ pub(crate) struct Renewals {
     /// as a copy of the other.
     copied: BTreeMap<(GraphId, GraphId), Epoch>,
     /// A snapshot has these last, so that one without them can still be read.
-    #[serde(skip)]
     pub presumptions: Presumptions,
 }
+shoal_wire::message! { Renewals { 1: last_plain, 2: copied; presumptions } }
 
 /// What the catalog presumes of the graphs whose origin it has not been told.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Presumptions {
     /// The epoch of each graph's oldest export.
     exported: BTreeMap<GraphId, Epoch>,
     /// As [`Renewals::copied`].
     copied: BTreeMap<(GraphId, GraphId), Epoch>,
 }
+shoal_wire::message! { Presumptions { 1: exported, 2: copied } }
 
 impl Presumptions {
     pub fn note_export(&mut self, graph: GraphId, epoch: Epoch) {

@@ -13,7 +13,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use shoal_protocol::ServerId;
-use shoal_protocol::version::{DRAINED_IMPORTS, SEATS_BY_ZONE};
 use shoal_types::{Epoch, PartitionId};
 
 use crate::placement::REPLICAS;
@@ -77,9 +76,6 @@ pub fn plan(state: &State, replace_after: Duration, failing: &BTreeSet<ServerId>
 /// Takes the partitions of an unfinished import off the servers that are being drained, which would
 /// otherwise wait for an import that may never be finished.
 fn drain_import(layout: &Layout, failing: &BTreeSet<ServerId>) -> Vec<Command> {
-    if !layout.uses(DRAINED_IMPORTS) {
-        return Vec::new();
-    }
     let mut spread = Spread::new(layout, layout.placements().to_vec());
     let targets = spread.with_room(MAX_RESTORING, failing);
     let is_draining = |id: &&ServerId| layout.servers[id].standing == Standing::Draining;
@@ -167,7 +163,7 @@ fn seat_count(layout: &Layout) -> usize {
     }
     let shared = zones.values().filter(|&&servers| servers > 1).count();
     let is_lopsided = zones.len() + alone == FEWER_SEATS && shared == 1;
-    if is_lopsided && layout.uses(SEATS_BY_ZONE) { FEWER_SEATS } else { SEATS }
+    if is_lopsided { FEWER_SEATS } else { SEATS }
 }
 
 /// Declares lost the servers that have been silent too long. It does nothing if half or more are

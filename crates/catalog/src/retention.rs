@@ -4,9 +4,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
-use shoal_protocol::version::THINNED_LOG;
 use shoal_types::{Epoch, PartitionId};
 
 use crate::{EpochRecord, Placement, State, Time};
@@ -30,11 +28,12 @@ const STUCK: Duration = Duration::from_secs(90);
 const THIN_EVERY: Duration = Duration::from_secs(10);
 
 /// When epochs were replaced.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Ages {
     /// Pairs of a time and an epoch that had been committed by that time, oldest first.
     marks: VecDeque<(Time, Epoch)>,
 }
+shoal_wire::message! { Ages { 1: marks } }
 
 impl Ages {
     /// Expires the epochs that were replaced by a newer one more than `retention` ago. Call it before
@@ -60,8 +59,9 @@ impl Ages {
 
 /// The epoch of each replica's checkpoint, as its server has reported it. Only reports made since that
 /// server last started are kept.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Checkpoints(BTreeMap<(PartitionId, ServerId), Epoch>);
+shoal_wire::newtype! { Checkpoints(BTreeMap<(PartitionId, ServerId), Epoch>) }
 
 impl Checkpoints {
     pub(crate) fn report(&mut self, partition: PartitionId, server: ServerId, epoch: Epoch) {
@@ -98,7 +98,7 @@ impl Checkpoints {
     /// [`Checkpoints::cut`] would remove if it could get past that record.
     pub(crate) fn thin(&self, state: &mut State, unwanted: Epoch) {
         let Some(oldest) = state.log.records.front() else { return };
-        if !state.layout.uses(THINNED_LOG) || state.now.since(oldest.at) < STUCK {
+        if state.now.since(oldest.at) < STUCK {
             return;
         }
         let placements = state.layout.placements();

@@ -2,7 +2,6 @@
 
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::history::Mark;
 use shoal_types::{Epoch, PartitionId, Schema, mix};
 
@@ -12,7 +11,7 @@ use crate::{Layout, Log, Placement, Time};
 ///
 /// A stored part of a write may be deleted when the write began before `fence` and is not in `log`.
 /// Such a write either can never commit, or is already in the checkpoints of a majority of replicas.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct State {
     /// How many entries have been applied. Of two states, the one with more is the later.
     pub revision: u64,
@@ -32,6 +31,9 @@ pub struct State {
     pub layout: Arc<Layout>,
     /// The writes of recent epochs.
     pub log: Log,
+}
+shoal_wire::message! {
+    State { 1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: log }
 }
 
 impl State {

@@ -4,20 +4,20 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use serde::{Deserialize, Serialize};
 use shoal_types::GraphId;
 
 use crate::feed::MAX_BYTES;
 use crate::{Cursor, State, Update};
 
 /// One value for the root catalog and one for each graph's catalog, all as of the same entry.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct PerCatalog<T> {
     /// The value for the root catalog, which has the roster and the graphs' names.
     pub root: T,
     /// The value for each graph's catalog.
     pub graphs: BTreeMap<GraphId, T>,
 }
+shoal_wire::message! { PerCatalog<T> { 1: root, 2: graphs } }
 
 /// What every server mirrors.
 pub type States = PerCatalog<Arc<State>>;

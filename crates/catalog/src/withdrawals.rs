@@ -11,8 +11,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
-
 use crate::{Digest, Refusal, Time, WriteId};
 
 /// A withdrawal is kept for at least as long as the key of a committed write.
@@ -22,10 +20,11 @@ const MAX_KEYS: usize = 16_384;
 const MAX_PER_KEY: usize = 32;
 
 /// The withdrawn calls, by the digest of their key.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(crate) struct Withdrawals(BTreeMap<[u8; 16], Withdrawn>);
+shoal_wire::newtype! { Withdrawals(BTreeMap<[u8; 16], Withdrawn>) }
 
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 struct Withdrawn {
     /// When the latest of the calls was withdrawn.
     at: Time,
@@ -33,6 +32,7 @@ struct Withdrawn {
     /// The attempts that have been admitted, each with its call.
     admitted: Vec<(WriteId, u64)>,
 }
+shoal_wire::message! { Withdrawn { 1: at, 2: calls, 3: admitted } }
 
 impl Withdrawals {
     /// Withdraws a call whose key has not been committed.

@@ -9,7 +9,6 @@ use shoal_client::Error;
 use shoal_client::admin::Admin;
 use shoal_import::source::Origin;
 use shoal_protocol::Dialer;
-use shoal_protocol::version::GUARDED_SWAPS;
 use shoal_types::Epoch;
 
 use crate::patience::patiently;
@@ -19,9 +18,6 @@ pub fn record(origin: Origin, cluster: &str, name: &str, patience: Duration) -> 
     let admin = Admin::new(cluster, &Dialer::from_environment()?)?;
     let obstacle = patiently(patience, || {
         let status = admin.status()?;
-        if status.format_version.is_some_and(|it| it < GUARDED_SWAPS) {
-            return Ok(Some(format!("after `shoal upgrade` to format version {GUARDED_SWAPS}")));
-        }
         // After a restore, the exported epochs may have been used again for other writes.
         let goes_on =
             origin.history.is_none() || status.graphs.iter().any(|it| it.history == origin.history);

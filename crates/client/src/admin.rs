@@ -36,8 +36,6 @@ const NEXT_SERVER_AFTER: Duration = Duration::from_millis(500);
 const SECOND_OPINION: Duration = Duration::from_millis(1500);
 /// What to do about a change in doubt that does no harm if it is made twice.
 const REPEAT: &str = "It is safe to run the command again";
-/// How a server of an earlier release ends its error for a change that is in doubt.
-const OLD_DOUBT: &str = "; it is safe to try again";
 
 /// A connection for an operator. Its calls block.
 pub struct Admin {
@@ -217,7 +215,7 @@ impl Admin {
         advice: &str,
     ) -> Result<T, Error> {
         self.call(ask, |_| true).map_err(|Failed { error, in_doubt }| match in_doubt {
-            true => Error::change_in_doubt(error.to_string().trim_end_matches(OLD_DOUBT), advice),
+            true => Error::change_in_doubt(error.to_string(), advice),
             false => error,
         })
     }
@@ -301,7 +299,7 @@ impl Admin {
 fn did_nothing(status: &Status) -> bool {
     match Error::from_status(status) {
         Some(Error::ChangeInDoubt(_)) => false,
-        Some(error) => !error.to_string().ends_with(OLD_DOUBT),
+        Some(_) => true,
         None => never_connected(status),
     }
 }

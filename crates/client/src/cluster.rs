@@ -40,8 +40,6 @@ pub struct Cluster {
     pub process: PerProcess<Process>,
     /// Whether it is still only a [guess](Proof::Guess) that the graph has the name in the options.
     is_guess: AtomicBool,
-    /// Whether every server is known to understand [`edges_before`](crate::Write::edges_before).
-    pub has_sequences: AtomicBool,
 }
 
 /// The part of a client that cannot be carried across a `fork`.
@@ -75,7 +73,6 @@ impl Cluster {
         )?;
         let (seen, map) = (Seen::new(&map, &options)?, ArcSwap::from_pointee(map));
         let is_guess = AtomicBool::new(proof == Proof::Guess);
-        let has_sequences = AtomicBool::new(false);
         let cluster = Self {
             options,
             schema,
@@ -85,7 +82,6 @@ impl Cluster {
             seen,
             process: per_process,
             is_guess,
-            has_sequences,
         };
 
         let (map, deadline) = (cluster.map.load_full(), deadline.within(deadline.left() / 2));

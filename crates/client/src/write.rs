@@ -2,7 +2,6 @@
 
 use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
-use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -10,10 +9,8 @@ use shoal_protocol::limits::{
     CLOCK_FOLLOWS, GATEWAY_HEADER, MAP_HEADER, MAX_MESSAGE_BYTES, NEARLY_FULL, new_nodes_in,
 };
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::version::{LISTED_BOOKMARKS, SEQUENCES};
 use shoal_protocol::{COUNTS_HEADER, Channel, Error, NEW_NODES_HEADER, ServerId, proto};
-use shoal_types::{Epoch, Position, Time, Timed};
-use tonic::Code;
+use shoal_types::{Epoch, Position, Time};
 use tonic::Request;
 
 use crate::control::Plan;
@@ -72,7 +69,7 @@ pub struct Write<'a> {
     pub ids_have_names: bool,
     /// For each row, how many of the write's edges come before it. This puts the edges and rows in one
     /// order, and the write then has the same effect as if each had been written by itself in that
-    /// order. The cluster must use at least version [`SEQUENCES`], or the write is refused.
+    /// order.
     pub edges_before: Option<&'a [u32]>,
     /// The idempotency key, which makes the write safe to send again. One is generated if none is
     /// given.
@@ -187,34 +184,6 @@ impl Client {
         self.cluster.ask(deadline.within(WITHDRAWAL), request, withdraw).is_ok()
     }
 
-    /// Fails unless every server understands [`Write::edges_before`]. A server of an earlier release
-    /// would ignore it, and store another write than was meant.
-    ///
-    /// Listing bookmarks needs the same format version, and every release either does it or refuses, so
-    /// that is how the client finds out. Versions only rise, so one success is enough.
-    fn require_sequences(&self, deadline: Deadline) -> Result<(), Error> {
-        const _: () = assert!(LISTED_BOOKMARKS == SEQUENCES);
-        if self.cluster.has_sequences.load(Ordering::Relaxed) {
-            return Ok(());
-        }
-        let too_old = || {
-            Error::InvalidArgument(format!(
-                "edges_before needs format version {SEQUENCES}: upgrade the servers, and run \
-                 `shoal upgrade`"
-            ))
-        };
-        let list = async |graph: GraphClient<Channel>, request| {
-            let mut graph = graph.max_decoding_message_size(MAX_MESSAGE_BYTES);
-            graph.list_bookmarks(request).await.map_err(|status| match status.code() {
-                Code::Unimplemented | Code::InvalidArgument => too_old().into(),
-                _ => status,
-            })
-        };
-        self.cluster.ask(deadline, proto::ListBookmarksRequest {}, list)?;
-        self.cluster.has_sequences.store(true, Ordering::Relaxed);
-        Ok(())
-    }
-
     fn send(
         &self,
         write: &Write,
@@ -255,9 +224,6 @@ impl Client {
         let needs_nodes =
             write.create_missing || (self.schema().names.is_some() && !write.ids_have_names);
         let is_conditional = has_times || request.bookmark.is_some() || needs_nodes;
-        if request.sequence.is_some() {
-            self.require_sequences(deadline)?;
-        }
         // The write may be sent through a second server while the first still has it. The key keeps it
         // from being committed twice.
         let (process, sent) = (self.cluster.process.get(), Instant::now());
@@ -322,8 +288,7 @@ impl Client {
             epoch: Epoch(reply.epoch),
             position: Position(reply.position),
             clock: reply.clock,
-            // Count them here, since a server of an earlier release leaves the count out of its reply.
-            late: Timed::count_late(write.time.iter().chain(write.row_time), reply.clock),
+            late: reply.late,
         })
     }
 }

@@ -14,7 +14,7 @@ use shoal_protocol::proto::{
 use shoal_protocol::{Channel, majority};
 use shoal_types::{GraphId, PartitionId};
 use tokio::runtime::Runtime;
-use tonic::{Code, Response, Status};
+use tonic::{Response, Status};
 
 use crate::{Error, Options};
 
@@ -91,8 +91,7 @@ impl<'a> Cluster<'a> {
     /// under the same name is discarded.
     pub fn begin(&self, plan: &Plan<'_>) -> Result<Placement, Error> {
         let schema = plan.schema(GraphId::default());
-        let encoded =
-            postcard::to_stdvec(&schema).map_err(|error| Error::Refused(error.to_string()))?;
+        let encoded = shoal_wire::encode(&schema);
         let request = BeginImportRequest {
             name: self.options.graph.clone(),
             schema: encoded.into(),
@@ -126,12 +125,8 @@ impl<'a> Cluster<'a> {
         for some in Vec::from_iter(&self.options.bookmarks).chunks(MAX_IMPORTED_BOOKMARKS) {
             let bookmarks = some.iter().map(|&(name, to)| (name.clone(), to.clone().into()));
             let request = SetBookmarksRequest { graph: graph.0, bookmarks: bookmarks.collect() };
-            let reply = self.ask_any(async |mut client| {
-                client.set_bookmarks(request.clone()).await.or_else(|status| match status.code() {
-                    Code::Unimplemented => Ok(Response::new(Default::default())),
-                    _ => Err(status),
-                })
-            })?;
+            let reply =
+                self.ask_any(async |mut client| client.set_bookmarks(request.clone()).await)?;
             if !reply.are_set {
                 return Ok(false);
             }

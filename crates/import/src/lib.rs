@@ -81,7 +81,7 @@ pub struct Imported {
     /// For each server, the memory that would hold all of its replicas.
     pub server_bytes: BTreeMap<String, u64>,
     /// Whether the graph began with its [bookmarks](Options::bookmarks). It did not if an earlier run
-    /// committed it without them, or if the cluster's format version is too old.
+    /// committed it without them.
     #[serde(skip)]
     pub has_set_bookmarks: bool,
 }

@@ -1,13 +1,12 @@
 //! The framing under [`reads`](crate::reads).
 //!
 //! A connection opens with a [`greeting`] from the client, which is also called the *reader*. After
-//! that each side sends frames: two little-endian lengths, a small *head* in postcard, and a *body* of
+//! that each side sends frames: two little-endian lengths, a small *head* in protobuf, and a *body* of
 //! raw arrays, which is read where it lies and never parsed into objects.
 
 use std::io::{self, Read};
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use shoal_wire::Wire;
 
 use crate::access::Token;
 use crate::version::Versions;
@@ -38,26 +37,30 @@ impl From<Malformed> for io::Error {
 /// [`MAGIC`], the oldest and newest version that the reader supports, the length of the token in one
 /// byte, and the token.
 pub fn greeting(token: Option<&Token>) -> Vec<u8> {
-    greeting_that_needs(0, token)
-}
-
-/// A [`greeting`] that servers refuse, with their reason, unless they support `version` or a later one.
-pub fn greeting_that_needs(version: u8, token: Option<&Token>) -> Vec<u8> {
     let token = token.map_or("", Token::reveal).as_bytes();
     let Versions { oldest, newest } = Versions::own();
-    [&MAGIC[..], &[oldest.max(version), newest, token.len() as u8], token].concat()
+    [&MAGIC[..], &[oldest, newest, token.len() as u8], token].concat()
+}
+
+/// The frame with which a server refuses a [`greeting`] that shares no version with it. Every release must
+/// understand it, so its head is a zero, with which no protobuf begins, and the reason with its length.
+pub fn rejection(why: &str) -> Vec<u8> {
+    let mut head = vec![0];
+    why.len().put(&mut head);
+    head.extend(why.as_bytes());
+    [&(head.len() as u64).to_le_bytes()[..], &head].concat()
 }
 
 /// Appends a frame to `out`, with whatever `body` appends as its body. If `body` fails, `out` is
 /// left as it was.
 pub fn try_put<E>(
     out: &mut Vec<u8>,
-    head: &impl Serialize,
+    head: &impl Wire,
     body: impl FnOnce(&mut Vec<u8>) -> Result<(), E>,
 ) -> Result<(), E> {
     let start = out.len();
     out.extend([0; PREFIX_BYTES]);
-    postcard::to_io(head, &mut *out).expect("a head can always be written to memory");
+    head.put(out);
     let head_end = out.len();
     body(out).inspect_err(|_| out.truncate(start))?;
     let lengths = [head_end - start - PREFIX_BYTES, out.len() - head_end];
@@ -69,7 +72,7 @@ pub fn try_put<E>(
 }
 
 /// Appends a frame to `out`, with whatever `body` appends as its body.
-pub fn put(out: &mut Vec<u8>, head: &impl Serialize, body: impl FnOnce(&mut Vec<u8>)) {
+pub fn put(out: &mut Vec<u8>, head: &impl Wire, body: impl FnOnce(&mut Vec<u8>)) {
     let Ok(()) = try_put::<std::convert::Infallible>(out, head, |out| {
         body(out);
         Ok(())
@@ -91,8 +94,8 @@ pub fn lengths(
 }
 
 /// Decodes a frame's head.
-pub fn head<H: DeserializeOwned>(bytes: &[u8]) -> Result<H, Malformed> {
-    postcard::from_bytes(bytes).map_err(|_| Malformed("unreadable head"))
+pub fn head<H: Wire>(bytes: &[u8]) -> Result<H, Malformed> {
+    H::take(bytes).map_err(|_| Malformed("unreadable head"))
 }
 
 /// Takes `count` items of `N` bytes from the front of `body`.
@@ -148,8 +151,9 @@ impl Inbox {
         Ok(bytes)
     }
 
-    /// The next frame's head and body, if all of it has come.
-    pub fn take<H: DeserializeOwned>(&mut self) -> Result<Option<(H, &[u8])>, Malformed> {
+    /// The next frame's head and body, if all of it has come. A [`rejection`] is an error of the kind
+    /// `Unsupported`.
+    pub fn take<H: Wire>(&mut self) -> io::Result<Option<(H, &[u8])>> {
         let Some((head, body)) = self.lengths()? else { return Ok(None) };
         let Some(frame) = self.buffer[self.start + PREFIX_BYTES..self.end].get(..head + body)
         else {
@@ -157,6 +161,10 @@ impl Inbox {
         };
         self.start += PREFIX_BYTES + frame.len();
         let (head, body) = frame.split_at(head);
+        if let Some(mut why) = head.strip_prefix(&[0]) {
+            prost::decode_length_delimiter(&mut why)?;
+            return Err(io::Error::new(io::ErrorKind::Unsupported, String::from_utf8_lossy(why)));
+        }
         Ok(Some((self::head(head)?, body)))
     }
 

@@ -29,6 +29,7 @@ pub const AFTER_A_RESTORE_IN_DOUBT: &str = "Let no writer go on until the server
 /// Names one history of one graph. It is written as 16 hexadecimal digits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct HistoryId(pub u64);
+shoal_wire::newtype! { HistoryId(u64) }
 
 /// Names the epochs that one leader of the catalog committed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +39,7 @@ pub struct BranchId {
     /// The random number of the leader.
     pub nonce: u64,
 }
+shoal_wire::message! { BranchId { 1: number, 2: nonce } }
 
 /// An epoch, with all that is needed to tell it from another epoch of the same number.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -49,10 +51,11 @@ pub struct Mark {
     /// The epoch.
     pub epoch: Epoch,
 }
+shoal_wire::message! { Mark { 1: history, 2: branch, 3: epoch } }
 
 /// What a reader believes about the graph's history. It goes with every call, so that a server can
 /// refuse a reader from another one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Claim {
     /// The newest epoch that the reader has seen.
     pub seen: Mark,
@@ -62,15 +65,17 @@ pub struct Claim {
     /// copy, in the cluster's map.
     pub last: BranchId,
 }
+shoal_wire::message! { Claim { 1: seen, 2: branch, 3: last } }
 
 /// A graph's history, and the branches that it is made of.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Lineage {
     history: HistoryId,
     restored: bool,
     /// Each branch with its first epoch, oldest first. Empty until the import is committed.
     branches: Vec<(Epoch, BranchId)>,
 }
+shoal_wire::message! { Lineage { 1: history, 2: restored, 3: branches } }
 
 impl Lineage {
     /// The lineage of a graph that has just been imported. `nonce` is the random number of the

@@ -10,22 +10,21 @@
 use std::{fmt, fs, io};
 
 use ring::digest::{Context, SHA256};
-use serde::{Deserialize, Serialize};
 
 use crate::access::Token;
 
 /// A server's abstract Unix socket. Only a client on the same host can connect to it, and that
 /// client must send the same greeting as over TCP, with its token or the socket's [`Pass`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct LocalSocket {
     /// The high half is drawn at random each time that the socket is opened, and the low half is a hash
-    /// of that and the host. In releases before format version 10 it is all random, so clients reach
-    /// those over TCP.
+    /// of that and the host.
     pub number: u64,
     /// The user that the server runs as. A client refuses a socket of this name that another user
     /// owns.
     pub user: u32,
 }
+shoal_wire::message! { LocalSocket { 1: number, 2: user } }
 
 impl LocalSocket {
     /// A socket on the calling thread's host.
@@ -61,8 +60,9 @@ impl LocalSocket {
 
 /// A random secret that gives the right to read through one [`LocalSocket`], for as long as that is open.
 /// A server tells it to the readers that it has let in.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Pass(pub u128);
+shoal_wire::newtype! { Pass(u128) }
 
 impl Pass {
     /// What a greeting has in place of the client's own token.

@@ -13,6 +13,7 @@ use crate::history::Lineage;
     Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
 )]
 pub struct ServerId(pub u32);
+shoal_wire::newtype! { ServerId(u32) }
 
 impl fmt::Display for ServerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -23,7 +24,7 @@ impl fmt::Display for ServerId {
 /// The cluster's servers, and which of them hold each partition. A stale map can slow a read but
 /// never make it wrong: a server answers only for the replicas that it holds, and sends a newer map
 /// to any client that has an older one.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ClusterMap {
     /// Rises whenever anything below changes. It is zero if the server that sent the map has not yet
     /// heard from the catalog.
@@ -39,6 +40,7 @@ pub struct ClusterMap {
     /// For each partition, the replicas that count towards its majority: not those still being built.
     pub placement: Vec<Vec<ServerId>>,
 }
+shoal_wire::message! { ClusterMap { 1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest } }
 
 impl ClusterMap {
     /// The servers that hold a partition.

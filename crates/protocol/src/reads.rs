@@ -10,14 +10,13 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
 
 use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId};
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 pub use crate::local_socket::{LocalSocket, Pass};
-use crate::urgency::{Pace, Urgency, if_sent};
+use crate::urgency::{Pace, Urgency};
 use crate::{ClusterMap, ServerId, handles};
 
 /// The longest head of a request. It is enough for one that names every partition.
@@ -38,7 +37,7 @@ const CHUNK_BYTES: usize = 56 << 10;
 const CHUNK_NODES: usize = 4096;
 
 /// What a client sends.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Request {
     /// Asks for a graph's [`Reply::Map`]. The graph is found by its history, if one is given and
     /// matches, and otherwise by its name. The map has no schema if there is no such graph. If the name
@@ -48,9 +47,10 @@ pub enum Request {
     /// The body is each piece's nodes in turn, as [`handles::put_piece`] writes them.
     Read(Read),
 }
+shoal_wire::oneof! { Request { 1: Map(1: a, 2: b), 2: Read(1: it) } }
 
 /// One call.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Read {
     /// The graph that the client believes it is reading.
     pub graph: GraphId,
@@ -74,15 +74,19 @@ pub struct Read {
     /// For the client's cache: the answer for each of these partitions begins with the
     /// [`Reply::Changes`] since the given epoch.
     pub changes_since: Vec<(PartitionId, Epoch)>,
-    /// How far behind the client's trainer is. It must stay the last field, so that an older release
-    /// can ignore it.
-    #[serde(deserialize_with = "if_sent")]
+    /// How far behind the client's trainer is.
     pub urgency: Urgency,
+}
+shoal_wire::message! {
+    Read {
+        1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
+        9: pieces, 10: changes_since, 11: urgency
+    }
 }
 
 /// The columns of 8-byte numbers that follow a piece's nodes, in this order. With [`Work::RowsInPlace`]
 /// they come after the nodes' positions in the client's array.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct PerNode {
     /// Each node's neighbors are sampled with the random seed of its own subgraph, and not with the
     /// batch's.
@@ -94,9 +98,10 @@ pub struct PerNode {
     /// A draw takes the latest entries, and not a uniform sample.
     pub last: bool,
 }
+shoal_wire::message! { PerNode { 1: seeds, 2: times, 3: window, 4: last } }
 
 /// What a call asks for each node, and so what the body of a chunk is.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Work {
     /// Looks up ids in the directory. Each is sent as a [placeholder handle](Handle::unlocated), and
     /// comes back as the node's real handle. An id that is not found comes back as it was sent.
@@ -153,6 +158,13 @@ pub enum Work {
     /// The length of each node's list, as a u64.
     Degrees,
 }
+shoal_wire::oneof! {
+    Work {
+        1: Locate { 1: or_newer }, 2: Draw { 1: seed, 2: fanout }, 3: Ids, 4: Rows, 5: RowsInPlace,
+        6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit }, 8: RowStarts,
+        9: Versions { 1: from, 2: limit }, 10: Clock, 11: Degrees,
+    }
+}
 
 impl Work {
     /// The number of nodes in every chunk of a piece but the last.
@@ -169,11 +181,8 @@ impl Work {
 }
 
 /// What a server sends.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Reply {
-    /// The server will not talk to this client, for this reason, and closes the connection. This
-    /// variant stays first in every version.
-    Rejected(String),
     /// The newest map that the server has.
     Map(ClusterMap),
     /// The answer for the next nodes of a piece.
@@ -190,9 +199,15 @@ pub enum Reply {
     /// server knows the graphs' present names.
     Unconfirmed(UnconfirmedMap),
 }
+shoal_wire::oneof! {
+    Reply {
+        1: Map(1: it), 2: Chunk(1: it), 3: Refused(1: a, 2: b), 4: Done(1: it),
+        5: Unauthorized(1: it), 6: Changes(1: it), 7: Unconfirmed(1: it),
+    }
+}
 
 /// The map of the graph that had a name when a server last heard from the catalog.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UnconfirmedMap {
     /// The map, which has no schema if no graph had that name.
     pub map: ClusterMap,
@@ -205,9 +220,12 @@ pub struct UnconfirmedMap {
     /// Whether it knows of no other graph, with which this one could have been swapped.
     pub is_only_graph: bool,
 }
+shoal_wire::message! {
+    UnconfirmedMap { 1: map, 2: server, 3: revision, 4: members, 5: is_only_graph }
+}
 
 /// Why a server did not finish a piece.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum Refusal {
     /// This server has no usable replica of the partition. Try another replica.
     #[error("is not serving that partition")]
@@ -234,10 +252,16 @@ pub enum Refusal {
     #[error("has too little memory for the answer")]
     NoRoom,
 }
+shoal_wire::oneof! {
+    Refusal {
+        1: NotServing, 2: Behind, 3: Overloaded, 4: OtherGraph, 5: Expired, 6: Unknown(1: it),
+        7: TooLarge, 8: NoRoom,
+    }
+}
 
 /// The epochs that a server holds as it ends a call. The client uses these to confirm that a
 /// batch's epoch is on a majority of replicas, and to compute its lag.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Report {
     /// The server that sends this report.
     pub server: ServerId,
@@ -257,16 +281,18 @@ pub struct Report {
     pub busy: u32,
     /// The Unix socket at which a client on the same host can reach this server.
     pub local_socket: Option<LocalSocket>,
-    /// How fast the trainers on this server's host get their batches, if it has any. This field and those
-    /// after it must stay the last ones, so that an older release can ignore them.
-    #[serde(deserialize_with = "if_sent")]
+    /// How fast the trainers on this server's host get their batches, if it has any.
     pub host_pace: Option<Pace>,
     /// Whether the server has run short of memory for this graph's rows, and still reads some from disk.
-    #[serde(deserialize_with = "if_sent")]
     pub is_short_of_memory: bool,
     /// What the client shows at `local_socket`, in place of its token.
-    #[serde(deserialize_with = "if_sent")]
     pub pass: Option<Pass>,
+}
+shoal_wire::message! {
+    Report {
+        1: server, 2: held, 3: lag, 4: newest, 5: newest_lag, 6: start_epoch, 7: busy,
+        8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass
+    }
 }
 
 /// Appends the nodes of a partition whose rows changed, or nothing at all if they are not known.

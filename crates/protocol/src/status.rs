@@ -127,6 +127,7 @@ pub struct DaysLeft {
     /// writes.
     pub disk: Option<f64>,
 }
+shoal_wire::message! { DaysLeft { 1: memory, 2: disk } }
 
 /// Whether a server answers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -153,6 +154,7 @@ pub enum Standing {
     /// It holds nothing and may not start.
     Removed,
 }
+shoal_wire::oneof! { Standing { 1: Serving, 2: Lost, 3: Draining, 4: Removed } }
 
 /// One partition.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -5,12 +5,9 @@
 //! [pace of the trainers on its own host](HostPace), which is the time that their batches take for each
 //! node. Other clients then send fewer calls to a host that is behind.
 //!
-//! No result depends on a hint. Hints come last in a frame's head, where a release that does not know
-//! them ignores them, and they have defaults for when such a release leaves them out.
+//! No result depends on a hint.
 
 use std::time::{Duration, Instant};
-
-use serde::{Deserialize, Deserializer, Serialize};
 
 /// The total size of the socket send buffers of a server's calls, before Linux doubles it. It is enough
 /// to fill a link within a data center. Without a limit, TCP puts megabytes in flight for each reader,
@@ -33,8 +30,9 @@ const ORDINARY_PACE: Pace = Pace(1000);
 const HOST_PACE_DELAY: Duration = Duration::from_secs(1);
 
 /// The nanoseconds that a client's recent large batches took, for each of their nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Pace(pub u32);
+shoal_wire::newtype! { Pace(u32) }
 
 impl Pace {
     /// A pace that has not been heard again for this long is forgotten.
@@ -42,13 +40,14 @@ impl Pace {
 }
 
 /// How far behind a call's client is.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Urgency {
     /// How long ago the call's batch was asked for.
     pub age: Duration,
     /// The client's pace, once it has had a large batch.
     pub pace: Option<Pace>,
 }
+shoal_wire::message! { Urgency { 1: age, 2: pace } }
 
 impl Urgency {
     /// The weight by which a call shares its server's link. The call is for this many bytes, and
@@ -94,32 +93,9 @@ impl HostPace {
     }
 }
 
-/// Reads the last field of a frame's head, which an older release does not send.
-pub(crate) fn if_sent<'de, D, T>(deserializer: D) -> Result<T, D::Error>
-where
-    D: Deserializer<'de>,
-    T: Deserialize<'de> + Default,
-{
-    Ok(T::deserialize(deserializer).unwrap_or_default())
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::frames;
-    use crate::reads::{Reply, Report};
-
-    #[test]
-    fn a_report_is_read_with_its_hint_or_without() {
-        let plain = Report { busy: 7, ..Report::default() };
-        let paced = Report { host_pace: Some(Pace(5)), ..plain.clone() };
-        let hinted = Reply::Done(Report { is_short_of_memory: true, ..paced.clone() });
-        let bytes = postcard::to_stdvec(&hinted).expect("it fits in memory");
-        assert_eq!(frames::head(&bytes), Ok(hinted));
-        // Format version 9 ends two bytes sooner, and version 8 four.
-        assert_eq!(frames::head(&bytes[..bytes.len() - 2]), Ok(Reply::Done(paced)));
-        assert_eq!(frames::head(&bytes[..bytes.len() - 4]), Ok(Reply::Done(plain)));
-    }
 
     #[test]
     fn a_host_whose_trainers_have_stopped_has_no_pace() {

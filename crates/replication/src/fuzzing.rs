@@ -12,11 +12,13 @@ pub fn decode(input: &[u8]) {
     let message = [input, &xxh3_64(input).to_le_bytes()].concat();
     drop((wire::decode::<Request>(&message), wire::decode::<Response>(&message)));
 
-    let Ok((records, rest)) = postcard::take_from_bytes::<Vec<Record>>(input) else {
+    let Ok((records, head, rest)) =
+        shoal_wire::decode::<(Vec<Record>, Option<Head>, Vec<u8>)>(input)
+    else {
         return drop(format::parse(Some(input), None));
     };
-    let log = [&format::file(&records), rest].concat();
-    let snapshot = format::file(&postcard::from_bytes::<Head>(rest).ok());
+    let log = [&format::file(&records), &rest[..]].concat();
+    let snapshot = format::file(&head);
     if let Ok(format::Parsed { contents, .. }) = format::parse(Some(&log), Some(&snapshot)) {
         drop((contents.membership(), contents.records()));
     }

@@ -14,8 +14,9 @@
 //! *ballot* than it knew then. A ballot is a Raft term and its candidate.
 
 /// The random number that a member keeps for one caller.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Token(pub u64);
+shoal_wire::newtype! { Token(u64) }
 
 /// A caller's ballot and log length when it first saw a token. `B` is the type of ballots.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

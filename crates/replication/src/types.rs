@@ -11,13 +11,11 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use openraft::{BasicNode, EntryPayload, TokioRuntime};
 use openraft_rt::deterministic_rng::DeterministicRng;
-use serde::{Deserialize, Serialize};
 
 /// One disk's identity in the group.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct MemberId(pub u64);
+shoal_wire::newtype! { MemberId(u64) }
 
 impl From<u64> for MemberId {
     fn from(number: u64) -> Self {
@@ -32,15 +30,17 @@ impl fmt::Display for MemberId {
 }
 
 /// Tells a group from any other that was ever founded at the same addresses.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct GroupId(pub u64);
+shoal_wire::newtype! { GroupId(u64) }
 
 /// What a group was created with: its id and its first members. Every member keeps a copy.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Charter {
     pub group: GroupId,
     pub founders: BTreeMap<MemberId, BasicNode>,
 }
+shoal_wire::message! { Charter { 1: group, 2: founders } }
 
 impl Charter {
     /// Entry 0 of the log, the same on every member without being replicated.
@@ -54,8 +54,9 @@ impl Charter {
 }
 
 /// A command for the user's state machine.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Command(pub Bytes);
+shoal_wire::newtype! { Command(Bytes) }
 
 impl fmt::Display for Command {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -69,6 +70,7 @@ pub type Runtime = DeterministicRng<TokioRuntime>;
 openraft::declare_raft_types!(
     pub Types: D = Command, R = Bytes, NodeId = MemberId, AsyncRuntime = Runtime
 );
+shoal_wire::message! { Types {} }
 
 /// A Raft term and its candidate. Ballots are totally ordered, even within a term, so an election
 /// cannot end in a tie.

@@ -2,13 +2,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use serde::{Deserialize, Serialize};
-
 use crate::types::{Charter, GroupId, LogId, MemberId, StoredMembership};
 
 /// The voters that one member's log names. The default names none, and is neither earlier nor later
 /// than any other.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Voters {
     group: Option<GroupId>,
     /// The entry that names them.
@@ -20,6 +18,9 @@ pub struct Voters {
     members: BTreeMap<MemberId, String>,
     /// The member whose log this is. It need not be a voter.
     owner: Option<MemberId>,
+}
+shoal_wire::message! {
+    Voters { 1: group, 2: entry, 3: addresses, 4: is_changing, 5: members, 6: owner }
 }
 
 impl Voters {

@@ -1,4 +1,4 @@
-//! The messages between members: a version byte, the message in postcard, and a checksum.
+//! The messages between members: the message in protobuf, and a checksum.
 
 use std::collections::BTreeSet;
 
@@ -6,8 +6,7 @@ use bytes::Bytes;
 use openraft::raft::{
     AppendEntriesRequest, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Deserializer, Serialize};
+use shoal_wire::Wire;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::MAX_MESSAGE_BYTES;
@@ -17,9 +16,7 @@ use crate::types::{
     Charter, GroupId, LogId, MemberId, SnapshotMeta, StoredMembership, Types, Vote,
 };
 
-const VERSION: u8 = 1;
-
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Request {
     /// Asks whoever is at an address what it knows.
     Hello,
@@ -31,27 +28,35 @@ pub enum Request {
     Admit(Admission),
     /// Raft's own traffic.
     Raft { envelope: Envelope, call: Call },
-    /// Asks for a piece of a file as it is on the disk. Earlier releases decline.
+    /// Asks for a piece of a file as it is on the disk.
     Lend { file: File, offset: usize },
 }
+shoal_wire::oneof! {
+    Request {
+        1: Hello, 2: Recover { 1: group, 2: heard }, 3: Admit(1: it),
+        4: Raft { 1: envelope, 2: call }, 5: Lend { 1: file, 2: offset },
+    }
+}
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Admission {
     pub charter: Charter,
     /// The group's members. This list is committed, so a member id that is not in it never will be
     /// again.
     pub membership: StoredMembership,
 }
+shoal_wire::message! { Admission { 1: charter, 2: membership } }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct Envelope {
     pub group: GroupId,
     pub from: MemberId,
     pub from_address: String,
     pub to: MemberId,
 }
+shoal_wire::message! { Envelope { 1: group, 2: from, 3: from_address, 4: to } }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Call {
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
@@ -61,8 +66,14 @@ pub enum Call {
     /// Asks only for the token that every reply carries.
     Ping,
 }
+shoal_wire::oneof! {
+    Call {
+        1: PreVote(1: it), 2: Vote(1: it), 3: Append(1: it), 4: Snapshot(1: it), 5: HandOver(1: it),
+        6: Ping,
+    }
+}
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub struct SnapshotPiece {
     pub vote: Vote,
     pub meta: SnapshotMeta,
@@ -72,8 +83,11 @@ pub struct SnapshotPiece {
     pub bytes: Bytes,
     pub is_last: bool,
 }
+shoal_wire::message! {
+    SnapshotPiece { 1: vote, 2: meta, 3: part, 4: offset, 5: bytes, 6: is_last }
+}
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Response {
     /// A server that is to be one of the group's first members (its *founders*). It knows of no group,
     /// and has stored this member id.
@@ -91,9 +105,15 @@ pub enum Response {
     /// A piece of a file, and the checksum of the whole file.
     Piece { bytes: Bytes, checksum: u64 },
 }
+shoal_wire::oneof! {
+    Response {
+        1: Founder { 1: member, 2: founders }, 2: Member(1: it), 3: NotMember, 4: Admitted(1: it),
+        5: Raft { 1: token, 2: reply }, 6: Declined(1: it), 7: Piece { 1: bytes, 2: checksum },
+    }
+}
 
 /// A member's vote, log and membership, as it tells them to a starting member.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct MemberState {
     pub member: MemberId,
     /// A random number that changes at every restart.
@@ -105,17 +125,17 @@ pub struct MemberState {
     pub last_log_id: Option<LogId>,
     /// The last membership in its log, committed or not.
     pub membership: StoredMembership,
-    /// It is [short of memory](crate::abstaining). This ends the message, so an earlier release does not
-    /// read it, and it is false in a message from one.
-    #[serde(deserialize_with = "false_if_absent")]
+    /// It is [short of memory](crate::abstaining).
     pub lacks_memory: bool,
 }
-
-fn false_if_absent<'a, D: Deserializer<'a>>(from: D) -> Result<bool, D::Error> {
-    Ok(bool::deserialize(from).unwrap_or(false))
+shoal_wire::message! {
+    MemberState {
+        1: member, 2: process_id, 3: is_copy, 4: charter, 5: vote, 6: last_log_id, 7: membership,
+        8: lacks_memory
+    }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug)]
 pub enum Reply {
     Vote(VoteResponse<Types>),
     Appended(Option<LogId>),
@@ -126,22 +146,27 @@ pub enum Reply {
     HandedOver(TransferLeaderResponse<Types>),
     Present,
 }
+shoal_wire::oneof! {
+    Reply {
+        1: Vote(1: it), 2: Appended(1: it), 3: Conflict(1: it), 4: HigherVote(1: it), 5: PieceTaken,
+        6: SnapshotInstalled(1: it), 7: HandedOver(1: it), 8: Present,
+    }
+}
 
-pub fn encode(message: &impl Serialize) -> Bytes {
-    let mut bytes = postcard::to_extend(message, vec![VERSION]).expect("messages are plain data");
+pub fn encode(message: &impl Wire) -> Bytes {
+    let mut bytes = shoal_wire::encode(message);
     bytes.extend(xxh3_64(&bytes).to_le_bytes());
     bytes.into()
 }
 
-pub fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
+pub fn decode<T: Wire>(bytes: &[u8]) -> Result<T, String> {
     if bytes.len() > MAX_MESSAGE_BYTES {
         return Err(format!("a message of {} bytes is over the limit", bytes.len()));
     }
     match bytes.split_last_chunk() {
-        Some((body, checksum)) if xxh3_64(body) == u64::from_le_bytes(*checksum) => match body {
-            [VERSION, message @ ..] => postcard::from_bytes(message).map_err(|e| e.to_string()),
-            _ => Err(format!("a message is not of version {VERSION}: run one release everywhere")),
-        },
+        Some((body, checksum)) if xxh3_64(body) == u64::from_le_bytes(*checksum) => {
+            shoal_wire::decode(body).map_err(|error| error.to_string())
+        }
         _ => Err("a message fails its checksum".into()),
     }
 }

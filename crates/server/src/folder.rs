@@ -40,6 +40,7 @@ pub(crate) struct ClusterIdentity {
     /// The identities that the cluster had before each restore.
     pub predecessors: Vec<ClusterId>,
 }
+shoal_wire::message! { ClusterIdentity { 1: cluster, 2: founders, 3: predecessors } }
 
 impl ClusterIdentity {
     /// Whether this cluster came from the other by one restore or more.

@@ -3,7 +3,6 @@
 use std::time::Duration;
 
 use rustix::time::{ClockId, clock_gettime};
-use serde::{Deserialize, Serialize};
 use shoal_protocol::status::DaysLeft;
 
 use crate::budget::headroom;
@@ -12,16 +11,18 @@ use crate::budget::headroom;
 pub(crate) const TOO_SLOW: &str = "a write takes over";
 
 /// A server's condition when it was last measured.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct Vitals {
     pub cores_busy: f64,
     pub reads_per_s: f64,
     /// Why the server takes no writes: the last trial write failed, or its disk or memory is nearly full.
     pub write_trouble: Option<String>,
     /// Whether the last trial write failed, or has yet to end. Other servers learn this from greetings.
-    #[serde(skip)]
     pub is_disk_broken: bool,
     pub days_left: DaysLeft,
+}
+shoal_wire::message! {
+    Vitals { 1: cores_busy, 2: reads_per_s, 3: write_trouble, 4: days_left; is_disk_broken }
 }
 
 impl Vitals {

@@ -14,6 +14,7 @@ pub enum Repeats {
     /// The second edge is ignored, so a list has each neighbor once.
     Merge,
 }
+shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
 
 /// The shape of a graph.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -44,6 +45,12 @@ pub struct Schema {
     pub edge_ids: bool,
     /// Set if the nodes have string ids.
     pub names: Option<NameTable>,
+}
+shoal_wire::message! {
+    Schema {
+        1: graph, 2: partitions, 3: communities, 4: imported_nodes, 5: dim, 6: dtype, 7: directed,
+        8: repeats, 9: timed, 10: attr_dim, 11: edge_ids, 12: names
+    }
 }
 
 impl Schema {

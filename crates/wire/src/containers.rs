@@ -110,6 +110,16 @@ impl<const N: usize> Wire for [u8; N] {
     }
 }
 
+impl Wire for [String; 2] {
+    fn put(&self, out: &mut Vec<u8>) {
+        (1..).zip(self).for_each(|(tag, text)| text.put_field(tag, out));
+    }
+
+    fn take(bytes: &[u8]) -> Result<Self, Malformed> {
+        <(String, String)>::take(bytes).map(Self::from)
+    }
+}
+
 /// A pointer has the encoding of what it points to.
 macro_rules! pointers {
     ($($pointer:ident $(where T: $bound:ident)? => $into_inner:expr;)*) => {$(

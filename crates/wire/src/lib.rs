@@ -29,6 +29,8 @@
 
 mod containers;
 mod macros;
+#[cfg(feature = "openraft")]
+mod raft;
 mod scalars;
 mod value;
 

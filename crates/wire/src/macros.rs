@@ -3,13 +3,15 @@
 /// Encodes structs as messages: `message! { Pin { 1: name, 2: epoch } Entry<C> { 1: commands } }`.
 ///
 /// Fields after a semicolon are not encoded, and are read as their defaults: `Keys { 1: sealed; open }`.
+/// A generic type may have further bounds: `Set<T> where [T: Ord] { 1: items }`.
 #[macro_export]
 macro_rules! message {
     ($(
-        $name:ident $(<$($param:ident),+>)?
+        $name:ident $(<$($param:ident),+>)? $(where [$($bound:tt)*])?
         { $($tag:literal: $field:ident),* $(,)? $(; $($skipped:ident),+)? }
     )+) => {$(
-        impl $(<$($param: $crate::Wire),+>)? $crate::Wire for $name $(<$($param),+>)? {
+        impl $(<$($param: $crate::Wire),+>)? $crate::Wire for $name $(<$($param),+>)?
+        $(where $($bound)*)? {
             fn put(&self, _out: &mut Vec<u8>) {
                 $($crate::Wire::put_field(&self.$field, $tag, _out);)*
             }
@@ -27,13 +29,14 @@ macro_rules! message {
 #[macro_export]
 macro_rules! oneof {
     ($(
-        $name:ident $(<$($param:ident),+>)? {$(
+        $name:ident $(<$($param:ident),+>)? $(where [$($bound:tt)*])? {$(
             $tag:literal: $variant:ident
             $(($($place_tag:literal: $place:ident),+))?
             $({ $($field_tag:literal: $field:ident),+ $(,)? })?
         ),+ $(,)?}
     )+) => {$(
-        impl $(<$($param: $crate::Wire),+>)? $crate::Wire for $name $(<$($param),+>)? {
+        impl $(<$($param: $crate::Wire),+>)? $crate::Wire for $name $(<$($param),+>)?
+        $(where $($bound)*)? {
             fn put(&self, out: &mut Vec<u8>) {
                 match self {$(
                     Self::$variant $(($($place),+))? $({ $($field),+ })? => {

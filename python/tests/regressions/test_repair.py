@@ -61,18 +61,6 @@ def test_a_server_is_removed_in_the_middle_of_an_import_which_then_ends(servers)
     assert cluster.status()["nodes"] == 1000
 
 
-def test_a_drain_names_the_import_that_an_earlier_format_cannot_move(servers):
-    cluster = servers(4)
-    for wrapper in cluster.wrappers:
-        wrapper += ["env", "SHOAL_POSE_AS_VERSIONS=8-9"]
-    if cluster.up().status()["format_version"] != 9:
-        pytest.skip("only a debug build can pose as an earlier release")
-    cluster.must("import", *GRAPH, "--scratch", cluster.folder, "--share", "1/2", "--graph", "next")
-    refused = cluster.command("server", "drain", 3, timeout=60)
-    assert refused.returncode == 1
-    assert 'unfinished import of graph "next"' in refused.stderr
-
-
 def test_a_growing_cluster_is_healthy_only_with_three_replicas(servers):
     cluster = servers(3, founders=1).up(0).load(1000, 5000, 4, "--partitions", 16)
     cluster.start(1, 2)

@@ -25,23 +25,22 @@ static IMPORTED: LazyLock<Catalog> = LazyLock::new(|| {
     catalog
 });
 
-fn apply(mut catalog: Catalog, mut bytes: &[u8]) {
-    while let Ok((entry, rest)) = postcard::take_from_bytes::<Entry>(bytes) {
+fn apply(mut catalog: Catalog, bytes: &[u8]) {
+    for entry in shoal_wire::decode::<Vec<Entry>>(bytes).unwrap_or_default() {
         catalog.apply(&entry);
         repair::plan(catalog.state(), Duration::ZERO, &Default::default());
-        bytes = rest;
     }
 }
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| match input {
-    [0, bytes @ ..] => drop(postcard::from_bytes::<Catalog>(bytes)),
+    [0, bytes @ ..] => drop(shoal_wire::decode::<Catalog>(bytes)),
     [1, bytes @ ..] => {
-        if let Ok(update) = postcard::from_bytes(bytes) {
+        if let Ok(update) = shoal_wire::decode(bytes) {
             let _ = IMPORTED.state().clone().absorb(update);
         }
     }
     [2, bytes @ ..] => {
-        postcard::from_bytes(bytes).map(|cursor| IMPORTED.state().update_for(cursor)).ok();
+        shoal_wire::decode(bytes).map(|cursor| IMPORTED.state().update_for(cursor)).ok();
     }
     [3, bytes @ ..] => apply(Catalog::default(), bytes),
     [_, bytes @ ..] => apply(IMPORTED.clone(), bytes),

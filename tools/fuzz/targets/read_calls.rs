@@ -115,7 +115,7 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let greeting = frames::greeting(None);
-    let bytes = match postcard::take_from_bytes::<Request>(input) {
+    let bytes = match shoal_wire::decode::<(Request, Vec<u8>)>(input) {
         Ok((request, body)) => {
             let mut bytes = greeting;
             frames::put(&mut bytes, &request, |out| out.extend(body));

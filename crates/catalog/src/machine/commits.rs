@@ -1,15 +1,13 @@
 //! Commits a write: checks that it is durable and still valid, decides which of its nodes are new, and
 //! adds it to the epoch.
 
-use shoal_protocol::version::SETTLED_RACES;
 use shoal_types::{Epoch, Owners, Schema, Settlement, Time, is_alive};
 
 use super::{Catalog, invalid};
 use crate::keys::Remembered;
-use crate::races::{Arbiter, Ruling};
+use crate::races::Ruling;
 use crate::{
-    Ack, Births, Commit, Digest, EpochRecord, Listing, Outcome, Refusal, Unsettled, Verdict,
-    WriteRecord,
+    Ack, Commit, Digest, EpochRecord, Listing, Outcome, Refusal, Unsettled, Verdict, WriteRecord,
 };
 
 impl Catalog {
@@ -24,19 +22,17 @@ impl Catalog {
     ) -> Result<Ack, Refusal> {
         self.require_graph()?;
         let schema = *self.state.schema().ok_or(Refusal::NoGraph)?;
-        let births = self.register.complete(commit.write, &commit.births);
-        let nodes = self.arbiter().map(|it| it.complete(commit.write, listing)).unwrap_or_default();
+        let nodes = self.arbiter.complete(commit.write, listing);
         if let Some(ack) = self.recall(commit.key, commit.contents)? {
-            self.arbiter.iter_mut().for_each(|it| it.release(commit.key));
+            self.arbiter.release(commit.key);
             return Ok(ack);
         }
         if commit.write.begun < self.state.fence {
             return Err(Refusal::Fenced);
         }
         self.withdrawals.check(commit.key, commit.write)?;
-        self.register.check(&births, &schema)?;
-        let Some(ruling) = self.rule(commit, &births, listing, &nodes, &schema, record) else {
-            self.arbiter.iter_mut().for_each(|it| it.refuse(commit.write));
+        let Some(ruling) = self.rule(commit, listing, &nodes, &schema, record) else {
+            self.arbiter.refuse(commit.write);
             return Err(Refusal::NodesChanged);
         };
         self.register.check_room(&ruling.counts, &schema)?;
@@ -53,7 +49,7 @@ impl Catalog {
         let write = Remembered { epoch: record.epoch, position: self.position, clock: self.clock };
         self.keys.remember(commit.key, commit.contents, write, self.state.now);
         let ack = self.acknowledge(write);
-        let born = births.counts.iter().chain(&ruling.counts).map(|&(_, count)| u64::from(count));
+        let born = ruling.counts.iter().map(|&(_, count)| u64::from(count));
         self.state.nodes = self.state.nodes.saturating_add(born.sum());
         self.state.edges = self.state.edges.saturating_add(commit.edges);
         record.writes.push(WriteRecord {
@@ -61,7 +57,7 @@ impl Catalog {
             position: ack.position,
             partitions: commit.partitions.clone(),
             clock: ack.clock,
-            nodes: self.settle(commit, &births, ruling, schema.owners(), record.epoch),
+            nodes: self.settle(commit, ruling, schema.owners(), record.epoch),
         });
         if let Some(times) = commit.times {
             self.advance_clock(times.latest, record);
@@ -77,18 +73,10 @@ impl Catalog {
         self.withdrawals.withdraw(key, call, self.state.now).map(|()| Outcome::Done)
     }
 
-    /// The part of the catalog that decides which of a write's listed nodes exist. There is none before
-    /// format version 9.
-    pub(super) fn arbiter(&mut self) -> Option<&mut Arbiter> {
-        let (is_in_use, newest) = (self.state.layout.uses(SETTLED_RACES), self.state.newest());
-        is_in_use.then(|| self.arbiter.get_or_insert_with(|| Arbiter::after(newest)))
-    }
-
     /// Decides which of a write's nodes exist. `None` means that its gateway must look them up again.
     fn rule(
         &self,
         commit: &Commit,
-        births: &Births,
         listing: &Listing,
         nodes: &[Unsettled],
         schema: &Schema,
@@ -103,13 +91,8 @@ impl Catalog {
         if !is_whole || !is_alive(commit.active_since, horizon) {
             return None;
         }
-        let Some(arbiter) = &self.arbiter else { return Some(Ruling::default()) };
-        // The commit gives its new nodes in the form of format version 8, because its gateway had not
-        // yet heard of the upgrade to 9.
-        if !births.ids.is_empty() {
-            return None;
-        }
-        let ruling = arbiter.rule(commit.write, nodes, listing.looked, horizon, schema.owners())?;
+        let ruling =
+            self.arbiter.rule(commit.write, nodes, listing.looked, horizon, schema.owners())?;
         // A row whose time is later than its node's first edge is an error only if the node is new. If
         // some node that the gateway took for new exists after all, the catalog cannot tell whether it
         // is the one with that row. The gateway must then look up the nodes again.
@@ -125,19 +108,14 @@ impl Catalog {
     fn settle(
         &mut self,
         commit: &Commit,
-        births: &Births,
         ruling: Ruling,
         owners: Owners,
         epoch: Epoch,
     ) -> Settlement {
         let (now, clock) = (self.state.now, self.clock.unwrap_or(Time::MIN));
-        let Some(arbiter) = &mut self.arbiter else {
-            let first_rows = self.register.add(births, epoch, now);
-            return Settlement { first_rows, existing: Vec::new() };
-        };
-        arbiter.release(commit.key);
+        self.arbiter.release(commit.key);
         let first_rows = self.register.give_rows(&ruling.counts);
-        arbiter.settle(ruling, first_rows, owners, (epoch, now), clock, commit.active_since)
+        self.arbiter.settle(ruling, first_rows, owners, (epoch, now), clock, commit.active_since)
     }
 
     fn require_durable(&self, commit: &Commit) -> Result<(), Refusal> {

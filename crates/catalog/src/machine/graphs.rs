@@ -9,27 +9,23 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
-use shoal_protocol::version::{GUARDED_NAMES, GUARDED_SWAPS, REPLACED_NAMES};
 use shoal_types::names::NameTable;
 use shoal_types::{Epoch, GraphId, Schema};
 
 use super::{Catalog, invalid};
-use crate::races::Arbiter;
 use crate::renewals::Renewals;
 use crate::{Command, Entry, Outcome, Refusal, State, States, Verdict};
 
 /// The most listings of bookmarks that one entry answers. Every member makes each answer, of up to some
-/// megabytes, whenever it applies the entry. Answers are no part of the state, so members of releases
-/// that have no such limit still agree with the others.
+/// megabytes, whenever it applies the entry.
 const MAX_LISTINGS: usize = 4;
 
 /// One request to a cluster's catalogs. Like a [`Command`], it is safe to repeat.
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq)]
 pub enum Order {
     /// A command, and the graph that it is for. A command about the whole cluster needs no graph.
     Command(Option<GraphId>, Box<Command>),
@@ -49,6 +45,8 @@ pub enum Order {
         /// Chosen at random by the sender and kept in its retries, so that the order takes effect only
         /// once.
         nonce: u64,
+        /// When to refuse.
+        conditions: Conditions,
     },
     /// Exchanges the names of two graphs.
     Swap {
@@ -57,26 +55,10 @@ pub enum Order {
         /// Chosen at random by the sender and kept in its retries, so that the order takes effect only
         /// once.
         nonce: u64,
-    },
-    /// As [`Order::Drop`], on these conditions. From format version 10.
-    DropIf {
-        /// The graph's name.
-        name: String,
-        /// As in [`Order::Drop`].
-        nonce: u64,
         /// When to refuse.
         conditions: Conditions,
     },
-    /// As [`Order::Swap`], on these conditions. From format version 10.
-    SwapIf {
-        /// Their names.
-        names: [String; 2],
-        /// As in [`Order::Swap`].
-        nonce: u64,
-        /// When to refuse.
-        conditions: Conditions,
-    },
-    /// Says that a graph was imported from an export of another. From format version 10.
+    /// Says that a graph was imported from an export of another.
     NoteCopy {
         /// The name of the imported graph.
         name: String,
@@ -86,7 +68,7 @@ pub enum Order {
         epoch: Epoch,
     },
     /// As [`Order::NoteCopy`], for an export that does not name its graph, as that of an earlier release
-    /// does not. From format version 10.
+    /// does not.
     NoteUnnamedCopy {
         /// The name of the imported graph.
         name: String,
@@ -94,9 +76,16 @@ pub enum Order {
         epoch: Epoch,
     },
 }
+shoal_wire::oneof! {
+    Order {
+        1: Command(1: a, 2: b), 2: BeginImport { 1: name, 2: schema, 3: fingerprint },
+        3: Drop { 1: name, 2: nonce, 3: conditions }, 4: Swap { 1: names, 2: nonce, 3: conditions },
+        5: NoteCopy { 1: name, 2: original, 3: epoch }, 6: NoteUnnamedCopy { 1: name, 2: epoch },
+    }
+}
 
 /// When a swap or a drop is to be refused.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Conditions {
     /// The history that the operator saw under each name. If a name has another by now, the order is
     /// refused. So an order that arrives late cannot undo the one that was given in its place.
@@ -104,6 +93,7 @@ pub struct Conditions {
     /// Whether to go ahead although a graph has writes that its renewed copy lacks.
     pub force: bool,
 }
+shoal_wire::message! { Conditions { 1: histories, 2: force } }
 
 impl Order {
     /// A command that needs no graph.
@@ -126,15 +116,13 @@ impl Order {
 }
 
 /// The catalogs of a cluster, as a member holds them.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Catalogs {
-    /// It comes first, so that it can be read from a snapshot without the rest.
     root: Catalog,
     graphs: BTreeMap<GraphId, Catalog>,
-    /// There is none before format version 10, so a snapshot has it last, and only if there is one.
-    #[serde(skip)]
     renewals: Option<Renewals>,
 }
+shoal_wire::message! { Catalogs { 1: root, 2: graphs, 3: renewals } }
 
 impl Catalogs {
     /// The part that servers mirror.
@@ -149,41 +137,13 @@ impl Catalogs {
     /// buffers until their keys expire.
     pub fn snapshot(&mut self) -> Vec<Bytes> {
         let keys = Vec::from_iter(self.graphs.values_mut().flat_map(|graph| graph.keys.seal()));
-        let mut rest = postcard::to_stdvec(self).expect("the catalog is plain data");
-        let arbiters = Vec::from_iter(self.graphs.values().map(|graph| &graph.arbiter));
-        if arbiters.iter().any(|it| it.is_some()) || self.renewals.is_some() {
-            rest = postcard::to_extend(&arbiters, rest).expect("an arbiter is plain data");
-        }
-        if let Some(renewals) = &self.renewals {
-            let of_keys = self.graphs.values().map(|it| (&it.withdrawals, &it.keys.prolonged));
-            let of_keys = Vec::from_iter(of_keys);
-            let last = (renewals, of_keys, &renewals.presumptions);
-            rest = postcard::to_extend(&last, rest).expect("these are plain data");
-        }
-        [rest.into()].into_iter().chain(keys).collect()
+        [shoal_wire::encode(self).into()].into_iter().chain(keys).collect()
     }
 
     /// The catalogs that gave this snapshot, unless it is malformed.
     pub fn from_snapshot(parts: &[Bytes]) -> Option<Self> {
         let (rest, keys) = parts.split_first()?;
-        let (mut all, arbiters) = postcard::take_from_bytes::<Self>(rest).ok()?;
-        if !arbiters.is_empty() {
-            let (arbiters, rest) =
-                postcard::take_from_bytes::<Vec<Option<Arbiter>>>(arbiters).ok()?;
-            all.graphs.values_mut().zip(arbiters).for_each(|(graph, it)| graph.arbiter = it);
-            if !rest.is_empty() {
-                let ((mut renewals, of_keys), rest) =
-                    postcard::take_from_bytes::<(Renewals, Vec<_>)>(rest).ok()?;
-                if !rest.is_empty() {
-                    renewals.presumptions = postcard::from_bytes(rest).ok()?;
-                }
-                all.renewals = Some(renewals);
-                all.graphs
-                    .values_mut()
-                    .zip(of_keys)
-                    .for_each(|(graph, it)| (graph.withdrawals, graph.keys.prolonged) = it);
-            }
-        }
+        let mut all: Self = shoal_wire::decode(rest).ok()?;
         let mut keys = keys.iter().cloned();
         all.graphs.values_mut().try_for_each(|graph| graph.keys.attach(&mut keys))?;
         Some(all)
@@ -196,7 +156,7 @@ impl Catalogs {
         entries: impl Iterator<Item = Entry<Order>>,
     ) -> Option<State> {
         let mut root = match snapshot {
-            Some(parts) => postcard::take_from_bytes(parts.first()?).ok()?.0,
+            Some(parts) => shoal_wire::Fields(parts.first()?).only(1).ok()?,
             None => Catalog::default(),
         };
         for Entry { elapsed, retention, leader, commands: orders } in entries {
@@ -249,7 +209,7 @@ impl Catalogs {
                 order => naming.push((at, order)),
             }
         }
-        if self.renewals.is_none() && self.root.state.layout.uses(GUARDED_SWAPS) {
+        if self.renewals.is_none() {
             let newest = self.graphs.iter().map(|(&id, graph)| (id, graph.state.newest()));
             self.renewals = Some(Renewals::after(newest));
         }
@@ -305,8 +265,7 @@ impl Catalogs {
     fn change_names(&mut self, order: Order) -> Verdict {
         let nonce = match &order {
             Order::BeginImport { schema, .. } => schema.graph.0,
-            Order::Drop { nonce, .. } | Order::DropIf { nonce, .. } => *nonce,
-            Order::Swap { nonce, .. } | Order::SwapIf { nonce, .. } => *nonce,
+            Order::Drop { nonce, .. } | Order::Swap { nonce, .. } => *nonce,
             Order::NoteCopy { name, original, epoch } => {
                 return self.note_copy(name, *original, *epoch);
             }
@@ -320,10 +279,8 @@ impl Catalogs {
             Order::BeginImport { name, schema, fingerprint } => {
                 self.begin_import(name, *schema, fingerprint)
             }
-            Order::Drop { name, .. } => self.drop_graph(&name, &Conditions::default()),
-            Order::DropIf { name, conditions, .. } => self.drop_graph(&name, &conditions),
-            Order::Swap { names, .. } => self.swap(&names, &Conditions::default()),
-            Order::SwapIf { names, conditions, .. } => self.swap(&names, &conditions),
+            Order::Drop { name, conditions, .. } => self.drop_graph(&name, &conditions),
+            Order::Swap { names, conditions, .. } => self.swap(&names, &conditions),
             Order::Command(..) | Order::NoteCopy { .. } | Order::NoteUnnamedCopy { .. } => {
                 unreachable!("it has no nonce")
             }
@@ -367,8 +324,7 @@ impl Catalogs {
     fn is_left_over(&self, name: &str, fingerprint: u64) -> bool {
         let Some(owner) = name.strip_prefix(COMPANION_PREFIX) else { return false };
         let table = self.named(name).ok().and_then(|it| it.state.layout.graph.as_ref());
-        self.root.state.layout.uses(REPLACED_NAMES)
-            && table.is_some_and(|table| table.fingerprint != fingerprint)
+        table.is_some_and(|table| table.fingerprint != fingerprint)
             && !self.named(owner).is_ok_and(|graph| graph.require_graph().is_ok())
     }
 
@@ -378,8 +334,7 @@ impl Catalogs {
     fn lacks_names(&self, id: GraphId) -> bool {
         let layout = &self.root.state.layout;
         let unfinished = self.graphs.get(&id).filter(|graph| graph.require_graph().is_err());
-        let Some(table) = unfinished.and_then(name_table).filter(|_| layout.uses(GUARDED_NAMES))
-        else {
+        let Some(table) = unfinished.and_then(name_table) else {
             return false;
         };
         let holds_table =
@@ -457,7 +412,6 @@ impl Catalogs {
                 .transpose()?;
         }
         if let Some(owner) = name.strip_prefix(COMPANION_PREFIX)
-            && self.root.state.layout.uses(GUARDED_NAMES)
             && self.named(owner).is_ok_and(|graph| name_table(graph).is_some())
         {
             return invalid(format!(

@@ -18,7 +18,6 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, Position};
 
@@ -41,7 +40,7 @@ const COMMIT_WINDOW: Duration = Duration::from_secs(60);
 const MAX_STEP: Duration = Duration::from_secs(2);
 
 /// The catalog of one graph, as a member holds it.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct Catalog {
     state: State,
     /// The place of the last committed write in the order of all writes.
@@ -54,13 +53,15 @@ pub struct Catalog {
     ages: Ages,
     checkpoints: Checkpoints,
     decided: pins::Decided,
-    /// Settles the races over which of a write's nodes exist. Snapshots of format version 8 have no
-    /// such field, so it is saved after the others, and only if there is one.
-    #[serde(skip)]
-    arbiter: Option<Arbiter>,
-    /// A snapshot has these at its end, and only from format version 10 on.
-    #[serde(skip)]
+    /// Settles the races over which of a write's nodes exist.
+    arbiter: Arbiter,
     withdrawals: Withdrawals,
+}
+shoal_wire::message! {
+    Catalog {
+        1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
+        8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals
+    }
 }
 
 impl Catalog {
@@ -77,8 +78,7 @@ impl Catalog {
         self.state.now = self.state.now.after(entry.elapsed.min(MAX_STEP));
         self.state.fence = self.state.now.before(COMMIT_WINDOW);
         self.ages.advance(&mut self.state, entry.retention);
-        self.register.expire(self.state.now, self.state.fence);
-        self.arbiter.iter_mut().for_each(|it| it.expire(&self.state));
+        self.arbiter.expire(&self.state);
         self.keys.expire(self.state.now);
 
         let mut verdicts: Vec<Verdict> =
@@ -166,20 +166,15 @@ impl Catalog {
                 self.require_graph()?;
                 Ok(Outcome::Bookmarks(self.state.newest(), self.bookmarks.all()))
             }
-            Command::Announce { write, piece, ids } => {
-                self.register.announce(*write, *piece, ids);
-                Ok(Outcome::Done)
-            }
             Command::List { write, piece, nodes } => {
-                self.arbiter().into_iter().for_each(|it| it.add_piece(*write, *piece, nodes));
+                self.arbiter.add_piece(*write, *piece, nodes);
                 Ok(Outcome::Done)
             }
             Command::Claim { key, homes, looked } => {
                 self.require_graph()?;
                 let owners = self.state.schema().ok_or(Refusal::NoGraph)?.owners();
                 let now = self.state.now;
-                let claimed = self.arbiter().map(|it| it.claim(*key, homes, *looked, owners, now));
-                Ok(Outcome::Homes(claimed.unwrap_or_default()))
+                Ok(Outcome::Homes(self.arbiter.claim(*key, homes, *looked, owners, now)))
             }
             Command::Commit(_) | Command::Settle(..) | Command::MoveClock(_) => Ok(Outcome::Done),
         }

@@ -1,7 +1,6 @@
 //! Commands that report on replicas and move them. See [`Placement`] for why a move loses nothing.
 
 use shoal_protocol::ServerId;
-use shoal_protocol::version::DRAINED_IMPORTS;
 use shoal_types::{Epoch, PartitionId};
 
 use super::{Catalog, invalid};
@@ -35,8 +34,8 @@ impl Catalog {
     ) -> Verdict {
         let is_importing = self.state.newest() < Epoch::IMPORT;
         let placement = match self.state.layout.placements().get(partition.index()) {
-            Some(placement) if self.state.layout.uses(DRAINED_IMPORTS) => placement,
-            _ => self.placement(partition)?,
+            Some(placement) => placement,
+            None => self.placement(partition)?,
         };
         // A drain may have been accepted since this move was planned, and its replicas need somewhere to go.
         let serving = self.state.layout.roster().filter(|(_, it)| it.standing == Standing::Serving);

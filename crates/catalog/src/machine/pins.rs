@@ -5,7 +5,6 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_types::Epoch;
 
@@ -16,8 +15,9 @@ const MAX_PINS: usize = 1_000;
 const CALLS_REMEMBERED: usize = 4_096;
 
 /// The nonces of the latest calls, each with the catalog's answer, oldest first.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub(super) struct Decided(VecDeque<(u64, Verdict)>);
+shoal_wire::newtype! { Decided(VecDeque<(u64, Verdict)>) }
 
 impl Decided {
     /// The answer that the call with this nonce got, if it has been decided.

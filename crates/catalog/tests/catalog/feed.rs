@@ -13,8 +13,7 @@ fn follow(mirror: &mut State, member: &State) -> usize {
     let mut whole = |_: &usize| {
         let update = member.update_for(mirror.cursor()).unwrap();
         let expected = update.advance(mirror.cursor());
-        let whole =
-            mirror.absorb(postcard::from_bytes(&postcard::to_stdvec(&update).unwrap()).unwrap());
+        let whole = mirror.absorb(shoal_wire::decode(&shoal_wire::encode(&update)).unwrap());
         assert_eq!(mirror.cursor(), expected);
         whole
     };
@@ -66,7 +65,7 @@ fn no_message_is_large_however_wide_the_writes_and_however_many_the_graphs() {
     member.graphs.extend((1..=16).map(|id| (GraphId(id), Arc::clone(&state))));
     let is_whole = (0..100).any(|_| {
         let updates = member.updates_for(&mirror.cursors()).unwrap();
-        let bytes = postcard::to_stdvec(&updates).unwrap().len();
+        let bytes = shoal_wire::encode(&updates).len();
         assert!(bytes < 8 << 20, "a message has {bytes} bytes");
         mirror.absorb(updates)
     });

@@ -105,13 +105,23 @@ fn a_snapshot_carries_what_is_needed_to_settle_races() {
 #[test]
 fn a_swap_or_a_drop_acts_once_and_takes_the_companion_along() {
     let mut cluster = Cluster::holding(&["a", "b", ".a"]);
-    let swap = Order::Swap { names: ["a".into(), "b".into()], nonce: 100 };
+    let swap = Order::Swap {
+        names: ["a".into(), "b".into()],
+        nonce: 100,
+        conditions: Conditions::default(),
+    };
     (0..2).for_each(|_| assert_eq!(cluster.send(swap.clone()), Ok(Outcome::Done)));
     assert_eq!(cluster.names(), [(".b", 3), ("a", 2), ("b", 1)]);
-    cluster.send(Order::Swap { names: ["b".into(), "b".into()], nonce: 101 }).unwrap();
+    cluster
+        .send(Order::Swap {
+            names: ["b".into(), "b".into()],
+            nonce: 101,
+            conditions: Conditions::default(),
+        })
+        .unwrap();
     assert_eq!(cluster.names(), [(".b", 3), ("a", 2), ("b", 1)]);
 
-    let drop = Order::Drop { name: "b".into(), nonce: 102 };
+    let drop = Order::Drop { name: "b".into(), nonce: 102, conditions: Conditions::default() };
     (0..2).for_each(|_| assert_eq!(cluster.send(drop.clone()), Ok(Outcome::Done)));
     assert_eq!(cluster.names(), [("a", 2)]);
     assert_eq!(cluster.write(1), Err(Refusal::NoGraph));
@@ -131,7 +141,10 @@ fn a_graph_keeps_its_string_ids_wherever_a_drop_of_them_falls_in_its_import() {
     for at in 0..=4 {
         let mut cluster = Cluster::holding(&[]);
         let mut orders = vec![begin(".a", 1), commit(1), begin("a", 2), commit(2)];
-        orders.insert(at, Order::Drop { name: ".a".into(), nonce: 100 });
+        orders.insert(
+            at,
+            Order::Drop { name: ".a".into(), nonce: 100, conditions: Conditions::default() },
+        );
         let is_dropped = Vec::from_iter(orders.into_iter().map(|it| cluster.send(it)))[at].is_ok();
         let is_readable = cluster.mirror.graphs[&GraphId(2)].newest() == Epoch::IMPORT;
         assert_eq!(
@@ -150,7 +163,7 @@ fn a_graph_keeps_its_string_ids_wherever_a_drop_of_them_falls_in_its_import() {
 }
 
 fn swap_if(nonce: u64, conditions: Conditions) -> Order {
-    Order::SwapIf { names: ["a".into(), "b".into()], nonce, conditions }
+    Order::Swap { names: ["a".into(), "b".into()], nonce, conditions }
 }
 
 #[test]
@@ -172,13 +185,23 @@ fn a_write_that_a_copy_lacks_stops_a_swap_in_either_direction_and_after_a_snapsh
     cluster.send(copy).unwrap();
     cluster.write(1).unwrap();
     cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
-    assert!(cluster.send(Order::Swap { names: ["b".into(), "a".into()], nonce: 100 }).is_err());
+    assert!(
+        cluster
+            .send(Order::Swap {
+                names: ["b".into(), "a".into()],
+                nonce: 100,
+                conditions: Conditions::default()
+            })
+            .is_err()
+    );
     assert!(cluster.send(swap_if(101, Conditions::default())).is_err());
     cluster.send(swap_if(102, Conditions { force: true, ..Conditions::default() })).unwrap();
 
     cluster.write(2).unwrap();
     assert!(cluster.send(swap_if(103, Conditions::default())).is_err(), "the old graph lacks it");
-    cluster.send(Order::Drop { name: "b".into(), nonce: 104 }).unwrap();
+    cluster
+        .send(Order::Drop { name: "b".into(), nonce: 104, conditions: Conditions::default() })
+        .unwrap();
     assert_eq!(cluster.names(), [("a", 2)]);
 }
 
@@ -195,7 +218,7 @@ fn a_copy_is_not_taken_to_have_the_epochs_that_a_restore_gives_out_again() {
         cluster.send(Order::for_cluster(Command::Restore { nonce: 7, cluster: None })).unwrap();
         assert_eq!(cluster.write(1), Ok(Epoch(2)));
         let next = match was_swapped {
-            true => Order::Drop { name: "b".into(), nonce: 101 },
+            true => Order::Drop { name: "b".into(), nonce: 101, conditions: Conditions::default() },
             false => swap_if(101, Conditions::default()),
         };
         assert!(cluster.send(next).is_err());
@@ -215,7 +238,11 @@ fn a_graph_of_unknown_origin_is_presumed_to_be_a_copy_of_an_export() {
 
     cluster.send(swap_if(100, Conditions::default())).unwrap();
     cluster.write(1).unwrap();
-    assert!(cluster.send(Order::Drop { name: "b".into(), nonce: 101 }).is_err());
+    assert!(
+        cluster
+            .send(Order::Drop { name: "b".into(), nonce: 101, conditions: Conditions::default() })
+            .is_err()
+    );
 }
 
 #[test]
@@ -268,7 +295,7 @@ fn a_key_lives_for_as_long_as_it_is_prolonged_and_a_snapshot_carries_that() {
 #[test]
 fn a_snapshot_that_claims_a_huge_length_anywhere_does_not_panic() {
     let mut parts = Cluster::holding(&["a"]).catalogs.snapshot();
-    let (sound, huge) = (parts[0].clone(), postcard::to_stdvec(&(u64::MAX >> 8)).unwrap());
+    let (sound, huge) = (parts[0].clone(), shoal_wire::encode(&(u64::MAX >> 8)).split_off(1));
     for at in 0..sound.len() {
         parts[0] = [&sound[..at], &huge, &sound[at + 1..]].concat().into();
         Catalogs::from_snapshot(&parts);

@@ -99,7 +99,7 @@ impl State {
         let (state, placement) = (self.rig.state(), self.rig.placement(0));
         let moving = placement.moving.map(|moving| (moving.from, moving.to, moving.since));
         let receipts = self.rig.receipts(&Vec::from_iter(0..SERVERS));
-        let layout = (state.layout.version, postcard::to_stdvec(placement).ok(), moving, receipts);
+        let layout = (state.layout.version, shoal_wire::encode(placement), moving, receipts);
         (&self.world, state.now, state.newest(), self.committed(), layout)
     }
 
@@ -177,7 +177,6 @@ impl StoreThenCommit {
             } else {
                 attempt.layout
             },
-            births: Default::default(),
             active_since: i64::MAX,
             edges: 1,
             rows: 0,

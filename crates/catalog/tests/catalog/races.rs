@@ -32,8 +32,8 @@ fn handles(rig: &mut Rig, command: &Command) -> Result<Vec<u64>, Refusal> {
         panic!("it is no commit")
     };
     let settlement = &rig.state().log.record(ack.epoch).unwrap().writes[0].nodes;
-    let bytes = postcard::to_stdvec(settlement).unwrap();
-    let settlement: shoal_types::Settlement = postcard::from_bytes(&bytes).unwrap();
+    let bytes = shoal_wire::encode(settlement);
+    let settlement: shoal_types::Settlement = shoal_wire::decode(&bytes).unwrap();
     let handle = |node: &Unsettled| match node.unborn {
         Some((home, place)) => settlement.handle(Handle::unborn(home, place), Owners::new(2)).0,
         None => node.found.unwrap().0.0,

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Receipt, Standing, repair};
 use shoal_protocol::ServerId;
-use shoal_protocol::version::{DRAINED_IMPORTS, Versions};
 
 use crate::rig::{Rig, schema};
 
@@ -188,16 +187,4 @@ fn a_drain_takes_an_unfinished_import_off_its_server_and_the_commit_counts_the_n
     rig.set_standing(before[0], Standing::Removed).unwrap();
     rig.must(rig.import(1, &before[1..]));
     assert_eq!(rig.replicas(0).len(), 3);
-}
-
-/// Members of an earlier release refuse the move, and all members must decide alike.
-#[test]
-fn an_unfinished_import_is_not_moved_in_an_earlier_format() {
-    let mut rig = Rig::founded_at(4, Versions { oldest: 8, newest: DRAINED_IMPORTS - 1 });
-    rig.must(Command::BeginImport { schema: schema(1, 1), fingerprint: 1 });
-    let before = rig.replicas(0);
-    let spare = (0..4).find(|id| !before.contains(id)).unwrap();
-    rig.set_standing(before[0], Standing::Draining).unwrap();
-    assert_eq!(plan(&mut rig), 0);
-    assert_eq!(rig.begin_move(0, before[0], spare), Err(shoal_catalog::Refusal::NoGraph));
 }

@@ -12,8 +12,6 @@ pub const RETENTION: Duration = Duration::from_secs(600);
 #[derive(Clone)]
 pub struct Rig {
     pub catalog: Catalog,
-    /// What the servers' program supports.
-    pub versions: Versions,
     writes: u64,
 }
 
@@ -24,11 +22,7 @@ pub fn schema(graph: u64, partitions: u32) -> Schema {
 impl Rig {
     /// Every server has started once.
     pub fn founded(servers: u32) -> Self {
-        Self::founded_at(servers, Versions::own())
-    }
-
-    pub fn founded_at(servers: u32, versions: Versions) -> Self {
-        let mut rig = Self { catalog: Catalog::default(), versions, writes: 0 };
+        let mut rig = Self { catalog: Catalog::default(), writes: 0 };
         let addresses = (0..servers).map(|id| format!("graph{id}:7400")).collect();
         rig.must(Command::Found { cluster: ClusterId(7), addresses });
         (0..servers).for_each(|id| rig.restart(id));
@@ -96,7 +90,7 @@ impl Rig {
 
     pub fn start_in(&mut self, server: u32, zone: Option<String>) {
         let Receipt { server, incarnation } = self.receipt(server);
-        self.must(Command::Start { server, after: incarnation, zone, versions: self.versions });
+        self.must(Command::Start { server, after: incarnation, zone, versions: Versions::own() });
     }
 
     /// A new write to these partitions, which these servers have just stored.
@@ -109,7 +103,6 @@ impl Rig {
             partitions: partitions.iter().copied().map(PartitionId).collect(),
             receipts: self.receipts(servers),
             layout: self.state().layout.version,
-            births: Default::default(),
             active_since: i64::MAX,
             edges: 2,
             rows: 0,

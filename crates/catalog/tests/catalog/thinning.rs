@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use proptest::prelude::*;
 use shoal_catalog::{Command, Commit, EpochRecord, Log, State, WriteTimes};
-use shoal_protocol::version::{THINNED_LOG, Versions};
 use shoal_types::{Epoch, PartitionId, Schema, Timed};
 
 use crate::rig::{RETENTION, Rig, schema};
@@ -55,14 +54,6 @@ fn later_writes_go_for_room_or_with_time_and_the_stuck_one_goes_once_it_is_saved
 
     rig.checkpoint(0, &[1], Epoch(2));
     assert_eq!((rig.state().log.base(), rig.state().newest()), (Epoch(6), Epoch(6)));
-}
-
-#[test]
-fn the_log_has_no_gap_until_the_cluster_is_upgraded() {
-    let earlier = Versions { newest: THINNED_LOG - 1, ..Versions::own() };
-    let mut rig = stuck(Rig::founded_at(5, earlier).with_graph(PARTITIONS), 4);
-    rig.wait(3600);
-    assert_eq!(epochs(&rig.state().log), [2, 3, 4, 5, 6]);
 }
 
 #[test]
@@ -177,7 +168,7 @@ proptest! {
                 Step::Follow => {
                     assert!(mirror.absorb(rig.state().update_for(mirror.cursor()).unwrap()));
                     assert!(mirror.log.epochs() <= rig.state().log.epochs());
-                    let reloaded = postcard::from_bytes(&postcard::to_stdvec(rig.state()).unwrap());
+                    let reloaded = shoal_wire::decode(&shoal_wire::encode(rig.state()));
                     for state in [rig.state(), &mirror, &reloaded.unwrap()] {
                         assert_eq!(state.newest().0, whole.len() as u64 + 1);
                         for (partition, mut saved) in (0..).map(PartitionId).zip(saved) {

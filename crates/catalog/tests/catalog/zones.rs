@@ -4,7 +4,6 @@
 use std::collections::BTreeSet;
 
 use shoal_catalog::Command;
-use shoal_protocol::version::Versions;
 
 use crate::repair::{plan, seats, settle};
 use crate::rig::Rig;
@@ -95,15 +94,6 @@ fn three_members_stay_through_an_outage_and_become_five_when_the_zones_allow() {
     assert_eq!(seats(&rig, &[0, 1, 2]), [0, 1, 2]);
     rig.start_in(4, Some(1.to_string()));
     assert_eq!(settle_seats(&rig, vec![0, 1, 2]), [0, 1, 2, 3, 4]);
-}
-
-/// The status of a server of an earlier release is not healthy with fewer members, and a rolling
-/// upgrade waits for it.
-#[test]
-fn the_catalog_keeps_its_members_while_an_earlier_release_may_run() {
-    let mut rig = Rig::founded_at(4, Versions { oldest: 8, newest: 9 });
-    (0..4).for_each(|server| rig.start_in(server, Some((server % 3).to_string())));
-    assert_eq!(seats(&rig, &[0, 1, 2, 3]), [0, 1, 2, 3]);
 }
 
 #[test]

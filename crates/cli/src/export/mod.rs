@@ -16,8 +16,8 @@ use shoal_client::{
     At, Call, Client, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
 };
 use shoal_import::source::DESCRIPTION;
+use shoal_protocol::Dialer;
 use shoal_protocol::status::{EXPORT_PIN_PREFIX, halt_pin};
-use shoal_protocol::{Dialer, version};
 
 use self::collisions::Collisions;
 use self::folder::{EDGES, Folder, NODES};
@@ -33,8 +33,7 @@ const INTERRUPTED: i32 = 130;
 enum Bookmarks {
     /// The value of each, in hexadecimal, by its name.
     Exact(BTreeMap<String, String>),
-    /// There are none to carry over. Either an older epoch is exported, of a graph that has no bookmarks
-    /// by now, or the cluster's format version is from before exports had them.
+    /// There are none to carry over: an older epoch is exported, of a graph that has no bookmarks by now.
     NoneAtAll,
     Unknown,
 }
@@ -156,10 +155,7 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
         }
         Err(error) => {
             eprintln!("warning: the export will not record the graph's bookmarks: {error}");
-            let in_use = status.and_then(|status| status.format_version);
-            let is_too_old = in_use.is_some_and(|in_use| in_use < version::LISTED_BOOKMARKS);
-            let bookmarks = if is_too_old { Bookmarks::NoneAtAll } else { Bookmarks::Unknown };
-            Ok((snapshot(At::Newest)?, bookmarks))
+            Ok((snapshot(At::Newest)?, Bookmarks::Unknown))
         }
     }
 }

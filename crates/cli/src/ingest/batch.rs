@@ -10,8 +10,6 @@
 //! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
 //! is put first in a new write, where it is judged as if it had come alone.
 
-use std::collections::HashSet;
-
 use shoal_client::{Time, Timed, Write};
 
 use super::input::{NO_HINT, Record};
@@ -24,9 +22,6 @@ const WRITE_BYTES: usize = 1 << 20;
 pub struct Rules {
     pub timed: Option<Timed>,
     pub create_missing: bool,
-    /// Whether a write may say in which order its edges and rows come (`edges_before`). A cluster that
-    /// uses an older format version does not support that.
-    pub has_sequences: bool,
     /// The graph's clock after the last write, once that is known.
     pub clock: Option<Time>,
     /// The most records in a write. It is halved whenever a write is refused, until the record at fault
@@ -51,31 +46,13 @@ pub struct Batch {
     near: [Vec<i64>; 3],
     /// For each record that has a time of its own, that time and the one that it was given.
     times: Vec<(Time, Time)>,
-    /// The nodes whose next row must wait for another write, because this one already names them. It is
-    /// needed only if `has_sequences` is false, when a write cannot say which of its records came
-    /// first.
-    closed: HashSet<i64>,
 }
 
 impl Batch {
     pub fn new(rules: Rules) -> Self {
         let (src, dst, ids, x, time, edge_attr, e_id, row_time) = Default::default();
-        let (edges_before, near, times, closed) = Default::default();
-        Self {
-            rules,
-            src,
-            dst,
-            ids,
-            x,
-            time,
-            edge_attr,
-            e_id,
-            row_time,
-            edges_before,
-            near,
-            times,
-            closed,
-        }
+        let (edges_before, near, times) = Default::default();
+        Self { rules, src, dst, ids, x, time, edge_attr, e_id, row_time, edges_before, near, times }
     }
 
     pub fn records(&self) -> usize {
@@ -95,8 +72,7 @@ impl Batch {
         self.records() == 0
             || (self.records() < self.rules.most_records
                 && bytes < WRITE_BYTES
-                && record.time().is_none_or(|time| self.takes_time(time))
-                && !matches!(record, Record::Row { id, .. } if self.closed.contains(id)))
+                && record.time().is_none_or(|time| self.takes_time(time)))
     }
 
     fn takes_time(&self, time: Time) -> bool {
@@ -116,7 +92,6 @@ impl Batch {
     pub fn push(&mut self, record: &Record) {
         let given = self.latest().max(record.time());
         self.times.extend(record.time().zip(given));
-        let Rules { has_sequences, create_missing, timed, .. } = self.rules;
         match record {
             Record::Edge { src, dst, attr, e_id, near, .. } => {
                 self.near.iter_mut().zip(near).for_each(|(hints, &hint)| hints.push(hint));
@@ -125,9 +100,6 @@ impl Batch {
                 self.time.extend(given);
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
-                if !has_sequences && create_missing && timed.is_some() {
-                    self.closed.extend([src, dst]);
-                }
             }
             Record::Row { id, x, near, .. } => {
                 self.near[2].push(*near);
@@ -135,7 +107,6 @@ impl Batch {
                 self.x.extend_from_slice(x);
                 self.row_time.extend(given);
                 self.edges_before.push(self.src.len() as u32);
-                self.closed.extend((!has_sequences).then_some(id));
             }
         }
     }
@@ -157,7 +128,7 @@ impl Batch {
             edge_attr,
             e_id,
             row_time,
-            edges_before: rules.has_sequences.then_some(&self.edges_before),
+            edges_before: Some(&self.edges_before),
             create_missing: rules.create_missing,
             ids_have_names: true,
             ..Write::default()

@@ -20,12 +20,10 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use shoal_client::admin::Admin;
 use shoal_client::{
     Ack, Bookmark, Call, Client, Dtype, Error, Options, Schema, Source, Time, Write,
 };
 use shoal_import::source::{Columns, Origin, Source as _, Tables};
-use shoal_protocol::{Dialer, version};
 use shoal_types::format_time;
 
 use self::batch::Rules;
@@ -143,7 +141,7 @@ pub fn run(args: Args) -> Result<()> {
     }
     let (before, saved) = ingest.load()?;
     if forget {
-        let listed = ingest.list_pages(&saved)?;
+        let listed = ingest.list_pages()?;
         ingest.send(&Write::default(), before, Progress::default())?;
         return ingest.sweep(&listed, &Saved::default());
     }
@@ -185,13 +183,8 @@ pub fn run(args: Args) -> Result<()> {
     let order = files.as_ref().map(|(_, groups)| order::encode(groups));
 
     let schema = ingest.client.schema();
-    let rules = Rules {
-        timed: schema.timed,
-        create_missing,
-        has_sequences: has_sequences(&cluster.addresses, patience)?,
-        clock: None,
-        most_records: usize::MAX,
-    };
+    let rules =
+        Rules { timed: schema.timed, create_missing, clock: None, most_records: usize::MAX };
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
     let reader = std::thread::spawn(move || {
         // Sending fails only when the command has already failed and is about to exit.
@@ -282,7 +275,7 @@ impl Ingest {
             after.rounds_once = self.rounds_once;
             after.last_page = stored.as_ref().map_or(after.last_page, Saved::last_page);
             let switched = stored.as_ref().filter(|_| after.last_page != progress.last_page);
-            let listed = switched.map(|_| self.list_pages(&saved)).transpose()?;
+            let listed = switched.map(|_| self.list_pages()).transpose()?;
             let error = match self.send(&batch.write(), progress, after) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
@@ -409,15 +402,6 @@ impl Ingest {
         }
         Ok((source, groups))
     }
-}
-
-/// Whether every server of the cluster accepts a write that says in which order its edges and rows come
-/// (`edges_before`).
-fn has_sequences(addresses: &str, patience: Duration) -> Result<bool> {
-    let admin = Admin::new(addresses, &Dialer::from_environment()?)?;
-    let unknown = || Error::unavailable("the catalog has not said which format version it uses");
-    let in_use = patiently(patience, || admin.status()?.format_version.ok_or_else(unknown))?;
-    Ok(in_use >= version::SEQUENCES)
 }
 
 /// Completes the user's choice of columns with what the graph needs.

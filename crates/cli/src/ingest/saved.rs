@@ -111,14 +111,11 @@ impl Ingest {
         pages.chain(old_pages.rev().map(|page| self.old_page_name(page))).collect()
     }
 
-    /// The names of all the pages of this input that are in the catalog, in use or not. A cluster of
-    /// format version 8 cannot list them, and then only those of the `saved` order are known.
-    pub(super) fn list_pages(&self, saved: &Saved) -> Result<Vec<String>> {
+    /// The names of all the pages of this input that are in the catalog, in use or not.
+    pub(super) fn list_pages(&self) -> Result<Vec<String>> {
+        let (_, all) = patiently(self.patience, || self.client.bookmarks(&Call::default()))?;
         let prefix = self.prefix();
-        match patiently(self.patience, || self.client.bookmarks(&Call::default())) {
-            Err(Error::InvalidArgument(_)) => Ok(self.pages_beyond(saved, &Saved::default())),
-            listed => Ok(listed?.1.into_keys().filter(|name| name.starts_with(&prefix)).collect()),
-        }
+        Ok(all.into_keys().filter(|name| name.starts_with(&prefix)).collect())
     }
 
     /// Deletes the pages that were `listed` before the progress switched to `present`, unless it uses them.

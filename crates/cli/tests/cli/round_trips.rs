@@ -14,7 +14,6 @@ use shoal_client::{
     At, Client, Error, Options, PartitionId, Sample, Source, Subgraphs, Time, TimeRules, Write,
 };
 use shoal_local::{Cluster, Plan};
-use shoal_protocol::version::{SEQUENCES, Versions};
 use tempfile::TempDir;
 
 const IMPORTED_NODES: i64 = 5;
@@ -294,12 +293,10 @@ struct Servers {
 }
 
 impl Servers {
-    fn start(versions: Option<String>) -> Self {
+    fn start() -> Self {
         let dir = TempDir::new().unwrap();
         let mut cluster =
             Cluster::stopped(Plan::new(SHOAL, dir.path().join("cluster"), 1)).unwrap();
-        let pose = versions.map(|versions| ("SHOAL_POSE_AS_VERSIONS".into(), versions.into()));
-        cluster.set_environments(vec![Vec::from_iter(pose)]);
         cluster.restart_all().unwrap();
         cluster.wait_until_ready().unwrap();
         Self { cluster, dir }
@@ -380,7 +377,7 @@ fn check_copies(servers: &Servers, case: &Case) {
 }
 
 /// Checks a number of cases, which `SHOAL_SEEDS=FROM..TO` replaces for a longer search.
-fn for_each_case(count: u64, versions: Option<String>, check: fn(&Servers, &Case)) {
+fn for_each_case(count: u64, check: fn(&Servers, &Case)) {
     let seeds = std::env::var("SHOAL_SEEDS").map_or(0..count, |text| {
         let (from, to) = text.split_once("..").unwrap();
         from.parse().unwrap()..to.parse().unwrap()
@@ -389,7 +386,7 @@ fn for_each_case(count: u64, versions: Option<String>, check: fn(&Servers, &Case
     for seeds in Vec::from_iter(seeds).chunks(24) {
         std::thread::scope(|scope| {
             for seeds in seeds.chunks(6) {
-                let servers = Servers::start(versions.clone());
+                let servers = Servers::start();
                 scope.spawn(move || seeds.iter().for_each(|&it| check(&servers, &Case::draw(it))));
             }
         });
@@ -398,19 +395,12 @@ fn for_each_case(count: u64, versions: Option<String>, check: fn(&Servers, &Case
 
 #[test]
 fn an_ingest_stores_what_its_records_would_if_each_were_written_alone() {
-    for_each_case(24, None, check_groupings);
+    for_each_case(24, check_groupings);
 }
 
 #[test]
 fn an_export_gives_the_same_graph_whether_it_is_imported_or_ingested() {
-    for_each_case(24, None, check_copies);
-}
-
-/// Only a debug build can pose as an older release.
-#[test]
-#[cfg(debug_assertions)]
-fn an_export_can_be_ingested_into_a_cluster_that_has_no_sequences() {
-    for_each_case(8, Some(format!("{}-{}", Versions::own().oldest, SEQUENCES - 1)), check_copies);
+    for_each_case(24, check_copies);
 }
 
 fn write_files(dir: &Path, files: &[(&str, &str)]) {
@@ -436,7 +426,7 @@ fn edge_times(client: &Client, node: i64) -> Vec<Time> {
 
 #[test]
 fn a_new_file_of_edges_may_begin_before_the_last_old_row() {
-    let servers = Servers::start(None);
+    let servers = Servers::start();
     let (client, dir) = (small_graph(&servers, "g", ""), servers.dir.path());
     let ingest = format!("ingest --graph g --name f --nodes {0}/n --edges {0}/e", dir.display());
     write_files(
@@ -458,7 +448,7 @@ fn a_new_file_of_edges_may_begin_before_the_last_old_row() {
 
 #[test]
 fn a_write_may_hold_several_rows_of_a_node_if_their_times_differ() {
-    let servers = Servers::start(None);
+    let servers = Servers::start();
     let client = small_graph(&servers, "g", "");
     let x = &Vec::from_iter([1f32, 2., 3., 4.].into_iter().flat_map(f32::to_le_bytes));
     let write =
@@ -474,7 +464,7 @@ fn a_write_may_hold_several_rows_of_a_node_if_their_times_differ() {
 
 #[test]
 fn sequences_that_race_to_create_a_node_keep_all_their_rows() {
-    let servers = Servers::start(None);
+    let servers = Servers::start();
     let client = small_graph(&servers, "g", "");
     for node in 100..200 {
         // Each writer gives the new node an edge, and then a row with the same time.
@@ -494,7 +484,7 @@ fn sequences_that_race_to_create_a_node_keep_all_their_rows() {
 
 #[test]
 fn an_export_holds_every_version_however_many_a_node_has() {
-    let servers = Servers::start(None);
+    let servers = Servers::start();
     // One node has more versions than a page, and many have more than fit in one page together.
     let counts = [70_000].into_iter().chain(0..600).zip(0..);
     let rows = counts.flat_map(|(count, id): (i64, i64)| (0..=count).map(move |time| (time, id)));
@@ -525,7 +515,7 @@ fn an_export_holds_every_version_however_many_a_node_has() {
 
 #[test]
 fn an_export_without_edges_keeps_the_width_of_their_attributes() {
-    let servers = Servers::start(None);
+    let servers = Servers::start();
     let client = small_graph(&servers, "g", "--window 5 --edge-attr w,v");
     servers.run("clock --graph g --move-to 50 --force", "");
     let copy = servers.import("copy", 1, &servers.export("g").1);

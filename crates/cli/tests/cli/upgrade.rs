@@ -7,8 +7,7 @@
 use std::process::{Command, Output};
 
 use crate::common::*;
-use shoal_client::{Call, Dtype, Error, Write};
-use shoal_protocol::version::{FLOAT8_ROWS, SEQUENCES, Versions};
+use shoal_protocol::version::Versions;
 
 const POSE_AS: &str = "SHOAL_POSE_AS_VERSIONS";
 
@@ -84,56 +83,4 @@ fn a_client_that_shares_no_version_is_told_to_upgrade() {
     let refusal = String::from_utf8(export(release(1, 2)).stderr).unwrap();
     assert!(refusal.contains("upgrade the older one"), "{refusal}");
     assert!(export(release(0, 1)).status.success());
-}
-
-#[test]
-fn a_server_that_is_too_old_for_8_bit_rows_says_so() {
-    let (dir, old) = (tempfile::TempDir::new().unwrap(), FLOAT8_ROWS - 1);
-    let mut cluster =
-        shoal_local::Cluster::stopped(shoal_local::Plan::new(SHOAL, dir.path(), 1)).unwrap();
-    let mut start_as = |newest: u8| {
-        cluster.terminate(0);
-        cluster.set_environments(vec![vec![(POSE_AS.into(), format!("{old}-{newest}").into())]]);
-        cluster.restart_all().unwrap();
-        cluster.address().to_owned()
-    };
-    let address = start_as(old);
-    let graph = "--generate payments --nodes 100 --edges 100 --dim 4".split(' ');
-    let import = Vec::from_iter(["import", "--cluster", &address].into_iter().chain(graph));
-    assert!(shoal(&import).status.success());
-    let client = shoal_client::Client::connect(&address, Default::default()).unwrap();
-    let read = |dtype| client.with_dtype(dtype).features(&[], &Call::default());
-
-    let refusal = read(Dtype::Float8).unwrap_err().to_string();
-    assert!(refusal.contains("upgrade the older one"), "{refusal}");
-    eventually("other types can still be read", || read(Dtype::Float16).is_ok());
-    start_as(FLOAT8_ROWS);
-    eventually("the new release sends 8-bit rows", || read(Dtype::Float8).is_ok());
-}
-
-/// A server of format version 8 ignores `edges_before`, so the client must not send it to one.
-#[test]
-fn a_sequence_is_refused_until_every_server_understands_it() {
-    let (dir, old) = (tempfile::TempDir::new().unwrap(), SEQUENCES - 1);
-    let mut cluster =
-        shoal_local::Cluster::stopped(shoal_local::Plan::new(SHOAL, dir.path(), 1)).unwrap();
-    cluster.set_environments(vec![vec![(POSE_AS.into(), format!("{old}-{old}").into())]]);
-    cluster.restart_all().unwrap();
-    let address = cluster.address().to_owned();
-    let graph = "--generate payments --nodes 100 --edges 100 --dim 4".split(' ');
-    let import = Vec::from_iter(["import", "--cluster", &address].into_iter().chain(graph));
-    assert!(shoal(&import).status.success());
-    let client = shoal_client::Client::connect(&address, Default::default()).unwrap();
-    let x = vec![0; client.schema().row_bytes()];
-    let records = Write { src: &[1], dst: &[2], ids: &[1], x: &x, ..Write::default() };
-    let sequence =
-        Write { key: Some("k"), edges_before: Some(&[1]), create_missing: true, ..records };
-    let write = || client.write(&sequence, &Call::default());
-    assert!(matches!(write(), Err(Error::InvalidArgument(why)) if why.contains("shoal upgrade")));
-
-    cluster.set_environments(vec![Vec::new()]);
-    cluster.restart_all().unwrap();
-    assert!(matches!(write(), Err(Error::InvalidArgument(_))), "the server may still go back");
-    assert!(shoal(&["upgrade", "--cluster", &address]).status.success());
-    assert_eq!(write().unwrap(), write().unwrap());
 }

@@ -193,7 +193,9 @@ pub fn discover(
                     }
                     Err(problem) => problem,
                 },
-                Ok(Some(Reply::Rejected(why))) => return Err(Error::unavailable(why)),
+                Err(why) if why.kind() == std::io::ErrorKind::Unsupported => {
+                    return Err(Error::unavailable(why.to_string()));
+                }
                 // One server's list of tokens may be out of date.
                 Ok(Some(Reply::Unauthorized(why))) => {
                     denials.insert(*at);

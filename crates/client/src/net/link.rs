@@ -63,10 +63,6 @@ pub struct Link {
     tls: Option<Box<TlsStream<Unsignalled>>>,
     /// Whether this is a Unix socket to a server on the same host.
     local: bool,
-    /// What the greeting shows: the client's token, or the pass of a Unix socket.
-    token: Option<Token>,
-    /// The format version that the greeting demanded of the server, or 0.
-    needs: u8,
     /// A file descriptor to send with the next bytes.
     file: Option<Arc<OwnedFd>>,
     outbox: Vec<u8>,
@@ -123,8 +119,6 @@ impl Link {
             socket: Arc::new(socket),
             tls: None,
             local,
-            token,
-            needs: 0,
             file: None,
             outbox,
             sent: 0,
@@ -132,20 +126,6 @@ impl Link {
             opened: Instant::now(),
             inbox: Inbox::new(MAX_FRAME_BYTES),
         }
-    }
-
-    /// Makes a new link's greeting demand a server that supports `version`.
-    pub fn needing(self, version: u8) -> Self {
-        Self {
-            outbox: frames::greeting_that_needs(version, self.token.as_ref()),
-            needs: version,
-            ..self
-        }
-    }
-
-    /// Whether a server that accepts this link supports `version`.
-    pub fn ensures(&self, version: u8) -> bool {
-        self.needs >= version
     }
 
     pub fn is_local(&self) -> bool {

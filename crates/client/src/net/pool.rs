@@ -205,22 +205,11 @@ impl Connections {
 impl Lease<'_> {
     /// The connection, which is opened now if there was no idle one.
     pub fn open(&mut self, map: &ClusterMap, dialer: &Dialer) -> io::Result<&mut Link> {
-        self.open_needing(0, map, dialer)
-    }
-
-    /// As [`open`](Self::open), for a call that a server without this format version could not read.
-    /// Such a server then refuses the connection, and says that it must be upgraded.
-    pub fn open_needing(
-        &mut self,
-        version: u8,
-        map: &ClusterMap,
-        dialer: &Dialer,
-    ) -> io::Result<&mut Link> {
-        let idle = self.link.take().filter(|link| link.ensures(version));
+        let idle = self.link.take();
         self.reused &= idle.is_some();
         let link = match idle {
             Some(link) => link,
-            None => self.connections.open(self.server, map, dialer)?.needing(version),
+            None => self.connections.open(self.server, map, dialer)?,
         };
         Ok(self.link.insert(link))
     }

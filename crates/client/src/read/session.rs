@@ -15,7 +15,6 @@ use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Reply, Report, Request, Work};
 use shoal_protocol::urgency::Urgency;
-use shoal_protocol::version::FLOAT8_ROWS;
 use shoal_protocol::{ClusterMap, Error, ServerId, edge_data};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
@@ -287,8 +286,7 @@ impl<'a> Session<'a> {
 
     fn send(&mut self, call: &mut Call, task: &Task) -> io::Result<()> {
         let asks = &call.asks;
-        let version = if self.schema.dtype == Dtype::Float8 { FLOAT8_ROWS } else { 0 };
-        let link = call.lease.open_needing(version, &self.map, &self.cluster.dialer)?;
+        let link = call.lease.open(&self.map, &self.cluster.dialer)?;
         let with_nodes = || asks.iter().filter(|ask| !ask.nodes.is_empty());
         if task.in_place.is_some_and(|(file, _)| with_nodes().count() > 0 && link.attach(file)) {
             call.work = Work::RowsInPlace;
@@ -385,7 +383,6 @@ impl<'a> Session<'a> {
                     Reply::Unconfirmed(_) => {
                         return Err(io::Error::other("a map that was not asked for"));
                     }
-                    Reply::Rejected(why) => return Err(io::Error::other(why)),
                     Reply::Unauthorized(why) => {
                         self.read.round().denied(server, &why, &self.map);
                         return Err(io::Error::other(why));

@@ -161,6 +161,7 @@ pub struct FileEntry {
     /// The XXH3-64 of all of it.
     pub checksum: u64,
 }
+shoal_wire::message! { FileEntry { 1: name, 2: bytes, 3: checksum } }
 
 impl FileEntry {
     /// Reads the file in `dir` to see that it is whole.

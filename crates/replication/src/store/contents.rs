@@ -4,12 +4,11 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use openraft::{EntryPayload, LogIdOptionExt};
-use serde::{Deserialize, Serialize};
 
 use crate::types::{Charter, Entry, LogId, MemberId, SnapshotMeta, StoredMembership, Vote};
 
 /// Which member and group a disk belongs to.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub struct Identity {
     pub member: MemberId,
     /// The group's id and its first members. `None` if this is to be one of those, and the group does
@@ -18,6 +17,7 @@ pub struct Identity {
     /// The [`Disk::disk_id`](crate::Disk::disk_id) on which this member last caught up.
     pub disk_id: u64,
 }
+shoal_wire::message! { Identity { 1: member, 2: charter, 3: disk_id } }
 
 /// The state machine as of one entry.
 #[derive(Clone, Debug)]
@@ -27,7 +27,7 @@ pub struct SavedSnapshot {
 }
 
 /// One change. The log file is a sequence of these.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub enum Record {
     Identity(Identity),
     Vote(Vote),
@@ -37,6 +37,12 @@ pub enum Record {
     Truncate(u64),
     /// Drops the entries up to this one, which a snapshot holds.
     Purge(LogId),
+}
+shoal_wire::oneof! {
+    Record {
+        1: Identity(1: it), 2: Vote(1: it), 3: Committed(1: it), 4: Entry(1: it),
+        5: Truncate(1: it), 6: Purge(1: it),
+    }
 }
 
 #[derive(Debug, Default)]

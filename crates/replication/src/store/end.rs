@@ -11,7 +11,6 @@
 use std::io;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 
 use super::contents::Contents;
 use super::format;
@@ -21,19 +20,21 @@ use crate::types::{Ballot, LogId, Vote};
 const END: &str = "end";
 
 /// What the file says.
-#[derive(Clone, Default, Serialize, Deserialize)]
+#[derive(Clone, Default)]
 pub struct End {
     pub reach: Reach,
     /// The [`Disk::now`] at which the log last grew. It is empty if that is not known.
     pub grown: Bytes,
 }
+shoal_wire::message! { End { 1: reach, 2: grown } }
 
 /// A log's last entry, and the ballot of its vote.
-#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Default, PartialEq)]
 pub struct Reach {
     pub last: Option<LogId>,
     ballot: Option<Ballot>,
 }
+shoal_wire::message! { Reach { 1: last, 2: ballot } }
 
 impl Reach {
     pub fn of(contents: &Contents) -> Self {
@@ -51,8 +52,7 @@ impl Reach {
 pub async fn read(disk: &dyn Disk) -> io::Result<End> {
     let file = disk.read(END).await?.unwrap_or_default();
     let Some((payload, _)) = format::split_frame(&file) else { return Ok(End::default()) };
-    // The file once named only the entry. Two zeros add that there is no vote and no time.
-    Ok(postcard::from_bytes(&[payload, &[0, 0]].concat()).unwrap_or_default())
+    Ok(shoal_wire::decode(payload)?)
 }
 
 /// Keeps the file in step with the log.

@@ -15,8 +15,7 @@ use std::io;
 
 use bytes::Bytes;
 use openraft::LogIdOptionExt;
-use postcard::ser_flavors::Size;
-use serde::{Deserialize, Serialize};
+use shoal_wire::Wire;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::contents::{Contents, Record, SavedSnapshot};
@@ -25,7 +24,7 @@ use crate::types::{SnapshotMeta, Vote};
 pub const LOG: &str = "log";
 pub const SNAPSHOT: &str = "snapshot";
 
-const FORMAT: &[u8] = b"shoal raft 1";
+const FORMAT: &[u8] = b"shoal raft 2";
 pub const HEADER_BYTES: usize = 24;
 /// The smallest piece of a file that a disk writes or loses as a whole.
 const SECTOR_BYTES: usize = 512;
@@ -34,7 +33,6 @@ const SECTOR_BYTES: usize = 512;
 const FRAME_BYTES: usize = 16 << 10;
 
 /// What the file `snapshot` holds.
-#[derive(Serialize, Deserialize)]
 pub struct Head {
     pub meta: SnapshotMeta,
     pub first: Bytes,
@@ -42,6 +40,7 @@ pub struct Head {
     /// each other is in a file of its own. This has the number and the checksum of each of those files.
     pub others: Vec<(u32, u64)>,
 }
+shoal_wire::message! { Head { 1: meta, 2: first, 3: others } }
 
 /// What the two files hold.
 pub struct Parsed {
@@ -62,12 +61,12 @@ pub enum Unreadable {
 }
 
 /// A frame to append to a file.
-pub fn frame(payload: &impl Serialize) -> Bytes {
+pub fn frame(payload: &impl Wire) -> Bytes {
     push_frame(Vec::new(), payload).into()
 }
 
 /// A whole file with one payload.
-pub fn file(payload: &impl Serialize) -> Bytes {
+pub fn file(payload: &impl Wire) -> Bytes {
     push_frame(first_frame(), payload).into()
 }
 
@@ -76,13 +75,12 @@ pub fn log(records: &[Record]) -> Bytes {
     let (mut bytes, mut start, mut size) = (first_frame(), 0, 0);
     for (at, record) in records.iter().enumerate() {
         if size >= FRAME_BYTES {
-            bytes = push_frame(bytes, &&records[start..at]);
+            bytes = push_frame(bytes, &records[start..at].to_vec());
             (start, size) = (at, 0);
         }
-        size += postcard::serialize_with_flavor(record, Size::default())
-            .expect("records are plain data");
+        size += shoal_wire::encode(record).len();
     }
-    push_frame(bytes, &&records[start..]).into()
+    push_frame(bytes, &records[start..].to_vec()).into()
 }
 
 fn first_frame() -> Vec<u8> {
@@ -91,10 +89,10 @@ fn first_frame() -> Vec<u8> {
     bytes
 }
 
-fn push_frame(mut bytes: Vec<u8>, payload: &impl Serialize) -> Vec<u8> {
+fn push_frame(mut bytes: Vec<u8>, payload: &impl Wire) -> Vec<u8> {
     let start = bytes.len();
     bytes.resize(start + HEADER_BYTES, 0);
-    let mut bytes = postcard::to_extend(payload, bytes).expect("records are plain data");
+    payload.put(&mut bytes);
     seal_frame(&mut bytes[start..]);
     bytes
 }
@@ -163,7 +161,7 @@ pub fn sound_runs(log: &[u8]) -> Vec<Vec<Record>> {
     let (mut runs, mut run, mut rest) = (Vec::new(), Vec::new(), log);
     loop {
         while let Some((payload, after)) = split_frame(rest) {
-            match postcard::from_bytes::<Vec<Record>>(payload) {
+            match shoal_wire::decode::<Vec<Record>>(payload) {
                 Ok(records) if payload != FORMAT => run.extend(records),
                 _ => runs.push(std::mem::take(&mut run)),
             }
@@ -182,7 +180,7 @@ pub fn sound_runs(log: &[u8]) -> Vec<Vec<Record>> {
 
 /// What the file `snapshot` holds, if it is sound and there is a snapshot.
 pub fn head(snapshot: &[u8]) -> Option<Head> {
-    postcard::from_bytes(payloads(snapshot).ok()?.0[0]).ok()?
+    shoal_wire::decode(payloads(snapshot).ok()?.0[0]).ok()?
 }
 
 /// Reads both files. Either may be missing.
@@ -192,7 +190,7 @@ pub fn parse(log: Option<&[u8]>, snapshot: Option<&[u8]>) -> Result<Parsed, Unre
     if let Some(log) = log {
         let (payloads, tail) = payloads(log)?;
         for payload in payloads {
-            let records: Vec<Record> = postcard::from_bytes(payload).map_err(garbled)?;
+            let records: Vec<Record> = shoal_wire::decode(payload).map_err(garbled)?;
             records.into_iter().for_each(|record| contents.apply(record));
         }
         has_damaged_end = !is_torn(tail, log.len() - tail.len());
@@ -200,7 +198,7 @@ pub fn parse(log: Option<&[u8]>, snapshot: Option<&[u8]>) -> Result<Parsed, Unre
     let mut other_parts = Vec::new();
     if let Some(snapshot) = snapshot
         && let Some(Head { meta, first, others }) =
-            postcard::from_bytes(payloads(snapshot)?.0[0]).map_err(garbled)?
+            shoal_wire::decode(payloads(snapshot)?.0[0]).map_err(garbled)?
     {
         (contents.snapshot, other_parts) =
             (Some(SavedSnapshot { meta, state: vec![first] }), others);
@@ -248,14 +246,17 @@ fn join_log_to_snapshot(contents: &mut Contents) -> Result<(), Unreadable> {
 
 #[cfg(test)]
 mod tests {
+    use super::super::contents::Identity;
     use super::*;
+    use crate::types::{Ballot, LogId, MemberId};
 
     #[test]
     fn a_snapshot_that_ends_at_the_greatest_index_is_damaged() {
-        let input = [&[3, 3][..], &[0; 12], &[1, 0, 0], &[255; 9], &[1], &[0; 6]].concat();
-        let (records, rest) = postcard::take_from_bytes::<Vec<Record>>(&input).unwrap();
-        let (log, head) =
-            ([&file(&records), rest].concat(), postcard::from_bytes::<Head>(rest).ok());
+        let identity = Identity { member: MemberId(1), charter: None, disk_id: 0 };
+        let log = log(&[Record::Identity(identity)]);
+        let last_log_id = Some(LogId::new(Ballot { term: 0, node_id: MemberId(0) }, u64::MAX));
+        let meta = SnapshotMeta { last_log_id, ..SnapshotMeta::default() };
+        let head = Some(Head { meta, first: Bytes::new(), others: Vec::new() });
         assert!(matches!(parse(Some(&log), Some(&file(&head))), Err(Unreadable::Damaged(_))));
     }
 }

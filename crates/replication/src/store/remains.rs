@@ -10,7 +10,6 @@ use std::io;
 
 use bytes::Bytes;
 use openraft::EntryPayload;
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::contents::{Contents, Identity, Record, SavedSnapshot};
@@ -19,12 +18,13 @@ use super::snapshot;
 use crate::types::{Charter, Entry, LogId, Vote};
 
 /// One of a member's files.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug)]
 pub enum File {
     Log,
     Snapshot,
     Part(u32),
 }
+shoal_wire::oneof! { File { 1: Log, 2: Snapshot, 3: Part(1: it) } }
 
 impl File {
     pub fn name(self) -> String {

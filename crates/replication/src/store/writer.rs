@@ -77,7 +77,7 @@ impl Writer {
             (due, mem::take(&mut state.unwritten), Reach::of(&state.contents))
         };
         match due {
-            Due::Append => self.append(&records, reach).await,
+            Due::Append => self.append(records, reach).await,
             Due::Log => self.replace_log().await,
             Due::BothFiles => {
                 self.replace_snapshot().await?;
@@ -86,7 +86,7 @@ impl Writer {
         }
     }
 
-    async fn append(&mut self, records: &[Record], reach: Reach) -> io::Result<()> {
+    async fn append(&mut self, records: Vec<Record>, reach: Reach) -> io::Result<()> {
         if records.is_empty() {
             return Ok(());
         }

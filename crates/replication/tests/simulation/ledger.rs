@@ -65,7 +65,7 @@ impl StateMachine for Ledger {
 
     fn snapshot(&mut self) -> Vec<Bytes> {
         let padding = vec![7u8; self.padding_bytes];
-        let bytes = Bytes::from(postcard::to_stdvec(&(padding, &*self.commands.lock())).unwrap());
+        let bytes = Bytes::from(shoal_wire::encode(&(padding, self.commands.lock().clone())));
         // The last part is the same buffer in every snapshot, so it is written only once.
         let half = bytes.len() / 2;
         vec![bytes.slice(..half), bytes.slice(half..), Bytes::from_static(UNCHANGING)]
@@ -74,7 +74,7 @@ impl StateMachine for Ledger {
     fn restore(&mut self, snapshot: &[Bytes]) -> io::Result<()> {
         let snapshot = snapshot.concat();
         let snapshot = snapshot.strip_suffix(UNCHANGING).unwrap();
-        let (_, restored): (Vec<u8>, Vec<u64>) = postcard::from_bytes(snapshot).unwrap();
+        let (_, restored): (Vec<u8>, Vec<u64>) = shoal_wire::decode(snapshot).unwrap();
         let (mut commands, mut judge) = (self.commands.lock(), self.judge.lock());
         let sound = restored.len() >= commands.len() && judge.history.starts_with(&restored);
         judge.require(sound, || "a snapshot is old, or not of the history".into());

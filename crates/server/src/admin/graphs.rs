@@ -7,7 +7,6 @@ use futures::future::join_all;
 use shoal_catalog::{Conditions, Layout, Order};
 use shoal_protocol::limits::{COMPANION_PREFIX, DEFAULT_GRAPH, MAX_NAME_BYTES};
 use shoal_protocol::status::{ClusterStatus, GraphStatus};
-use shoal_protocol::version::GUARDED_SWAPS;
 use shoal_protocol::{Error, proto};
 use tokio::time::{Instant, timeout};
 
@@ -59,25 +58,6 @@ impl Server {
         Ok(status)
     }
 
-    /// Whether the cluster's format version lets the catalog check swaps and drops.
-    pub(super) async fn guards_swaps(&self, deadline: Instant) -> Result<bool, Error> {
-        // Versions only rise, so the mirror can be believed if it says yes.
-        Ok(self.mirror.state().layout.uses(GUARDED_SWAPS)
-            || self.proposer.newest_state(deadline).await?.layout.uses(GUARDED_SWAPS))
-    }
-
-    /// The conditions of a swap or a drop, unless the catalog cannot check them yet.
-    pub(super) async fn conditions(
-        &self,
-        given: Option<proto::Conditions>,
-        deadline: Instant,
-    ) -> Result<Option<Conditions>, Error> {
-        let proto::Conditions { histories, force } = given.unwrap_or_default();
-        let parse = |(name, history): (String, String)| Ok((name, history.parse()?));
-        let histories = histories.into_iter().map(parse).collect::<Result<_, Error>>()?;
-        Ok(self.guards_swaps(deadline).await?.then_some(Conditions { histories, force }))
-    }
-
     /// Drops or swaps graphs. It returns once every server that answers has learned of the change, so
     /// that clients get the new names from them even if the catalog then loses its majority.
     pub(super) async fn change_names(&self, order: Order, deadline: Instant) -> Result<(), Error> {
@@ -97,16 +77,14 @@ impl Server {
     /// after this check.
     async fn protect_string_ids(&self, order: &Order, deadline: Instant) -> Result<(), Error> {
         let owner = match order {
-            Order::Swap { names, .. } | Order::SwapIf { names, .. } => {
+            Order::Swap { names, .. } => {
                 names.iter().find_map(|it| it.strip_prefix(COMPANION_PREFIX))
             }
-            Order::Drop { name, .. } | Order::DropIf { name, .. } => {
-                name.strip_prefix(COMPANION_PREFIX)
-            }
+            Order::Drop { name, .. } => name.strip_prefix(COMPANION_PREFIX),
             _ => None,
         };
         let Some(owner) = owner else { return Ok(()) };
-        if matches!(order, Order::Drop { .. } | Order::DropIf { .. }) {
+        if matches!(order, Order::Drop { .. }) {
             self.proposer.newest_state(deadline).await?;
             let schema = self.mirror.named(owner).and_then(|(_, it)| it.state().schema().copied());
             if schema.is_none_or(|schema| schema.names.is_none()) {
@@ -118,6 +96,14 @@ impl Server {
              swapped only together with it: name {owner} instead"
         )))
     }
+}
+
+/// The conditions of a swap or a drop.
+pub(super) fn conditions(given: Option<proto::Conditions>) -> Result<Conditions, Error> {
+    let proto::Conditions { histories, force } = given.unwrap_or_default();
+    let parse = |(name, history): (String, String)| Ok((name, history.parse()?));
+    let histories = histories.into_iter().map(parse).collect::<Result<_, Error>>()?;
+    Ok(Conditions { histories, force })
 }
 
 /// Adds what another graph contributes to the cluster's status.

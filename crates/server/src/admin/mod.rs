@@ -18,7 +18,6 @@ use shoal_protocol::proto::{
     PlanRestoreReply, PlanRestoreRequest, RestoreReply, RestoreRequest, StatusReply, StatusRequest,
     SwapReply, SwapRequest, UpgradeReply, UpgradeRequest,
 };
-use shoal_protocol::version::{DRAINED_IMPORTS, GUARDED_SWAPS};
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId};
 use tokio::time::Instant;
@@ -47,10 +46,7 @@ impl Admin for Server {
     ) -> Result<Response<DropReply>, Status> {
         let (deadline, DropRequest { name, nonce, conditions }) =
             (deadline(&request), request.into_inner());
-        let order = match self.conditions(conditions, deadline).await? {
-            Some(conditions) => Order::DropIf { name, nonce, conditions },
-            None => Order::Drop { name, nonce },
-        };
+        let order = Order::Drop { name, nonce, conditions: graphs::conditions(conditions)? };
         self.change_names(order, deadline).await?;
         Ok(Response::new(DropReply {}))
     }
@@ -62,10 +58,7 @@ impl Admin for Server {
         let (deadline, SwapRequest { first, second, nonce, conditions }) =
             (deadline(&request), request.into_inner());
         let names = [first, second];
-        let order = match self.conditions(conditions, deadline).await? {
-            Some(conditions) => Order::SwapIf { names, nonce, conditions },
-            None => Order::Swap { names, nonce },
-        };
+        let order = Order::Swap { names, nonce, conditions: graphs::conditions(conditions)? };
         self.change_names(order, deadline).await?;
         Ok(Response::new(SwapReply {}))
     }
@@ -76,10 +69,6 @@ impl Admin for Server {
     ) -> Result<Response<NoteCopyReply>, Status> {
         let (deadline, NoteCopyRequest { name, original, epoch }) =
             (deadline(&request), request.into_inner());
-        if !self.guards_swaps(deadline).await? {
-            let problem = format!("this needs format version {GUARDED_SWAPS}: run `shoal upgrade`");
-            return Err(Error::InvalidArgument(problem).into());
-        }
         let order = match (original.map(GraphId), Epoch(epoch)) {
             (Some(original), epoch) => Order::NoteCopy { name, original, epoch },
             (None, epoch) => Order::NoteUnnamedCopy { name, epoch },
@@ -175,15 +164,6 @@ impl Server {
         }
     }
 
-    /// The name of a graph whose import is unfinished, and has a partition on this server.
-    fn unfinished_import_on(&self, server: ServerId) -> Option<String> {
-        let found = self.mirror.graphs().into_iter().find(|(_, _, mirror)| {
-            let state = mirror.state();
-            state.newest() < Epoch::IMPORT && state.layout.held_by(server).next().is_some()
-        });
-        found.map(|(name, ..)| name)
-    }
-
     async fn set_standing(
         &self,
         server: ServerId,
@@ -197,16 +177,6 @@ impl Server {
         if standing == Standing::Removed && state.layout.address(server).is_some_and(seated) {
             return Err(Error::InvalidArgument(format!(
                 "server {server} is still a member of the catalog; drain it first"
-            )));
-        }
-        if standing == Standing::Draining
-            && !state.layout.uses(DRAINED_IMPORTS)
-            && let Some(name) = self.unfinished_import_on(server)
-        {
-            return Err(Error::InvalidArgument(format!(
-                "server {server} has partitions of the unfinished import of graph {name:?}, which can \
-                 move only in format version {DRAINED_IMPORTS}: finish that import, drop the graph, or \
-                 run `shoal upgrade`"
             )));
         }
         self.proposer

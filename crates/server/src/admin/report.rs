@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_replication::Role;
 use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, sleep};
@@ -21,7 +20,7 @@ const SETTLE: Duration = Duration::from_millis(200);
 /// How the trouble of a server begins, if it cannot start because its disk fails.
 pub(super) const UNOPENED: &str = "it cannot open its graphs";
 
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Report {
     /// Whether the catalog has given it an incarnation.
     pub started: bool,
@@ -32,14 +31,18 @@ pub(crate) struct Report {
     pub seats: Option<Vec<(String, bool)>>,
     pub replicas: Vec<ReplicaReport>,
     /// The process's resident memory, plus the size of the rows that are on disk only for lack of room.
-    /// It is sent separately from the serialized report, since format version 8 has no field for it.
-    #[serde(skip)]
     pub memory_bytes: u64,
     pub memory_limit_bytes: u64,
     pub free_bytes: u64,
     /// Writes are refused once the disk has no more than this many bytes free.
     pub reserve_bytes: u64,
     pub vitals: Vitals,
+}
+shoal_wire::message! {
+    Report {
+        1: started, 2: waiting, 3: seats, 4: replicas, 5: memory_bytes, 6: memory_limit_bytes,
+        7: free_bytes, 8: reserve_bytes, 9: vitals
+    }
 }
 
 impl Server {
@@ -84,17 +87,20 @@ impl Server {
             };
             let settled = !report.replicas.iter().any(|replica| replica.serving && lacks(replica));
             if settled || Instant::now() >= deadline {
-                return report;
+                return self.with_lags(report);
             }
             sleep(SETTLE / 10).await;
         }
     }
 
-    /// The `lag` of a batch that is read from each replica of a report. If this server has had no
+    /// Adds the `lag` of a batch that is read from each replica. If this server has had no
     /// confirmation of a replica's epoch, all that is known is that the replica is behind.
-    pub(crate) fn lags(&self, report: &Report) -> Vec<Duration> {
+    fn with_lags(&self, mut report: Report) -> Report {
         let confirmed = |it: &ReplicaReport| self.mirror.graph(it.graph)?.confirmed(it.applied);
-        report.replicas.iter().map(|it| confirmed(it).map_or(BEHIND, |at| at.elapsed())).collect()
+        for replica in &mut report.replicas {
+            replica.lag = confirmed(replica).map_or(BEHIND, |at| at.elapsed());
+        }
+        report
     }
 
     /// Why this server is not ready yet, if it is not. A rolling restart waits for this to be

@@ -12,14 +12,13 @@ use shoal_protocol::status::{
     CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
     ServerStatus,
 };
-use shoal_protocol::version::WHOLE_MEMORY;
 use shoal_protocol::{ServerId, majority};
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, timeout};
 
 use super::Report;
 use crate::catalog::Past;
-use crate::catalog::wire::{Appended, Request};
+use crate::catalog::wire::Request;
 use crate::replicas::ReplicaReport;
 use crate::server::Server;
 
@@ -142,17 +141,7 @@ impl Server {
         address: &str,
         wanted: Option<(GraphId, Epoch)>,
     ) -> Option<Report> {
-        let has_memory = self.mirror.state().layout.uses(WHOLE_MEMORY);
-        let (mut report, memory_bytes, Appended::<Vec<Duration>>(lags)) = if has_memory {
-            self.peers.ask_within(past, address, &Request::ReportWithMemory(wanted)).await.ok()?
-        } else {
-            let (report, lags): (Report, _) =
-                self.peers.ask_within(past, address, &Request::Report(wanted)).await.ok()?;
-            let of_replicas = report.replicas.iter().map(|replica| replica.memory_bytes).sum();
-            (report, of_replicas, lags)
-        };
-        report.replicas.iter_mut().zip(lags).for_each(|(replica, lag)| replica.lag = lag);
-        Some(Report { memory_bytes, ..report })
+        self.peers.ask_within(past, address, &Request::Report(wanted)).await.ok()
     }
 }
 
@@ -293,7 +282,6 @@ impl Survey {
             report.map_or(0, |report| report.replicas.iter().map(of).sum())
         };
         let serving = report.iter().flat_map(|it| &it.replicas).filter(|replica| replica.serving);
-        // A server of an earlier release reports no lag, so it is also estimated from this one's.
         let own_lag = self.lag.unwrap_or_default();
         let lag = serving.map(|replica| replica.lag.max(own_lag + self.backlog(replica))).max();
         ServerStatus {

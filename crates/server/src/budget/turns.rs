@@ -7,15 +7,13 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_catalog::WriteId;
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_types::GraphId;
 use tokio::time::Instant;
 
 /// Asks whether a large write may go ahead, and keeps its place or its turn for a while.
-/// It needs no format version, since a write that gets no answer goes ahead.
-#[derive(Serialize, Deserialize)]
+/// A write that gets no answer goes ahead.
 pub(crate) struct Turn {
     pub write: WriteId,
     /// How much of a server's free memory the write needs.
@@ -23,6 +21,7 @@ pub(crate) struct Turn {
     /// The time until its deadline, or zero if it has ended.
     pub left: Duration,
 }
+shoal_wire::message! { Turn { 1: write, 2: share, 3: left } }
 
 /// A write that has not been asked about for this long is forgotten, since its gateway may have died.
 pub(crate) const LEASE: Duration = Duration::from_secs(1);

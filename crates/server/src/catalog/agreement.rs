@@ -17,7 +17,6 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_catalog::{Fingerprints, State, States};
 use shoal_protocol::majority;
-use shoal_protocol::version::COMPARED_STATES;
 use shoal_replication::Group;
 use shoal_types::GraphId;
 use tokio::sync::watch;
@@ -67,8 +66,7 @@ pub(super) async fn is_agreed(
     state: &State,
 ) -> bool {
     let own = |all: Fingerprints| graph.map_or(Some(all.root), |id| all.graphs.get(&id).copied());
-    !state.layout.uses(COMPARED_STATES)
-        || of_majority(peers, members, state).await.and_then(own) == Some(state.fingerprint())
+    of_majority(peers, members, state).await.and_then(own) == Some(state.fingerprint())
 }
 
 /// Halts this member if a majority contradicts it. It never returns.
@@ -81,8 +79,7 @@ pub(super) async fn keep_comparing(
         drop(group.watch().wait_for(|status| status.role.is_serving()).await);
         let members = Vec::from_iter(group.status().seats.into_iter().map(|seat| seat.address));
         let own = state.borrow().clone();
-        if own.root.layout.uses(COMPARED_STATES)
-            && let Some(theirs) = of_majority(&peers, &members, &own.root).await
+        if let Some(theirs) = of_majority(&peers, &members, &own.root).await
             && theirs != own.fingerprints()
         {
             group.halt(format!(

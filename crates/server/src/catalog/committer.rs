@@ -150,7 +150,6 @@ mod tests {
             partitions: Default::default(),
             receipts: Vec::new(),
             layout: 0,
-            births: Default::default(),
             active_since: 0,
             edges: 0,
             rows,
@@ -181,12 +180,5 @@ mod tests {
             epochs.push(batch.iter().map(|it| it.command.rows()).sum::<u64>());
         }
         assert_eq!(epochs, [5_592_407, 5_592_405, 5_592_405, 2]);
-    }
-
-    #[test]
-    fn a_proposal_is_understood_by_and_from_a_release_that_counts_no_rows() {
-        let old = wire::encode(&(1_u8, write_of(7)));
-        assert_eq!(received(&old).command(), write_of(0).command());
-        assert!(wire::encode(&Request::Propose(write_of(7))).starts_with(&old));
     }
 }

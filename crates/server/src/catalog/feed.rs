@@ -75,7 +75,7 @@ impl Feeder {
                 self.peers.feed(&address, States::default().cursors()).await.ok()?.next().await
             };
             if let Ok(Some(first)) = timeout(GRACE, first).await {
-                self.seniority.meet(&first.rank.0, is_fresh(&first), false);
+                self.seniority.meet(&first.rank, is_fresh(&first), false);
             }
         }
     }
@@ -192,13 +192,13 @@ impl Feeder {
         let mut rest =
             stream.inspect_err(|error| tracing::debug!(address, %error, "no feed")).ok()?;
         let first = rest.next().await?;
-        if self.seniority.meet(&first.rank.0, is_fresh(&first), false) == Side::Outranked {
+        if self.seniority.meet(&first.rank, is_fresh(&first), false) == Side::Outranked {
             tracing::debug!(address, "its log has not gone on from this server's");
             return None;
         }
         if state.root.revision == 0
             && first.update.is_some()
-            && !self.recollection.admits(&address, first.rank.0.servers(), is_fresh(&first))
+            && !self.recollection.admits(&address, first.rank.servers(), is_fresh(&first))
         {
             return None;
         }

@@ -20,7 +20,6 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use futures::future::BoxFuture;
-use serde::{Deserialize, Serialize};
 use shoal_catalog::{State, States};
 use shoal_protocol::proto::Envelope;
 use tokio::sync::watch;
@@ -28,14 +27,13 @@ use tonic::{Code, Status};
 
 use super::moment::Moment;
 use super::seniority::{Rank, Seniority, Side, have_forked};
-use super::wire::{self, Appended, Newest, STALE};
+use super::wire::{self, Newest, STALE};
 use super::{Hold, Peers};
 
 /// How many leaders a message names, unless its receiver needs more.
 pub(super) const LATEST_LEADERS: usize = 64;
 
 /// What a Raft message says about its sender's history.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Past {
     /// The last revision that the sender has applied.
     revision: u64,
@@ -44,10 +42,11 @@ pub(crate) struct Past {
     /// Whether a majority has just confirmed the sender's leader.
     has_majority: bool,
     /// Whether the sender remembers earlier leaders than these.
-    knows_more: Appended<bool>,
+    knows_more: bool,
     /// What the sender's log holds, which may be more than it has applied.
-    rank: Appended<Rank>,
+    rank: Rank,
 }
+shoal_wire::message! { Past { 1: revision, 2: leaders, 3: has_majority, 4: knows_more, 5: rank } }
 
 impl Past {
     /// Encodes this sender's history. `root` is the state of the catalog that is for the whole cluster,
@@ -61,28 +60,38 @@ impl Past {
         let all = &root.layout.leaders;
         let needless = all.partition_point(|&(first, _)| first <= since).saturating_sub(1);
         let skipped = needless.min(all.len().saturating_sub(LATEST_LEADERS));
-        let (leaders, knows_more) = (all[skipped..].to_vec(), Appended(skipped > 0));
-        let rank = Appended(rank);
-        wire::encode(&Self { revision: root.revision, leaders, has_majority, knows_more, rank })
+        let (leaders, knows_more) = (all[skipped..].to_vec(), skipped > 0);
+        wire::encode(&Some(Self {
+            revision: root.revision,
+            leaders,
+            has_majority,
+            knows_more,
+            rank,
+        }))
+    }
+
+    /// A message with no bytes for it says nothing of its sender's history.
+    fn decode(bytes: &[u8]) -> io::Result<Option<Self>> {
+        wire::decode(bytes)
     }
 
     /// The last revision that the sender of a message has applied, if it says.
     pub fn revision_in(envelope: &Envelope) -> Option<u64> {
-        wire::decode::<Self>(&envelope.past).ok().map(|past| past.revision)
+        Self::decode(&envelope.past).ok()?.map(|past| past.revision)
     }
 
     /// Whether a message leaves out the leader that made the receiver's last entry.
     fn is_too_short(envelope: &Envelope, root: &State) -> bool {
-        wire::decode::<Self>(&envelope.past).is_ok_and(|past| {
+        Self::decode(&envelope.past).ok().flatten().is_some_and(|past| {
             let is_later = past.leaders.first().is_some_and(|&(first, _)| first > root.revision);
-            past.knows_more.0 && is_later && root.revision > 0
+            past.knows_more && is_later && root.revision > 0
         })
     }
 
     /// Returns the sender's history from a message, if that differs from the receiver's, whose state is
     /// `root`.
     pub fn if_foreign(envelope: &Envelope, root: &State) -> Option<Self> {
-        let past: Self = wire::decode(&envelope.past).ok()?;
+        let past = Self::decode(&envelope.past).ok()??;
         have_forked(root, past.revision, &past.leaders).then_some(past)
     }
 
@@ -127,12 +136,12 @@ impl Fence {
         let root = self.state.borrow().root.clone();
         let (foreign, is_too_short) =
             (Past::if_foreign(&envelope, &root), Past::is_too_short(&envelope, &root));
-        let past = wire::decode::<Past>(&envelope.past);
+        let past = Past::decode(&envelope.past);
         let message = self.peers.unseal(envelope, false)?;
         if is_too_short {
             return Err(Status::out_of_range("the message names too few of the catalog's leaders"));
         }
-        let Ok(Past { has_majority, rank: Appended(rank), .. }) = past else { return Ok(message) };
+        let Some(Past { has_majority, rank, .. }) = past? else { return Ok(message) };
         if let Some(address) = replier {
             self.seniority.note(address, &rank, has_majority, foreign.is_some());
         }
@@ -150,8 +159,8 @@ impl Fence {
 
     /// Acts on the answer of the member at `address` that it is in another history.
     fn note_refusal(&self, address: &str, refusal: &Status) {
-        let past = wire::decode::<Past>(refusal.details());
-        let (has_majority, rank) = past.map(|it| (it.has_majority, it.rank.0)).unwrap_or_default();
+        let past = Past::decode(refusal.details()).ok().flatten();
+        let (has_majority, rank) = past.map(|it| (it.has_majority, it.rank)).unwrap_or_default();
         self.seniority.note(address, &rank, has_majority, true);
         // A group that was founded by mistake also refuses, and may have a majority.
         if self.hold.check().is_ok() && self.seniority.is_of_own_group(&rank) {

@@ -36,7 +36,7 @@ impl Machine {
 
 impl StateMachine for Machine {
     fn apply(&mut self, index: LogIndex, command: &[u8]) -> io::Result<Bytes> {
-        let Ok((entry, [])) = postcard::take_from_bytes(command) else {
+        let Ok(entry) = wire::decode(command) else {
             return Err(io::Error::other(format!(
                 "entry {index} of the catalog's log cannot be decoded. Run the same release as the \
                  other servers, or else report this and start it with an empty data folder"

@@ -25,7 +25,7 @@ use super::hold::Hold;
 use super::machine::Machine;
 use super::moment::Moment;
 use super::seniority::{Rank, Seniority};
-use super::wire::{Appended, Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
+use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
@@ -166,7 +166,7 @@ impl Member {
                 let cursor = cursor.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
                 let feed = member.next_message(&cursor, arrived).await;
                 let cursor = feed.update.as_ref().map(|update| update.advance(&cursor));
-                Some((Feed { rank: Appended(rank), ..feed }, (cursor, Rank::default())))
+                Some((Feed { rank, ..feed }, (cursor, Rank::default())))
             }
         });
         self.group.status().role.is_serving().then_some(messages)
@@ -182,7 +182,7 @@ impl Member {
         let state = self.state();
         let update = state.updates_for(cursor).filter(|_| status.role.is_serving());
         let diverged = state.root.has_diverged(cursor.root.revision, cursor.root.leader);
-        Feed { seats, update, diverged, confirmed, rank: Appended::default() }
+        Feed { seats, update, diverged, confirmed, rank: Default::default() }
     }
 
     async fn keep_confirming(self, peers: Peers) {

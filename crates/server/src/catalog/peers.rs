@@ -11,12 +11,12 @@ use futures::StreamExt;
 use futures::future::ready;
 use futures::stream::BoxStream;
 use parking_lot::Mutex;
-use serde::de::DeserializeOwned;
 use shoal_catalog::{ClusterId, Cursors};
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_client::CatalogClient;
 use shoal_protocol::version::Versions;
 use shoal_protocol::{Channel, Dialer};
+use shoal_wire::Wire;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tonic::Status;
@@ -98,14 +98,14 @@ impl Peers {
     pub async fn claim(&self, address: &str) -> Option<Greeting> {
         let claim = self.charter().map(|charter| {
             let (from, to) = (self.own.to_string(), address.to_owned());
-            wire::encode(&Claim { from, to, charter: charter.clone() })
+            Claim { from, to, charter: charter.clone() }
         });
-        self.greet_with(claim.unwrap_or_default(), address).await
+        self.greet_with(wire::encode(&claim), address).await
     }
 
     /// The claim that came with a request, unless its sender has another `--cluster-name`.
-    pub fn claim_in(&self, envelope: &Envelope) -> Option<Claim> {
-        wire::decode(&envelope.claim).ok().filter(|_| envelope.name == self.name)
+    pub fn claim_in(&self, envelope: &Envelope) -> std::io::Result<Option<Claim>> {
+        Ok(wire::decode::<Option<_>>(&envelope.claim)?.filter(|_| envelope.name == self.name))
     }
 
     /// Remembers a server of this cluster that has claimed this one.
@@ -175,16 +175,12 @@ impl Peers {
 
     /// Makes one call, with no timeout of its own. `T` must be the type of answer that is documented
     /// for this [`Request`].
-    pub async fn ask<T: DeserializeOwned>(
-        &self,
-        address: &str,
-        request: &Request,
-    ) -> Result<T, Unanswered> {
+    pub async fn ask<T: Wire>(&self, address: &str, request: &Request) -> Result<T, Unanswered> {
         self.ask_within(Bytes::new(), address, request).await
     }
 
     /// As [`Peers::ask`], but the other server may be of another cluster, or of another history.
-    pub async fn ask_anyone<T: DeserializeOwned>(
+    pub async fn ask_anyone<T: Wire>(
         &self,
         address: &str,
         request: &Request,
@@ -195,7 +191,7 @@ impl Peers {
 
     /// As [`Peers::ask`], but the other server refuses if it follows another history than `past`, which
     /// is an encoded [`Past`](super::Past).
-    pub async fn ask_within<T: DeserializeOwned>(
+    pub async fn ask_within<T: Wire>(
         &self,
         past: Bytes,
         address: &str,
@@ -204,7 +200,7 @@ impl Peers {
         self.call(address, Envelope { past, ..self.seal(wire::encode(request)) }, false).await
     }
 
-    async fn call<T: DeserializeOwned>(
+    async fn call<T: Wire>(
         &self,
         address: &str,
         envelope: Envelope,

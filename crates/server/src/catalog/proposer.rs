@@ -7,10 +7,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use serde::de::DeserializeOwned;
 use shoal_catalog::{Command, Order, Outcome, Refusal, State, Verdict};
 use shoal_protocol::Error;
 use shoal_types::{Epoch, GraphId};
+use shoal_wire::Wire;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, timeout_at};
 
@@ -176,7 +176,7 @@ impl Proposer {
 
     /// Asks until a leader answers, or returns the last reason why none did. Sets `doubt` if an
     /// unanswered request may have taken effect.
-    async fn ask_leader<T: DeserializeOwned>(
+    async fn ask_leader<T: Wire>(
         &self,
         request: &Request,
         deadline: Instant,
@@ -216,11 +216,7 @@ impl Proposer {
     }
 
     /// Asks once. A proposal to this server's own member skips the network.
-    async fn ask<T: DeserializeOwned>(
-        &self,
-        leader: &str,
-        request: &Request,
-    ) -> Result<Led<T>, Unanswered> {
+    async fn ask<T: Wire>(&self, leader: &str, request: &Request) -> Result<Led<T>, Unanswered> {
         let (member, address) = &self.own;
         match request {
             Request::Propose(command) if leader == &**address => {

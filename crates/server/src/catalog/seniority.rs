@@ -16,7 +16,6 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use shoal_catalog::State;
 use shoal_replication::{Group, Status, Voters};
 use tokio::sync::watch;
@@ -28,7 +27,7 @@ const WARN_EVERY: Duration = Duration::from_secs(30);
 
 /// What a server tells others of the committed part of its log. The default, which is all that an earlier
 /// release tells, is junior to nothing.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Rank {
     voters: Voters,
     revision: u64,
@@ -40,6 +39,7 @@ pub(crate) struct Rank {
     /// there learn from this that it gave way, and did not go back to an image.
     renounced: Vec<u64>,
 }
+shoal_wire::message! { Rank { 1: voters, 2: revision, 3: leaders, 4: servers, 5: renounced } }
 
 impl Rank {
     /// How many servers have ever joined, if the sender says.

@@ -114,7 +114,7 @@ impl Steward {
         let (mut commands, mut failing) = (Vec::new(), BTreeSet::new());
         for (server, was_silent, greeting) in join_all(greetings).await {
             let heard = greeting.is_some();
-            failing.extend(greeting.is_some_and(|it| it.disk_fails.0).then_some(server));
+            failing.extend(greeting.is_some_and(|it| it.disk_fails).then_some(server));
             let missed = misses.entry(server).or_default();
             *missed = if heard { 0 } else { missed.saturating_add(1) };
             let changed = if was_silent { heard } else { *missed >= MISSES };

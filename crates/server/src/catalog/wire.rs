@@ -3,10 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use shoal_catalog::{ClusterId, Order, Updates};
 use shoal_types::{Epoch, GraphId};
+use shoal_wire::Wire;
 
 use super::moment::Moment;
 use super::seniority::Rank;
@@ -23,31 +22,28 @@ pub(crate) const MAX_BYTES: usize = 32 << 20;
 /// The rates of two machines' clocks are assumed to differ by less than one part in this many.
 const DRIFT_ONE_IN: u32 = 1_000;
 
-#[derive(Serialize, Deserialize)]
 pub(crate) enum Request {
     /// Any server answers with a [`Greeting`], also one of another cluster.
     Hello,
     /// The leader answers with `Led<Verdict>`.
-    Propose(#[serde(with = "with_rows")] Order),
+    Propose(Order),
     /// The leader answers with `Led<Newest>`.
     Confirm,
     /// The leader answers with `Option<Confirmed>`, after a majority next confirms it. It asks for that
     /// ten times a second.
     NextRound,
     /// Any server answers with a [`Report`](crate::admin::Report), after waiting a moment for its
-    /// replicas to reach the epoch. The lag of each replica is [`Appended`].
+    /// replicas to reach the epoch.
     Report(Option<(GraphId, Epoch)>),
     /// Any server answers with `()` once its mirror shows this revision.
     Reach(u64),
     /// Any server answers with `Option<(u64, u64)>`: the term and index at which its Raft log ends.
     LogEnd,
-    /// As `Report`, but the answer is `(Report, u64)`, with the report's `memory_bytes`.
-    ReportWithMemory(Option<(GraphId, Epoch)>),
     /// A member answers with `Option<Fingerprints>`: the hashes of its states at this revision, if the
     /// leader with this random tag made it.
     Fingerprints((u64, u64)),
-    /// Any server takes this step of a restore, and answers as the step says.
-    Restore(crate::restore::Step),
+    /// Any server takes this encoded step of a restore, and answers as the step says.
+    Restore(Bytes),
     /// Any server answers with a `bool`: whether a majority confirms that the server at this address has
     /// been removed.
     IsRemoved(String),
@@ -55,42 +51,15 @@ pub(crate) enum Request {
     /// files of this cluster.
     HasLeft(ClusterId),
 }
-
-/// A value at the very end of a message. Adding one needs no format version: a server of an earlier
-/// release does not read so far, and in a message from such a server the value is its default.
-#[derive(Default, Serialize)]
-pub(crate) struct Appended<T>(pub T);
-
-impl<'a, T: Deserialize<'a> + Default> Deserialize<'a> for Appended<T> {
-    fn deserialize<D: serde::Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
-        Ok(Self(T::deserialize(from).unwrap_or_default()))
-    }
-}
-
-/// Sends an order with the number of its [rows](Order::rows) [`Appended`].
-mod with_rows {
-    use serde::{Deserialize, Deserializer, Serialize, Serializer};
-    use shoal_catalog::{Command, Order};
-
-    use super::Appended;
-
-    pub fn serialize<S: Serializer>(order: &Order, to: S) -> Result<S::Ok, S::Error> {
-        (order, order.rows()).serialize(to)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Order, D::Error> {
-        let (mut order, Appended(rows)) = <(Order, Appended<u64>)>::deserialize(from)?;
-        if let Order::Command(_, command) = &mut order
-            && let Command::Commit(commit) | Command::Settle(commit, _) = &mut **command
-        {
-            commit.rows = rows;
-        }
-        Ok(order)
+shoal_wire::oneof! {
+    Request {
+        1: Hello, 2: Propose(1: it), 3: Confirm, 4: NextRound, 5: Report(1: it), 6: Reach(1: it),
+        7: LogEnd, 8: Fingerprints(1: it), 9: Restore(1: it), 10: IsRemoved(1: it),
+        11: HasLeft(1: it),
     }
 }
 
 /// Who a server is.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Greeting {
     /// Its cluster, if it knows.
     pub charter: Option<ClusterIdentity>,
@@ -98,11 +67,11 @@ pub(crate) struct Greeting {
     /// the address which was claimed.
     pub started: bool,
     /// Whether its last trial write failed.
-    pub disk_fails: Appended<bool>,
+    pub disk_fails: bool,
 }
+shoal_wire::message! { Greeting { 1: charter, 2: started, 3: disk_fails } }
 
 /// What a server adds to its greeting if the receiver is on its roster. The module `claims` says why.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Claim {
     /// The sender's address.
     pub from: String,
@@ -110,18 +79,19 @@ pub(crate) struct Claim {
     pub to: String,
     pub charter: ClusterIdentity,
 }
+shoal_wire::message! { Claim { 1: from, 2: to, 3: charter } }
 
 /// The members, by address, as someone last knew them.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub(crate) struct Seats {
     /// The Raft term. Of two lists of members, the one with the higher term is newer.
     pub term: u64,
     pub leader: Option<String>,
     pub members: Vec<String>,
 }
+shoal_wire::message! { Seats { 1: term, 2: leader, 3: members } }
 
 /// One message of a mirror's stream.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Feed {
     pub seats: Seats,
     /// `None` if the sender is not a member, is behind the mirror, or follows another history. The
@@ -131,13 +101,14 @@ pub(crate) struct Feed {
     pub diverged: bool,
     pub confirmed: Option<Confirmed>,
     /// What the sender's log holds, if it is a member. Only the first message of a stream says so.
-    pub rank: Appended<Rank>,
+    pub rank: Rank,
 }
+shoal_wire::message! { Feed { 1: seats, 2: update, 3: diverged, 4: confirmed, 5: rank } }
 
 /// A majority's confirmation of the newest epoch, in a form that can be passed between machines. It
 /// holds only durations, since two machines' clocks run at about the same rate but may show different
 /// times.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Confirmed {
     pub newest: Newest,
     /// How long before this answer the majority was asked.
@@ -145,6 +116,7 @@ pub(crate) struct Confirmed {
     /// How long before this answer the request for it arrived.
     held: Duration,
 }
+shoal_wire::message! { Confirmed { 1: newest, 2: age, 3: held } }
 
 impl Confirmed {
     /// Makes the answer to a request that came at `arrived`, from a confirmation that was requested
@@ -166,7 +138,7 @@ impl Confirmed {
 }
 
 /// How far the catalog had got at a moment when a majority confirmed its leader.
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) struct Newest {
     pub revision: u64,
     /// The [random tag](shoal_catalog::Entry::leader) of the leader that made that revision.
@@ -174,17 +146,19 @@ pub(crate) struct Newest {
     /// The newest epoch of each graph.
     pub epochs: Vec<(GraphId, Epoch)>,
 }
+shoal_wire::message! { Newest { 1: revision, 2: leader, 3: epochs } }
 
 /// An answer that only the leader can give.
 pub(crate) type Led<T> = Result<T, Undecided>;
 
-#[derive(Clone, Debug, Serialize, Deserialize)]
+#[derive(Clone, Debug)]
 pub(crate) enum Undecided {
     /// Nothing was proposed, for this reason.
     Declined(String),
     /// It was proposed, and may yet take effect.
     InDoubt(String),
 }
+shoal_wire::oneof! { Undecided { 1: Declined(1: it), 2: InDoubt(1: it) } }
 
 impl From<shoal_replication::Error> for Undecided {
     fn from(error: shoal_replication::Error) -> Self {
@@ -195,11 +169,10 @@ impl From<shoal_replication::Error> for Undecided {
     }
 }
 
-pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value).expect("these types can always be written to memory").into()
+pub(crate) fn encode(value: &impl Wire) -> Bytes {
+    shoal_wire::encode(value).into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> std::io::Result<T> {
-    postcard::from_bytes(bytes)
-        .map_err(|cause| std::io::Error::new(std::io::ErrorKind::InvalidData, cause))
+pub(crate) fn decode<T: Wire>(bytes: &[u8]) -> std::io::Result<T> {
+    Ok(shoal_wire::decode(bytes)?)
 }

@@ -3,11 +3,11 @@
 //!
 //! A command has room for some thousands of nodes, so a large write sends them in several.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use futures::future::try_join_all;
-use shoal_catalog::{Births, Command, Commit, Digest, Homes, Listing, Outcome};
+use shoal_catalog::{Command, Commit, Digest, Homes, Listing, Outcome};
 use shoal_protocol::Error;
 use shoal_types::PartitionId;
 use tokio::time::Instant;
@@ -64,30 +64,6 @@ impl Gateway {
         self.propose_all((0..).zip(pieces).map(list).collect(), deadline).await?;
         let (nodes, count) = (Arc::new(rest.to_vec()), unsettled.len() as u64);
         Ok(Command::Settle(commit, Listing { nodes, count, looked: *looked }))
-    }
-
-    /// As [`Gateway::list`], for the older format version 8. There the catalog refuses the write unless
-    /// all its unsettled nodes are new.
-    pub(super) async fn announce(
-        &self,
-        commit: Commit,
-        Split { unsettled, looked, .. }: &Split,
-        deadline: Instant,
-    ) -> Result<Command, Error> {
-        let mut counts = BTreeMap::new();
-        for (home, _) in unsettled.iter().filter_map(|node| node.unborn) {
-            *counts.entry(home).or_default() += 1;
-        }
-        let ids = Vec::from_iter(unsettled.iter().map(|node| node.id));
-        let (pieces, rest) = ids.as_chunks::<{ Births::COMMAND_IDS }>();
-        let announce = |(piece, ids): (u32, &[_; _])| Command::Announce {
-            write: commit.write,
-            piece,
-            ids: Arc::new(ids.to_vec()),
-        };
-        self.propose_all((0..).zip(pieces).map(announce).collect(), deadline).await?;
-        let (ids, counts) = (Arc::new(rest.to_vec()), counts.into_iter().collect());
-        Ok(Command::Commit(Commit { births: Births { ids, counts, looked: *looked }, ..commit }))
     }
 
     async fn propose_all(

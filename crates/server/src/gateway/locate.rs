@@ -15,7 +15,6 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_catalog::State;
-use shoal_protocol::version::SETTLED_RACES;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
 use tokio::time::{Instant, timeout_at};
@@ -128,8 +127,7 @@ impl Directory {
         at_least: Epoch,
         deadline: Instant,
     ) -> Result<Vec<Answer>, Error> {
-        let with_activity =
-            schema.drops_idle() && self.replicas.ports().state().layout.uses(SETTLED_RACES);
+        let with_activity = schema.drops_idle();
         let departure =
             || if with_activity { self.active_rounds.departure() } else { self.rounds.departure() };
         let mut open = by_shard(schema, ids);

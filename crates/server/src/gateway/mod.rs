@@ -55,11 +55,10 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_catalog::{Ack, Births, Command, Commit, Outcome, Refusal, State, WriteId};
+use shoal_catalog::{Ack, Command, Commit, Outcome, Refusal, State, WriteId};
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
-use shoal_protocol::version::SETTLED_RACES;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 use tokio::sync::{Semaphore, SemaphorePermit};
@@ -215,9 +214,6 @@ impl Gateway {
                 }
                 room => room?,
             };
-            // Read the format version after the look-up. Versions only rise, so if the look-up used the
-            // newer format, the commit does too.
-            let settles = self.ports().state().layout.uses(SETTLED_RACES);
             let sizes = self.directory.sizes.lock().estimate(schema.partitions);
             // To a replica that is behind, nodes seem new that are not.
             let new_nodes = if resolved.looked >= newest { resolved.created.len() } else { 0 };
@@ -234,15 +230,15 @@ impl Gateway {
             let room = self.room_for(step, deadline).await.map_err(refuse)?;
             // Reserving the new nodes' partitions takes a call to the catalog, so it is done only for a
             // write that is likely to meet another.
-            if settles && (is_retry || (bytes > INLINE_BYTES && !resolved.fading.is_empty())) {
+            if is_retry || (bytes > INLINE_BYTES && !resolved.fading.is_empty()) {
                 self.claim(name.key_digest(), &resolved, &mut homes, deadline).await?;
-            } else if settles && !homes.is_empty() {
+            } else if !homes.is_empty() {
                 self.choices.lock().agree(&resolved, &mut homes);
             }
-            let work = move || (Split::new(&schema, &placed, resolved, &homes, settles), placed);
+            let work = move || (Split::new(&schema, &placed, resolved, &homes), placed);
             let split;
             (split, write) = self.compute(room, bytes + zeros, deadline, work).await?;
-            if let Some(ack) = self.commit(schema.graph, &split, settles, name, deadline).await? {
+            if let Some(ack) = self.commit(schema.graph, &split, name, deadline).await? {
                 return Ok(ack);
             }
             losses.note(began);
@@ -330,7 +326,6 @@ impl Gateway {
         &self,
         graph: GraphId,
         split: &Split,
-        settles: bool,
         name: request::Name,
         deadline: Instant,
     ) -> Result<Option<Ack>, Error> {
@@ -360,7 +355,6 @@ impl Gateway {
                 partitions: split.parts.keys().copied().collect(),
                 receipts,
                 layout: state.layout.version,
-                births: Births::default(),
                 active_since: split.active_since,
                 edges: split.edges,
                 rows: split.rows,
@@ -368,10 +362,7 @@ impl Gateway {
                 bookmark: name.bookmark.clone(),
                 times: name.times,
             };
-            let command = match settles {
-                true => self.list(commit, split, deadline).await?,
-                false => self.announce(commit, split, deadline).await?,
-            };
+            let command = self.list(commit, split, deadline).await?;
             drop(room);
             attempt.decided = None;
             let outcome = self.ports().catalog.propose(command, deadline).await;

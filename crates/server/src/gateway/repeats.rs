@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use shoal_catalog::{Ack, Command, Digest, Outcome, Refusal};
 use shoal_protocol::Error;
-use shoal_protocol::version::PROLONGED_KEYS;
 use tokio::time::{Instant, sleep};
 
 use super::Gateway;
@@ -45,11 +44,7 @@ impl Gateway {
 
     /// Whether a write with this key has been committed, if the catalog says so soon.
     pub(super) async fn is_committed(&self, key: &str, deadline: Instant) -> Option<bool> {
-        let digest = Digest::of(key.as_bytes());
-        let ask = match self.ports().state().layout.uses(PROLONGED_KEYS) {
-            true => Command::Prolong { key: digest },
-            false => Command::Recall { key: digest, contents: digest },
-        };
+        let ask = Command::Prolong { key: Digest::of(key.as_bytes()) };
         let _turn = self.look_ups.try_acquire().ok()?;
         match self.ports().catalog.propose(ask, deadline.min(Instant::now() + SLOW)).await {
             Ok(Outcome::Done) => Some(false),

@@ -35,15 +35,8 @@ pub(super) struct Split {
 }
 
 impl Split {
-    /// `homes` has the partition of each node that the write may create. `settles` is false in the
-    /// older format version 8, whose parts are right only if all those nodes are new.
-    pub fn new(
-        schema: &Schema,
-        write: &Write,
-        resolved: Resolved,
-        homes: &[PartitionId],
-        settles: bool,
-    ) -> Self {
+    /// `homes` has the partition of each node that the write may create.
+    pub fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let mut parts = vec![Part::default(); schema.partitions as usize];
@@ -89,9 +82,9 @@ impl Split {
             part.nodes.push(unborn[id]);
             part.row_times.extend(schema.timed.map(|_| first_edge));
             part.rows.resize(part.rows.len() + schema.row_bytes(), 0);
-            part.contingent.rows.extend(settles.then_some((unborn[id], None)));
+            part.contingent.rows.push((unborn[id], None));
         }
-        add_rows(schema, write, handles, settles, &mut parts);
+        add_rows(schema, write, handles, &mut parts);
 
         let mut is_touched = vec![false; parts.len()];
         for (&id, &node) in write.ids().iter().zip(handles) {
@@ -138,7 +131,7 @@ impl Split {
 /// of its row. That partition and the one that owns the node each decide by themselves when the node is
 /// idle, so they must see exactly the same times. Otherwise the directory would go on giving out the
 /// handle of a node that its owner has dropped.
-fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, parts: &mut [Part]) {
+fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
     let (owners, width) = (schema.owners(), schema.row_bytes());
     let last_edge = last_of(&write.times.edges.times);
     for place in write.row_order.places() {
@@ -150,7 +143,7 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], settles: bool, p
         let time = write.times.rows.get(place).copied();
         let if_existing =
             write.times.of_existing_row(place, last_edge).filter(|_| !write.keeps_rows);
-        let is_contingent = settles && is_unborn && (write.keeps_rows || if_existing != time);
+        let is_contingent = is_unborn && (write.keeps_rows || if_existing != time);
 
         let owner = &mut parts[owners.of(node).index()];
         owner.nodes.push(node);

@@ -22,7 +22,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 use shoal_catalog::WriteId;
 use shoal_protocol::limits::MAX_MESSAGE_BYTES;
 use shoal_types::PartitionId;
@@ -48,20 +47,22 @@ const GROUP_BYTES: usize = 16 << 20;
 const SPARSE: u64 = 4;
 
 /// The name of a stored part, which is what one write changes in one partition.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct PartName {
     /// The attempt to store a write that the part belongs to.
     pub write: WriteId,
     /// The partition that it changes.
     pub partition: PartitionId,
 }
+shoal_wire::message! { PartName { 1: write, 2: partition } }
 
 /// An encoded part, with the checksum that goes with it from the gateway to every disk.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct SealedPart {
     bytes: Bytes,
     checksum: u64,
 }
+shoal_wire::message! { SealedPart { 1: bytes, 2: checksum } }
 
 impl SealedPart {
     /// Adds the checksum to the bytes that [`Part::encode`](shoal_graph::Part::encode) gave.

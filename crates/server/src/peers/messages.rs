@@ -5,12 +5,11 @@
 //! version, since the catalog starts only servers that support the version in use.
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use shoal_catalog::{Digest, Receipt, WriteId};
 use shoal_graph::FileEntry;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId};
+use shoal_wire::Wire;
 
 use crate::budget::turns::Turn;
 use crate::parts::{PartName, SealedPart};
@@ -19,15 +18,15 @@ use crate::ports::Lane;
 /// A kind of question, and what answers it.
 pub(crate) trait Question: Into<Request> {
     const LANE: Lane;
-    type Answer: Serialize + DeserializeOwned;
+    type Answer: Wire;
 }
 
 macro_rules! questions {
-    ($($name:ident on $lane:ident gives $answer:ty;)*) => {
-        #[derive(Serialize, Deserialize)]
+    ($($tag:literal: $name:ident on $lane:ident gives $answer:ty;)*) => {
         pub(crate) enum Request {
             $($name($name),)*
         }
+        shoal_wire::oneof! { Request { $($tag: $name(1: question)),* } }
         $(
             impl From<$name> for Request {
                 fn from(question: $name) -> Self {
@@ -43,30 +42,29 @@ macro_rules! questions {
 }
 
 questions! {
-    Locate on Writes gives Vec<Option<Located>>;
-    Store on Writes gives Stored;
-    Fetch on Repairs gives Fetched;
-    Lend on Repairs gives Bytes;
-    ReadFile on Repairs gives Bytes;
-    Survey on Repairs gives Surveyed;
-    LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
-    Release on Writes gives ();
-    Capacity on Writes gives u64;
-    Reserve on Writes gives ();
-    HoldLog on Repairs gives ();
-    Turn on Writes gives bool;
-    EndLoans on Repairs gives ();
+    1: Locate on Writes gives Vec<Option<Located>>;
+    2: Store on Writes gives Stored;
+    3: Fetch on Repairs gives Fetched;
+    4: Lend on Repairs gives Bytes;
+    5: ReadFile on Repairs gives Bytes;
+    6: Survey on Repairs gives Surveyed;
+    7: LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
+    8: Release on Writes gives ();
+    9: Capacity on Writes gives u64;
+    10: Reserve on Writes gives ();
+    11: HoldLog on Repairs gives ();
+    12: Turn on Writes gives bool;
+    13: EndLoans on Repairs gives ();
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
 /// partition's share of the directory. A shard that the server does not serve is answered with `None`.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Locate {
     pub shards: Vec<(PartitionId, Vec<NodeId>)>,
 }
+shoal_wire::message! { Locate { 1: shards } }
 
 /// One directory shard's answer.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Located {
     /// The epoch at which the ids were looked up. A node that was not found may have been created
     /// since.
@@ -77,129 +75,132 @@ pub(crate) struct Located {
     /// How many nodes the partition owns.
     pub nodes: u64,
 }
+shoal_wire::message! { Located { 1: epoch, 2: handles, 3: active_since, 4: nodes } }
 
-/// As [`Locate`], and asks how close each node is to going idle. From format version 9.
-#[derive(Serialize, Deserialize)]
+/// As [`Locate`], and asks how close each node is to going idle.
 pub(crate) struct LocateActive(pub Locate);
+shoal_wire::newtype! { LocateActive(Locate) }
 
 /// When the nodes of one [`Located`] were last active.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Activity {
     /// The graph's clock at the answer's epoch.
     pub clock: shoal_types::Time,
     /// For each node that was found, in order, the time of its latest row or edge.
     pub times: Vec<shoal_types::Time>,
 }
+shoal_wire::message! { Activity { 1: clock, 2: times } }
 
 /// Asks a server to sync these parts, which may be none, and to say which of its replicas are
 /// keeping up.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Store {
     pub parts: Vec<(PartName, SealedPart)>,
 }
+shoal_wire::message! { Store { 1: parts } }
 
 /// The answer to [`Store`], which says that all its parts are on disk.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Stored {
     pub receipt: Receipt,
     /// The partitions whose replicas on this server are nearly up to date, so that a new write would
     /// soon be readable.
     pub keeping_up: Vec<PartitionId>,
 }
+shoal_wire::message! { Stored { 1: receipt, 2: keeping_up } }
 
 /// Says that a gateway is done with an attempt to store a write, so that no room need be kept for parts
-/// that were not committed. It needs no format version, since it is only a hint, and a server of an
-/// earlier release answers it with an error.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+/// that were not committed. It is only a hint.
+#[derive(Clone, Copy)]
 pub(crate) struct Release {
     pub write: WriteId,
     /// The only epoch that can hold the attempt, or zero if none can.
     pub decided: Epoch,
 }
+shoal_wire::message! { Release { 1: write, 2: decided } }
 
-/// Asks for the most memory that the server could ever give to one write. Like [`Release`], it needs no
-/// format version. A server that does not answer is taken to have enough.
-#[derive(Serialize, Deserialize)]
+/// Asks for the most memory that the server could ever give to one write.
+/// A server that does not answer is taken to have enough.
 pub(crate) struct Capacity;
+shoal_wire::message! { Capacity {} }
 
-/// Asks a member of the catalog to keep memory for settling a write's nodes, until the [`Release`]. It
-/// needs no format version either, since a server that does not answer is taken to have the room. With
+/// Asks a member of the catalog to keep memory for settling a write's nodes, until the [`Release`].
+/// A server that does not answer is taken to have the room. With
 /// no bytes, it only asks whether the catalog can take new nodes at all.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Reserve {
     pub write: WriteId,
     pub bytes: u64,
 }
+shoal_wire::message! { Reserve { 1: write, 2: bytes } }
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
-#[derive(Clone, Serialize, Deserialize)]
+#[derive(Clone)]
 pub(crate) struct Fetch {
     pub partition: PartitionId,
     pub writes: Vec<WriteId>,
 }
+shoal_wire::message! { Fetch { 1: partition, 2: writes } }
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Fetched {
     pub parts: Vec<(WriteId, SealedPart)>,
     /// The epoch of the server's checkpoint, which can be copied if the parts are gone.
     pub checkpoint: Option<Epoch>,
 }
+shoal_wire::message! { Fetched { 1: parts, 2: checkpoint } }
 
 /// Asks for the manifest of a replica's checkpoint. The server keeps its files for a while.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Lend {
     pub partition: PartitionId,
 }
+shoal_wire::message! { Lend { 1: partition } }
 
-/// Asks a replica to [keep the log from being cut](crate::replicas::chase) for a few seconds. Like [`Release`], it
-/// needs no format version.
-#[derive(Serialize, Deserialize)]
+/// Asks a replica to [keep the log from being cut](crate::replicas::chase) for a few seconds.
 pub(crate) struct HoldLog {
     pub partition: PartitionId,
 }
+shoal_wire::message! { HoldLog { 1: partition } }
 
 /// Tells a replica that a peer has finished copying, so that the files which were lent need not be kept.
-/// Like [`Release`], it needs no format version.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct EndLoans {
     pub partition: PartitionId,
 }
+shoal_wire::message! { EndLoans { 1: partition } }
 
 /// Asks for the bytes of a checkpoint's file from `offset` on, up to a limit on the answer's size.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct ReadFile {
     pub partition: PartitionId,
     pub file: FileEntry,
     pub offset: u64,
 }
+shoal_wire::message! { ReadFile { 1: partition, 2: file, 3: offset } }
 
 /// Asks which partitions of the import the server has installed, which means received, checked and
 /// synced.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Survey;
+shoal_wire::message! { Survey {} }
 
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Surveyed {
     pub receipt: Receipt,
     pub uploads: Vec<Upload>,
 }
+shoal_wire::message! { Surveyed { 1: receipt, 2: uploads } }
 
 /// One installed partition of an import.
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Copy)]
 pub(crate) struct Upload {
     pub partition: PartitionId,
     pub manifest: Digest,
     pub nodes: u64,
     pub edge_ends: u64,
 }
+shoal_wire::message! { Upload { 1: partition, 2: manifest, 3: nodes, 4: edge_ends } }
 
 /// A question, with the graph and the server that it is meant for.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Addressed {
     pub graph: GraphId,
     pub to: ServerId,
     pub request: Request,
 }
+shoal_wire::message! { Addressed { 1: graph, 2: to, 3: request } }
 
 impl Addressed {
     pub fn encode(&self) -> Bytes {
@@ -210,16 +211,16 @@ impl Addressed {
         decode(bytes)
     }
 
-    /// The graph that an encoded question is about, which is its first field.
+    /// The graph that an encoded question is about. The rest is not decoded.
     pub fn graph_of(bytes: &[u8]) -> Result<GraphId, String> {
-        decode(bytes)
+        shoal_wire::Fields(bytes).only(1).map_err(|error| error.to_string())
     }
 }
 
-pub(crate) fn encode(message: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(message).expect("plain data always serializes").into()
+pub(crate) fn encode(message: &impl Wire) -> Bytes {
+    shoal_wire::encode(message).into()
 }
 
-pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T, String> {
-    postcard::from_bytes(bytes).map_err(|error| format!("a message is malformed: {error}"))
+pub(crate) fn decode<T: Wire>(bytes: &[u8]) -> Result<T, String> {
+    shoal_wire::decode(bytes).map_err(|error| error.to_string())
 }

@@ -8,7 +8,6 @@ use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::handles;
 use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
 use shoal_protocol::urgency::send_buffer_bytes;
-use shoal_protocol::version::{NO_ROOM_REFUSALS, Versions};
 use shoal_types::{NodeId, Schema};
 
 use super::admission::{self, Transfer};
@@ -47,9 +46,8 @@ impl<'a> Call<'a> {
         Self { shared, stream, read, began, flushed: began, slice_began: began, share: None }
     }
 
-    /// Answers a request whose body has not been read yet, for a client that supports these format
-    /// versions. After an error the connection must close.
-    pub async fn answer(mut self, body_bytes: usize, versions: Versions) -> io::Result<()> {
+    /// Answers a request whose body has not been read yet. After an error the connection must close.
+    pub async fn answer(mut self, body_bytes: usize) -> io::Result<()> {
         let (shared, read) = (self.shared, self.read);
         if read.pieces.len().max(read.changes_since.len()) > Schema::MAX_PARTITIONS as usize {
             return Err(Malformed("too many pieces").into());
@@ -134,10 +132,6 @@ impl<'a> Call<'a> {
             };
             if let Some(refusal) = refusal {
                 METERS.refused(&refusal);
-                let refusal = match refusal {
-                    Refusal::NoRoom if versions.newest < NO_ROOM_REFUSALS => Refusal::TooLarge,
-                    refusal => refusal,
-                };
                 frames::put(&mut buffers.out, &Reply::Refused(partition, refusal), |_| ());
             }
             // A piece without chunks can add to the reply too.

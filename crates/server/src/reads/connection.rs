@@ -5,7 +5,6 @@ use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::{self, Malformed, PREFIX_BYTES};
 use shoal_protocol::reads::{MAX_HEAD_BYTES, MAX_REQUEST_BYTES, Reply, Request};
-use shoal_protocol::version::{UNCONFIRMED_MAPS, Versions};
 
 use super::call::{Call, REQUEST_TIMEOUT};
 use super::shared::Shared;
@@ -14,8 +13,8 @@ use super::stream::Stream;
 /// A connection that has been idle for this long is closed. Its client reconnects when it needs to.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
-/// Serves a client, which supports these format versions, until it leaves.
-pub async fn run(shared: &Shared, mut stream: Stream, versions: Versions) -> io::Result<()> {
+/// Serves a client until it leaves.
+pub async fn run(shared: &Shared, mut stream: Stream) -> io::Result<()> {
     loop {
         let until = Instant::now() + REQUEST_TIMEOUT;
         let mut prefix = [0; PREFIX_BYTES];
@@ -26,18 +25,11 @@ pub async fn run(shared: &Shared, mut stream: Stream, versions: Versions) -> io:
         stream.read_exact(&mut head, until).await?;
         match frames::head(&head)? {
             Request::Read(read) => {
-                Call::new(shared, &mut stream, &read).answer(body_bytes, versions).await?;
+                Call::new(shared, &mut stream, &read).answer(body_bytes).await?;
             }
             Request::Map(..) if body_bytes > 0 => return Err(Malformed("a needless body").into()),
             Request::Map(name, history) => {
-                let reply = match shared.graphs.find_map(&name, history).await {
-                    // An older client takes the first map that it gets. This one is late, so the
-                    // client has had time to get a confirmed one from another server.
-                    Reply::Unconfirmed(it) if versions.newest < UNCONFIRMED_MAPS => {
-                        Reply::Map(it.map)
-                    }
-                    reply => reply,
-                };
+                let reply = shared.graphs.find_map(&name, history).await;
                 send(&mut stream, &reply, until).await?;
             }
         }

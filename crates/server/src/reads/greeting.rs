@@ -20,13 +20,9 @@ use super::stream::Transport;
 use crate::keys::{Keys, Shown};
 use crate::rooms::STRANGER_BYTES;
 
-/// Checks a client's version and token, and returns its connection and versions if it may read. The
+/// Checks a client's version and token, and returns its connection if it may read. The
 /// `pass` of a Unix socket does as well as a token. The caller limits how long this takes.
-pub async fn greet(
-    keys: &Keys,
-    pass: Option<Pass>,
-    mut socket: Socket,
-) -> io::Result<(Transport, Versions)> {
+pub async fn greet(keys: &Keys, pass: Option<Pass>, mut socket: Socket) -> io::Result<Transport> {
     socket.allow(Some(STRANGER_BYTES));
     let (watched, mut is_private) = (socket.watched()?, socket.is_local());
     let mut stranger = Stranger { watched, transport: Transport::Plain(socket) };
@@ -44,17 +40,19 @@ pub async fn greet(
     if !theirs.overlaps(own) {
         let why =
             format!("the client supports {theirs} and the server {own}: upgrade the older one");
-        return stranger.refuse(Reply::Rejected(why)).await;
+        return stranger.refuse(&frames::rejection(&why)).await;
     }
     let mut token = vec![0; stranger.byte().await?.into()];
     stranger.read_exact(&mut token).await?;
     let shown = if is_private { Shown::Token(&token) } else { Shown::InTheClear };
     let has_pass = pass.is_some_and(|pass| pass.is_shown_by(&token));
     if !has_pass && let Err(why) = keys.admit(shown, Right::Read) {
-        return stranger.refuse(Reply::Unauthorized(why.to_string())).await;
+        let mut frame = Vec::new();
+        frames::put(&mut frame, &Reply::Unauthorized(why.to_string()), |_| ());
+        return stranger.refuse(&frame).await;
     }
     stranger.transport.socket_mut().allow(None);
-    Ok((stranger.transport, theirs))
+    Ok(stranger.transport)
 }
 
 struct Stranger {
@@ -84,11 +82,8 @@ impl Stranger {
     }
 
     /// Tells the client why it may not read, and always fails.
-    async fn refuse<T>(mut self, reply: Reply) -> io::Result<T> {
-        let mut out = Vec::new();
-        frames::put(&mut out, &reply, |_| ());
-        let mut rest = &out[..];
-        self.retry(Interest::WRITABLE, |transport| transport.write_all(&mut rest)).await?;
+    async fn refuse<T>(mut self, mut frame: &[u8]) -> io::Result<T> {
+        self.retry(Interest::WRITABLE, |transport| transport.write_all(&mut frame)).await?;
         rustix::net::shutdown(self.watched.get_ref(), Shutdown::Write)?;
         // Closing now, with the client's request unread, would reset the connection, and the client
         // would never see why it was refused.

@@ -105,17 +105,14 @@ impl Reads {
         let shared = self.shared.clone();
         let socket = socket::Socket::new(socket, is_local.then(|| shared.closer.clone()))?;
         let pass = shared.local_socket.lock().filter(|_| is_local).map(|(_, pass)| pass);
-        let (transport, versions) =
-            place.on_probation(greeting::greet(&shared.keys, pass, socket)).await??;
+        let transport = place.on_probation(greeting::greet(&shared.keys, pass, socket)).await??;
         let counted = tokio::select! {
             counted = shared.admission.connection(is_local) => counted,
             () = place.must_close() => return Err(io::Error::other("too many readers are connected")),
         };
         self.pool.spawn(transport.socket().descriptor().clone(), |watch| async move {
             let _counted = counted;
-            if let Err(error) =
-                connection::run(&shared, Stream::new(watch, transport), versions).await
-            {
+            if let Err(error) = connection::run(&shared, Stream::new(watch, transport)).await {
                 tracing::debug!(%error, "a reader's connection ended");
             }
         })

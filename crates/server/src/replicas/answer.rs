@@ -6,13 +6,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::Serialize;
 use shoal_catalog::Digest;
 use shoal_graph::Epoch;
 use shoal_graph::{Manifest, Part, Replica};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
 use shoal_types::{GraphId, NodeId, PartitionId};
+use shoal_wire::Wire;
 use tokio::time::Instant;
 
 use super::Replicas;
@@ -70,7 +70,7 @@ impl Replicas {
 
     /// Encodes an answer. It also says which history this server follows, so that a server from another
     /// history can reject it.
-    fn reply(&self, answer: &impl Serialize) -> Bytes {
+    fn reply(&self, answer: impl Wire) -> Bytes {
         encode(&(self.ports.state().mark(), answer))
     }
 
@@ -101,36 +101,39 @@ impl Replicas {
             Request::Locate(question) => {
                 let _room = self.room_to_locate(&question).await?;
                 let answers = self.locate(question).await.into_iter();
-                self.reply(&Vec::from_iter(answers.map(|it| it.map(|(located, _)| located))))
+                self.reply(Vec::from_iter(answers.map(|it| it.map(|(located, _)| located))))
             }
             Request::LocateActive(LocateActive(question)) => {
                 let _room = self.room_to_locate(&question).await?;
-                self.reply(&self.locate(question).await)
+                self.reply(self.locate(question).await)
             }
-            Request::Store(question) => self.reply(&self.store(question).await?),
-            Request::Release(question) => self.reply(&self.release(question)),
+            Request::Store(question) => self.reply(self.store(question).await?),
+            Request::Release(question) => {
+                self.release(question);
+                self.reply(())
+            }
             Request::Reserve(question) => {
-                self.reply(&self.reserve_to_settle(question).await.map_err(|it| it.to_string())?)
+                self.reply(self.reserve_to_settle(question).await.map_err(|it| it.to_string())?)
             }
-            Request::Capacity(_) => self.reply(&self.headroom.most_memory()),
+            Request::Capacity(_) => self.reply(self.headroom.most_memory()),
             Request::Turn(question) => {
-                self.reply(&self.budget.turns.lock().ask(graph, question, Instant::now()))
+                self.reply(self.budget.turns.lock().ask(graph, question, Instant::now()))
             }
             Request::Fetch(question) => {
                 let _room = self.room_to_fetch(&question).await?;
-                self.reply(&self.fetch(question).await)
+                self.reply(self.fetch(question).await)
             }
-            Request::Lend(question) => self.reply(&self.lend(&question)?),
+            Request::Lend(question) => self.reply(self.lend(&question)?),
             Request::HoldLog(HoldLog { partition }) => {
                 self.slot(partition).inspect(|slot| slot.hold_log());
-                self.reply(&())
+                self.reply(())
             }
             Request::EndLoans(EndLoans { partition }) => {
                 self.slot(partition).inspect(|slot| slot.shorten_loans());
-                self.reply(&())
+                self.reply(())
             }
-            Request::ReadFile(question) => self.reply(&self.read_file(question).await?),
-            Request::Survey(_) => self.reply(&self.survey(graph).await),
+            Request::ReadFile(question) => self.reply(self.read_file(question).await?),
+            Request::Survey(_) => self.reply(self.survey(graph).await),
         })
     }
 

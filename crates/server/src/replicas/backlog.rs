@@ -20,7 +20,6 @@ use futures::future::{join, join_all};
 use parking_lot::Mutex;
 use shoal_catalog::{Command, EpochRecord, State, WriteRecord};
 use shoal_protocol::ServerId;
-use shoal_protocol::version::BOUNDED_LOG;
 use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep, timeout};
 
@@ -153,7 +152,7 @@ impl Replicas {
                 let writes = record.writes.iter().map(|it| write_bytes(it, partitions, is_held));
                 (EPOCH_BYTES + writes.sum::<usize>()) as u64
             });
-            if all_graphs.load(Relaxed) <= LEAST_BYTES || !state.layout.uses(BOUNDED_LOG) {
+            if all_graphs.load(Relaxed) <= LEAST_BYTES {
                 continue;
             }
             let least = capacities.lock().values().copied().min().unwrap_or(u64::MAX);

@@ -16,7 +16,6 @@ use shoal_catalog::{Log, State, WriteId, WriteRecord};
 use shoal_graph::{ApplyError, BrokenInvariant, Part, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_protocol::hedging::Hedged;
-use shoal_protocol::version::ARCHIVED_NAMES;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
@@ -124,9 +123,7 @@ impl<'a> Follower<'a> {
             let checkpoint = self.fetch(state, &step).await?;
             return (checkpoint >= *next).then_some(*next);
         }
-        if state.layout.uses(ARCHIVED_NAMES)
-            && self.replicas.ports.catalog.named_graph().is_some_and(|graph| graph.drops_idle())
-        {
+        if self.replicas.ports.catalog.named_graph().is_some_and(|graph| graph.drops_idle()) {
             self.replica.archive_names();
         }
         let (slot, replica) = (self.slot.clone(), self.replica.clone());

@@ -3,7 +3,6 @@
 use std::path::Path;
 use std::{fs, io};
 
-use serde::{Deserialize, Serialize};
 use shoal_graph::StoreError;
 use shoal_protocol::history::Lineage;
 use shoal_types::{Epoch, PartitionId};
@@ -12,7 +11,7 @@ use super::home::Home;
 use super::{earlier, lineage};
 use crate::parts::{PartName, PartStore};
 
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(crate) struct Inventory {
     /// The lineage that the replicas have followed, if it is known.
     pub lineage: Option<Lineage>,
@@ -21,6 +20,7 @@ pub(crate) struct Inventory {
     /// The stored parts that are intact, in an order that does not change.
     pub parts: Vec<PartName>,
 }
+shoal_wire::message! { Inventory { 1: lineage, 2: checkpoints, 3: parts } }
 
 impl Inventory {
     /// Reads the folder of a graph, whose replicas may be running, and changes nothing in it. Blocks.

@@ -2,11 +2,10 @@
 
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
 /// The condition of a replica, which may still be being built.
-#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default)]
 pub(crate) struct ReplicaReport {
     pub graph: GraphId,
     pub partition: PartitionId,
@@ -15,9 +14,7 @@ pub(crate) struct ReplicaReport {
     /// What keeps it from working, as a sentence for an operator.
     pub trouble: Option<String>,
     pub applied: Epoch,
-    /// The `lag` of a batch that is read there. It is sent after the serialized report, and stays zero if
-    /// the server is of a release that does not send it.
-    #[serde(skip)]
+    /// The `lag` of a batch that is read there.
     pub lag: Duration,
     /// While it is being copied, the share of its bytes that has arrived.
     pub copied: Option<f64>,
@@ -31,4 +28,10 @@ pub(crate) struct ReplicaReport {
     pub disk_bytes: u64,
     /// For each pinned epoch, the bytes that the replica keeps only because of that pin.
     pub held_by_pins: Vec<(Epoch, u64)>,
+}
+shoal_wire::message! {
+    ReplicaReport {
+        1: graph, 2: partition, 3: serving, 4: trouble, 5: applied, 6: lag, 7: copied, 8: nodes,
+        9: entries, 10: edge_ends, 11: memory_bytes, 12: disk_bytes, 13: held_by_pins
+    }
 }

@@ -11,7 +11,6 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
 use shoal_catalog::{Catalogs, ClusterId, Command, Entry, Order, Receipt, State, States};
 use shoal_protocol::history::{HistoryId, Lineage};
 use shoal_protocol::limits::COMPANION_PREFIX;
@@ -51,13 +50,15 @@ pub(super) struct Findings {
 }
 
 /// Where one graph goes on. The fields are those of [`RestoredGraph`].
-#[derive(Serialize, Deserialize)]
 pub(super) struct GraphOutcome {
     pub name: String,
     pub epoch: Epoch,
     logged_epoch: Epoch,
     unusable: Vec<PartitionId>,
     history: HistoryId,
+}
+shoal_wire::message! {
+    GraphOutcome { 1: name, 2: epoch, 3: logged_epoch, 4: unusable, 5: history }
 }
 
 impl From<GraphOutcome> for RestoredGraph {

@@ -9,7 +9,6 @@ use std::collections::BTreeSet;
 use std::io;
 
 use futures::future::{join_all, try_join_all};
-use serde::{Deserialize, Serialize};
 use shoal_catalog::ClusterId;
 use shoal_replication::{Folder, SavedLog};
 use shoal_types::GraphId;
@@ -28,7 +27,6 @@ use crate::replicas::Inventory;
 use crate::server::Server;
 
 /// What the chosen server is told.
-#[derive(Serialize, Deserialize)]
 pub(crate) struct Brief {
     /// The random number of the restore, or `None` for a plan.
     pub(super) restore: Option<u64>,
@@ -43,16 +41,18 @@ pub(crate) struct Brief {
     /// See [`Terms::is_automatic`].
     pub(super) is_automatic: bool,
 }
+shoal_wire::message! {
+    Brief { 1: restore, 2: works, 3: end, 4: servers, 5: in_doubt, 6: is_automatic }
+}
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct Decision {
     pub graphs: Vec<GraphOutcome>,
     pub unknown_graphs: BTreeSet<GraphId>,
     pub made: Made,
 }
+shoal_wire::message! { Decision { 1: graphs, 2: unknown_graphs, 3: made } }
 
 /// Whether the restore was made.
-#[derive(Serialize, Deserialize)]
 pub(super) enum Made {
     /// It was only a plan.
     No,
@@ -60,6 +60,7 @@ pub(super) enum Made {
     /// The identity could be neither replaced nor put back, for this reason.
     InDoubt(String),
 }
+shoal_wire::oneof! { Made { 1: No, 2: Yes(1: a, 2: b), 3: InDoubt(1: it) } }
 
 impl Server {
     /// If it fails, nothing was changed.

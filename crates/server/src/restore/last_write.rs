@@ -37,6 +37,7 @@ pub(super) struct Uptime {
     pub boot: Option<String>,
     pub elapsed: Duration,
 }
+shoal_wire::message! { Uptime { 1: boot, 2: elapsed } }
 
 impl Uptime {
     pub fn now() -> Self {
@@ -54,7 +55,7 @@ impl Uptime {
 
 /// The present moment, for the catalog's log to record when it grows.
 pub(crate) fn encoded_uptime() -> Bytes {
-    wire::encode(&Uptime::now())
+    wire::encode(&Some(Uptime::now()))
 }
 
 /// The newest epochs that a server has seen in a cluster, and when it first saw them.

@@ -30,10 +30,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use shoal_catalog::ClusterId;
 use shoal_types::GraphId;
+use shoal_wire::Wire;
 use tokio::time::{sleep, timeout};
 
 pub(crate) use self::change::complete;
@@ -59,7 +58,6 @@ const INTERRUPTED: &str = "the restore was interrupted; try again";
 /// What one server asks of another during a restore. A restore is named by a random number, which
 /// becomes the id of the cluster. Each answer is a `Result`, whose error is a sentence about the
 /// server that gave it.
-#[derive(Serialize, Deserialize)]
 pub(crate) enum Step {
     /// Keeps the server's member out of its Raft group for a while. The answer is `()`.
     Hold(u64),
@@ -91,6 +89,13 @@ pub(crate) enum Step {
     /// epochs. The answer is the members' addresses as its log has them, which are none if it has no log.
     HoldIfUnused(ClusterId, Epochs),
 }
+shoal_wire::oneof! {
+    Step {
+        1: Hold(1: it), 2: Renew(1: it), 3: Seal(1: a, 2: b), 4: Release(1: it), 5: Account,
+        6: Inventory(1: a, 2: b), 7: Decide(1: it), 8: IsUnmade, 9: Follow(1: a, 2: b), 10: Stance,
+        11: GiveUp(1: a, 2: b, 3: c), 12: HoldIfUnused(1: a, 2: b),
+    }
+}
 
 impl Server {
     /// The term and index at which this server's Raft log ends, if it has one.
@@ -100,7 +105,8 @@ impl Server {
 
     pub(crate) async fn take_step(&self, step: Step) -> Bytes {
         let (hold, done) = (self.member.hold(), Ok::<(), String>(()));
-        let done_if = |is_done: bool, why: &str| wire::encode(&is_done.then_some(()).ok_or(why));
+        let done_if =
+            |is_done: bool, why: &str| wire::encode(&is_done.then_some(()).ok_or(why.to_owned()));
         match step {
             Step::Hold(restore) => done_if(hold.take(restore), "another restore is under way"),
             Step::Renew(restore) => done_if(hold.renew(restore), INTERRUPTED),
@@ -157,13 +163,13 @@ impl Server {
     }
 
     /// Has a server, which may be this one, take a step. The outer error means that no answer came.
-    async fn ask_step<T: DeserializeOwned>(
+    async fn ask_step<T: Wire>(
         &self,
         address: &str,
         step: Step,
         patience: Duration,
     ) -> Result<Result<T, String>, String> {
-        let request = Request::Restore(step);
+        let request = Request::Restore(wire::encode(&step));
         match timeout(patience, self.peers.ask::<Result<T, String>>(address, &request)).await {
             Ok(Ok(answer)) => Ok(answer.map_err(|why| format!("{address}: {why}"))),
             Ok(Err(unanswered)) => Err(unanswered.to_string()),

@@ -27,7 +27,6 @@ use std::io;
 use std::time::Duration;
 
 use futures::future::join_all;
-use serde::{Deserialize, Serialize};
 use shoal_catalog::ClusterId;
 use shoal_catalog::repair::SEATS;
 use tokio::task::spawn_blocking;
@@ -49,7 +48,7 @@ const PATIENCE: Duration = Duration::from_secs(1);
 const PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
 
 /// Where one server stands. It tells this to servers of any history.
-#[derive(Default, Serialize, Deserialize)]
+#[derive(Default)]
 pub(super) struct Stance {
     pub cluster: Option<ClusterId>,
     terms: Vec<Terms>,
@@ -68,8 +67,13 @@ pub(super) struct Stance {
     /// Whether `shoal restore` has just called it.
     pub is_attended: bool,
     /// Whether it did not understand the question.
-    #[serde(skip)]
     pub is_earlier_release: bool,
+}
+shoal_wire::message! {
+    Stance {
+        1: cluster, 2: terms, 3: now, 4: rejection, 5: log_end, 6: working, 7: is_alone, 8: members,
+        9: is_attended; is_earlier_release
+    }
 }
 
 impl Stance {
@@ -315,7 +319,7 @@ impl Server {
         let noted = self.folder.last_write(cluster)?;
         let mut age = noted.as_ref().and_then(|it| asked.since(&it.seen)).unwrap_or_default();
         if noted.as_ref().is_some_and(|it| logged.exceed(&it.epochs)) {
-            let grown = wire::decode::<Uptime>(&self.member.group().last_growth().await?).ok();
+            let grown = wire::decode::<Option<Uptime>>(&self.member.group().last_growth().await?)?;
             age = age.min(grown.and_then(|it| asked.since(&it)).unwrap_or_default());
         }
         let epochs = [logged].into_iter().chain(noted.map(|it| it.epochs)).collect();
@@ -340,7 +344,7 @@ impl Server {
         let mut known = self.everyone();
         known.insert(source.to_owned());
         let ask = async |address: String| {
-            let request = Request::Restore(Step::Stance);
+            let request = Request::Restore(wire::encode(&Step::Stance));
             let answer = self.peers.ask_anyone::<Result<Stance, String>>(&address, &request);
             match timeout(PATIENCE, answer).await.ok()? {
                 Ok(stance) => Some((address, stance.ok()?)),
@@ -375,7 +379,8 @@ impl Server {
         if !poll.is_given_up() && !self.holds_majority(&restored, poll.restore, kept).await {
             return;
         }
-        let request = Request::Restore(Step::GiveUp(poll.restore, kept.clone(), own.clone()));
+        let request =
+            Request::Restore(wire::encode(&Step::GiveUp(poll.restore, kept.clone(), own.clone())));
         let tell = |address| self.peers.ask_anyone::<Result<(), String>>(address, &request);
         timeout(READING, join_all(restored.into_iter().map(tell))).await.ok();
     }
@@ -383,7 +388,7 @@ impl Server {
     /// Holds these servers of a restore. Returns whether they include a majority of its members, and none
     /// has a write. Every acknowledged write is in the log of one of any majority.
     async fn holds_majority(&self, servers: &[&str], restore: ClusterId, kept: &Epochs) -> bool {
-        let request = Request::Restore(Step::HoldIfUnused(restore, kept.clone()));
+        let request = Request::Restore(wire::encode(&Step::HoldIfUnused(restore, kept.clone())));
         let ask = |address| self.peers.ask_anyone::<Result<Vec<String>, String>>(address, &request);
         let answers = timeout(READING, join_all(servers.iter().copied().map(ask))).await;
         let mut logs = BTreeMap::new();

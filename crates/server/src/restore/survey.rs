@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use serde::{Deserialize, Serialize};
 use shoal_catalog::{ClusterId, Layout, Standing};
 use shoal_replication::SavedLog;
 use shoal_types::GraphId;
@@ -26,7 +25,6 @@ pub(super) const PAGE_PARTS: usize = 500_000;
 const INVENTORY_ATTEMPTS: usize = 3;
 
 /// What one server has.
-#[derive(Serialize, Deserialize)]
 pub(super) struct Account {
     /// The address under which the cluster lists it.
     pub address: String,
@@ -41,8 +39,10 @@ pub(super) struct Account {
     /// An earlier restore whose outcome it has not learned.
     pub in_doubt: Option<ClusterId>,
 }
+shoal_wire::message! {
+    Account { 1: address, 2: known, 3: graphs, 4: log, 5: is_damaged, 6: in_doubt }
+}
 
-#[derive(Serialize, Deserialize)]
 pub(super) struct LogSummary {
     /// The term and index of its last entry.
     pub end: (u64, u64),
@@ -50,6 +50,7 @@ pub(super) struct LogSummary {
     /// The root catalog's layout at that entry.
     layout: Layout,
 }
+shoal_wire::message! { LogSummary { 1: end, 2: revision, 3: layout } }
 
 impl LogSummary {
     /// Whether the log has the entry that the leader with this random tag made at this revision.

@@ -23,6 +23,7 @@ const REJECTION: &str = "rejected";
 /// The newest epoch of each graph.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Epochs(pub(super) BTreeMap<GraphId, Epoch>);
+shoal_wire::newtype! { Epochs(BTreeMap<GraphId, Epoch>) }
 
 impl Epochs {
     pub(super) fn of(states: &States) -> Self {
@@ -58,6 +59,12 @@ pub(crate) struct Terms {
     #[serde(default)]
     pub is_automatic: bool,
 }
+shoal_wire::message! {
+    Terms {
+        1: restore, 2: replaces, 3: reached, 4: made, 5: log_end, 6: weighed, 7: kept,
+        8: is_reported, 9: is_automatic
+    }
+}
 
 impl Terms {
     /// Saves them in the folder of the new Raft group.
@@ -73,6 +80,7 @@ pub(super) struct Rejection {
     /// Whether the server had followed or made it, and then found that it had taken no write.
     pub is_given_up: bool,
 }
+shoal_wire::message! { Rejection { 1: restore, 2: is_given_up } }
 
 impl DataFolder {
     /// The terms of the restores that this server has made or followed.

@@ -7,7 +7,7 @@ use shoal_protocol::proto::catalog_server::Catalog;
 use tonic::{Response, Status};
 
 use crate::catalog::Past;
-use crate::catalog::wire::{self, Appended, Feed, Greeting, Request};
+use crate::catalog::wire::{self, Feed, Greeting, Request};
 use crate::server::Server;
 
 #[tonic::async_trait]
@@ -25,7 +25,7 @@ impl Catalog for Server {
         let cursor = wire::decode(&self.peers.unseal(request.into_inner(), false)?)?;
         let messages = self.member.feed(cursor).map(StreamExt::boxed).unwrap_or_else(|| {
             let seats = self.mirror.seats().borrow().clone();
-            let rank = Appended::default();
+            let rank = Default::default();
             let feed = Feed { seats, update: None, diverged: false, confirmed: None, rank };
             stream::iter([feed]).boxed()
         });
@@ -39,6 +39,8 @@ impl Catalog for Server {
         }
         let claim = self.peers.claim_in(request.get_ref());
         let request = self.peers.unseal(request.into_inner(), false)?;
+        // A server of another format version is told so, and not that its claim is malformed.
+        let claim = claim?;
         let is_alias = claim.as_ref().is_some_and(|claim| claim.to != self.address);
         if let Some(claim) = claim {
             self.heed(claim);
@@ -47,7 +49,7 @@ impl Catalog for Server {
             Request::Hello => wire::encode(&Greeting {
                 charter: self.peers.charter().cloned(),
                 started: self.serving.get().is_some() && !is_alias,
-                disk_fails: Appended(self.vitals.lock().is_disk_broken),
+                disk_fails: self.vitals.lock().is_disk_broken,
             }),
             Request::NextRound => wire::encode(&self.member.next_round().await),
             Request::Propose(command) => wire::encode(&self.member.propose(command).await),
@@ -57,18 +59,11 @@ impl Catalog for Server {
                 wire::encode(&())
             }
             Request::Fingerprints(at) => wire::encode(&self.member.fingerprints(at).await),
-            Request::Restore(step) => self.take_step(step).await,
+            Request::Restore(step) => self.take_step(wire::decode(&step)?).await,
             Request::IsRemoved(address) => wire::encode(&self.is_removed(&address).await),
             Request::HasLeft(cluster) => wire::encode(&self.folder.has_left(cluster)),
             Request::LogEnd => wire::encode(&self.log_end()),
-            Request::Report(epoch) => {
-                let report = self.report_at(epoch).await;
-                wire::encode(&(&report, Appended(self.lags(&report))))
-            }
-            Request::ReportWithMemory(epoch) => {
-                let report = self.report_at(epoch).await;
-                wire::encode(&(&report, report.memory_bytes, Appended(self.lags(&report))))
-            }
+            Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
         };
         Ok(Response::new(self.peers.seal(reply)))
     }

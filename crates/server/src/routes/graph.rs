@@ -13,7 +13,6 @@ use shoal_protocol::proto::{
     ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest,
     WithdrawReply, WithdrawRequest, WriteReply, WriteRequest,
 };
-use shoal_protocol::version::{LISTED_BOOKMARKS, WITHDRAWALS};
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Repeats};
 use tokio::time::{Instant, timeout};
@@ -51,9 +50,8 @@ impl Graph for Server {
     ) -> Result<Response<WithdrawReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
         let WithdrawRequest { key, call } = request.into_inner();
-        if call == 0 || !self.mirror.state().layout.uses(WITHDRAWALS) {
-            let problem =
-                format!("a withdrawal needs a call's number, and format version {WITHDRAWALS}");
+        if call == 0 {
+            let problem = "a withdrawal needs a call's number".into();
             return Err(Error::InvalidArgument(problem).into());
         }
         let command = Command::Withdraw { key: Digest::of(checked(key)?.as_bytes()), call };
@@ -102,12 +100,6 @@ impl Graph for Server {
     ) -> Result<Response<ListBookmarksReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
         let catalog = self.proposer.for_graph(graph);
-        if !catalog.newest_state(deadline).await?.layout.uses(LISTED_BOOKMARKS) {
-            let problem = format!(
-                "listing bookmarks needs format version {LISTED_BOOKMARKS}: run `shoal upgrade`"
-            );
-            return Err(Error::InvalidArgument(problem).into());
-        }
         let listed = loop {
             match catalog.propose(Command::ListBookmarks, deadline).await {
                 // Each entry of the catalog's log answers only a few listings.

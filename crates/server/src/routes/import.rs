@@ -11,7 +11,6 @@ use shoal_protocol::proto::{
     CommitImportRequest, OfferReply, OfferRequest, SetBookmarksReply, SetBookmarksRequest,
     SurveyReply, SurveyRequest, UploadChunk, UploadReply,
 };
-use shoal_protocol::version::IMPORTED_BOOKMARKS;
 use shoal_types::{Epoch, GraphId, Schema};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming, async_trait};
@@ -46,10 +45,9 @@ impl Import for Server {
         self.started()?;
         let deadline = deadline(&request);
         let BeginImportRequest { name, schema, fingerprint } = request.into_inner();
-        let schema: Schema = postcard::from_bytes(&schema)
-            .map_err(|error| Error::InvalidArgument(format!("the schema is malformed: {error}")))?;
-        // A schema with such a type must not reach the catalog's log, where a server of an older
-        // release could not decode it.
+        let schema: Schema = shoal_wire::decode(&schema).map_err(|error| {
+            Error::InvalidArgument(format!("import with the servers' release: {error}"))
+        })?;
         if !schema.dtype.can_be_stored() {
             let problem = format!("rows can be read as {}, but not stored so", schema.dtype);
             return Err(Error::InvalidArgument(problem).into());
@@ -82,9 +80,7 @@ impl Import for Server {
             ))
             .into());
         }
-        if !self.importing(graph).await?.ports().state().layout.uses(IMPORTED_BOOKMARKS) {
-            return Ok(Response::new(SetBookmarksReply { are_set: false }));
-        }
+        self.importing(graph).await?;
         let catalog = self.proposer.for_graph(GraphId(graph));
         match catalog.propose(Command::ImportBookmarks(bookmarks), deadline).await {
             Ok(_) => Ok(Response::new(SetBookmarksReply { are_set: true })),
