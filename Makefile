@@ -6,13 +6,17 @@ PROFILE ?= release
 CACHE ?= $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/shoal
 
 CORES := $(shell nproc)
+# Most tests wait for timers, so more of them run at once than there are cores, if each can have 2 GB.
+WORKERS ?= $(shell awk -v most=$$(($(CORES) + 4)) '/MemAvailable/ { n = int($$2 / 2e6) + 1; print n < most ? n : most }' /proc/meminfo)
 BIN := .venv/bin
 PIP := $(BIN)/python -m pip --disable-pip-version-check --quiet
-OUT := $(or $(CARGO_TARGET_DIR),target)/$(patsubst dev,debug,$(PROFILE))
+TARGET := $(or $(CARGO_TARGET_DIR),target)
+OUT := $(TARGET)/$(patsubst dev,debug,$(PROFILE))
+PYTEST = $(BIN)/pytest --numprocesses $(WORKERS) --maxschedchunk 1 $(TEST_OPTIONS)
 SITE = $$($(BIN)/python -c 'import sysconfig; print(sysconfig.get_path("purelib"))')
 TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt) | cksum | cut -d' ' -f1)
 
-.PHONY: build demo test test-rust test-python test-known-bugs test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit pressure planted soak lint format plots wheel clean help
+.PHONY: build demo test test-rust test-python test-programs test-old-releases test-wheel test-alerts simulate simulate-options simulate-reads simulate-writes model-check fuzz sanitize faults faults-quick audit pressure planted soak lint lint-rust lint-python format plots wheel clean help
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
@@ -24,9 +28,15 @@ demo: build ## Start five servers, stream writes, feed Python trainers, and chec
 	$(BIN)/shoal bench --size S --label demo --python $(BIN)/python --phases throughput,waits --duration 10s
 	@echo; echo "The servers and their data are gone. To train on a graph of your own: docs/guide.md"
 
-test: test-rust test-python test-known-bugs ## Run every test
+test: build test-programs .venv/.test .venv/.torch ## Run every test, in one pool of WORKERS
+	SHOAL_RUST_TESTS=$(abspath $(TARGET)/test-programs.json) $(PYTEST)
+	cargo test --doc
 
-test-rust: ## With cargo-nextest, which is faster, if it is installed
+test-programs:
+	mkdir -p $(TARGET)
+	cargo test --no-run --tests --message-format=json-render-diagnostics > $(TARGET)/test-programs.json
+
+test-rust: ## Run only the Rust tests, with cargo-nextest if it is installed
 	if cargo nextest --version >/dev/null 2>&1; \
 	then cargo nextest run --no-fail-fast && cargo test --doc; \
 	else cargo test --no-fail-fast; fi
@@ -41,11 +51,16 @@ simulate-reads: ## Simulate reads under faults: 10,000 small runs, and planted b
 	cargo run --release --package shoal-simulator -- storm --seeds 10000
 	$(PYTHON) tools/simulator/variants.py planted
 
-test-python: build .venv/.test .venv/.torch ## Against real clusters, with PyTorch
-	$(BIN)/pytest --numprocesses $$((($(CORES) + 1) / 2)) --maxprocesses 16 --maxschedchunk 1
+test-python: build .venv/.test .venv/.torch ## Run only the Python tests
+	$(PYTEST)
 
-test-known-bugs: build .venv/.test .venv/.torch ## Show each open bug, as a test that is expected to fail. Skipped without root
-	$(BIN)/pytest python/tests/known_bugs -rXs --numprocesses $$((($(CORES) + 2) / 3)) --maxschedchunk 1
+test-old-releases: build .venv/.test ## Build the earlier releases from git, and upgrade their clusters in place
+	for commit in 2c36274 3343da7 0a047371; do \
+		mkdir -p target/old/$$commit/bin && git archive $$commit | tar --extract --directory target/old/$$commit && \
+		(cd target/old/$$commit && cargo build --target-dir target && cp target/debug/shoal bin && \
+			cp target/debug/libshoal_python.so python/shoal/_native.abi3.so) || exit 1; \
+	done
+	SHOAL_OLD_RELEASES=target/old $(BIN)/pytest --numprocesses 3 python/tests/test_old_folders.py
 
 test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
 	promtool test rules deploy/alerts.test.yml
@@ -55,7 +70,7 @@ test-wheel: wheel .venv/.test .venv/.torch ## Follow the guide with the wheel al
 	$(PYTHON) -m venv --clear target/wheel-venv
 	target/wheel-venv/bin/pip --quiet install --no-deps dist/*.whl
 	printf '%s\n' "$(SITE)" "$(TORCH)" > "$$(echo target/wheel-venv/lib/*/site-packages)/tests.pth"
-	target/wheel-venv/bin/python -m pytest python/tests/test_documents.py
+	target/wheel-venv/bin/python -m pytest --numprocesses auto --maxprocesses 4 python/tests/test_documents.py
 
 # The setting lets tokio's own choices be seeded, so that a failing seed replays exactly.
 SEEDS ?= 0..10000
@@ -108,9 +123,14 @@ sanitize: ## Test the crates with `unsafe` code under AddressSanitizer and Threa
 	$(call SANITIZE,address)
 	$(call SANITIZE,thread)
 
-lint: .venv/.test .venv/.torch ## Check formatting, lints and types
+lint: lint-rust lint-python ## Check formatting, lints and types
+
+# With a folder of its own, Clippy can run beside the other builds.
+lint-rust:
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --no-default-features -- -D warnings
+	cargo clippy --workspace --all-targets --no-default-features --target-dir $(TARGET)/lint -- -D warnings
+
+lint-python: .venv/.test .venv/.torch
 	$(BIN)/ruff format --check
 	$(BIN)/ruff check
 	$(BIN)/mypy

@@ -47,10 +47,12 @@ def free_ports(count):
 
 def eventually(condition):
     """Waits until `condition()` is true, and returns it."""
-    give_up = time.monotonic() + PATIENCE
+    began = time.monotonic()
     while not (result := condition()):
-        assert time.monotonic() < give_up, "waited in vain"
-        time.sleep(0.02)
+        waited = time.monotonic() - began
+        assert waited < PATIENCE, "waited in vain"
+        # Many conditions start a process, so a long wait asks less often.
+        time.sleep(min(0.02 + waited / 20, 0.25))
     return result
 
 

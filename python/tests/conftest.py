@@ -13,18 +13,8 @@ from reference import Reference, write_parquet
 # Tests run side by side, and PyTorch would start a thread a core in each.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
-# The files with the longest tests.
-SLOW_FILES = {"test_demo.py", "test_documents.py", "test_examples.py", "test_history.py"}
-
-
-def pytest_collection_modifyitems(items):
-    """Starts the long tests first, so that the run does not end with a wait for one of them.
-
-    A worker always holds its next test too, so each long one is followed by a short one.
-    """
-    slow = [item for item in items if item.path.name in SLOW_FILES]
-    rest = [item for item in items if item.path.name not in SLOW_FILES]
-    items[:] = filter(None, itertools.chain(*itertools.zip_longest(slow, rest)))
+# Without a list of their programs, the Rust tests are left to cargo.
+collect_ignore = [] if "SHOAL_RUST_TESTS" in os.environ else ["test_rust.py"]
 
 
 @pytest.fixture(scope="session")

@@ -1,6 +1,7 @@
 """Plays the script of each open bug, and expects it to fail for that bug's own reason."""
 
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -45,13 +46,17 @@ def play(script):
         return log.read().splitlines() or ["it printed nothing"]
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
-@pytest.mark.xfail(raises=StillBrokenError, reason="an open bug")
+def can_play():
+    has_tools = all(map(shutil.which, ["unshare", "ip", "nft", "mkfs.ext4"]))
+    return has_tools and not subprocess.run([*IN_OWN_NETWORK, "true"]).returncode
+
+
+@pytest.mark.skipif(not can_play(), reason="needs root, iproute2, nftables and e2fsprogs")
+@pytest.mark.xfail(raises=StillBrokenError, reason="an open bug", strict=True)
 @pytest.mark.parametrize("script", sorted(HERE.glob("[0-9]*/*.py")), ids=lambda path: path.stem)
 def test_the_bug_is_gone(script):
     lines = play(script)
     verdicts = [line for line in lines if line.startswith(("BUG: ", "ok: "))]
-    if not verdicts:
-        pytest.skip(f"{script.stem} reached no verdict: {lines[-1]}")
+    assert verdicts, "\n".join([f"{script.stem} reached no verdict:", *lines[-30:]])
     if verdicts[-1].startswith("BUG: "):
         raise StillBrokenError(verdicts[-1])
