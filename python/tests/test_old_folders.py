@@ -1,0 +1,100 @@
+"""Folders and exports that earlier releases wrote open whole.
+
+`old_folders/` has what `record.py` got from each release. Servers know an unpacked folder for a
+copy, and begin a new history. To upgrade folders in place, set `SHOAL_OLD_RELEASES` to a folder
+with a `COMMIT/bin/shoal` and a `COMMIT/python` for each release, as `make test-old-releases` does.
+"""
+
+import json
+import os
+import shlex
+import socket
+import subprocess
+import sys
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import shoal
+from cluster import BIN, PATIENCE, eventually, free_ports, run
+from old_folders import record
+
+RELEASES = {8: "2c36274", 9: "3343da7", 10: "0a047371"}
+
+
+@pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
+def answers(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[dict[str, Any]]:
+    """What the release answered. Its folders are in `tmp_path`."""
+    if releases := os.environ.get("SHOAL_OLD_RELEASES"):
+        release = Path(releases, RELEASES[request.param]).resolve()
+        old = {"PYTHONPATH": f"{release}/python", "SHOAL_PROGRAM": f"{release}/bin/shoal"}
+        run(sys.executable, record.__file__, tmp_path, free_ports(3), env=os.environ | old)
+    else:
+        packed = Path(record.__file__).with_name(f"format-{request.param}.tar.xz")
+        run("tar", "--extract", "--file", packed, cwd=tmp_path)
+    answers = json.loads((tmp_path / "answers.json").read_text())
+    # The packed folders' addresses are fixed, so two runs on one machine take turns.
+    with socket.socket(type=socket.SOCK_DGRAM) as claim:
+        while not releases:
+            with suppress(OSError):
+                claim.bind(("127.0.0.1", answers["first_port"]))
+                break
+            time.sleep(1)
+        yield answers
+
+
+@contextmanager
+def serving(folder: Path, first_port: int) -> Iterator[str]:
+    """Runs this release on the folders, and gives the address of the healthy cluster."""
+    cluster = ",".join(record.addresses(first_port))
+    with ExitStack() as running:
+        for server, address in enumerate(record.addresses(first_port)):
+            place = ["--listen", address, "--data", folder / f"data-{server}"]
+            serve = [BIN / "shoal", "serve", *place, "--cluster", cluster, "--retention", "1h"]
+            running.callback(running.enter_context(subprocess.Popen(serve)).kill)
+        status = [BIN / "shoal", "status", "--cluster", cluster]
+        eventually(lambda: subprocess.run(status, capture_output=True).returncode == 0)
+        yield cluster
+
+
+def check_graph(cluster: str, kind: record.Kind, answered: dict[str, Any]) -> None:
+    graph = shoal.connect(cluster, timeout=PATIENCE, graph=kind.name)
+    digests = {it: record.digest(graph.snapshot(int(it)), kind) for it in answered["digests"]}
+    assert digests == answered["digests"], kind.name
+    assert graph.pins == answered["pins"], kind.name
+    again = {it: record.write(graph, kind, int(it)).epoch for it in answered["keys"]}
+    assert again == answered["keys"], kind.name
+
+
+def check_export(cluster: str, folder: Path, kind: record.Kind, answered: dict[str, Any]) -> None:
+    words = shlex.split(answered["export"]["advice"].split("shoal import")[1].splitlines()[0])
+    options, name = words[words.index("--nodes") :], f"{kind.name}-again"
+    run(BIN / "shoal", "import", "--cluster", cluster, "--graph", name, *options, cwd=folder)
+    imported = shoal.connect(cluster, timeout=PATIENCE, graph=name).snapshot()
+    assert record.digest(imported, kind) == answered["digests"][str(answered["export"]["epoch"])]
+
+
+def test_all_that_a_release_stored_survives(answers: dict[str, Any], tmp_path: Path) -> None:
+    graphs = [(kind, answers["graphs"][kind.name]) for kind in record.KINDS]
+    with serving(tmp_path, answers["first_port"]) as cluster:
+        for kind, answered in graphs:
+            check_graph(cluster, kind, answered)
+            graph = shoal.connect(cluster, timeout=PATIENCE, graph=kind.name)
+            number = record.ROUNDS + 1
+            epoch = answered["keys"][number] = record.write(graph, kind, number).epoch
+            answered["digests"][epoch] = record.digest(graph.snapshot(epoch), kind)
+
+        graph = shoal.connect(cluster, timeout=PATIENCE)
+        before = graph.num_edges
+        ingest = [BIN / "shoal", "ingest", "--cluster", cluster, "--name", "feed"]
+        run(*ingest, input=record.feed(record.ROUNDS + 2))
+        assert eventually(lambda: graph.num_edges - before) == 2
+
+    with serving(tmp_path, answers["first_port"]) as cluster:
+        for kind, answered in graphs:
+            check_graph(cluster, kind, answered)
+            check_export(cluster, tmp_path, kind, answered)
