@@ -52,7 +52,7 @@ impl Source for Generated {
 
     fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         let rows = range(chunk, self.chunk_nodes(), self.0.spec().nodes);
-        let place = Place { file: "generated nodes", row: rows.start };
+        let place = Place::new("generated nodes", rows.start);
         let ids: Vec<i64> = self.0.node_ids(rows).collect();
         each(NodeRun {
             place,
@@ -66,7 +66,7 @@ impl Source for Generated {
 
     fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
         let rows = range(chunk, CHUNK_EDGES, self.0.spec().edges);
-        let place = Place { file: "generated edges", row: rows.start };
+        let place = Place::new("generated edges", rows.start);
         let (src, dst): (Vec<i64>, Vec<i64>) = self.0.edge_ids(rows).unzip();
         each(EdgeRun { place, src: &src, dst: &dst, data: &EdgeData::default(), near: [&[]; 2] })
     }
@@ -123,7 +123,7 @@ impl Source for GeneratedWithTimes {
         };
         let (day, nodes) = &self.rewritten[later];
         let rows = self.timeline.new_rows(&self.plain.0, *day, nodes);
-        let place = Place { file: "generated rows", row: 0 };
+        let place = Place::new("generated rows", 0);
         each(NodeRun {
             place,
             ids: &rows.ids,

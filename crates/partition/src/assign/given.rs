@@ -11,7 +11,7 @@ use crate::{Error, Result, workers};
 const UNASSIGNED: Label = Label::MAX;
 
 pub(crate) fn open(name: &str) -> Result<Table> {
-    let mut table = Table::open(name)?;
+    let mut table = Table::open(name, "id")?;
     for column in ["id", "partition"] {
         table.require(column, "An assignment needs the columns id and partition")?;
     }

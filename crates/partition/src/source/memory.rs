@@ -55,7 +55,7 @@ impl Source for Memory {
             return Err(Error::input("nodes", problem, "Give one row for each id"));
         }
         each(NodeRun {
-            place: Place { file: "nodes", row: rows.start as u64 },
+            place: Place::new("nodes", rows.start as u64),
             x: &self.x[rows.start * row_bytes..rows.end * row_bytes],
             ids: &self.ids[rows],
             time: &[],
@@ -70,7 +70,7 @@ impl Source for Memory {
             return Err(Error::input("edges", problem, "Give both ends of each edge"));
         }
         let rows = range(chunk, self.src.len());
-        let place = Place { file: "edges", row: rows.start as u64 };
+        let place = Place::new("edges", rows.start as u64);
         each(EdgeRun {
             place,
             src: &self.src[rows.clone()],

@@ -7,9 +7,8 @@
 
 mod memory;
 mod names;
+mod place;
 mod tables;
-
-use std::fmt;
 
 use shoal_graph::EdgeData;
 use shoal_types::{Dtype, Time, TimeUnit};
@@ -18,9 +17,11 @@ use crate::Result;
 
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
+pub(crate) use place::Lines;
+pub use place::Place;
 pub(crate) use tables::Table;
 pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, KNOWN_AT, Origin, Tables, parse_timestamp,
+    Casts, Columns, DESCRIPTION, FIRST_ROW, KNOWN_AT, is_same_name, Origin, Tables, parse_timestamp,
 };
 
 /// Nodes and edges to import.
@@ -145,27 +146,4 @@ pub struct EdgeRun<'a> {
     /// Placement hints for `src` and for `dst`: the id of a node in whose partition that end should be
     /// created if it is new, or -1 for none. Empty if the input has no hints.
     pub near: [&'a [i64]; 2],
-}
-
-/// A row of the input, as an error names it.
-#[derive(Clone, Copy, Debug)]
-pub struct Place<'a> {
-    /// The file's name.
-    pub file: &'a str,
-    /// Counted from zero, as pandas and pyarrow do.
-    pub row: u64,
-}
-
-impl Place<'_> {
-    /// The place this many rows further on.
-    #[must_use]
-    pub(crate) fn after(self, rows: usize) -> Self {
-        Self { row: self.row + rows as u64, ..self }
-    }
-}
-
-impl fmt::Display for Place<'_> {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{}, row {}", self.file, self.row)
-    }
 }

@@ -131,7 +131,7 @@ impl Source for Names {
             ids.push(*id);
             self.table.push_row(name, &mut x);
         }
-        let place = Place { file: "the string ids", row: (chunk * CHUNK_NAMES) as u64 };
+        let place = Place::new("the string ids", (chunk * CHUNK_NAMES) as u64);
         each(NodeRun { place, ids: &ids, x: &x, time: &[], is_first: &[], near: &[] })
     }
 

@@ -72,6 +72,12 @@ impl Default for Columns {
     }
 }
 
+/// Whether two names of columns differ at most in their case, and in the spaces around them.
+pub fn is_same_name(one: &str, other: &str) -> bool {
+    let [one, other] = [one, other].map(|it| it.trim().chars().flat_map(char::to_lowercase));
+    one.eq(other)
+}
+
 /// Replaces each name that ends in `*` by the `available` ones that it matches, if there are any.
 pub(super) fn expand<'a>(
     names: &[String],
@@ -79,10 +85,13 @@ pub(super) fn expand<'a>(
 ) -> Vec<String> {
     let available: Vec<_> = available.collect();
     let matching = |name: &String| {
-        let matches =
-            |other: &&&str| name.strip_suffix('*').is_some_and(|start| other.starts_with(start));
-        let found: Vec<_> =
-            available.iter().filter(matches).map(|&other| other.to_owned()).collect();
+        let matches = |fold: fn(&str) -> String| -> Vec<_> {
+            let start = name.strip_suffix('*').map(fold);
+            let fits = |other: &&&str| start.as_ref().is_some_and(|it| fold(other).starts_with(it));
+            available.iter().filter(fits).map(|&other| other.to_owned()).collect()
+        };
+        let exact = matches(str::to_owned);
+        let found = if exact.is_empty() { matches(str::to_lowercase) } else { exact };
         if found.is_empty() { vec![name.clone()] } else { found }
     };
     names.iter().flat_map(matching).collect()

@@ -7,7 +7,7 @@ use foldhash::HashSet;
 use foldhash::quality::FixedState;
 use parking_lot::Mutex;
 
-use super::{RUN_BYTES, Table};
+use super::table::{RUN_BYTES, Table};
 use crate::source::Place;
 use crate::{Result, workers};
 

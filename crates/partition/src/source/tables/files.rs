@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 use std::fs::{self, File};
-use std::io::{self, Read};
+use std::io::{self, ErrorKind, Read};
 use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::panic::{AssertUnwindSafe, catch_unwind};
@@ -115,7 +115,7 @@ fn is_aside(name: &str, is_folder: bool) -> bool {
 pub(super) fn read_if_there(location: &str) -> Result<Option<Vec<u8>>> {
     if !location.contains("://") {
         return match fs::read(location) {
-            Err(cause) if cause.kind() == io::ErrorKind::NotFound => Ok(None),
+            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),
             read => read.map(Some).map_err(|cause| Error::unreadable(location, cause)),
         };
     }
@@ -124,6 +124,25 @@ pub(super) fn read_if_there(location: &str) -> Result<Option<Vec<u8>>> {
         // A store does not tell whether an object exists to someone who may read only other objects.
         Err(NotFound { .. } | PermissionDenied { .. }) => Ok(None),
         read => read.map(|it| Some(it.into())).map_err(|cause| Error::unreadable(location, cause)),
+    }
+}
+
+/// The names of the files in a folder, which are none if there is no such folder.
+pub(super) fn names_in(folder: &str) -> Result<Vec<String>> {
+    if !folder.contains("://") {
+        let name = |entry: io::Result<fs::DirEntry>| Ok(entry?.file_name().display().to_string());
+        return match fs::read_dir(folder).and_then(|entries| entries.map(name).collect()) {
+            Err(it) if matches!(it.kind(), ErrorKind::NotFound | ErrorKind::NotADirectory) => {
+                Ok(Vec::new())
+            }
+            names => names.map_err(|cause| Error::unreadable(folder, cause)),
+        };
+    }
+    let (store, path) = Store::of(folder).map_err(|cause| Error::unreadable(folder, cause))?;
+    match store.runtime.block_on(store.objects.list_with_delimiter(Some(&path))) {
+        Ok(listed) => Ok(listed.objects.iter().map(|it| it.location.to_string()).collect()),
+        Err(NotFound { .. } | PermissionDenied { .. }) => Ok(Vec::new()),
+        Err(cause) => Err(Error::unreadable(folder, cause)),
     }
 }
 
@@ -253,7 +272,7 @@ impl Reader {
     /// Returns at least `length` bytes from `start` on, and more if they have been fetched already.
     fn bytes_from(&self, start: u64, length: u64) -> io::Result<Bytes> {
         let end = start.checked_add(length).filter(|&end| end <= self.file.bytes);
-        let end = end.ok_or(io::ErrorKind::UnexpectedEof)?;
+        let end = end.ok_or(ErrorKind::UnexpectedEof)?;
         let mut state = self.state.lock();
         let covers = |(at, bytes): &(u64, Bytes)| *at <= start && end <= at + bytes.len() as u64;
         let held = state.windows.iter().position(covers);

@@ -7,6 +7,7 @@ use arrow_schema::{ArrowError, DataType, SchemaRef};
 
 use super::files::Reader;
 use crate::Error;
+use crate::source::Lines;
 
 pub(super) type Batches = Box<dyn Iterator<Item = Result<RecordBatch, ArrowError>>>;
 
@@ -19,6 +20,10 @@ pub(super) trait Format: Send + Sync {
     }
     /// How many rows each chunk has.
     fn chunk_rows(&self) -> Vec<u64>;
+    /// The line of each row, if the file is text. Its columns' types are then inferred, not declared.
+    fn lines(&self) -> Option<&Lines> {
+        None
+    }
     /// Whether the file's last row may be only the beginning of a row.
     fn may_be_cut_off(&self) -> bool {
         false
@@ -27,9 +32,9 @@ pub(super) trait Format: Send + Sync {
     fn bad_line(&self) -> Option<&str> {
         None
     }
-    /// Some rows of the column `name` as values of type `kind`, if that would be the column's type but
+    /// Some rows of the column number `at` as values of type `kind`, if that would be the column's type but
     /// for a word in a later row.
-    fn unspoiled(&self, _name: &str, _kind: &DataType, _column: &ArrayRef) -> Option<ArrayRef> {
+    fn unspoiled(&self, _at: usize, _kind: &DataType, _column: &ArrayRef) -> Option<ArrayRef> {
         None
     }
     /// Decodes some columns of a chunk, in batches of `rows` rows.

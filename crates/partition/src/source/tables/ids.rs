@@ -1,13 +1,13 @@
 //! Reads node ids from the column types that pyarrow, pandas and Spark write.
 
 use std::borrow::Cow;
+use std::sync::Arc;
 
 use arrow_array::cast::AsArray;
 use arrow_array::types::Int64Type;
-use arrow_array::{Array, ArrayRef, StringArray};
+use arrow_array::{Array, ArrayRef, Int64Array, StringArray};
 use arrow_schema::DataType;
 
-use super::csv::is_plain_integer;
 use crate::source::Place;
 use crate::{Error, Result};
 
@@ -49,16 +49,19 @@ pub(super) fn integers_or_none(
 /// CSV column, so text is read too, and the error names the row of that word.
 pub(super) fn widen(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<ArrayRef> {
     if let Some(texts) = column.as_string_opt::<i32>() {
-        let is_word = |text: Option<&str>| text.is_some_and(|it| !is_plain_integer(it.as_bytes()));
-        if let Some(at) = texts.iter().position(is_word) {
-            let problem = format!("{name} is {:?}, which is not a plain int64", texts.value(at));
-            return Err(Error::input(place.after(at), problem, "Correct it, or drop the row"));
-        }
+        let parse = |at, text: &str| {
+            whole_number(text.as_bytes()).ok_or_else(|| {
+                let problem = format!("{name} is {text:?}, which is not a plain int64");
+                Error::input(place.after(at), problem, "Correct it, or drop the row")
+            })
+        };
+        let parsed = (0..).zip(texts).map(|(at, text)| text.map(|it| parse(at, it)).transpose());
+        return Ok(Arc::new(parsed.collect::<Result<Int64Array>>()?));
     }
     let kind = column.data_type();
     let widened = arrow_cast::cast(column, &DataType::Int64)
         .ok()
-        .filter(|_| kind.is_integer() || *kind == DataType::Utf8);
+        .filter(|_| kind.is_integer());
     widened.ok_or_else(|| {
         Error::input(
             place.file,
@@ -104,4 +107,22 @@ fn refuse_nulls(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<()> {
 pub(super) fn first_null(column: &dyn Array) -> Option<usize> {
     // A column of the type `Null` has no bitmap of nulls. Only its logical nulls show them.
     column.logical_nulls().filter(|nulls| nulls.null_count() > 0)?.iter().position(|valid| !valid)
+}
+
+/// The field as an int64, if it is one in its canonical form, with no plus sign or leading zeros.
+pub(super) fn plain_integer(field: &[u8]) -> Option<i64> {
+    let digits = field.strip_prefix(b"-").unwrap_or(field);
+    let is_plain = field == b"0" || matches!(digits.first(), Some(b'1'..=b'9'));
+    is_plain.then(|| str::from_utf8(field).ok()?.parse().ok())?
+}
+
+/// Like [`plain_integer`], but also takes `2.0`, which pandas writes once a column has held a null. A
+/// number that is so large that the float may have rounded it is not taken.
+pub(super) fn whole_number(field: &[u8]) -> Option<i64> {
+    plain_integer(field).or_else(|| {
+        let (whole, fraction) = str::from_utf8(field).ok()?.split_once('.')?;
+        let number = plain_integer(whole.as_bytes())?;
+        let is_exact = number.unsigned_abs() < 1 << f64::MANTISSA_DIGITS;
+        (is_exact && fraction.bytes().all(|digit| digit == b'0')).then_some(number)
+    })
 }

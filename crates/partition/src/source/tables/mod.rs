@@ -1,7 +1,7 @@
 //! Nodes and edges in Parquet or CSV files, here or on an object store.
 //!
-//! `files` finds and fetches the files, `parquet` and `csv` (with `quotes`) decode one each, and `table`
-//! reads a set of them as one table. `columns` says which columns mean what. `ids`, `numbers` and
+//! `files` finds and fetches the files, `lakes` refuses some, `parquet` and `csv` decode one each, and
+//! `table` reads a set of them as one table. `columns` says which columns mean what. `ids`, `numbers` and
 //! `times` take values out of the many forms in which writers leave them. `description` reads what an
 //! export has left beside its tables.
 
@@ -12,9 +12,10 @@ mod distinct;
 mod files;
 mod format;
 mod ids;
+mod lakes;
+mod naming;
 mod numbers;
 mod parquet;
-mod quotes;
 mod table;
 mod times;
 
@@ -31,17 +32,16 @@ use xxhash_rust::xxh3::xxh3_64;
 use self::description::Description;
 use self::distinct::distinct;
 use self::numbers::Numbers;
+use self::table::RUN_BYTES;
 use super::{EdgeColumns, EdgeRun, EdgeSink, Names, NodeRun, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
-pub use columns::{Columns, FIRST_ROW, KNOWN_AT};
+pub use columns::{Columns, FIRST_ROW, KNOWN_AT, is_same_name};
 pub use description::{DESCRIPTION, Origin};
 pub use numbers::Casts;
 pub(crate) use table::Table;
 pub use times::parse_timestamp;
 
-/// About how much is decoded at a time.
-const RUN_BYTES: usize = 1 << 20;
 /// How many nodes make a chunk when there is no table of nodes, and the nodes are the ends of the
 /// edges.
 const IMPLIED_CHUNK_NODES: usize = 1 << 16;
@@ -110,12 +110,12 @@ impl Tables {
         nodes_at: Option<&str>,
         edges_at: Option<&str>,
         mut columns: Columns,
-        open: fn(Vec<files::InputFile>) -> Result<Table>,
+        open: fn(&str, Vec<files::InputFile>, &str) -> Result<Table>,
     ) -> Result<Self> {
-        let open =
-            |files: Vec<_>| if files.is_empty() { Ok(Table::default()) } else { open(files) };
+        let open = |at: Option<&str>, files, key| at.map_or(Ok(Table::default()), |at| open(at, files, key));
         let (nodes, edges) = files::find_together(nodes_at, edges_at)?;
-        let (mut nodes, mut edges) = (open(nodes)?, open(edges)?);
+        let mut nodes = open(nodes_at, nodes, &columns.id)?;
+        let mut edges = open(edges_at, edges, &columns.src)?;
         let description = Description::check(nodes_at, "nodes", &nodes)?
             .or(Description::check(edges_at, "edges", &edges)?);
         let (mut rows_have_times, mut marks_first_rows, mut has_known_at) = (false, false, false);
@@ -131,17 +131,8 @@ impl Tables {
                 edges.expect(KNOWN_AT, DataType::Int64);
             }
             rows_have_times = nodes.types_of(time).next().is_some();
-            if rows_have_times {
+            if rows_have_times || nodes_at.is_some_and(|at| nodes.has_folder_of(at, time)) {
                 nodes.require(time, "Give all of the nodes' files that column, or none")?;
-            } else if let Some(file) = nodes_at.and_then(|at| nodes.file_in_folder_of(at, time)) {
-                // Spark, pandas and pyarrow leave out the column that they partition a table by.
-                let problem =
-                    format!("{time} is only in the name of its folder, which is not read");
-                return Err(Error::input(
-                    file,
-                    problem,
-                    "Write the times as a column of the files",
-                ));
             }
             [&mut nodes, &mut edges].iter_mut().for_each(|it| it.expect(time, DataType::Int64));
             let is_boolean = |kind: &DataType| *kind == DataType::Boolean;
@@ -230,33 +221,30 @@ impl Tables {
         }
         let mut tables = Self::open_columns(nodes, Some(edges), columns, Table::open_files)?;
         if let (Some(time), None) = (&tables.columns.time, tables.columns.time_unit) {
-            tables.columns.time_unit = time_unit(time, &tables.edges, &tables.nodes)?;
-        }
-        if is_empty {
-            let has_no_rows = tables.nodes.rows() + tables.edges.rows() == 0;
-            tables.nodes.clear();
-            tables.edges.clear();
-            // The clock is left to the ingest of the export's records, if it has any.
-            tables.description.clock = tables.description.clock.filter(|_| has_no_rows);
+            let unit = time_unit(time, &tables.edges, &tables.nodes)?;
+            tables.columns.time_unit = tables.description.unit_for(unit);
         }
         let Columns { id, src, dst, string_ids, name_bytes, .. } = &tables.columns;
         let (table, titles) = match nodes {
             Some(_) => (&tables.nodes, vec![id]),
             None => (&tables.edges, vec![src, dst]),
         };
-        if *string_ids
-            || titles
-                .iter()
-                .flat_map(|title| table.types_of(title))
-                .any(|kind| *kind == DataType::Utf8)
-        {
-            let names = distinct(table, titles.len(), |column, at, place| {
-                Ok(ids::strings(column, titles[at], place)?
-                    .iter()
-                    .flatten()
-                    .map(Box::from)
-                    .collect())
-            })?;
+        let has_text = titles.iter().flat_map(|it| table.types_of(it)).any(|it| *it == DataType::Utf8);
+        let mut names = None;
+        if *string_ids || has_text {
+            let are_declared = *string_ids || titles.iter().all(|it| table.declares_strings(it));
+            let texts = match is_empty && are_declared {
+                true => Vec::new(),
+                false => distinct(table, titles.len(), |column, at, place| {
+                    let texts = ids::strings(column, titles[at], place)?;
+                    Ok(texts.iter().flatten().map(Box::from).collect())
+                })?,
+            };
+            if are_declared || naming::are_strings(&texts, table, &titles)? {
+                names = Some(if is_empty { Vec::new() } else { texts });
+            }
+        }
+        if let Some(names) = names {
             let colliding = &tables.description.colliding_ids;
             // A colliding string keeps its id even if no edge names it, but does not become a node.
             let is_named = |string: &&String| names.iter().any(|name| **name == **string);
@@ -267,11 +255,18 @@ impl Tables {
                 tables.implied_nodes = names.ids().filter(|id| !unnamed.contains(id)).collect();
             }
             tables.naming = Naming::Imported(names);
-        } else if nodes.is_none() {
+        } else if nodes.is_none() && !is_empty {
             tables.implied_nodes = distinct(table, titles.len(), |column, at, place| {
                 Ok(ids::integers(column, titles[at], place)?.into_owned())
             })?;
             tables.implied_nodes.sort_unstable();
+        }
+        if is_empty {
+            let has_no_rows = tables.nodes.rows() + tables.edges.rows() == 0;
+            tables.nodes.clear();
+            tables.edges.clear();
+            // The clock is left to the ingest of the export's records, if it has any.
+            tables.description.clock = tables.description.clock.filter(|_| has_no_rows);
         }
         Ok(tables)
     }
@@ -458,7 +453,7 @@ impl Source for Tables {
     fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         if let Some(ids) = self.implied_nodes.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
             let place =
-                Place { file: "the ends of the edges", row: (chunk * IMPLIED_CHUNK_NODES) as u64 };
+                Place::new("the ends of the edges", (chunk * IMPLIED_CHUNK_NODES) as u64);
             return each(NodeRun { place, ids, x: &[], time: &[], is_first: &[], near: &[] });
         }
         let run_rows = RUN_BYTES.div_ceil(self.shape().row_bytes() + 8);

@@ -137,7 +137,7 @@ impl Numbers {
                 (None, _) if text.is_some() => {
                     return refuse(
                         format!("{:?}", text.unwrap_or_default()),
-                        "Encode it as numbers, or leave the column out",
+                        "Encode it as plain numbers, such as -1234.5, or leave the column out",
                     );
                 }
                 (None, Some(fill)) => fill,

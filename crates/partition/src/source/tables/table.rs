@@ -1,6 +1,6 @@
 //! Some columns of a set of files, read as one table.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 
 use arrow_array::{ArrayRef, FixedSizeListArray, new_null_array};
@@ -8,13 +8,17 @@ use arrow_schema::DataType;
 use rayon::prelude::*;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::csv::Csv;
+use super::columns::is_same_name;
+use super::csv::{Compression, Csv};
 use super::files::{self, InputFile};
 use super::format::Format;
 use super::parquet::Parquet;
-use super::{RUN_BYTES, ids};
+use super::{ids, lakes};
 use crate::source::Place;
 use crate::{Error, Result};
+
+/// About how much is decoded at a time.
+pub(super) const RUN_BYTES: usize = 1 << 20;
 
 /// A table made of the non-empty chunks of its files.
 #[derive(Default)]
@@ -32,6 +36,8 @@ pub(crate) struct Table {
 struct TableFile {
     file: Arc<InputFile>,
     format: Box<dyn Format>,
+    /// Which of its columns has each of the table's `names`.
+    columns: Vec<usize>,
 }
 
 struct Chunk {
@@ -43,15 +49,16 @@ struct Chunk {
 }
 
 impl Table {
-    /// Opens the files at `location`. No column is read until it is [required](Self::require).
-    pub fn open(location: &str) -> Result<Self> {
-        Self::open_files(files::find(location)?)
+    /// Opens the files at `location`, which must have the column `key`. No column is read until it is
+    /// [required](Self::require).
+    pub fn open(location: &str, key: &str) -> Result<Self> {
+        Self::open_files(location, files::find(location)?, key)
     }
 
     /// As [`open`](Self::open), for files that have been found already.
-    pub(super) fn open_files(files: Vec<InputFile>) -> Result<Self> {
-        let table = Self::open_despite_bad_lines(files)?;
-        for TableFile { file, format } in &table.files {
+    pub(super) fn open_files(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
+        let table = Self::open_despite_bad_lines(location, files, key)?;
+        for TableFile { file, format, .. } in &table.files {
             if let Some(cause) = format.bad_line() {
                 return Err(format.damaged(&file.name, cause));
             }
@@ -61,12 +68,14 @@ impl Table {
 
     /// As [`open`](Self::open), but a line that cannot be parsed is an error only once it is read. Every
     /// row before an error is handed over first, so whatever takes the rows must not fail.
-    pub(super) fn open_up_to_errors(files: Vec<InputFile>) -> Result<Self> {
-        Ok(Self { keeps_rows_before_an_error: true, ..Self::open_despite_bad_lines(files)? })
+    pub(super) fn open_up_to_errors(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
+        let table = Self::open_despite_bad_lines(location, files, key)?;
+        Ok(Self { keeps_rows_before_an_error: true, ..table })
     }
 
-    fn open_despite_bad_lines(files: Vec<InputFile>) -> Result<Self> {
-        let files: Vec<_> = files.into_par_iter().map(TableFile::open).collect();
+    fn open_despite_bad_lines(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
+        lakes::refuse(location, &files)?;
+        let files: Vec<_> = files.into_par_iter().map(|file| TableFile::open(file, key)).collect();
         let files = files.into_iter().collect::<Result<Vec<_>>>()?;
         let mut chunks = Vec::new();
         for (file, TableFile { format, .. }) in files.iter().enumerate() {
@@ -81,26 +90,7 @@ impl Table {
 
     /// Reads one more column from now on. If a file lacks it, the error ends with `remedy`.
     pub fn require(&mut self, name: &str, remedy: &'static str) -> Result<()> {
-        for TableFile { file, format } in &self.files {
-            // Parquet stores a duration as a bare integer, whose unit may differ from file to file.
-            if format.declared_type(name).is_some_and(|kind| holds_durations(&kind)) {
-                let problem =
-                    format!("the column {name} holds durations, which would lose their unit");
-                return Err(Error::input(
-                    &file.name,
-                    problem,
-                    "Write it as numbers, in one unit throughout",
-                ));
-            }
-            let has: Vec<_> =
-                format.schema().fields().iter().map(|it| it.name().as_str()).collect();
-            let problem = match has.iter().filter(|&&other| other == name).count() {
-                0 => format!("there is no column {name}, only {}", has.join(", ")),
-                1 => continue,
-                _ => format!("several columns are called {name}"),
-            };
-            return Err(Error::input(&file.name, problem, remedy));
-        }
+        self.files.iter_mut().try_for_each(|file| file.require(name, remedy))?;
         self.names.push(name.to_owned());
         Ok(())
     }
@@ -115,18 +105,20 @@ impl Table {
 
     /// The type of a column in each file that has it.
     pub fn types_of(&self, name: &str) -> impl Iterator<Item = &DataType> {
-        let fields = self
-            .files
-            .iter()
-            .filter_map(move |file| file.format.schema().field_with_name(name).ok());
-        fields.map(|field| field.data_type())
+        self.files.iter().filter_map(move |file| file.type_of(name))
+    }
+
+    /// Whether every file declares a column to hold strings, which a CSV file cannot.
+    pub fn declares_strings(&self, name: &str) -> bool {
+        self.files.iter().all(|it| it.format.lines().is_none())
+            && self.types_of(name).all(|kind| !kind.is_integer())
     }
 
     /// The type of a column in each file in which it has a value, with that file's name. If there is no
     /// such file, it is the type that the first file declares.
     pub fn value_types_of(&self, name: &str) -> Vec<(&str, &DataType)> {
-        let typed = self.files.iter().filter_map(|TableFile { file, format }| {
-            let kind = format.schema().field_with_name(name).ok()?.data_type();
+        let typed = self.files.iter().filter_map(|it @ TableFile { file, format, .. }| {
+            let kind = it.type_of(name)?;
             let has_rows = format.chunk_rows().iter().any(|&rows| rows > 0);
             (!kind.is_null()).then_some((has_rows, (file.name.as_str(), kind)))
         });
@@ -140,23 +132,27 @@ impl Table {
         self.files.iter().find(|it| it.format.may_be_cut_off()).map(|it| it.file.name.as_str())
     }
 
-    /// The name of a file that lies below `location` in a folder such as `column=5`.
-    pub fn file_in_folder_of(&self, location: &str, column: &str) -> Option<&str> {
-        let is_in_one = |name: &&str| {
-            let mut folders = name.strip_prefix(location).unwrap_or(name).rsplit('/').skip(1);
-            folders.any(|folder| folder.split_once('=').is_some_and(|(key, _)| key == column))
-        };
-        self.files.iter().map(|it| it.file.name.as_str()).find(is_in_one)
+    /// Whether a file lies below `location` in a folder such as `column=5`.
+    pub fn has_folder_of(&self, location: &str, column: &str) -> bool {
+        let mut names = self.files.iter().map(|it| it.file.name.as_str());
+        names.any(|name| is_in_folder_of(name.strip_prefix(location).unwrap_or(name), column))
     }
 
     /// The columns of any of the files that are not being read, each once. Those of the first file
     /// that has rows come first.
     pub fn unread(&self) -> impl Iterator<Item = &str> {
-        let mut met: HashSet<_> = self.names.iter().map(String::as_str).collect();
         let files =
             self.chunks.first().map(|it| &self.files[it.file]).into_iter().chain(&self.files);
-        let fields = files.flat_map(|file| file.format.schema().fields());
-        fields.map(|field| field.name().as_str()).filter(move |name| met.insert(name))
+        let (mut unread, mut met) = (Vec::new(), HashSet::new());
+        for TableFile { format, columns, .. } in files {
+            let names = format.schema().fields().iter().map(|field| field.name().as_str());
+            let is_new = |&(at, name): &(_, &str)| {
+                !met.contains(&name.trim().to_lowercase()) && !columns.contains(&at)
+            };
+            unread.extend(names.clone().enumerate().filter(is_new).map(|(_, name)| name));
+            met.extend(names.map(|name| name.trim().to_lowercase()));
+        }
+        unread.into_iter()
     }
 
     /// The columns of the file that holds a chunk, in their order there.
@@ -197,7 +193,7 @@ impl Table {
     /// lists have the lengths that the first file's schema declares.
     pub fn first_row(&self) -> Result<Vec<ArrayRef>> {
         let Some(chunk) = self.chunks.first() else {
-            let declared = |name: &String| self.files.first()?.format.declared_type(name);
+            let declared = |name: &String| self.files.first()?.declared_type(name);
             let row = self.names.iter().map(|name| nulls(declared(name)?));
             return Ok(row.collect::<Option<_>>().unwrap_or_default());
         };
@@ -234,7 +230,7 @@ impl Table {
             run_rows = run_rows.div_ceil(32);
         }
         if rows != chunk.rows {
-            let TableFile { file, format } = &self.files[chunk.file];
+            let TableFile { file, format, .. } = &self.files[chunk.file];
             return Err(format.damaged(
                 &file.name,
                 "its number of rows differs from the number that was counted",
@@ -261,14 +257,12 @@ impl Table {
         chunk: &Chunk,
         run_rows: usize,
     ) -> Result<impl Iterator<Item = Result<(Place<'_>, Vec<ArrayRef>)>>> {
-        let TableFile { file, format } = &self.files[chunk.file];
-        let (reader, mut place) = (file.open(), Place { file: &file.name, row: chunk.first_row });
-        let fields = format.schema().fields().iter().enumerate();
-        let wanted =
-            fields.filter(|(_, field)| self.names.contains(field.name())).map(|(at, _)| at);
+        let TableFile { file, format, columns } = &self.files[chunk.file];
+        let mut place = Place { lines: format.lines(), ..Place::new(&file.name, chunk.first_row) };
+        let (reader, wanted) = (file.open(), Vec::from_iter(BTreeSet::from_iter(columns.clone())));
         let mut batches = reader.decode(
             |cause| format.damaged(&place, cause),
-            || format.batches(reader.clone(), chunk.number, wanted.collect(), run_rows),
+            || format.batches(reader.clone(), chunk.number, wanted.clone(), run_rows),
         )?;
         Ok(std::iter::from_fn(move || {
             let first = place;
@@ -276,12 +270,13 @@ impl Table {
                 reader.decode(|cause| format.damaged(&first, cause), || batches.next().transpose());
             Some(batch.transpose()?.map(|batch| {
                 place = first.after(batch.num_rows());
-                let column = |name: &String| {
-                    let (read, kind) = (&batch[name.as_str()], self.expected.get(name));
-                    let unspoiled = kind.and_then(|kind| format.unspoiled(name, kind, read));
+                let column = |(name, &at): (&String, &usize)| {
+                    let read = batch.column(wanted.partition_point(|&other| other < at));
+                    let kind = self.expected.get(name);
+                    let unspoiled = kind.and_then(|kind| format.unspoiled(at, kind, read));
                     unspoiled.unwrap_or_else(|| Arc::clone(read))
                 };
-                (first, self.names.iter().map(column).collect())
+                (first, self.names.iter().zip(columns).map(column).collect())
             }))
         }))
     }
@@ -312,13 +307,68 @@ fn holds_durations(kind: &DataType) -> bool {
     }
 }
 
+/// Whether a file lies in a folder such as `column=5`.
+fn is_in_folder_of(file: &str, column: &str) -> bool {
+    let mut keys = file.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+    keys.any(|(key, _)| is_same_name(key, column))
+}
+
 impl TableFile {
-    fn open(file: InputFile) -> Result<Self> {
+    fn open(file: InputFile, key: &str) -> Result<Self> {
         let file = Arc::new(file);
-        let format: Box<dyn Format> = match Csv::delimiter(&file.name) {
-            Some(delimiter) => Box::new(Csv::open(&file.name, &file.open(), delimiter)?),
+        let format: Box<dyn Format> = match Compression::of_csv(&file.name)? {
+            Some(compression) => Box::new(Csv::open(&file.name, &file.open(), compression, key)?),
             None => Box::new(Parquet::open(&file.name, &file.open())?),
         };
-        Ok(Self { file, format })
+        Ok(Self { file, format, columns: Vec::new() })
+    }
+
+    /// The columns that have exactly this name, or else those that have it in another case.
+    fn find(&self, name: &str) -> Vec<usize> {
+        let matching = |is_match: fn(&str, &str) -> bool| {
+            let fields = self.format.schema().fields().iter().enumerate();
+            Vec::from_iter(fields.filter(|(_, it)| is_match(it.name(), name)).map(|(at, _)| at))
+        };
+        let exact = matching(str::eq);
+        if exact.is_empty() { matching(is_same_name) } else { exact }
+    }
+
+    fn type_of(&self, name: &str) -> Option<&DataType> {
+        Some(self.format.schema().field(*self.find(name).first()?).data_type())
+    }
+
+    fn declared_type(&self, name: &str) -> Option<DataType> {
+        self.format.declared_type(self.format.schema().field(*self.find(name).first()?).name())
+    }
+
+    fn require(&mut self, name: &str, remedy: &'static str) -> Result<()> {
+        let (problem, remedy) = match self.find(name)[..] {
+            // Parquet stores a duration as a bare integer, whose unit may differ from file to file.
+            [_] if self.declared_type(name).is_some_and(|kind| holds_durations(&kind)) => (
+                format!("the column {name} holds durations, which would lose their unit"),
+                "Write it as numbers, in one unit throughout",
+            ),
+            [at] => {
+                self.columns.push(at);
+                return Ok(());
+            }
+            // Spark, pandas and pyarrow leave out the column that they partition a table by.
+            [] if is_in_folder_of(&self.file.name, name) => (
+                format!("{name} is only in the name of its folder, which is not read"),
+                "Write it as a column of the files",
+            ),
+            [] => {
+                let fields = self.format.schema().fields().iter();
+                let has = Vec::from_iter(fields.map(|it| it.name().escape_debug().to_string()));
+                let text = self.format.lines().map(|_| " (its first line must be a header, in UTF-8)");
+                let (has, text) = (has.join(", "), text.unwrap_or_default());
+                match has.is_empty() {
+                    true => ("the file is empty".into(), "Write it again, or remove it"),
+                    false => (format!("there is no column {name}, only {has}{text}"), remedy),
+                }
+            }
+            _ => (format!("several columns are called {name}"), "Rename one of them"),
+        };
+        Err(Error::input(&self.file.name, problem, remedy))
     }
 }

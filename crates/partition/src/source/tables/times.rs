@@ -7,6 +7,7 @@ use arrow_array::{Array, ArrayRef};
 use arrow_cast::cast;
 use arrow_cast::parse::string_to_datetime;
 use arrow_schema::{DataType, TimeUnit as ArrowUnit};
+use chrono::{Datelike, NaiveDate, NaiveTime};
 use shoal_types::{Time, TimeUnit, Timed};
 
 use super::ids;
@@ -42,10 +43,27 @@ pub fn parse_timestamp(text: &str, unit: TimeUnit) -> Result<Time, String> {
 
 fn parse_nanos(text: &str) -> Result<i128, String> {
     let utc: Tz = "+00:00".parse().expect("this is an offset");
-    let moment = string_to_datetime(&utc, text).map_err(|_| {
+    let parse = |text: &str| string_to_datetime(&utc, text).ok();
+    let moment = parse(text).or_else(|| parse(&respelled(text)?)).ok_or_else(|| {
         format!("{text:?} is not a time such as 2025-03-01T12:00:00Z or 2025-03-01 21:00:00+09:00")
     })?;
     Ok(i128::from(moment.timestamp()) * 1_000_000_000 + i128::from(moment.timestamp_subsec_nanos()))
+}
+
+/// The standard form of a time as warehouses and spreadsheets write it, such as `2022/09/01 00:20 UTC` or
+/// `1 Sep 2022`. A date such as `01/09/2022` has none, since it may mean either of two days.
+fn respelled(text: &str) -> Option<String> {
+    const DATES: [&str; 5] = ["%Y-%m-%d", "%Y/%m/%d", "%Y.%m.%d", "%d %B %Y", "%d-%B-%Y"];
+    const TIMES: [&str; 4] = ["%I:%M:%S%.f %p", "%I:%M %p", "%H:%M:%S%.f", "%H:%M"];
+    let mut dates = DATES.iter().filter_map(|form| NaiveDate::parse_and_remainder(text, form).ok());
+    let (date, rest) = dates.find(|(date, _)| date.year() >= 1000)?;
+    let rest = rest.trim_start_matches([' ', 'T']);
+    let time = TIMES.iter().find_map(|form| NaiveTime::parse_and_remainder(rest, form).ok());
+    let (time, zone) = time.or(rest.is_empty().then_some((NaiveTime::MIN, "")))?;
+    let zone = zone.trim();
+    let offset = ["UTC", "GMT", "Z"].iter().find_map(|it| zone.strip_suffix(it)).unwrap_or(zone);
+    let is_offset = offset.is_empty() || offset.starts_with(['+', '-']);
+    is_offset.then(|| format!("{date}T{time}{}", offset.trim()))
 }
 
 /// A column of times in the graph's unit, with [`Time::MIN`] for each null. A timestamp that falls between

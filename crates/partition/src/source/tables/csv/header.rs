@@ -1,0 +1,59 @@
+//! Finds a CSV file's header, and with it the file's delimiter.
+//!
+//! Nothing is guessed from how often a character occurs. The header is the line that names a column which
+//! the table must have, and the delimiter is the one that sets that name apart.
+
+use super::records::{Failure, Position, Record, Records};
+use crate::source::tables::columns::is_same_name;
+
+const DELIMITERS: [u8; 4] = *b",\t;|";
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+/// How many lines of titles or comments may come before the header.
+const MAX_TITLES: usize = 32;
+
+#[derive(Clone)]
+pub(super) struct Header {
+    pub delimiter: u8,
+    pub names: Record,
+    /// Where the first row begins.
+    pub end: Position,
+}
+
+impl Header {
+    /// Finds the header in the `start` of a file. If no line has the column `key`, it is the first line, so
+    /// that an error can say which columns there are.
+    pub fn find(start: &[u8], key: &str) -> Result<Self, Failure> {
+        let text = start.strip_prefix(BYTE_ORDER_MARK).unwrap_or(start);
+        let first = Position { byte: (start.len() - text.len()) as u64, line: 1 };
+        let lines = |delimiter| {
+            let mut records = Records::new(text, delimiter, first);
+            std::iter::repeat_with(move || {
+                let mut names = Record::default();
+                records.read(&mut names).map(|_| Self { delimiter, names, end: records.position() })
+            })
+        };
+        let readings = DELIMITERS
+            .map(|it| Vec::from_iter(lines(it).take(MAX_TITLES + 1).map_while(Result::ok)));
+        let found = readings.iter().filter_map(|lines| {
+            let at = lines.iter().position(|line| line.titles().any(|it| is_same_name(&it, key)))?;
+            Some((&lines[..at], &lines[at]))
+        });
+        let Some((titles, header)) = found.min_by_key(|(titles, _)| titles.len()) else {
+            let first_lines = readings.iter().rev().filter_map(|lines| lines.first());
+            let widest = first_lines.max_by_key(|line| line.names.len()).cloned();
+            return widest.map_or_else(|| lines(b',').next().expect("the lines never end"), Ok);
+        };
+        if let Some(row) = titles.iter().find(|it| it.names.len() == header.names.len()) {
+            return Err(Failure::Malformed(format!(
+                "its header is on line {}, and line {} above it may be a row: remove the lines above \
+                 the header",
+                header.names.line, row.names.line
+            )));
+        }
+        Ok(header.clone())
+    }
+
+    pub fn titles(&self) -> impl Iterator<Item = String> {
+        self.names.fields().map(|name| String::from_utf8_lossy(name).into_owned())
+    }
+}
