@@ -8,7 +8,9 @@ import math
 import numbers
 import operator
 import secrets
+import os
 import sys
+from pathlib import Path
 from typing import Any
 
 import numpy as np
@@ -108,7 +110,22 @@ def floats(name: str, value: Any, dtype: Any) -> NDArray[Any]:
         raise InvalidArgument(
             f"{name} holds {large[0]:g}, which is too large for {rounded.dtype}: scale or clip it"
         )
+    # A float is taken to mean the nearest of `dtype`, as in NumPy. An integer may be a code.
+    if (changed := (rounded != given) & (given == np.trunc(given + 0.0))).any():
+        for number in np.array(value, object)[changed]:
+            if isinstance(number, int | np.integer):
+                raise InvalidArgument(
+                    f"{name} holds {number}, which {rounded.dtype} cannot hold exactly: to round"
+                    f" it, pass an array of {rounded.dtype}"
+                )
     return rounded
+
+
+def local_path(name: str, value: str | os.PathLike[str]) -> Path:
+    """`value` as a path. A URL would name a folder such as `s3:`."""
+    if "".join((path := Path(value)).parts[:1]).endswith(":"):
+        raise InvalidArgument(f"{name} must be a path on this machine, and not a URL")
+    return path
 
 
 def rows(value: Any, count: int, dim: int, dtype: str) -> bytes:

@@ -1,6 +1,7 @@
 """Finds the `shoal` command, which is installed with this package."""
 
 import os
+import re
 import shutil
 import sys
 import sysconfig
@@ -23,4 +24,4 @@ def program() -> str:
 def error_message(stderr: str) -> str:
     """The reason that a failed command printed."""
     _, found, message = ("\n" + stderr).rpartition("\nerror: ")
-    return (message.split("\n\nUsage:")[0] if found else stderr).strip()
+    return (re.split("\n\n(?:Usage:|For more information)", message)[0] if found else stderr).strip()

@@ -5,7 +5,8 @@ chooses how each kind of column is converted.
 """
 
 import datetime
-from collections.abc import Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -16,45 +17,81 @@ from .errors import InvalidArgument
 
 # Row groups are read in parallel, so a large table needs many.
 ROW_GROUP_BYTES = 16 << 20
+# The columns that an import reads without being told to.
+ALWAYS_READ = ["x", "known_at", "shoal_*"]
 
 
-def write(name: str, table: Any, path: Path) -> Path:
-    """Writes the table that the argument `name` holds to `path`, and returns that."""
+def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> list[str]:
+    """Writes the table that the argument `name` holds to `path`.
+
+    A column that the import will not read may hold anything, so it is written as nulls. Returns the
+    columns of timestamps in seconds, which Parquet turns into milliseconds.
+    """
     try:
         import pyarrow as pa
         import pyarrow.parquet as pq
     except ImportError:
         raise ImportError("importing a table in memory needs Arrow: pip install pyarrow") from None
-    try:
+    wanted = [*wanted, *ALWAYS_READ]
+
+    def convert(columns: Iterable[tuple[Any, Any]], how: Callable[[Any, str, Any], Any]) -> Any:
+        titles, arrays = [], []
+        for title, column in columns:
+            titles.append(str(title))
+            with _refusing(f"{name} has a column {title} that cannot be read"):
+                arrays.append(how(pa, str(title), column) if is_among(str(title), wanted) else None)
+        nulls = pa.nulls(next((len(it) for it in arrays if it is not None), 0))
+        return pa.table([nulls if it is None else it for it in arrays], names=titles)
+
+    def plain(batch: Any) -> Any:
+        return convert(zip(batch.schema.names, batch.columns, strict=True), _decoded)
+
+    with _refusing(f"{name} must be a path, a DataFrame, an Arrow table or a dict of arrays"):
         if hasattr(table, "reset_index"):
-            table = _from_pandas(pa, table)
+            # A frame may keep its ids in a named index.
+            unnamed = all(it is None or it in table.columns for it in table.index.names)
+            table = convert(table.reset_index(drop=unnamed).items(), _series)
         elif isinstance(table, Mapping):
-            table = pa.table({key: _column(pa, key, value) for key, value in table.items()})
+            table = convert(table.items(), _column)
         batches = pa.RecordBatchReader.from_stream(table)
-        with pq.ParquetWriter(path, batches.schema, compression="none") as writer:
-            for batch in batches:
+        schema = plain(pa.Table.from_batches([], batches.schema)).schema
+        with pq.ParquetWriter(path, schema, compression="none") as writer:
+            for batch in map(plain, batches):
                 rows = max(1, len(batch) * ROW_GROUP_BYTES // max(1, batch.nbytes))
-                writer.write_batch(batch, row_group_size=rows)
+                writer.write_table(batch, row_group_size=rows)
+    return [it.name for it in schema if pa.types.is_timestamp(it.type) and it.type.unit == "s"]
+
+
+def is_among(column: str, names: Iterable[str]) -> bool:
+    """Whether the import may take one of `names`, which may end in `*`, to mean this column."""
+    column, names = column.strip().lower(), [name.strip().lower() for name in names]
+    return any(column.startswith(it[:-1]) if it.endswith("*") else column == it for it in names)
+
+
+@contextmanager
+def _refusing(problem: str) -> Iterator[None]:
+    try:
+        yield
     except InvalidArgument:
         raise
     except (TypeError, ValueError, NotImplementedError, OverflowError) as error:
-        raise InvalidArgument(
-            f"{name} must be a path, a DataFrame, an Arrow table or a dict of arrays: {error}"
-        ) from None
-    return path
+        raise InvalidArgument(f"{problem}: {error}") from None
 
 
-def _from_pandas(pa: Any, frame: Any) -> Any:
-    # A frame may keep its ids in a named index.
-    unnamed = all(level is None or level in frame.columns for level in frame.index.names)
-    frame = frame.reset_index(drop=unnamed)
-    table = pa.Table.from_pandas(frame, preserve_index=False)
-    for at, field in enumerate(table.schema):
-        column = frame.iloc[:, at]
-        if pa.types.is_temporal(field.type) and column.dtype == object:
-            moments = column.where(column.notna(), None).tolist()
-            table = table.set_column(at, field.name, _objects(pa, field.name, moments))
-    return table
+def _decoded(pa: Any, name: str, column: Any) -> Any:
+    """An Arrow column with its categories as plain strings, since Parquet cannot take Polars's."""
+    kind = column.type
+    if pa.types.is_dictionary(kind) and str(kind.value_type) == "string_view":
+        return column.cast(pa.dictionary(pa.int64(), pa.large_string())).cast(pa.large_string())
+    return column
+
+
+def _series(pa: Any, name: str, column: Any) -> Any:
+    """A column of a pandas frame as an Arrow array."""
+    array = pa.array(column, from_pandas=True)
+    if pa.types.is_temporal(array.type) and column.dtype == object:
+        return _objects(pa, name, column.where(column.notna(), None).tolist())
+    return array
 
 
 def _column(pa: Any, name: str, value: Any) -> Any:

@@ -12,11 +12,13 @@ from pathlib import Path
 from typing import Any
 
 from . import _checks, _command
-from ._tables import write
+from ._tables import is_among, write
 from .errors import Error, InvalidArgument, Unauthorized, Unavailable, warn
 from .graph import Graph, connect
 
 ERRORS: dict[str, type[Error]] = {"unavailable": Unavailable, "unauthorized": Unauthorized}
+# The options that name columns.
+COLUMNS = ["id", "features", "src", "dst", "time", "edge_attr", "edge_id"]
 
 log = logging.getLogger("shoal")
 
@@ -41,7 +43,7 @@ def import_graph(
     # This lists each edge at one end and not at both. The gain was not measured. It is off so that
     # a node samples all that it has dealt with. Turn it on if messages should flow one way only. It
     # has no journal entry of its own: journal/import.md covers the import.
-    directed: bool = False,
+    directed: bool | None = None,
     token: str | None = None,
     tls_ca: str | os.PathLike[str] | None = None,
     **options: Any,
@@ -64,7 +66,8 @@ def import_graph(
         round: Allows values to be rounded to the graph's type, as most float64 values must be.
         fill_nulls: Takes the place of a null feature. By default nulls are refused. A NaN in a
             pandas frame is a null.
-        directed: Makes each node sample only the nodes that point to it.
+        directed: Makes each node sample only the nodes that point to it. By default the graph is
+            undirected, and an input that lists every edge in both directions is refused.
         token, tls_ca: As for `connect`.
         **options: Any other option of `shoal import`, such as `dtype="bfloat16"`,
             `repeats="merge"` or `partitions=8`.
@@ -83,14 +86,20 @@ def import_graph(
     options |= {"graph": _checks.text("name", name)}
     options |= {"id": id, "features": features, "src": src, "dst": dst}
     options |= {"round": round, "fill_nulls": fill_nulls, "directed": directed}
+    if directed is False:
+        options["undirected"] = True
     access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
     environment = os.environ | {name: os.fspath(it) for name, it in access.items() if it}
     if (scratch := options.get("scratch")) is not None:
-        Path(scratch).mkdir(parents=True, exist_ok=True)
+        _checks.local_path("scratch", scratch).mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="shoal-", dir=scratch) as folder:
+        wanted = [it for option in COLUMNS for it in _names(options.get(option))]
         for table, given in [("nodes", nodes), ("edges", edges)]:
             is_path = given is None or isinstance(given, str | os.PathLike)
-            options[table] = given if is_path else write(table, given, Path(folder, table))
+            options[table] = given if is_path else Path(folder, table)
+            in_seconds = [] if is_path else write(table, given, wanted, options[table])
+            if table == "edges" and is_among(str(options.get("time")), in_seconds):
+                options.setdefault("time_unit", "s")
         command = [_command.program(), "import", *_flags(options)]
         done = subprocess.run(command, capture_output=True, text=True, env=environment)
     said = _in_python_terms(done.stderr.replace(folder + os.sep, ""))
@@ -105,6 +114,13 @@ def import_graph(
         elif line.startswith("warning: "):
             warn(UserWarning(line.removeprefix("warning: ")))
     return connect(addresses, graph=name, token=token, tls_ca=tls_ca)
+
+
+def _names(option: Any) -> list[str]:
+    """The names of columns in an option's value."""
+    if not isinstance(option, str) and hasattr(option, "__iter__"):
+        return [name for each in option for name in _names(each)]
+    return [] if option is None else str(option).split(",")
 
 
 def _flags(options: Mapping[str, Any]) -> list[str]:
@@ -124,6 +140,7 @@ def _flags(options: Mapping[str, Any]) -> list[str]:
 
 def _in_python_terms(message: str) -> str:
     """Turns `--fill-nulls` into `fill_nulls=`."""
-    message = re.sub(r"(?<= )--(round|directed)\b", r"\1=True", message)
+    message = re.sub(r"(?<= )--(round|directed|string-ids)\b", r"--\1=True", message)
+    message = message.replace("--undirected", "directed=False")
     message = message.replace("--repeats merge", 'repeats="merge"')
-    return re.sub(r"(?<=[ '])--([a-z][a-z-]*)", lambda it: it[1].replace("-", "_") + "=", message)
+    return re.sub(r"(?<=[ '])--([a-z][a-z-]*)=?", lambda it: it[1].replace("-", "_") + "=", message)

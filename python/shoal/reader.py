@@ -28,7 +28,7 @@ class Reader:
     edge_dim: int
     """The number of float32 attributes on each edge, which is 0 if there are none."""
     time_unit: str | None
-    """`"ms"`, `"us"` or `"ns"` if the graph's times are timestamps.
+    """`"s"`, `"ms"`, `"us"` or `"ns"` if the graph's times are timestamps.
 
     Times in results are then integers in this unit.
     """

@@ -72,8 +72,9 @@ def test_a_large_csv_with_line_breaks_in_its_fields(address, tmp_path):
 
 def test_edges_alone_make_a_graph_without_features(address):
     edges = {"src": [5, 7, 9, 5], "dst": [7, 5, 5, 9]}
-    with pytest.warns(UserWarning, match="twice.*directed=True"):
-        graph = shoal.import_graph(address, edges=edges, partitions=2)
+    with pytest.raises(shoal.InvalidArgument, match=r"twice.*directed=True"):
+        shoal.import_graph(address, edges=edges)
+    graph = shoal.import_graph(address, edges=edges, partitions=2, directed=False)
     graph.write(ids=[11], x=np.empty((1, 0), np.float32), src=[11], dst=[5])
     batch = graph.sample([5], [-1])
     assert (batch.n_id.tolist(), batch.x.shape) == ([5, 7, 9, 11], (4, 0))
@@ -90,7 +91,7 @@ def test_mistakes_are_errors_of_the_right_kind(address, tmp_path):
         ("colour", {"edges": edges, "colour": "red"}),
         ("must be a path", {"edges": 7}),
         (r"end its name in \.csv", {"edges": tmp_path / "edges.txt"}),
-        ("not valid CSV.*line: 3", {"edges": tmp_path / "edges.csv"}),
+        ("not valid CSV.*line 3", {"edges": tmp_path / "edges.csv"}),
     ]:
         with pytest.raises(shoal.InvalidArgument, match=message):
             shoal.import_graph(address, **options)

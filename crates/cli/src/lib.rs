@@ -34,10 +34,13 @@ mod text;
 mod up;
 mod upgrade;
 
+use std::any::TypeId;
 use std::ffi::OsString;
+use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::{Parser, Subcommand};
+use clap::builder::{PathBufValueParser, TypedValueParser};
+use clap::{CommandFactory, FromArgMatches, Parser, Subcommand};
 
 /// A graph service for training GNNs on a graph that is being written.
 #[derive(Parser)]
@@ -119,11 +122,24 @@ impl Command {
     }
 }
 
+/// Makes every option that takes a local path refuse a URL, which would name a folder such as `s3:`.
+fn refuse_urls_as_paths(command: clap::Command) -> clap::Command {
+    let local = PathBufValueParser::new().try_map(|path| {
+        let is_url = path.iter().next().is_some_and(|it| it.as_encoded_bytes().ends_with(b":"));
+        if is_url { Err("it must be a path on this machine, and not a URL") } else { Ok(path) }
+    });
+    let is_path = |arg: &clap::Arg| arg.get_value_parser().type_id() == TypeId::of::<PathBuf>();
+    command
+        .mut_args(|arg| if is_path(&arg) { arg.value_parser(local.clone()) } else { arg })
+        .mut_subcommands(refuse_urls_as_paths)
+}
+
 /// Runs a command line, whose first word is the program's name, and gives its exit status.
 ///
 /// That is 0 for success, 1 for a failure, and 2 for a command line that makes no sense.
 pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
-    let cli = match Cli::try_parse_from(args) {
+    let matches = refuse_urls_as_paths(Cli::command()).try_get_matches_from(args);
+    let cli = match matches.and_then(|matches| Cli::from_arg_matches(&matches)) {
         Ok(cli) => cli,
         Err(usage) => {
             // If the help cannot be printed, an error about that could not be printed either.

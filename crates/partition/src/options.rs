@@ -33,6 +33,9 @@ pub enum Balanced {
 pub struct Options {
     /// Whether an edge appears only in the neighbor list of `dst`, rather than in those of both ends.
     pub directed: bool,
+    /// Whether the input of an undirected graph may list every edge in both directions, and so give it
+    /// each edge twice. That is otherwise taken for a mistake.
+    pub may_be_mirrored: bool,
     /// What becomes of repeated edges.
     pub repeats: Repeats,
     /// How times are treated, if the edges have any.
@@ -64,6 +67,7 @@ impl Default for Options {
     fn default() -> Self {
         Self {
             directed: false,
+            may_be_mirrored: false,
             repeats: Repeats::Keep,
             time: TimeOptions::default(),
             may_be_empty: false,

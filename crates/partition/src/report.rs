@@ -27,9 +27,6 @@ pub struct Report {
     pub partitions: Vec<PartitionReport>,
     /// The nodes with the longest lists, longest first.
     pub hubs: Vec<Hub>,
-    /// Whether every list has each neighbor an even number of times, as it does when an undirected
-    /// graph is given each edge in both directions.
-    pub is_doubled: bool,
     /// Set if the latest row is much later than the latest edge, which the user should be warned of.
     pub rows_ahead: Option<RowsAhead>,
 }
@@ -125,7 +122,6 @@ impl Report {
             cut_edges: cut_ends / 2,
             partitions: loads,
             hubs,
-            is_doubled: is_doubled(graph)?,
             rows_ahead: None,
         })
     }
@@ -160,22 +156,4 @@ fn count_ends(graph: &Adjacency, labels: &[Label]) -> Result<[u64; 2]> {
     };
     let counts = graph.blocks().par_iter().map_init(Vec::new, count_block);
     counts.try_reduce(|| [0, 0], |a, b| Ok([a[0] + b[0], a[1] + b[1]]))
-}
-
-/// Whether every list has each neighbor an even number of times, not counting self-loops. That suggests
-/// that the input gave each undirected edge in both directions. In most graphs, the first list already
-/// shows that it did not.
-fn is_doubled(graph: &Adjacency) -> Result<bool> {
-    let (mut buffer, mut has_pairs) = (Vec::new(), false);
-    for block in graph.blocks() {
-        for node in graph.read(block, &mut buffer)? {
-            for copies in node.list.chunk_by(u32::eq).filter(|copies| copies[0] != node.rank) {
-                if copies.len() % 2 == 1 {
-                    return Ok(false);
-                }
-                has_pairs = true;
-            }
-        }
-    }
-    Ok(has_pairs)
 }

@@ -14,7 +14,7 @@ use shoal_generated::{Generated, GeneratedWithTimes};
 use shoal_import::partition::{self, Balanced, Partitioner};
 use shoal_import::source::{Columns, Origin, Source, Tables};
 use shoal_import::{Options, Share};
-use shoal_types::{Dtype, Epoch, Repeats};
+use shoal_types::{Dtype, Epoch, Repeats, TimeUnit};
 use shoal_workload::{Graph, Shape, Spec};
 
 use crate::bookmarks::Bookmarks;
@@ -44,6 +44,9 @@ pub struct Args {
     /// Treat edges as directed: a node samples only the nodes that point to it.
     #[arg(long)]
     directed: bool,
+    /// Treat edges as undirected, as by default, even if the input lists each in both directions.
+    #[arg(long, conflicts_with = "directed")]
+    undirected: bool,
     // Merging keeps a frequent partner from filling a sample. The gain was not measured. It is off
     // because it discards edges, and an append took about 850 ns an entry against 100. Turn it on
     // if only whether two nodes have met matters. See journal/storage-layout.md.
@@ -96,6 +99,11 @@ pub struct Args {
     /// id].
     #[arg(long, value_name = "N", help_heading = "Columns")]
     name_bytes: Option<u32>,
+    /// The unit to keep timestamps in: s, ms, us or ns. Times that are integers are then taken to count
+    /// it from 1970 [default: the unit of the edges' column].
+    #[arg(long, value_name = "UNIT", requires = "time", help_heading = "Columns")]
+    #[arg(value_parser = |unit: &str| serde_json::from_value::<TimeUnit>(unit.into()))]
+    time_unit: Option<TimeUnit>,
 
     #[command(flatten)]
     time: time::Args,
@@ -187,8 +195,8 @@ impl Args {
             DtypeArg::Float16 => Dtype::Float16,
             DtypeArg::Bfloat16 => Dtype::Bfloat16,
         });
-        let (string_ids, name_bytes) = (self.string_ids, self.name_bytes);
-        let columns = Columns { dtype, string_ids, name_bytes, ..self.columns.columns() };
+        let Self { string_ids, name_bytes, time_unit, .. } = *self;
+        let columns = Columns { dtype, string_ids, name_bytes, time_unit, ..self.columns.columns() };
         let open = if self.empty { Tables::open_empty } else { Tables::open_graph };
         let tables = open(self.nodes.as_deref(), &self.edges, columns)?;
         columns::report_left_out(&tables);
@@ -219,6 +227,7 @@ impl Args {
     fn options(&self) -> Options {
         let build = partition::Options {
             directed: self.directed,
+            may_be_mirrored: self.undirected,
             repeats: match self.repeats {
                 RepeatsArg::Keep => Repeats::Keep,
                 RepeatsArg::Merge => Repeats::Merge,
@@ -284,13 +293,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             println!("{:#}", summary::json_of_error(error));
         }
     })?;
-    if imported.report.is_doubled && !args.directed {
-        eprintln!(
-            "warning: every edge is now in the graph twice, since the input lists each in both \
-             directions and an undirected import adds the reverse itself. For such input, use \
-             --directed or --repeats merge"
-        );
-    }
     if let Some(rows_ahead) = imported.report.rows_ahead {
         eprintln!("warning: {rows_ahead}");
     }

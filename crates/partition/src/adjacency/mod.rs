@@ -10,6 +10,7 @@
 //! with the nodes whose lists contain this node. Servers never sample that second group, but the
 //! partitioner must see an edge from both ends.
 
+mod mirroring;
 mod sort;
 
 use std::fs::File;

@@ -14,6 +14,7 @@ use shoal_types::Repeats;
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::IntoBytes;
 
+use super::mirroring::Mirroring;
 use super::{Adjacency, Block};
 use crate::budget::Budget;
 use crate::edge_data::Summary;
@@ -40,7 +41,7 @@ pub(crate) fn build(
     progress.begin(Step::ReadEdges, shape.edges);
     let mut edge_data = Summary::EMPTY;
     {
-        let ranks = Ranks::new(ids);
+        let (ranks, mirroring) = (Ranks::new(ids), Mirroring::default());
         let state =
             || (spill.writer(budget.buffer_bytes), [Vec::new(), Vec::new()], Summary::EMPTY);
         let chunks = shape.edge_chunks;
@@ -48,11 +49,13 @@ pub(crate) fn build(
             source.read_edges(chunk, &mut |run| {
                 find_ends(&ranks, &run, ends)?;
                 data.add(&run, ends, shape.edge_data, nodes, source)?;
+                mirroring.add(&run);
                 format.spill(ends, options.directed, writer)?;
                 progress.advance(run.src.len() as u64);
                 Ok(())
             })
         })?;
+        mirroring.check(options)?;
         for (writer, _, data) in states {
             writer.finish()?;
             edge_data = edge_data.and(data);

@@ -215,9 +215,10 @@ impl Parser {
         self.end_field(record);
         // Many programs write TSV without quoting, so a quote in it may be only text. If a row of several
         // lines could as well be several rows, nothing says which was meant.
-        let mut lines = self.earlier_lines.iter().chain([&self.line_delimiters]);
+        let is_row = |delimiters: &usize| delimiters + 1 == record.len();
+        let are_rows = is_row(&self.line_delimiters) && self.earlier_lines.iter().all(is_row);
         let (first, last) = (record.line, self.position.line);
-        if self.delimiter == b'\t' && first != last && lines.all(|it| it + 1 == record.len()) {
+        if self.delimiter == b'\t' && first != last && are_rows {
             return Err(Failure::Malformed(format!(
                 "lines {first} to {last} are one row if their quotes enclose a field, and otherwise \
                  several: write the table as CSV or Parquet"
