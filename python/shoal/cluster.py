@@ -54,7 +54,8 @@ class LocalCluster:
 
     def __init__(self, servers: int, dir: str | os.PathLike[str] | None) -> None:
         program = _command.program()
-        self.dir = Path(tempfile.mkdtemp(prefix="shoal-") if dir is None else dir).absolute()
+        folder = tempfile.mkdtemp(prefix="shoal-") if dir is None else dir
+        self.dir = _checks.local_path("dir", folder).absolute()
         self._up(program, servers, is_temporary=dir is None)
         self.address = json.loads((self.dir / "cluster.json").read_text())["address"]
 
