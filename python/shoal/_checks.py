@@ -7,8 +7,8 @@ float64 array for float32 rows.
 import math
 import numbers
 import operator
-import secrets
 import os
+import secrets
 import sys
 from pathlib import Path
 from typing import Any

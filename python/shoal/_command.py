@@ -24,4 +24,6 @@ def program() -> str:
 def error_message(stderr: str) -> str:
     """The reason that a failed command printed."""
     _, found, message = ("\n" + stderr).rpartition("\nerror: ")
-    return (re.split("\n\n(?:Usage:|For more information)", message)[0] if found else stderr).strip()
+    return (
+        re.split("\n\n(?:Usage:|For more information)", message)[0] if found else stderr
+    ).strip()

@@ -87,7 +87,7 @@ pub enum TimeUnit {
     #[serde(rename = "s")]
     Seconds,
 }
-shoal_wire::oneof! { TimeUnit { 1: Millis, 2: Micros, 3: Nanos } }
+shoal_wire::oneof! { TimeUnit { 1: Millis, 2: Micros, 3: Nanos, 4: Seconds } }
 
 impl TimeUnit {
     /// The length of one unit.

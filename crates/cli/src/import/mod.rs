@@ -196,7 +196,8 @@ impl Args {
             DtypeArg::Bfloat16 => Dtype::Bfloat16,
         });
         let Self { string_ids, name_bytes, time_unit, .. } = *self;
-        let columns = Columns { dtype, string_ids, name_bytes, time_unit, ..self.columns.columns() };
+        let columns =
+            Columns { dtype, string_ids, name_bytes, time_unit, ..self.columns.columns() };
         let open = if self.empty { Tables::open_empty } else { Tables::open_graph };
         let tables = open(self.nodes.as_deref(), &self.edges, columns)?;
         columns::report_left_out(&tables);

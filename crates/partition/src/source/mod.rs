@@ -21,7 +21,7 @@ pub(crate) use place::Lines;
 pub use place::Place;
 pub(crate) use tables::Table;
 pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, KNOWN_AT, is_same_name, Origin, Tables, parse_timestamp,
+    Casts, Columns, DESCRIPTION, FIRST_ROW, KNOWN_AT, Origin, Tables, is_same_name, parse_timestamp,
 };
 
 /// Nodes and edges to import.

@@ -59,9 +59,7 @@ pub(super) fn widen(column: &ArrayRef, name: &str, place: Place<'_>) -> Result<A
         return Ok(Arc::new(parsed.collect::<Result<Int64Array>>()?));
     }
     let kind = column.data_type();
-    let widened = arrow_cast::cast(column, &DataType::Int64)
-        .ok()
-        .filter(|_| kind.is_integer());
+    let widened = arrow_cast::cast(column, &DataType::Int64).ok().filter(|_| kind.is_integer());
     widened.ok_or_else(|| {
         Error::input(
             place.file,

@@ -23,14 +23,17 @@ pub(super) fn refuse(location: &str, files: &[InputFile]) -> Result<()> {
     let mut roots = BTreeSet::new();
     for below in files.iter().step_by(step).filter_map(|it| it.name.strip_prefix(location)) {
         let path = format!("{folder}{below}");
-        let ends = path.match_indices('/').filter(|&(end, _)| end >= top.len() && !below.is_empty());
+        let ends =
+            path.match_indices('/').filter(|&(end, _)| end >= top.len() && !below.is_empty());
         roots.extend(ends.map(|(end, _)| path[..end].to_owned()));
     }
     for root in roots {
         if let Some(kind) = kind_of(&root)? {
             return Err(Error::input(
                 location,
-                format!("it has the files of {kind} table, whose log says which of them are current"),
+                format!(
+                    "it has the files of {kind} table, whose log says which of them are current"
+                ),
                 "Write the table out as plain Parquet, or read it in Python and import the frame",
             ));
         }
@@ -42,7 +45,11 @@ fn kind_of(root: &str) -> Result<Option<&'static str>> {
     let logs = [
         ("a Delta", Some(format!("{root}/_delta_log")), ".json"),
         ("a Hudi", Some(format!("{root}/.hoodie")), "hoodie.properties"),
-        ("an Iceberg", root.strip_suffix("/data").map(|it| format!("{it}/metadata")), "metadata.json"),
+        (
+            "an Iceberg",
+            root.strip_suffix("/data").map(|it| format!("{it}/metadata")),
+            "metadata.json",
+        ),
     ];
     for (kind, log, ending) in logs {
         if let Some(log) = log

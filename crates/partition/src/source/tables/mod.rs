@@ -112,7 +112,9 @@ impl Tables {
         mut columns: Columns,
         open: fn(&str, Vec<files::InputFile>, &str) -> Result<Table>,
     ) -> Result<Self> {
-        let open = |at: Option<&str>, files, key| at.map_or(Ok(Table::default()), |at| open(at, files, key));
+        let open = |at: Option<&str>, files, key| {
+            at.map_or(Ok(Table::default()), |at| open(at, files, key))
+        };
         let (nodes, edges) = files::find_together(nodes_at, edges_at)?;
         let mut nodes = open(nodes_at, nodes, &columns.id)?;
         let mut edges = open(edges_at, edges, &columns.src)?;
@@ -229,7 +231,8 @@ impl Tables {
             Some(_) => (&tables.nodes, vec![id]),
             None => (&tables.edges, vec![src, dst]),
         };
-        let has_text = titles.iter().flat_map(|it| table.types_of(it)).any(|it| *it == DataType::Utf8);
+        let has_text =
+            titles.iter().flat_map(|it| table.types_of(it)).any(|it| *it == DataType::Utf8);
         let mut names = None;
         if *string_ids || has_text {
             let are_declared = *string_ids || titles.iter().all(|it| table.declares_strings(it));
@@ -452,8 +455,7 @@ impl Source for Tables {
 
     fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         if let Some(ids) = self.implied_nodes.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
-            let place =
-                Place::new("the ends of the edges", (chunk * IMPLIED_CHUNK_NODES) as u64);
+            let place = Place::new("the ends of the edges", (chunk * IMPLIED_CHUNK_NODES) as u64);
             return each(NodeRun { place, ids, x: &[], time: &[], is_first: &[], near: &[] });
         }
         let run_rows = RUN_BYTES.div_ceil(self.shape().row_bytes() + 8);

@@ -68,7 +68,11 @@ impl Table {
 
     /// As [`open`](Self::open), but a line that cannot be parsed is an error only once it is read. Every
     /// row before an error is handed over first, so whatever takes the rows must not fail.
-    pub(super) fn open_up_to_errors(location: &str, files: Vec<InputFile>, key: &str) -> Result<Self> {
+    pub(super) fn open_up_to_errors(
+        location: &str,
+        files: Vec<InputFile>,
+        key: &str,
+    ) -> Result<Self> {
         let table = Self::open_despite_bad_lines(location, files, key)?;
         Ok(Self { keeps_rows_before_an_error: true, ..table })
     }
@@ -360,7 +364,8 @@ impl TableFile {
             [] => {
                 let fields = self.format.schema().fields().iter();
                 let has = Vec::from_iter(fields.map(|it| it.name().escape_debug().to_string()));
-                let text = self.format.lines().map(|_| " (its first line must be a header, in UTF-8)");
+                let text =
+                    self.format.lines().map(|_| " (its first line must be a header, in UTF-8)");
                 let (has, text) = (has.join(", "), text.unwrap_or_default());
                 match has.is_empty() {
                     true => ("the file is empty".into(), "Write it again, or remove it"),

@@ -35,7 +35,8 @@ impl Header {
         let readings = DELIMITERS
             .map(|it| Vec::from_iter(lines(it).take(MAX_TITLES + 1).map_while(Result::ok)));
         let found = readings.iter().filter_map(|lines| {
-            let at = lines.iter().position(|line| line.titles().any(|it| is_same_name(&it, key)))?;
+            let at =
+                lines.iter().position(|line| line.titles().any(|it| is_same_name(&it, key)))?;
             Some((&lines[..at], &lines[at]))
         });
         let Some((titles, header)) = found.min_by_key(|(titles, _)| titles.len()) else {
