@@ -8,7 +8,7 @@
 //!
 //! | module | holds |
 //! | --- | --- |
-//! | `replica` | opening, applying, checkpoints, compaction and salvage: everything that makes a new state |
+//! | `replica` | opening, applying, checkpoints and compaction: everything that makes a new state |
 //! | `segment` | writing an imported partition |
 //! | `view` | sampling neighbors and reading rows at one epoch |
 //! | `state` | the lists and the nodes, as readers see them |
@@ -48,16 +48,14 @@ mod state;
 mod view;
 
 pub use cost::Cost;
-pub use disk::{FileEntry, Manifest};
+pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, Span};
 pub use edge_data::EdgeData;
 pub use error::{
     ApplyError, BrokenInvariant, Damage, DecodeError, ReadError, StoreError, ViewError,
 };
 pub use machine::Memory;
 pub use part::{Contingent, Part};
-pub use replica::{
-    Checkpoint, Footprint, Goal, MergeRoom, Owed, Remains, Replica, Salvage, Sizes, Stats, Unlisted,
-};
+pub use replica::{Checkpoint, Footprint, MergeRoom, Owed, Replica, Sizes, Stats};
 pub use rows::{Permit, RowMemory};
 pub use segment::SegmentWriter;
 pub use shoal_types::*;

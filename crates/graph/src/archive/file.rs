@@ -63,13 +63,6 @@ impl SortedWriter {
         if self.block.len() as u64 >= BLOCK_BYTES { self.end_block() } else { Ok(()) }
     }
 
-    /// The length that the file would have if it were finished now.
-    pub fn bytes(&self) -> u64 {
-        let last_block =
-            if self.block.is_empty() { 0 } else { self.block.len() + size_of::<u64>() };
-        self.written + (last_block + self.index.as_bytes().len()) as u64 + FOOTER_BYTES
-    }
-
     /// Adds the file to `files`, unless it has no entry.
     pub fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {
         if self.index.is_empty() {

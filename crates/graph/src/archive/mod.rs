@@ -15,8 +15,7 @@
 //! has its own range of keys. An entry may be in several files for a while, and is the same in all.
 
 mod file;
-pub(crate) mod rebuild;
-pub(crate) mod saving;
+mod saving;
 
 use std::path::PathBuf;
 use std::sync::Arc;

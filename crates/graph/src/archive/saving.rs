@@ -5,13 +5,12 @@
 //! one more stripe. A run is deleted when every stripe has passed it.
 
 use std::ops::RangeInclusive;
-use std::path::Path;
 use std::sync::Arc;
 
 use super::file::{BLOCK_BYTES, Entry, SortedFile, SortedWriter};
 use super::{Archive, Files};
 use crate::disk::folder::{FileSet, Folder, Kind};
-use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
+use crate::{Damage, Epoch, Manifest, StoreError};
 
 /// A stripe is due once the runs after it are the size of all stripes divided by this, and at least the
 /// target size of one divided by the second.
@@ -20,7 +19,7 @@ const LEAST_RUNS_SHARE: u64 = 8;
 /// A run is absorbed by the next only if it is below that amount divided by this.
 const SMALL_RUN_SHARE: u64 = 4;
 
-pub(super) type Entries<'a> = Box<dyn Iterator<Item = Result<Entry<Vec<u8>>, Damage>> + 'a>;
+type Entries<'a> = Box<dyn Iterator<Item = Result<Entry<Vec<u8>>, Damage>> + 'a>;
 
 const ALL_KEYS: RangeInclusive<u64> = 0..=u64::MAX;
 
@@ -128,69 +127,14 @@ impl Archive {
     }
 }
 
-/// Adds to `manifest` one run with the entries after the epoch `after` and up to that of `set`. They are taken
-/// from files of any replicas of the partition, each of which is given with its folder.
-pub(crate) fn write_run<'a>(
-    sources: impl Iterator<Item = (&'a Path, &'a FileEntry)>,
-    after: Epoch,
-    set: &FileSet,
-    manifest: &mut Manifest,
-) -> Result<(), StoreError> {
-    let folder = |dir| Folder::new(dir, &manifest.schema, manifest.partition);
-    let files = sources.map(|(dir, entry)| SortedFile::open(&folder(dir), entry));
-    let files = files.collect::<Result<Vec<_>, _>>()?;
-    let inputs = files.iter().map(|file| entries(file, ALL_KEYS)).collect::<Result<_, _>>()?;
-    let mut writer = SortedWriter::new(set.create(Kind::NewStrings));
-    merge(inputs, &mut |_| (), |entry| {
-        if (after.next()..=set.epoch).contains(&entry.born) { writer.push(entry) } else { Ok(()) }
-    })?;
-    writer.finish(&mut manifest.files)
-}
-
-/// The ranges of keys in which a replica's `sound` stripes have every entry up to the epoch `merged`, although
-/// it has `lost` some others. Each file is given with its folder.
-///
-/// A gap between the sound stripes may be where a lost one was, or may have no keys. It is where one was if any
-/// of the `witnesses` has an entry in it that is old enough. If that places all the lost stripes, the other
-/// gaps are empty.
-pub(crate) fn known_keys(
-    (sound, lost): (&[(&Path, &FileEntry)], usize),
-    merged: Epoch,
-    witnesses: &[(&Path, &FileEntry)],
-    manifest: &Manifest,
-) -> Result<Vec<RangeInclusive<u64>>, StoreError> {
-    if lost == 0 {
-        return Ok(vec![ALL_KEYS]);
-    }
-    let open = |&(dir, entry): &(&Path, &FileEntry)| {
-        SortedFile::open(&Folder::new(dir, &manifest.schema, manifest.partition), entry)
-    };
-    let known = sound.iter().map(|file| open(file).map(|it| it.keys()));
-    let mut known = known.collect::<Result<Vec<_>, _>>()?;
-    known.sort_unstable_by_key(|keys| *keys.start());
-    let firsts = [Some(0)].into_iter().chain(known.iter().map(|keys| keys.end().checked_add(1)));
-    let lasts = known.iter().map(|keys| keys.start().checked_sub(1)).chain([Some(u64::MAX)]);
-    let gaps = firsts.zip(lasts).filter_map(|(first, last)| Some(first?..=last?));
-    let mut empty = Vec::from_iter(gaps.filter(|gap| !gap.is_empty()));
-    let gaps = empty.len();
-    for witness in witnesses {
-        let file = open(witness)?;
-        empty.retain(|gap| !file.entries(gap.clone()).flatten().any(|it| it.born <= merged));
-    }
-    if gaps - empty.len() == lost {
-        known.append(&mut empty);
-    }
-    Ok(known)
-}
-
 /// A file's entries in a range of keys. Its index is checked first, since damage there could hide some.
-pub(super) fn entries(file: &SortedFile, keys: RangeInclusive<u64>) -> Result<Entries<'_>, Damage> {
+fn entries(file: &SortedFile, keys: RangeInclusive<u64>) -> Result<Entries<'_>, Damage> {
     file.check_index()?;
     Ok(Box::new(file.entries(keys)))
 }
 
 /// Calls `each` with the entries of sorted inputs in order, once for each key.
-pub(super) fn merge(
+fn merge(
     mut inputs: Vec<Entries>,
     pace: &mut dyn FnMut(usize),
     mut each: impl FnMut(&Entry<Vec<u8>>) -> Result<(), StoreError>,

@@ -77,15 +77,14 @@ impl Manifest {
         })
     }
 
-    /// Verifies and fsyncs the files in `dir` and writes any parity that they lack, then makes it a replica,
+    /// Verifies and fsyncs the files in `dir` and writes any companions that they lack, then makes it a replica,
     /// atomically. Making the name of `dir` itself durable is left to the caller.
     pub fn install(&self, dir: &Path) -> Result<(), StoreError> {
         // The draft comes first, so that parity cannot take the last room on the disk from it.
         self.draft(dir)?;
         for entry in &self.files {
-            match entry.has_parity(dir) {
-                true => entry.verify(dir)?,
-                false => entry.verify_and_write_parity(dir, &mut |_| true)?,
+            if !entry.renew_companions(dir, &mut |_| true)? {
+                entry.verify(dir)?;
             }
             let file = entry.open(dir)?;
             file.sync_all().map_err(StoreError::at(&dir.join(&entry.name)))?;

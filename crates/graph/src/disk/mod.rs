@@ -2,13 +2,18 @@
 //!
 //! `docs/storage.md` describes each kind of file. The modules that use a kind define its contents.
 
+mod companions;
+mod entry;
 pub(crate) mod folder;
 pub(crate) mod layout;
 pub(crate) mod loaded;
 pub(crate) mod log;
 pub(crate) mod manifest;
+mod pages;
 mod parity;
-mod splice;
+mod span;
 
-pub use folder::FileEntry;
+pub use entry::FileEntry;
 pub use manifest::Manifest;
+pub use pages::PAGE_BYTES;
+pub use span::{Pages, Span};

@@ -1,7 +1,6 @@
 //! A little redundancy for each file, from which a replica can mend it without a peer.
 //!
-//! Replicas choose for themselves when to save and to compact, so most files exist on one disk only. If
-//! each replica of a partition had one such file damaged, none could get a sound copy. So beside a file
+//! A cluster of one or two servers may have no other copy of a page. So beside a file
 //! `NAME` lies `parity.NAME`, which is about a fiftieth of its size.
 //!
 //! The file is divided into *spans* of 2 MiB, a span into *rounds* of 32 KiB, and a round into *blocks* of
@@ -12,24 +11,22 @@
 //!
 //! Nothing here is trusted: a mended file is used only if it matches the checksum in the manifest. So no
 //! manifest names a parity file, none is synced, and a failure to write one is not an error. One that is
-//! missing or damaged is [written again](FileEntry::renew_parity).
+//! missing or damaged is [written again](FileEntry::renew_companions).
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
-use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64};
 
-use super::folder::{FileEntry, drop_from_cache};
-use crate::StoreError;
+use super::entry::{FileEntry, drop_from_cache};
 
 /// What the name of a parity file has before the name of its file.
 pub(super) const PREFIX: &str = "parity.";
 
 const BLOCK_BYTES: usize = 1 << 10;
 const ROUND_BYTES: usize = 32 << 10;
-const SPAN_BYTES: usize = 2 << 20;
+pub(super) const SPAN_BYTES: usize = 2 << 20;
 
 type Checksum = [u8; 4];
 
@@ -47,13 +44,13 @@ fn sizes(span_bytes: usize) -> (usize, usize) {
 }
 
 /// The length of the parity of a file's first `bytes`.
-fn length(bytes: u64) -> u64 {
+pub(super) fn length(bytes: u64) -> u64 {
     let of_span = |(checksums, rounds)| (checksums + rounds) as u64;
     bytes / SPAN_BYTES as u64 * of_span(sizes(SPAN_BYTES))
         + of_span(sizes((bytes % SPAN_BYTES as u64) as usize))
 }
 
-fn path(dir: &Path, name: &str) -> PathBuf {
+pub(super) fn path(dir: &Path, name: &str) -> PathBuf {
     dir.join(format!("{PREFIX}{name}"))
 }
 
@@ -117,7 +114,7 @@ impl ParityWriter {
     }
 
     /// Removes what has been written.
-    fn abandon(&mut self) {
+    pub fn abandon(&mut self) {
         if self.has_begun {
             let _ = fs::remove_file(&self.path);
         }
@@ -125,112 +122,40 @@ impl ParityWriter {
     }
 }
 
-impl FileEntry {
-    /// The size of the file's parity.
-    pub fn parity_bytes(&self) -> u64 {
-        length(self.bytes) + size_of::<u64>() as u64
-    }
-
-    /// Whether `dir` has parity for this file, sound or not.
-    pub fn has_parity(&self, dir: &Path) -> bool {
-        path(dir, &self.name).is_file()
-    }
-
-    /// Like [`FileEntry::verify`], but also writes the file's parity. `goes_on` is as in
-    /// [`FileEntry::verify_on_disk`].
-    pub(crate) fn verify_and_write_parity(
-        &self,
-        dir: &Path,
-        goes_on: &mut dyn FnMut(u64) -> bool,
-    ) -> Result<(), StoreError> {
-        let mut parity = ParityWriter::new(dir, &self.name);
-        self.read(dir, &mut |piece| {
-            parity.add(piece);
-            match goes_on(piece.len() as u64) {
-                true => Ok(()),
-                false => Err(StoreError::at(dir)(io::ErrorKind::Interrupted.into())),
-            }
-        })
-        .inspect_err(|_| parity.abandon())?;
-        parity.finish(self);
-        Ok(())
-    }
-
-    /// Reads the file's parity from the disk, and writes it again unless it is sound.
-    pub(crate) fn renew_parity(
-        &self,
-        dir: &Path,
-        goes_on: &mut dyn FnMut(u64) -> bool,
-    ) -> Result<(), StoreError> {
-        if self.is_parity_sound(dir, goes_on).is_ok_and(|is_sound| is_sound) {
-            return Ok(());
+/// Whether the disk has the parity of a file as it was written.
+pub(super) fn is_sound(
+    dir: &Path,
+    entry: &FileEntry,
+    goes_on: &mut dyn FnMut(u64) -> bool,
+) -> io::Result<bool> {
+    let mut file = File::open(path(dir, &entry.name))?;
+    drop_from_cache(&file);
+    let (mut hasher, mut left) = (Xxh3Default::new(), length(entry.bytes));
+    let mut buffer = vec![0; ROUND_BYTES];
+    while left > 0 {
+        let piece = &mut buffer[..left.min(ROUND_BYTES as u64) as usize];
+        file.read_exact(piece)?;
+        hasher.update(piece);
+        if !goes_on(piece.len() as u64) {
+            return Err(io::ErrorKind::Interrupted.into());
         }
-        // The old parity is still of use to a damaged file, so it stays until the file has proved sound.
-        if self.has_parity(dir) {
-            self.verify_on_disk(dir, goes_on)?;
-        }
-        self.verify_and_write_parity(dir, goes_on)
+        left -= piece.len() as u64;
     }
-
-    fn is_parity_sound(
-        &self,
-        dir: &Path,
-        goes_on: &mut dyn FnMut(u64) -> bool,
-    ) -> io::Result<bool> {
-        let mut file = File::open(path(dir, &self.name))?;
-        drop_from_cache(&file);
-        let (mut hasher, mut left) = (Xxh3Default::new(), length(self.bytes));
-        let mut buffer = vec![0; ROUND_BYTES];
-        while left > 0 {
-            let piece = &mut buffer[..left.min(ROUND_BYTES as u64) as usize];
-            file.read_exact(piece)?;
-            hasher.update(piece);
-            if !goes_on(piece.len() as u64) {
-                return Err(io::ErrorKind::Interrupted.into());
-            }
-            left -= piece.len() as u64;
-        }
-        hasher.update(&self.checksum.to_le_bytes());
-        let mut stored = [0; 8];
-        file.read_exact(&mut stored)?;
-        Ok(u64::from_le_bytes(stored) == hasher.digest())
-    }
-
-    /// The bytes of the file in `dir` from `offset` to the end of that span, mended as far as its parity
-    /// allows. They can be trusted only once the whole file has been [verified](FileEntry::verify).
-    pub fn mended_span(&self, dir: &Path, offset: u64) -> io::Result<Vec<u8>> {
-        let start = offset - offset % SPAN_BYTES as u64;
-        let mut span = vec![0; (self.bytes - start).min(SPAN_BYTES as u64) as usize];
-        let (checksum_bytes, round_bytes) = sizes(span.len());
-        let mut parity = vec![0; checksum_bytes + round_bytes];
-        // A sound span needs no parity, so a failure to read that is left to the check of the file.
-        let _ = read_what_is_left(&path(dir, &self.name), length(start), &mut parity);
-        let read = read_what_is_left(&dir.join(&self.name), start, &mut span);
-        let (checksums, rounds) = parity.split_at_mut(checksum_bytes);
-        match (mend(&mut span, checksums.as_chunks().0, rounds), read) {
-            (false, Err(error)) => Err(error),
-            _ => Ok(span.split_off((offset - start) as usize)),
-        }
-    }
+    hasher.update(&entry.checksum.to_le_bytes());
+    let mut stored = [0; 8];
+    file.read_exact(&mut stored)?;
+    Ok(u64::from_le_bytes(stored) == hasher.digest())
 }
 
-/// Fills `bytes` from a file, but for the blocks that cannot be read. It fails if there are any.
-fn read_what_is_left(path: &Path, offset: u64, bytes: &mut [u8]) -> io::Result<()> {
-    let file = File::open(path)?;
-    file.read_exact_at(bytes, offset).or_else(|_| {
-        let mut failures = Vec::new();
-        for (at, block) in (offset..).step_by(BLOCK_BYTES).zip(bytes.chunks_mut(BLOCK_BYTES)) {
-            // A read that fails can take seconds, so it gives up once there are too many to mend.
-            if failures.len() <= ROUND_BYTES / BLOCK_BYTES {
-                failures.extend(file.read_exact_at(block, at).err());
-            }
-        }
-        failures.pop().map_or(Ok(()), Err)
-    })
+/// Where the parity of a span begins in its file, and its length.
+pub(super) fn of_span(offset: u64, span_bytes: usize) -> (u64, usize) {
+    (length(offset), length(span_bytes as u64) as usize)
 }
 
-/// Mends the blocks of a span, and returns whether they all match their checksums now.
-fn mend(span: &mut [u8], checksums: &[Checksum], rounds: &mut [u8]) -> bool {
+/// Mends the blocks of a span with its parity, and returns whether they all match their checksums now.
+pub(super) fn mend(span: &mut [u8], parity: &mut [u8]) -> bool {
+    let (checksums, rounds) = parity.split_at_mut(sizes(span.len()).0);
+    let checksums: &[Checksum] = checksums.as_chunks().0;
     // This leaves in `rounds` the bits that have changed.
     span.chunks(ROUND_BYTES).for_each(|round| xor(rounds, round));
     let mut is_whole = true;

@@ -37,7 +37,7 @@ use crate::ahead::Ahead;
 use crate::disk::log::Record;
 use crate::retention::Retention;
 use crate::row_times::RowTimes;
-use crate::{Epoch, Handle, NodeId, Owners, PartitionId, Schema, Time};
+use crate::{Epoch, Handle, Owners, PartitionId, Schema, Time};
 
 /// How many handles ahead the tables are prefetched.
 const AHEAD: usize = 16;
@@ -96,18 +96,9 @@ impl Nodes {
         }
     }
 
-    /// In a graph that drops idle nodes, the handle of the node in a slot, if it has been there since `epoch`.
+    /// The handle of the node in a slot, if it has been there since `epoch`.
     pub fn handle_since(&self, slot: u32, epoch: Epoch) -> Option<Handle> {
-        let life = self.slots.life(slot);
-        (life.born <= epoch).then_some(life.handle)
-    }
-
-    /// Whether every node's slot is its row number, as it is until a slot is used again.
-    pub fn has_slots_in_order(&self) -> bool {
-        let is_in_order = |(slot, born): (u32, Epoch)| {
-            born == VACANT.born || self.handle(slot) == self.handle_of_row(slot.into())
-        };
-        self.timeline.last().nodes == u64::from(self.slot_count) && self.births().all(is_in_order)
+        (!self.drops_idle || self.slots.life(slot).born <= epoch).then(|| self.handle(slot))
     }
 
     pub fn handle_of_row(&self, row: u64) -> Handle {
@@ -265,25 +256,6 @@ impl Nodes {
     pub fn births(&self) -> impl Iterator<Item = (u32, Epoch)> {
         let slots = 0..if self.drops_idle { self.slot_count } else { 0 };
         slots.map(|slot| (slot, self.slots.life(slot).born))
-    }
-
-    /// In a graph that drops idle nodes, each node that exists at a `readable` epoch, with its slot.
-    pub fn lives(&self, readable: &Readable) -> impl Iterator<Item = (u32, Life)> {
-        let life = |(slot, _)| (slot, Life { id: self.slots.id(slot), ..self.slots.life(slot) });
-        self.births().map(life).filter(|(_, life)| life.born != VACANT.born && readable.needs(life))
-    }
-
-    /// In a graph that drops idle nodes, the latest time at which a node here or in the directory was active.
-    pub fn last_active(&self) -> Time {
-        let here = self.births().map(|(slot, _)| self.slots.life(slot));
-        let named = (0..PIECES).flat_map(|piece| self.directory.lives(piece));
-        here.chain(named).map(|life| life.active).max().unwrap_or(Time::MIN)
-    }
-
-    /// The id of the node that was in a slot at `epoch`, unless that node exists at no `readable` epoch.
-    pub fn readable_id(&self, slot: u32, epoch: Epoch, readable: &Readable) -> Option<NodeId> {
-        let is_needed = |life: Life| life.born <= epoch && readable.needs(&life);
-        (!self.drops_idle || is_needed(self.slots.life(slot))).then(|| self.slots.id(slot))
     }
 
     /// The slots whose nodes were created by `epoch`, and exist at no `readable` epoch.

@@ -35,11 +35,6 @@ pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender),
     Ok((nodes?, Appender::join(shares.into_iter().collect::<Result<_, _>>()?)))
 }
 
-/// Loads the nodes alone.
-pub(super) fn load_nodes(dir: &Path, manifest: &Manifest) -> Result<Nodes, StoreError> {
-    Loader::new(dir, manifest)?.nodes()
-}
-
 struct Loader<'a> {
     dir: &'a Path,
     manifest: &'a Manifest,

@@ -93,7 +93,7 @@ impl Merger for Work<'_, '_> {
     }
 
     fn handle(&self, slot: u32) -> Handle {
-        self.source.nodes.handle(slot)
+        self.source.nodes.handle_since(slot, self.source.progress.epoch).unwrap_or(Handle(u64::MAX))
     }
 
     #[inline]

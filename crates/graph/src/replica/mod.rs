@@ -19,7 +19,6 @@ mod owed;
 mod parallel;
 mod room;
 mod rows;
-mod salvage;
 mod schedule;
 mod scrub;
 
@@ -35,7 +34,6 @@ use self::compact::{Leftovers, Saver};
 pub use self::footprint::{Footprint, Sizes};
 pub use self::owed::Owed;
 pub use self::room::MergeRoom;
-pub use self::salvage::{Goal, Remains, Salvage, Unlisted};
 use crate::archive::Archive;
 use crate::disk::folder::Folder;
 use crate::disk::log::Record;
@@ -126,6 +124,11 @@ impl Checkpoint {
     /// What to copy, and then to [install](Manifest::install).
     pub fn manifest(&self) -> &Manifest {
         &self.manifest
+    }
+
+    /// The folder that has the files.
+    pub fn dir(&self) -> &Path {
+        &self.dir
     }
 
     /// Where one of the files is.

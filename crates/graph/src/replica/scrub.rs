@@ -7,11 +7,9 @@ use std::ops::Range;
 use std::path::Path;
 
 use super::{Checkpoint, Replica};
-use crate::disk::folder::Folder;
 use crate::lists::Lists;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
-use crate::rows::renew_contents;
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
 impl Checkpoint {
@@ -36,29 +34,15 @@ impl Checkpoint {
         }
     }
 
-    /// Writes each file's parity and table of contents if they are damaged or missing, as in a folder of an
-    /// earlier release. The arguments are those of [`Checkpoint::scrub`].
+    /// Writes each file's parity and the checksums of its pages, if they are damaged or missing. The arguments
+    /// are those of [`Checkpoint::scrub`].
     pub fn renew_companions(
         current: &dyn Fn() -> Option<Self>,
         pace: &mut dyn FnMut(u64),
     ) -> Result<(), StoreError> {
-        let Some((schema, partition)) =
-            current().map(|it| (it.manifest.schema, it.manifest.partition))
-        else {
-            return Ok(());
-        };
         Self::for_each_file(current, pace, |file, dir, goes_on| {
-            file.renew_parity(dir, goes_on)?;
-            renew_contents(&Folder::new(dir, &schema, partition), &schema, file, goes_on)
+            file.renew_companions(dir, goes_on).map(drop)
         })
-    }
-
-    /// Writes the tables of contents that its files lack, as they do in a copy, for as long as `goes_on` says.
-    pub fn write_contents(&self, goes_on: &dyn Fn() -> bool) -> Result<(), StoreError> {
-        let Manifest { schema, partition, files, .. } = &*self.manifest;
-        let folder = Folder::new(&self.dir, schema, *partition);
-        let mut files = files.iter().take_while(|_| goes_on());
-        files.try_for_each(|file| renew_contents(&folder, schema, file, &mut |_| goes_on()))
     }
 
     /// Runs `job` on each file, and tells it whether to go on. A file that has been replaced cannot fail.

@@ -66,8 +66,7 @@ impl RowStore {
     ) -> Result<NewFiles, StoreError> {
         let is_due = |key: &Key| key.stamp.epoch() <= manifest.epoch;
         let keys: Vec<_> = self.ledger.lock().unsaved.iter().copied().take_while(is_due).collect();
-        let oldest = keys.iter().map(|key| key.stamp.epoch()).min().unwrap_or(manifest.epoch);
-        let mut writer = Output::new(self.shape, file_bytes(manifest), oldest, next_set);
+        let mut writer = Output::new(self.shape, file_bytes(manifest), next_set);
         for keys in keys.chunks(Lease::for_upkeep(self).rows_at_a_time() / 8 + 1) {
             let lease = Lease::for_upkeep(self);
             self.index.prefetch_histories(keys.iter().map(|key| key.slot));
@@ -93,15 +92,16 @@ impl RowStore {
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<Option<NewFiles>, StoreError> {
-        let (sources, oldest, kept) = {
+        let (sources, kept) = {
             let ledger = self.ledger.lock();
             let sources = self.files_to_rewrite(&ledger, manifest, is_thorough);
-            let oldest = sources.iter().map(|it| ledger.files[&it.locations.start].oldest).min();
-            (sources, oldest, ledger.garbage.readable().clone())
+            (sources, ledger.garbage.readable().clone())
         };
-        let Some(oldest) = oldest else { return Ok(None) };
+        if sources.is_empty() {
+            return Ok(None);
+        }
         let (mut moved, mut buffer) = (Vec::new(), Vec::new());
-        let mut writer = Output::new(self.shape, file_bytes(manifest), oldest, next_set);
+        let mut writer = Output::new(self.shape, file_bytes(manifest), next_set);
         for (file, block) in sources.iter().flat_map(|it| it.blocks().map(move |block| (it, block)))
         {
             let (keys, lease) = (file.keys(block.clone())?, Lease::for_upkeep(self));
@@ -153,11 +153,9 @@ impl RowStore {
         for file in files {
             let start = file.locations.start;
             let keys = left.split_off(..file.locations.len()).expect("each version has a key");
-            let epochs = || keys.iter().map(|key| key.stamp.epoch());
-            let (oldest, newest) =
-                (epochs().min().unwrap_or_default(), epochs().max().unwrap_or_default());
+            let newest = keys.iter().map(|key| key.stamp.epoch()).max().unwrap_or_default();
             let live = keys.len() as u32;
-            self.publish_file(&mut self.ledger.lock(), FileUse { file, live, oldest, newest });
+            self.publish_file(&mut self.ledger.lock(), FileUse { file, live, newest });
             for (first, keys) in (start..).step_by(GROUP).zip(keys.chunks(GROUP)) {
                 self.index.prefetch_histories(keys.iter().map(|key| key.slot));
                 let mut ledger = self.ledger.lock();

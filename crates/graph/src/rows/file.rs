@@ -116,34 +116,6 @@ impl Shape {
         (self.cell_bytes + self.key_bytes) as u64
     }
 
-    /// The size of each block of a file but the last.
-    pub fn block_bytes(self) -> usize {
-        self.block_cells as usize * self.version_bytes() as usize
-    }
-
-    /// What the cells in the bytes of a block seem to hold.
-    pub fn unchecked_cells(self, block: &[u8]) -> impl Iterator<Item = Cell<'_>> {
-        let count = block.len() / self.version_bytes() as usize;
-        block.chunks_exact(self.cell_bytes).take(count).map(|bytes| Cell::decode(bytes).0)
-    }
-
-    /// The versions in the bytes of a block whose cell and key are both intact. The block begins with the
-    /// `first`th cell of the file that has this `salt`.
-    pub fn intact_versions(
-        self,
-        block: &[u8],
-        salt: Salt,
-        first: u32,
-    ) -> impl Iterator<Item = (Key, Cell<'_>)> {
-        let count = block.len() / self.version_bytes() as usize;
-        let (cells, keys) = block.split_at(count * self.cell_bytes);
-        let both = cells.chunks_exact(self.cell_bytes).zip(keys.chunks_exact(self.key_bytes));
-        both.zip(first..).filter_map(move |((cell, key), index)| {
-            let (key, (cell, stored)) = (StoredKey::decode(key, salt, index)?, Cell::decode(cell));
-            (checksum(cell.digest, salt, index) == stored).then_some((key, cell))
-        })
-    }
-
     fn offset(self, index: u32) -> u64 {
         let within = index % self.block_cells;
         u64::from(index - within) * self.version_bytes()

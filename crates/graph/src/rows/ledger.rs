@@ -49,8 +49,7 @@ pub(super) struct FileUse {
     pub file: Arc<RowFile>,
     /// How many of its versions the index still refers to.
     pub live: u32,
-    /// The earliest and the latest epoch among its versions.
-    pub oldest: Epoch,
+    /// The latest epoch among its versions.
     pub newest: Epoch,
 }
 

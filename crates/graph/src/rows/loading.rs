@@ -63,7 +63,7 @@ impl RowStore {
             self.index.reserve(&mut ledger.heap, slot, count, may_double && written[slot as usize]);
         }
         for file in files.iter() {
-            let (mut oldest, mut newest) = (ledger.saved, Epoch::IMPORT);
+            let mut newest = Epoch::IMPORT;
             for block in file.blocks().filter(|_| has_keys(file, is_timed)) {
                 let keys = file.keys(block.clone())?;
                 self.index.prefetch_histories(keys.iter().map(|key| key.slot));
@@ -74,12 +74,12 @@ impl RowStore {
                     let version = Version { stamp, time, location: Some(location), frame: None };
                     self.index.fill(slot, *left, version);
                     *left -= 1;
-                    (oldest, newest) = (oldest.min(stamp.epoch()), newest.max(stamp.epoch()));
+                    newest = newest.max(stamp.epoch());
                 }
             }
             let (file, live) = (file.clone(), file.locations.len() as u32);
             ledger.versions += u64::from(live);
-            ledger.files.insert(file.locations.start, FileUse { file, live, oldest, newest });
+            ledger.files.insert(file.locations.start, FileUse { file, live, newest });
         }
         drop(vacant);
         (0..slots).for_each(|slot| self.index.sort(slot));

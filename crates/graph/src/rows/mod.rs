@@ -17,7 +17,6 @@
 //! | `heap` | the memory of the index, and when to give some of it back |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
-//! | `contents`, `epochs`, `salvage` | what each file holds, and finding those rows elsewhere if it is lost |
 //! | `descriptor` | how many of the files stay open |
 //! | `output` | the files that are being written, and how large they may be |
 //! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
@@ -39,9 +38,7 @@
 mod arena;
 mod cold;
 mod compaction;
-mod contents;
 mod descriptor;
-mod epochs;
 mod file;
 mod files;
 mod garbage;
@@ -57,17 +54,13 @@ mod output;
 mod packing;
 mod plan;
 mod residency;
-mod salvage;
 mod store;
 mod version;
 
-pub(crate) use contents::{is_in as has_contents, renew as renew_contents};
 pub(crate) use descriptor::Descriptor;
 pub use descriptor::Permit;
-pub(crate) use epochs::epochs_of;
 pub(crate) use gather::{Gathered, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;
 pub use residency::RowMemory;
-pub(crate) use salvage::{Listing, RowSalvage, each_version};
 pub(crate) use store::{NewRow, RowStore};

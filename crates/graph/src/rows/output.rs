@@ -6,11 +6,9 @@
 
 use std::ops::Range;
 
-use super::contents::ContentsWriter;
-use super::epochs::serial_since;
 use super::file::{Cell, Key, RowFileWriter, Shape};
 use crate::disk::folder::{FileEntry, FileSet, Kind};
-use crate::{Epoch, Manifest, StoreError};
+use crate::{Manifest, StoreError};
 
 /// A file holds up to the replica's size divided by this, within [`FILE_BYTES`].
 const FILE_SHARE: u64 = 16;
@@ -24,13 +22,9 @@ pub(super) fn file_bytes(manifest: &Manifest) -> u64 {
 pub(super) struct Output<'a> {
     shape: Shape,
     file_bytes: u64,
-    /// No version is of an earlier epoch. The names of the files [say so](super::epochs).
-    oldest: Epoch,
     /// Gives the name of each file.
     next_set: Box<dyn FnMut() -> FileSet + Send + 'a>,
     open: Option<RowFileWriter>,
-    /// The table of contents of the open file, unless writing it has failed.
-    contents: Option<ContentsWriter>,
     full: Vec<FileEntry>,
 }
 
@@ -38,35 +32,22 @@ impl<'a> Output<'a> {
     pub fn new(
         shape: Shape,
         file_bytes: u64,
-        oldest: Epoch,
         next_set: impl FnMut() -> FileSet + Send + 'a,
     ) -> Self {
         let next_set = Box::new(next_set);
-        Self { shape, file_bytes, oldest, next_set, open: None, contents: None, full: Vec::new() }
+        Self { shape, file_bytes, next_set, open: None, full: Vec::new() }
     }
 
     pub fn push(&mut self, key: Key, cell: Cell) -> Result<(), StoreError> {
-        assert!(self.oldest <= key.stamp.epoch(), "a salvage relies on the name of the file");
         if self.open.as_ref().is_some_and(|writer| writer.bytes() >= self.file_bytes) {
             self.end_file()?;
         }
-        let begin = || {
-            let mut set = (self.next_set)();
-            set.serial = serial_since(set.name(), self.oldest);
-            let name = set.name().of(Kind::Versions);
-            self.contents = ContentsWriter::create(&set.folder.dir, &name).ok();
-            RowFileWriter::new(set.create(Kind::Versions), self.shape)
-        };
-        self.open.get_or_insert_with(begin).push(key, cell)?;
-        self.contents.take_if(|contents| contents.push(key, cell.digest).is_err());
-        Ok(())
+        let begin = || RowFileWriter::new((self.next_set)().create(Kind::Versions), self.shape);
+        self.open.get_or_insert_with(begin).push(key, cell)
     }
 
     fn end_file(&mut self) -> Result<(), StoreError> {
-        if let Some(file) = self.open.take().map(RowFileWriter::finish).transpose()?.flatten() {
-            let _ = self.contents.take().map(|contents| contents.finish(&file));
-            self.full.push(file);
-        }
+        self.full.extend(self.open.take().map(RowFileWriter::finish).transpose()?.flatten());
         Ok(())
     }
 

@@ -108,7 +108,7 @@ impl RowStore {
         open_files(&store.files, manifest)?;
         for entry in manifest.files_of(Kind::Versions) {
             // The rows' own checksums would pass in another file of the same name.
-            if entry.has_ambiguous_name() {
+            if !entry.was_ever_verified(&folder.dir) {
                 entry.verify(&folder.dir)?;
             }
         }

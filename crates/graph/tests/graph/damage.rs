@@ -34,10 +34,10 @@ pub fn with_every_file() -> Pair {
     pair
 }
 
-/// All but the parity and the tables of contents, which no read uses.
+/// All but the parity and the checksums of pages, which no read uses.
 fn files(dir: &Path) -> Vec<PathBuf> {
     let all = fs::read_dir(dir).unwrap().map(|file| file.unwrap().path());
-    let is_read = |path: &str| !path.contains("/parity.") && !path.contains("/contents.");
+    let is_read = |path: &str| !path.contains("/parity.") && !path.contains("/pages.");
     all.filter(|path| is_read(&path.to_string_lossy())).collect()
 }
 

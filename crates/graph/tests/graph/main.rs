@@ -16,6 +16,5 @@ mod random_histories;
 mod reclaiming;
 mod row_memory;
 mod row_times;
-mod salvage;
 mod upkeep;
 mod window;

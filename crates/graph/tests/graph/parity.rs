@@ -11,10 +11,12 @@ use crate::model::{Pair, schema};
 const KIB: usize = 1 << 10;
 const MIB: usize = 1 << 20;
 
-fn mended(dir: &Path, file: &FileEntry) -> std::io::Result<Vec<u8>> {
+fn mended(dir: &Path, file: &FileEntry) -> Result<Vec<u8>, u64> {
     let mut bytes = Vec::new();
     while (bytes.len() as u64) < file.bytes {
-        bytes.extend(file.mended_span(dir, bytes.len() as u64)?);
+        let mut span = Span::at(file, bytes.len() as u64);
+        span.add_folder(dir);
+        bytes.extend(span.finish()?);
     }
     Ok(bytes)
 }
@@ -65,7 +67,6 @@ fn a_run_of_31_kib_in_each_span_is_mended() {
         }
         fs::write(&path, bytes).unwrap();
         assert!(mended(dir, &file).unwrap() == sound);
-        assert!(file.mended_span(dir, 3 << 20).unwrap() == sound[3 * MIB..4 * MIB]);
     }
     fs::write(&path, &sound[..sound.len() - 31 * KIB]).unwrap();
     assert!(mended(dir, &file).unwrap() == sound);

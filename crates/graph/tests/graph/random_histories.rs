@@ -1,13 +1,9 @@
 //! Any order of writes, compactions, expiries, restarts and copies leaves every readable epoch exact.
 
-use std::path::Path;
-
 use proptest::prelude::*;
 use shoal_graph::*;
-use tempfile::TempDir;
 
 use crate::model::{Pair, copy, schema, timed_schema};
-use crate::salvage::{remains, salvage};
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -39,27 +35,6 @@ enum Step {
     DropViews,
     Restart,
     Copy,
-}
-
-/// Which files are lost before a salvage.
-#[derive(Clone, Copy, Debug)]
-enum Loss {
-    /// All of one replica's lists and nodes.
-    Lists,
-    /// All of its stripes.
-    Stripes,
-    /// All of its log, and one in eight of the peers' files of theirs.
-    Log,
-    /// All of its versions of rows.
-    Rows,
-    /// One in this many files of every replica.
-    OneIn(usize),
-    /// All of one replica's versions of rows, and most of their tables of contents.
-    RowsAndTables,
-    /// One in this many files of versions of every replica, with their tables, and a few of its other files.
-    TablesOneIn(usize),
-    /// All of one replica's files of nodes, and one in eight of every replica's stripes.
-    Nodes,
 }
 
 fn step() -> impl Strategy<Value = Step> {
@@ -161,111 +136,6 @@ impl Run {
         self.pair.replica = replica;
     }
 
-    /// Makes a replica of the import that applies the first `count` epochs, and compacts at random.
-    fn peer(&mut self, import: &Path, count: usize) -> (Replica, TempDir) {
-        let Pair { model, random, .. } = &mut self.pair;
-        let dir = copy(&Checkpoint::read(import).unwrap());
-        let peer = Replica::open(dir.path()).unwrap();
-        for (at, (epoch, parts)) in self.log[..count].iter().enumerate() {
-            // The catalog's log may lose an expired epoch that only moves the clock, if the next does so too.
-            let is_passed = |(next, parts): &(Epoch, Vec<Part>)| {
-                parts.is_empty()
-                    && model.clock(*next) > model.clock(*epoch)
-                    && *next <= self.horizon
-                    && !self.pins.iter().any(|pin| (epoch..next).contains(&pin))
-            };
-            if parts.is_empty() && self.log[..count].get(at + 1).is_some_and(is_passed) {
-                continue;
-            }
-            peer.apply_at(*epoch, model.clock(*epoch), parts).unwrap();
-            peer.retain(self.horizon.min(*epoch), &self.pins);
-            match random.below(if at + 1 == count { 4 } else { count.max(5) }) {
-                0 => peer.compact_fully(&mut |_| ()).unwrap(),
-                1..4 => peer.compact(&mut |_| ()).unwrap(),
-                4 => peer.merge(&mut |_| ()).unwrap(),
-                _ => (),
-            }
-        }
-        (peer, dir)
-    }
-
-    /// Loses files, and goes on with what is salvaged from two peers. One of those may be behind. The other
-    /// may be ahead, and may have heard of later horizons, fewer pins and more empty epochs.
-    fn salvage(&mut self, import: &Path, loss: Loss) {
-        self.take(Step::Checkpoint);
-        let Pair { replica, model, random, .. } = &mut self.pair;
-        // A copy gets its tables of contents from the scrub.
-        Checkpoint::renew_companions(&|| Some(replica.checkpoint()), &mut |_| ()).unwrap();
-        let (mut epoch, is_ahead) = (replica.applied(), random.below(3) == 0);
-        if is_ahead {
-            let part = model.part(random, 1, 4, 10);
-            model.apply(epoch.next(), &part);
-            self.log.push((epoch.next(), vec![part]));
-        } else if random.below(2) == 0 {
-            epoch = epoch.next();
-            self.log.push((epoch, Vec::new()));
-        }
-        let horizon = epoch.min(Epoch(1 + random.below(epoch.0 as usize * 3 / 2) as u64));
-        self.horizon = self.horizon.max(horizon);
-        self.pins.retain(|_| random.below(4) > 0);
-        let counts = [random.below(self.log.len() + 1), self.log.len()];
-        let peers = counts.map(|count| self.peer(import, count));
-
-        let Pair { replica, model, dir, random } = &mut self.pair;
-        let is_shared = |file: &FileEntry| {
-            ["rows.", "ids.", "directory."].iter().any(|kind| file.name.starts_with(kind))
-        };
-        let mut is_lost = |file: &FileEntry, is_own| match loss {
-            _ if is_shared(file) => false,
-            Loss::Lists => is_own && !file.has_rows(),
-            Loss::Stripes => is_own && file.name.starts_with("starts."),
-            Loss::Log => file.is_log() && (is_own || random.below(8) == 0),
-            Loss::Rows | Loss::RowsAndTables => is_own && file.has_rows(),
-            Loss::TablesOneIn(files) => random.below(if file.has_rows() { files } else { 60 }) == 0,
-            Loss::Nodes if file.name.starts_with("starts.") => random.below(8) == 0,
-            Loss::Nodes => {
-                is_own
-                    && ["slots.", "names.", "timeline."].iter().any(|it| file.name.starts_with(it))
-            }
-            Loss::OneIn(files) => random.below(files) == 0,
-        };
-        let own = remains(replica, dir, |file| is_lost(file, true));
-        let left = peers.each_ref().map(|(peer, dir)| remains(peer, dir, |it| is_lost(it, false)));
-        if matches!(loss, Loss::RowsAndTables | Loss::TablesOneIn(_)) {
-            for file in own.lost().filter(|file| file.has_versions() && random.below(5) > 0) {
-                std::fs::remove_file(own.dir.join(format!("contents.{}", file.name))).unwrap();
-            }
-        }
-        let harm = |bytes: &mut [u8]| {
-            let start = random.below(bytes.len());
-            let end = start + 1 + random.below(bytes.len() - start);
-            bytes[start..end].fill(0);
-        };
-        let goal = Goal { epoch, horizon: self.horizon, pins: self.pins.clone() };
-        match salvage(&own, &left, &goal, harm) {
-            Ok(salvaged) => {
-                // An epoch that only some of the files have kept must count as expired, even before anyone says so.
-                *replica = Replica::open(salvaged.path()).unwrap();
-                assert_eq!(replica.applied(), epoch);
-                let views = (1..=epoch.0).filter_map(|epoch| replica.view(Epoch(epoch)).ok());
-                views.for_each(|view| model.check(&view).unwrap());
-                *dir = salvaged;
-            }
-            Err(error) => {
-                let may_fail = match loss {
-                    Loss::Lists => is_ahead || model.schema.drops_idle(),
-                    Loss::Rows | Loss::RowsAndTables | Loss::Stripes => {
-                        is_ahead && self.horizon > epoch
-                    }
-                    Loss::Log | Loss::Nodes | Loss::OneIn(_) | Loss::TablesOneIn(_) => true,
-                };
-                assert!(may_fail, "{error}");
-            }
-        }
-        self.take(Step::Restart);
-        self.check();
-    }
-
     fn check(&self) {
         let Pair { replica, model, .. } = &self.pair;
         let applied = replica.applied();
@@ -320,7 +190,6 @@ fn check_history(
 ) {
     let mut pair = Pair::with_stripes_of(stripe_bytes, schema, degrees, seed);
     pair.model.lead = [0, 0, 5, 40][seed as usize % 4];
-    let import = copy(&pair.replica.checkpoint());
     let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
     let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
     for step in steps {
@@ -336,31 +205,4 @@ fn check_history(
     run.check();
     run.pair.replica.scrub_memory(&mut |_| ()).unwrap();
     run.pair.replica.scrub(&mut |_| ()).unwrap();
-    let of_lists = [Loss::Log, Loss::Stripes][seed as usize / 2 % 2];
-    for loss in [
-        Loss::OneIn(4 + seed as usize % 40),
-        [Loss::Lists, Loss::Rows][seed as usize % 2],
-        of_lists,
-    ] {
-        run.salvage(import.path(), loss);
-    }
-    run.take(Step::Write { skipped: 0, parts: 1, created: 2, rows: 5, entries: 20 });
-    run.take(Step::CompactFully);
-    run.check();
-
-    // Several small checkpoints leave files of few epochs, which a salvage must not take for more.
-    for loss in [Loss::TablesOneIn(2 + seed as usize % 3), Loss::RowsAndTables] {
-        for rows in [1, 7, 3] {
-            run.take(Step::Write { skipped: 0, parts: 1, created: rows % 3, rows, entries: 3 });
-            run.take(Step::Checkpoint);
-        }
-        run.salvage(import.path(), loss);
-    }
-    if schema.drops_idle() {
-        run.salvage(import.path(), Loss::Nodes);
-    }
-    run.take(Step::Write { skipped: 0, parts: 2, created: 5, rows: 5, entries: 20 });
-    run.check();
-    run.take(Step::CompactFully);
-    run.check();
 }

@@ -8,13 +8,13 @@ use shoal_graph::*;
 
 use crate::model::{Pair, check_all, copy, schema};
 
-/// The files in a folder. Parity or a table of contents is listed only if it has outlived its file.
+/// The files in a folder. A companion is listed only if it has outlived its file.
 fn names(dir: &Path) -> BTreeSet<String> {
     fs::read_dir(dir)
         .unwrap()
         .map(|file| file.unwrap().file_name().into_string().unwrap())
         .filter(|name| {
-            let of = name.strip_prefix("parity.").or(name.strip_prefix("contents."));
+            let of = name.strip_prefix("parity.").or(name.strip_prefix("pages."));
             of.is_none_or(|of| !dir.join(of).exists())
         })
         .collect()

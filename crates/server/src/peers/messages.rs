@@ -46,7 +46,7 @@ questions! {
     2: Store on Writes gives Stored;
     3: Fetch on Repairs gives Fetched;
     4: Lend on Repairs gives Bytes;
-    5: ReadFile on Repairs gives Bytes;
+    5: ReadPages on Repairs gives FoundPages;
     6: Survey on Repairs gives Surveyed;
     7: LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
     8: Release on Writes gives ();
@@ -165,13 +165,22 @@ pub(crate) struct EndLoans {
 }
 shoal_wire::message! { EndLoans { 1: partition } }
 
-/// Asks for the bytes of a checkpoint's file from `offset` on, up to a limit on the answer's size.
-pub(crate) struct ReadFile {
+/// Asks for what a server has of the pages `first..end` of one [span](shoal_graph::Span) of a file.
+pub(crate) struct ReadPages {
     pub partition: PartitionId,
     pub file: FileEntry,
-    pub offset: u64,
+    pub span: u64,
+    pub first: u32,
+    pub end: u32,
 }
-shoal_wire::message! { ReadFile { 1: partition, 2: file, 3: offset } }
+
+/// See [`shoal_graph::Pages`].
+pub(crate) struct FoundPages {
+    pub bytes: Bytes,
+    pub checksums: Bytes,
+}
+shoal_wire::message! { ReadPages { 1: partition, 2: file, 3: span, 4: first, 5: end } }
+shoal_wire::message! { FoundPages { 1: bytes, 2: checksums } }
 
 /// Asks which partitions of the import the server has installed, which means received, checked and
 /// synced.

@@ -1,14 +1,12 @@
 //! Asks other servers about their replicas, and answers their questions about this server's.
 
-use std::fs::File;
-use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_catalog::Digest;
 use shoal_graph::Epoch;
-use shoal_graph::{Manifest, Part, Replica};
+use shoal_graph::{FileEntry, Manifest, Pages, Part, Replica, Span};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
 use shoal_types::{GraphId, NodeId, PartitionId};
@@ -17,12 +15,12 @@ use tokio::time::Instant;
 
 use super::Replicas;
 use super::slot::Slot;
-use super::staging::PIECE_BYTES;
+use super::staging::distinct;
 use crate::budget::headroom::Promise;
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{
-    Activity, Addressed, EndLoans, Fetch, Fetched, HoldLog, Lend, Locate, LocateActive, Located,
-    Question, ReadFile, Request, Store, Stored, Surveyed, Upload, decode, encode,
+    Activity, Addressed, EndLoans, Fetch, Fetched, FoundPages, HoldLog, Lend, Locate, LocateActive,
+    Located, Question, ReadPages, Request, Store, Stored, Surveyed, Upload, decode, encode,
 };
 
 /// A replica that has left an epoch unapplied for longer than this no longer counts towards a
@@ -132,7 +130,7 @@ impl Replicas {
                 self.slot(partition).inspect(|slot| slot.shorten_loans());
                 self.reply(())
             }
-            Request::ReadFile(question) => self.reply(self.read_file(question).await?),
+            Request::ReadPages(question) => self.reply(self.read_pages(question).await?),
             Request::Survey(_) => self.reply(self.survey(graph).await),
         })
     }
@@ -224,20 +222,29 @@ impl Replicas {
         Ok(checkpoint.ok_or("it has no replica of the partition")?.manifest().encode().into())
     }
 
-    async fn read_file(&self, question: ReadFile) -> Result<Bytes, String> {
-        let ReadFile { partition, file, offset } = question;
-        let checkpoint = self.slot(partition).and_then(|slot| slot.lent(&file));
-        let checkpoint = checkpoint.ok_or("it no longer has that checkpoint")?;
-        let bytes = file.bytes.saturating_sub(offset).min(PIECE_BYTES);
+    /// Looks for pages in every folder of the partition, since the peer may be at another step than this
+    /// server, or this server's manifest may be lost.
+    async fn read_pages(&self, question: ReadPages) -> Result<FoundPages, String> {
+        let ReadPages { partition, file, span, first, end } = question;
+        FileEntry::epoch_in(&file.name).ok_or("no replica has a file of that name")?;
+        let slot = self.slot(partition).ok_or("it has no replica of the partition")?;
+        let (lent, earlier) = (slot.lent(&file), self.earlier.folders(partition));
+        let bytes = file.bytes.min(Span::BYTES);
         let job = move || {
-            let path = checkpoint.path(&file);
-            let mut piece = vec![0; bytes as usize];
-            match File::open(&path).and_then(|file| file.read_exact_at(&mut piece, offset)) {
-                Ok(()) => Ok(piece.into()),
-                Err(error) => Err(format!("cannot read {}: {error}", path.display())),
+            let mut span = Span::at(&file, span.saturating_mul(Span::BYTES));
+            lent.iter().for_each(|checkpoint| span.add_folder(checkpoint.dir()));
+            if span.lacking().is_some() {
+                // A folder that cannot be listed has nothing to give this time, and the peer asks again.
+                let generations = slot.home.generations().into_iter().flatten().map(|it| it.dir);
+                let lent = Vec::from_iter(lent.map(|it| it.dir().to_owned()));
+                let others = Vec::from_iter(generations.chain(earlier));
+                let others = distinct(lent.iter().chain(&others), &file).skip(lent.len());
+                others.for_each(|dir| span.add_folder(dir));
             }
+            span.best(first as usize..end as usize)
         };
-        self.ports.disk.behind_reads(bytes, job).await
+        let Pages { bytes, checksums } = self.ports.disk.behind_reads(bytes, job).await;
+        Ok(FoundPages { bytes: bytes.into(), checksums: checksums.into() })
     }
 
     async fn survey(&self, graph: GraphId) -> Surveyed {

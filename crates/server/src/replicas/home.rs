@@ -9,7 +9,6 @@
 //!                          copy/      a copy of a peer's checkpoint under way
 //!                          mend/      a repair of this server's own checkpoint under way
 //!                          back/      a repair of one of its earlier checkpoints under way
-//!                          salvage/   a repair from what is left of all the replicas under way
 //! until-GRAPH-PARTITION               a limit E for all the generations, which could not be listed
 //! ```
 //!
@@ -32,9 +31,8 @@ const UPLOAD: &str = "upload";
 const COPY: &str = "copy";
 const MEND: &str = "mend";
 const BACK: &str = "back";
-const SALVAGE: &str = "salvage";
 /// The names of all the folders in which a replica is gathered. A later process may append to their files.
-pub(crate) const UNFINISHED: [&str; 5] = [UPLOAD, COPY, MEND, BACK, SALVAGE];
+pub(crate) const UNFINISHED: [&str; 4] = [UPLOAD, COPY, MEND, BACK];
 
 /// The folder of one partition. All its methods that touch the disk block.
 #[derive(Clone, PartialEq, Eq)]
@@ -73,10 +71,6 @@ impl Home {
 
     pub fn back(&self) -> PathBuf {
         self.0.join(BACK)
-    }
-
-    pub fn salvage(&self) -> PathBuf {
-        self.0.join(SALVAGE)
     }
 
     pub fn uploaded(&self) -> PathBuf {

@@ -177,7 +177,7 @@ impl Replicas {
         };
         let held: Option<Vec<u64>> = self.in_turn(partition, job).await?;
         // Each file's parity is written when the upload is installed.
-        let whole: u64 = offered.files.iter().map(|file| file.bytes + file.parity_bytes()).sum();
+        let whole: u64 = offered.files.iter().map(|file| file.bytes + file.companion_bytes()).sum();
         let missing = held.as_ref().map_or(0, |held| whole - held.iter().sum::<u64>());
         self.claim_for_upload(&offered, missing).map_err(Error::unavailable)?;
         Ok(held)

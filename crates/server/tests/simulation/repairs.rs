@@ -430,18 +430,6 @@ fn a_salvage_of_the_log_takes_no_room_for_the_peers_stripes() {
 }
 
 #[test]
-fn a_copy_has_its_tables_of_contents_before_any_scrub() {
-    scenario(3, async |world| {
-        save_scarce_files(world).await;
-        world.wipe(C);
-        world.restart_all();
-        world.until("C has a copy", || world.has_all(C)).await;
-        let [tables, files] = ["contents", "versions"].map(|kind| world.files(C, kind).len());
-        assert!(files > 0 && tables == files, "{tables} tables for {files} files");
-    });
-}
-
-#[test]
 fn calls_may_fail_and_power_may_be_lost_during_a_salvage() {
     for_each_seed(|seed| {
         simulate(seed, 3, schema(1), async |world| {

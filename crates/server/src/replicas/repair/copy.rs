@@ -6,11 +6,10 @@
 //! gathers its files one by one from its own folders and from any peer that has them. Each is checked
 //! against the manifest, so it does not matter who sent it, or whether that peer is behind or damaged.
 //!
-//! The server first tries to *mend* its own checkpoint, which fetches only the files that are damaged or
-//! cannot be read, or rebuilds them from their parity. If that fails, it copies a peer's checkpoint, but
+//! The server first tries to *mend* its own checkpoint, which [fetches](super::transfer) only the pages that
+//! are damaged or cannot be read. If that fails, it copies a peer's checkpoint, but
 //! only one that holds every write that its own held. Failing that, it goes back to an
-//! [earlier](crate::replicas::earlier) checkpoint of its own, if it still has the parts of all the writes since. The
-//! last resort is to [salvage](super::salvage) what its lost files held from the peers' other files. Its
+//! [earlier](crate::replicas::earlier) checkpoint of its own, if it still has the parts of all the writes since. Its
 //! own folders are deleted last, once the new replica is open. Until then it keeps trying every way, and
 //! lends its sound files to the peers.
 //! Only a disk that is too [cramped](super::cramped) for both gives the old folders up earlier.
@@ -31,7 +30,7 @@ use tokio::time::{Instant, sleep};
 use super::cramped::Needless;
 use super::offers::Wanted;
 use super::tenancy::{Tenancy, Turn};
-use super::transfer::{Source, Transfer};
+use super::transfer::{Offer, Source, Transfer};
 use crate::budget::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
 use crate::budget::opening::Opening;
 use crate::dirs;
@@ -40,14 +39,11 @@ use crate::replicas::follow::Follower;
 use crate::replicas::generation::Generation;
 use crate::replicas::memory::WARM_UP;
 use crate::replicas::slot::Slot;
-use crate::replicas::staging::{Staging, distinct};
+use crate::replicas::staging::Staging;
 
 /// After a failed attempt the server rests for half as long as the attempt took, within these bounds.
 const LEAST_REST: Duration = Duration::from_millis(250);
 const LONGEST_REST: Duration = Duration::from_secs(10);
-/// A salvage reads much, so the peers first get this long to save a checkpoint that can simply be copied.
-/// After one has failed, the next waits four times as long as it took, and at least this long.
-const SALVAGE_AFTER: Duration = Duration::from_secs(5);
 /// How long the memory of a closed replica may take to come back, since reads may still be using it.
 const LAST_READS: Duration = Duration::from_secs(5);
 
@@ -65,7 +61,6 @@ pub(in crate::replicas) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slo
         failed: Vec::new(),
         was_mended: false,
         unopened: None,
-        salvage_at: None,
     };
     // A sound folder can be opened where it lies, unless a replica that has moved away may still write to
     // it. If the folders cannot be listed, the first attempt to replace the replica reports that. A folder
@@ -117,12 +112,10 @@ fn is_committed(manifest: &Manifest, slot: &Slot, state: &State) -> bool {
 }
 
 /// A checkpoint that is being gathered.
-pub(super) struct Staged {
-    pub staging: Arc<Staging>,
+struct Staged {
+    staging: Arc<Staging>,
     /// The files that must be fetched, each with how much of it is here.
-    pub lacking: Vec<(FileEntry, u64)>,
-    /// Those of them that have parity in one of this server's folders, each with such a folder.
-    mendable: Vec<(FileEntry, PathBuf)>,
+    lacking: Vec<(FileEntry, u64)>,
 }
 
 impl Staged {
@@ -130,23 +123,23 @@ impl Staged {
         self.staging.manifest.files.contains(file) && self.lacking.iter().all(|(it, _)| it != file)
     }
 
-    /// The disk that the lacking files and their parity have yet to take.
-    pub fn lacking_bytes(&self) -> u64 {
-        self.lacking.iter().map(|(file, held)| file.bytes - held + file.parity_bytes()).sum()
+    /// The disk that the lacking files and their companions have yet to take.
+    fn lacking_bytes(&self) -> u64 {
+        self.lacking.iter().map(|(file, held)| file.bytes - held + file.companion_bytes()).sum()
     }
 
     /// The lacking files that none of these peers has.
-    fn unoffered(&self, sources: &[Source]) -> impl Iterator<Item = &FileEntry> {
+    fn unoffered(&self, offers: &[Offer]) -> impl Iterator<Item = &FileEntry> {
         let files = self.lacking.iter().map(|(file, _)| file);
-        files.filter(|file| !sources.iter().any(|source| source.has(file)))
+        files.filter(|file| !offers.iter().any(|offer| offer.manifest.files.contains(file)))
     }
 }
 
-pub(super) struct Copier<'a> {
-    pub replicas: &'a Replicas,
-    pub slot: &'a Arc<Slot>,
+struct Copier<'a> {
+    replicas: &'a Replicas,
+    slot: &'a Arc<Slot>,
     tenancy: &'a Arc<Tenancy>,
-    pub turn: Turn,
+    turn: Turn,
     /// The peers whose checkpoints could not be copied, latest last. They are tried in that order.
     failed: Vec<ServerId>,
     /// Whether the last replica was made by mending. If that one fails too, its fault may be one that
@@ -154,8 +147,6 @@ pub(super) struct Copier<'a> {
     was_mended: bool,
     /// The last copy, if it was finished but could not be opened.
     unopened: Option<PathBuf>,
-    /// While attempts are failing, when a salvage may next be tried.
-    salvage_at: Option<Instant>,
 }
 
 impl Copier<'_> {
@@ -256,18 +247,6 @@ impl Copier<'_> {
                 return Ok(());
             }
         }
-        let began = Instant::now();
-        let is_due = *self.salvage_at.get_or_insert(began + SALVAGE_AFTER) <= began;
-        // The import's manifest must stay as the catalog knows it.
-        if let Some(own) = own.filter(|own| is_due && own.manifest().epoch > Epoch::IMPORT) {
-            let Err(problem) = self.salvage(own.manifest(), &donors).await else {
-                self.was_mended = true;
-                self.failed.clear();
-                return Ok(());
-            };
-            tracing::warn!(partition = %self.slot.partition, "cannot salvage the replica: {problem}");
-            self.salvage_at = Some(Instant::now() + SALVAGE_AFTER.max(began.elapsed() * 4));
-        }
         Err(problems.join(", and "))
     }
 
@@ -295,12 +274,12 @@ impl Copier<'_> {
                 .await;
         }
         let are_enough =
-            |sources: &[Source]| self.failed.is_empty() && staged.unoffered(sources).count() == 0;
-        let sources = self.replicas.offers(self.slot, are_enough).await;
+            |offers: &[Offer]| self.failed.is_empty() && staged.unoffered(offers).count() == 0;
+        let offers = self.replicas.offers(self.slot, are_enough).await;
         if let Some(shortage) = self.lack_of_disk(&staged) {
             for (file, _) in &staged.lacking {
                 let patched =
-                    self.transfer(&staged, &sources, donors).patch(file, &own.path(file)).await;
+                    self.transfer(&staged, &offers, donors).patch(file, &own.path(file)).await;
                 patched.map_err(|why| {
                     format!("{shortage}, and {} cannot be patched: {why}", file.name)
                 })?;
@@ -308,21 +287,20 @@ impl Copier<'_> {
             }
             staged = self.stage(dir, own.manifest().clone(), donors).await?;
         }
-        self.complete(staged, &sources, donors).await
+        self.complete(staged, &offers, donors).await
     }
 
     /// Copies a peer's checkpoint. The peers that have not failed come first, and among them the one
     /// with the newest checkpoint.
     async fn copy(&mut self, wanted: Wanted, donors: &[PathBuf]) -> Result<(), String> {
         let ports = &self.replicas.ports;
-        let is_usable = |source: &Source| wanted.is_met_by(&source.manifest, &ports.state());
-        let are_enough =
-            |sources: &[Source]| self.failed.is_empty() && sources.iter().any(is_usable);
-        let mut sources = self.replicas.offers(self.slot, are_enough).await;
-        sources.sort_by_key(|Source { server, manifest, .. }| {
+        let is_usable = |offer: &Offer| wanted.is_met_by(&offer.manifest, &ports.state());
+        let are_enough = |offers: &[Offer]| self.failed.is_empty() && offers.iter().any(is_usable);
+        let mut offers = self.replicas.offers(self.slot, are_enough).await;
+        offers.sort_by_key(|Offer { server, manifest, .. }| {
             (self.failed.iter().position(|failed| failed == server), Reverse(manifest.epoch))
         });
-        let chosen = sources.iter().find(|source| is_usable(source)).ok_or(match sources[..] {
+        let chosen = offers.iter().find(|offer| is_usable(offer)).ok_or(match offers[..] {
             [] => "no peer has one to copy",
             _ => "the peers' checkpoints are too old, so its own files are kept",
         })?;
@@ -330,11 +308,11 @@ impl Copier<'_> {
         self.failed.push(chosen.server);
         let staged = self.stage(self.slot.home.copy(), chosen.manifest.clone(), donors).await?;
         if let Some(shortage) = self.lack_of_disk(&staged).filter(|_| wanted.own >= Epoch::IMPORT) {
-            let transfer = self.transfer(&staged, &sources, donors);
-            let proof = transfer.prove_needless(wanted, |file| staged.has(file)).await;
+            let transfer = self.transfer(&staged, &offers, donors);
+            let proof = transfer.prove_needless(&offers, wanted, |file| staged.has(file)).await;
             self.give_up(proof.ok_or(format!("{shortage}; {KEPT}"))?).await;
         }
-        self.complete(staged, &sources, donors).await
+        self.complete(staged, &offers, donors).await
     }
 
     /// Deletes all that this server has of the partition but the copy under way.
@@ -365,16 +343,18 @@ impl Copier<'_> {
         shortage.filter(|shortage| !shortage.starts_with(MEMORY))
     }
 
-    pub(super) fn transfer<'a>(
+    fn transfer<'a>(
         &'a self,
-        Staged { staging, mendable, .. }: &'a Staged,
-        sources: &'a [Source],
+        Staged { staging, .. }: &'a Staged,
+        offers: &'a [Offer],
         donors: &'a [PathBuf],
     ) -> Transfer<'a> {
-        Transfer { replicas: self.replicas, slot: self.slot, staging, sources, donors, mendable }
+        let peers = self.replicas.peers_of(&self.replicas.ports.state(), self.slot.partition);
+        let sources = peers.into_iter().map(|peer| Source::new(peer, offers)).collect();
+        Transfer { replicas: self.replicas, slot: self.slot, staging, sources, donors }
     }
 
-    pub(super) async fn stage(
+    async fn stage(
         &self,
         dir: PathBuf,
         manifest: Manifest,
@@ -383,12 +363,7 @@ impl Copier<'_> {
         let (bytes, donors) = (manifest.bytes(), donors.to_vec());
         let job = move || {
             let staging = Arc::new(Staging::begin(dir, manifest, &donors)?);
-            let (lacking, mut mendable) = (staging.lacking()?, Vec::new());
-            for (file, _) in &lacking {
-                let own = distinct(donors.iter().filter(|dir| file.has_parity(dir)), file);
-                mendable.extend(own.map(|dir| (file.clone(), dir.clone())));
-            }
-            io::Result::Ok(Staged { staging, lacking, mendable })
+            io::Result::Ok(Staged { lacking: staging.lacking()?, staging })
         };
         let job = self.turn.admit(job).await;
         let staged = self.replicas.ports.disk.behind_reads(bytes, job).await;
@@ -396,23 +371,19 @@ impl Copier<'_> {
     }
 
     /// Fetches what a staged checkpoint lacks, and puts it into service.
-    pub(super) async fn complete(
+    async fn complete(
         &mut self,
         staged: Staged,
-        sources: &[Source],
+        offers: &[Offer],
         donors: &[PathBuf],
     ) -> Result<(), String> {
-        let has_parity = |file| staged.mendable.iter().any(|(mendable, _)| mendable == file);
-        if let Some(file) = staged.unoffered(sources).find(|&file| !has_parity(file)) {
-            return Err(format!("{} is damaged or cannot be read, and no peer has it", file.name));
-        }
         let (replicas, slot, bytes) = (self.replicas, self.slot, staged.lacking_bytes());
         let Staged { staging, lacking, .. } = &staged;
         let claim =
             self.claim_room(&staging.manifest, staging.manifest.least_footprint(), bytes)?;
         let (partition, epoch, files) = (slot.partition, staging.manifest.epoch, lacking.len());
         tracing::info!(%partition, %epoch, files, bytes, "copying a replica");
-        let transfer = self.transfer(&staged, sources, donors);
+        let transfer = self.transfer(&staged, offers, donors);
         for (file, _) in lacking {
             transfer.run(file, &claim).await?;
         }
@@ -469,12 +440,8 @@ impl Copier<'_> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
         let (bytes, most) = (staging.manifest.bytes(), staging.manifest.most_tight_bytes());
-        let headroom = self.replicas.headroom.clone();
         let job = move || {
             staging.install(&dir)?;
-            // Whatever tables this leaves out are written by the scrub, which may take hours to get to them.
-            let has_room = || !headroom.is_disk_short();
-            let _ = Checkpoint::read(&dir).and_then(|it| it.write_contents(&has_room));
             io::Result::Ok(dir)
         };
         let job = self.turn.admit(job).await;
@@ -493,7 +460,7 @@ impl Copier<'_> {
             self.make_way(memory).await;
         }
         self.open(dir, memory, most).await.map_err(|error| self.disk_failed(error))?;
-        (self.unopened, self.salvage_at) = (None, None);
+        self.unopened = None;
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 //!
 //! There are two ways, and both first read the peers' files through without storing them.
 //!
-//! - A damaged file is *patched*: the blocks in which it differs are overwritten, once the checksum of the
+//! - A damaged file is *patched*: the pages in which it differs are overwritten, once the checksum of the
 //!   whole file has proved the new bytes right. That destroys nothing, so one sound peer is enough.
 //! - The old checkpoint is *given up*, apart from the files that the new one shares with it. That needs
 //!   proof that a majority of the replicas holds every write that it held, in files that are sound.
@@ -13,40 +13,38 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::atomic::Ordering::SeqCst;
 
-use bytes::Bytes;
+use futures::TryStreamExt;
 use futures::future::join_all;
-use shoal_graph::FileEntry;
+use shoal_graph::{FileEntry, PAGE_BYTES};
 use shoal_types::Epoch;
-use tokio::sync::mpsc;
 use tokio::time::Instant;
 use xxhash_rust::xxh3::Xxh3Default;
 
 use super::offers::Wanted;
-use super::transfer::{Plan, Source, Transfer};
+use super::transfer::{Offer, Source, Transfer};
 use crate::replicas::slot::Slot;
 
-const BLOCK_BYTES: usize = 4 << 10;
 /// A patch waits in memory until it is proved right. A file with more damage than this is not patched.
 const PATCH_BYTES: usize = 8 << 20;
 
-/// The blocks in which a file on this disk differs from the pieces that it is compared with.
+/// The pages in which a file on this disk differs from the pieces that it is compared with.
 struct Patch {
     file: File,
     /// Each has its offset.
-    blocks: Vec<(u64, Vec<u8>)>,
+    pages: Vec<(u64, Vec<u8>)>,
 }
 
 impl Patch {
     /// Blocks.
     fn compare(&mut self, offset: u64, piece: &[u8]) -> Result<(), String> {
-        let mut own = [0; BLOCK_BYTES];
-        for (offset, block) in (offset..).step_by(BLOCK_BYTES).zip(piece.chunks(BLOCK_BYTES)) {
-            let own = &mut own[..block.len()];
-            if self.file.read_exact_at(own, offset).is_err() || own != block {
-                self.blocks.push((offset, block.to_vec()));
+        let mut own = [0; PAGE_BYTES];
+        for (offset, page) in (offset..).step_by(PAGE_BYTES).zip(piece.chunks(PAGE_BYTES)) {
+            let own = &mut own[..page.len()];
+            if self.file.read_exact_at(own, offset).is_err() || own != page {
+                self.pages.push((offset, page.to_vec()));
             }
         }
-        match self.blocks.len() * BLOCK_BYTES <= PATCH_BYTES {
+        match self.pages.len() * PAGE_BYTES <= PATCH_BYTES {
             true => Ok(()),
             false => Err("too much of it is damaged".to_owned()),
         }
@@ -54,9 +52,7 @@ impl Patch {
 
     /// Blocks.
     fn apply(self, length: u64) -> io::Result<()> {
-        self.blocks
-            .iter()
-            .try_for_each(|(offset, block)| self.file.write_all_at(block, *offset))?;
+        self.pages.iter().try_for_each(|(offset, page)| self.file.write_all_at(page, *offset))?;
         self.file.set_len(length)?;
         self.file.sync_all()
     }
@@ -89,37 +85,27 @@ impl Transfer<'_> {
         let disk = &self.replicas.ports.disk;
         let room = self.replicas.budget.promise(disk, PATCH_BYTES as u64, Instant::now()).await;
         let _room = room.map_err(|shortage| shortage.to_string())?;
-        let mut failure = "no peer has it".to_owned();
-        for plan in self.plans(file) {
-            let (path, length) = (path.to_owned(), file.bytes);
-            let own = disk.run(move || File::options().read(true).write(true).open(path)).await;
-            let patch = Patch { file: own.map_err(|it| it.to_string())?, blocks: Vec::new() };
-            match self.read_through(&plan, file, patch, Patch::compare).await {
-                Ok(patch) => {
-                    return disk
-                        .run(move || patch.apply(length))
-                        .await
-                        .map_err(|it| it.to_string());
-                }
-                Err(problem) => failure = problem,
-            }
-        }
-        Err(failure)
+        let (path, length) = (path.to_owned(), file.bytes);
+        let own = disk.run(move || File::options().read(true).write(true).open(path)).await;
+        let patch = Patch { file: own.map_err(|it| it.to_string())?, pages: Vec::new() };
+        let patch = self.read_through(file, patch, Patch::compare).await?;
+        disk.run(move || patch.apply(length)).await.map_err(|it| it.to_string())
     }
 
     /// Proves that a majority of the replicas has sound checkpoints that could replace this server's own.
     /// The files for which `is_kept` is true need no proof.
     pub(super) async fn prove_needless(
         &self,
+        offers: &[Offer],
         wanted: Wanted,
         is_kept: impl Fn(&FileEntry) -> bool,
     ) -> Option<Needless<'_>> {
         let ports = &self.replicas.ports;
-        let are_majority = |peers: &[&Source]| {
+        let are_majority = |peers: &[&Offer]| {
             let is_among = |server| peers.iter().any(|peer| peer.server == server);
             ports.state().placement(self.slot.partition).is_some_and(|it| it.is_durable(is_among))
         };
-        let mut peers = Vec::from_iter(self.sources);
+        let mut peers = Vec::from_iter(offers);
         peers.retain(|peer| wanted.is_met_by(&peer.manifest, &ports.state()));
         if !are_majority(&peers) {
             return None;
@@ -141,12 +127,11 @@ impl Transfer<'_> {
         are_majority(&peers).then_some(proof)
     }
 
-    async fn is_sound(&self, peer: &Source, is_kept: &impl Fn(&FileEntry) -> bool) -> bool {
-        let plan = Plan::Turns(vec![peer]);
+    async fn is_sound(&self, peer: &Offer, is_kept: &impl Fn(&FileEntry) -> bool) -> bool {
+        let sources = vec![Source::new(peer.server, std::slice::from_ref(peer))];
+        let alone = Transfer { sources, donors: &[], ..*self };
         for file in &peer.manifest.files {
-            if !is_kept(file)
-                && self.read_through(&plan, file, (), |(), _, _| Ok(())).await.is_err()
-            {
+            if !is_kept(file) && alone.read_through(file, (), |(), _, _| Ok(())).await.is_err() {
                 return false;
             }
         }
@@ -157,28 +142,24 @@ impl Transfer<'_> {
     /// file's checksum.
     async fn read_through<T: Send + 'static>(
         &self,
-        plan: &Plan<'_>,
         file: &FileEntry,
         mut state: T,
         each: fn(&mut T, u64, &[u8]) -> Result<(), String>,
     ) -> Result<T, String> {
-        let (sender, mut pieces) = mpsc::channel::<Bytes>(1);
-        let read = async move {
-            let (mut hasher, mut offset) = (Box::<Xxh3Default>::default(), 0);
-            while let Some(piece) = pieces.recv().await {
-                let bytes = piece.len() as u64;
-                let job = move || {
-                    hasher.update(&piece);
-                    each(&mut state, offset, &piece).map(|()| (state, hasher))
-                };
-                (state, hasher) = self.replicas.ports.disk.behind_reads(bytes, job).await?;
-                offset += bytes;
-            }
-            Ok((state, hasher.digest()))
-        };
-        match futures::try_join!(self.fetch(plan, file, 0, sender), read)? {
-            ((), (state, checksum)) if checksum == file.checksum => Ok(state),
-            _ => Err("the peers' copies are damaged".to_owned()),
+        let (mut pieces, mut hasher, mut offset) =
+            (self.spans(file, 0), Box::<Xxh3Default>::default(), 0);
+        while let Some(piece) = pieces.try_next().await? {
+            let bytes = piece.len() as u64;
+            let job = move || {
+                hasher.update(&piece);
+                each(&mut state, offset, &piece).map(|()| (state, hasher))
+            };
+            (state, hasher) = self.replicas.ports.disk.behind_reads(bytes, job).await?;
+            offset += bytes;
+        }
+        match hasher.digest() == file.checksum {
+            true => Ok(state),
+            false => Err("the peers' copies are damaged".to_owned()),
         }
     }
 }

@@ -3,6 +3,5 @@
 pub(super) mod copy;
 mod cramped;
 mod offers;
-mod salvage;
 pub(super) mod tenancy;
 mod transfer;

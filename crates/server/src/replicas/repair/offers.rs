@@ -14,7 +14,7 @@ use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use super::transfer::Source;
+use super::transfer::Offer;
 use crate::parts::{PartName, PartStore};
 use crate::peers::messages::{EndLoans, Lend};
 use crate::replicas::Replicas;
@@ -31,8 +31,8 @@ impl Replicas {
     pub(super) async fn offers(
         &self,
         slot: &Slot,
-        are_enough: impl Fn(&[Source]) -> bool,
-    ) -> Vec<Source> {
+        are_enough: impl Fn(&[Offer]) -> bool,
+    ) -> Vec<Offer> {
         let ask = |peer| self.offer_of(slot, peer);
         let peers = self.peers_of(&self.ports.state(), slot.partition);
         let mut answers: FuturesUnordered<_> = peers.into_iter().map(ask).collect();
@@ -46,11 +46,10 @@ impl Replicas {
         offers
     }
 
-    /// The checkpoint that one server offers, which may be this one.
-    pub(super) async fn offer_of(&self, slot: &Slot, server: ServerId) -> Option<Source> {
+    async fn offer_of(&self, slot: &Slot, server: ServerId) -> Option<Offer> {
         let asked = self.ask(slot.graph, server, Lend { partition: slot.partition });
         let manifest = timeout(LEND_TIMEOUT, asked).await.ok()?.ok()?;
-        Some(Source::new(server, Manifest::decode(&manifest).ok()?))
+        Some(Offer { server, manifest: Manifest::decode(&manifest).ok()? })
     }
 
     /// Tells the peers of each repair that has finished, for ever. A lent file takes room on a peer's disk
@@ -69,12 +68,6 @@ impl Replicas {
             join_all(told).await;
         }
     }
-}
-
-/// Whether two checkpoints of a partition are known to hold exactly the same writes.
-pub(super) fn hold_the_same(one: &Manifest, other: &Manifest, state: &State) -> bool {
-    let wanted = Wanted { at_least: Epoch::IMPORT, own: one.epoch.max(other.epoch) };
-    wanted.is_met_by(one, state) && wanted.is_met_by(other, state)
 }
 
 /// What a checkpoint must hold to become this server's replica.
