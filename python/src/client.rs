@@ -101,16 +101,16 @@ impl Client {
 
     fn schema<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
         let (schema, fields) = (self.0.schema(), PyDict::new(py));
-        fields.set_item("has_names", schema.names.is_some())?;
+        fields.set_item("has_names", schema.names().is_some())?;
         fields.set_item("partitions", schema.partitions)?;
         fields.set_item("communities", schema.communities)?;
-        fields.set_item("dim", schema.dim)?;
-        fields.set_item("dtype", schema.dtype.to_string())?;
-        fields.set_item("directed", schema.directed)?;
-        fields.set_item("merges_repeats", schema.repeats == Repeats::Merge)?;
-        fields.set_item("imported_nodes", schema.imported_nodes)?;
+        fields.set_item("dim", schema.dim())?;
+        fields.set_item("dtype", schema.dtype().to_string())?;
+        fields.set_item("directed", schema.directed())?;
+        fields.set_item("merges_repeats", schema.repeats() == Repeats::Merge)?;
+        fields.set_item("imported_nodes", schema.imported_nodes())?;
         fields.set_item("drops_idle", schema.drops_idle())?;
-        fields.set_item("edge_dim", schema.attr_dim)?;
+        fields.set_item("edge_dim", schema.attr_dim())?;
         fields.set_item("has_time", schema.timed.is_some())?;
         fields
             .set_item("time_unit", schema.timed.and_then(|timed| Some(timed.unit?.to_string())))?;

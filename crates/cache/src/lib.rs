@@ -117,7 +117,7 @@ impl Cache {
         let Some(sets) = counts.find(|&sets| coprime(sets, partitions)) else { return Ok(None) };
         let (words, rows) = (sets * (SET_WORDS + WAYS) + fixed_words, sets * WAYS * row_bytes);
         let segment = if let Some(history) = shared_as {
-            let shape = (sets * Dtype::ALL.len() + schema.dtype as usize) as u64;
+            let shape = (sets * Dtype::ALL.len() + schema.dtype() as usize) as u64;
             let name = mix(mix(mix(schema.graph.0 ^ LAYOUT_VERSION) ^ history) ^ shape) | 1;
             Segment::named(name, words, rows)?
         } else {

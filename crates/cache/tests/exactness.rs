@@ -15,7 +15,7 @@ const WIDE: u32 = 1 << 31;
 
 fn open(graph: u64, bytes: usize, shared: bool) -> Cache {
     let (graph, dtype, repeats) = (GraphId(graph), Dtype::Float32, Repeats::Keep);
-    let schema = Schema { repeats, ..Schema::plain(graph, 1, 16, dtype) };
+    let schema = Schema::plain(graph, 1, 16, dtype).with_relation(|it| it.repeats = repeats);
     Cache::open(&schema, bytes, shared.then_some(0))
         .expect("shared memory")
         .expect("room for a row")

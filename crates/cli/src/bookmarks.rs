@@ -59,7 +59,7 @@ impl Bookmarks {
     /// Whether the graph awaits an export's bookmarks, without which a feed would write its records again.
     pub fn are_awaited(client: &Client, patience: Duration) -> Result<bool> {
         let awaited = || patiently(patience, || client.bookmark(AWAITED, &Call::default()));
-        Ok(client.schema().imported_nodes == 0 && !awaited()?.is_empty())
+        Ok(client.schema().imported_nodes() == 0 && !awaited()?.is_empty())
     }
 
     /// Sets the bookmarks of an export that has just been ingested, if the graph was made to await them.

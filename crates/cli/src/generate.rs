@@ -8,7 +8,7 @@ use arrow_array::RecordBatch;
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use shoal_client::{EdgePage, NodePage};
-use shoal_types::{Dtype, GraphId, Schema, Timed};
+use shoal_types::{ColumnSet, Dtype, GraphId, Schema, Timed};
 use shoal_workload::{Graph, RowVersions, Shape, Spec, Timeline};
 
 use crate::generator::WithTimes;
@@ -52,7 +52,8 @@ pub fn run(args: Args) -> Result<()> {
     let timeline = with_times.map(Timeline::from);
     let timed = timeline.map(|it| Timed { row_step: it.day, ..Timed::default() });
     let attr_dim = timeline.map_or(0, |timeline| timeline.attr_dim);
-    let schema = Schema { timed, attr_dim, ..Schema::plain(GraphId(0), 1, dim, Dtype::Float32) };
+    let schema = Schema { timed, ..Schema::plain(GraphId(0), 1, dim, Dtype::Float32) }
+        .with_relation(|it| it.attributes = ColumnSet::unnamed(attr_dim));
     let graph = Graph::new(Spec { shape, nodes, edges, dim, seed })?;
     let folders = [out.join("nodes"), out.join("edges")];
     folders.iter().try_for_each(|folder| tables::create_folder(folder))?;

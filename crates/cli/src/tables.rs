@@ -51,7 +51,7 @@ fn nodes(ids: Vec<i64>, rows: &[u8], dim: u32, dtype: Dtype) -> Result<RecordBat
 /// A page of a graph's nodes, with the times of their rows if it has any.
 pub fn node_page(page: NodePage, schema: &Schema) -> Result<RecordBatch> {
     let time = schema.timed.map(|timed| (TIME, times(page.time, timed.unit)));
-    with_columns(&nodes(page.ids, &page.x, schema.dim, schema.dtype)?, [time])
+    with_columns(&nodes(page.ids, &page.x, schema.dim(), schema.dtype())?, [time])
 }
 
 /// Like [`node_page`]. If rows have times, it adds a column that says whether each row is its node's
@@ -63,11 +63,11 @@ pub fn version_page(mut page: NodePage, schema: &Schema) -> Result<RecordBatch> 
 
 /// A page of a graph's edges, with whatever data it keeps about them.
 pub fn edge_page(page: EdgePage, schema: &Schema) -> Result<RecordBatch> {
-    let attrs = lists(&page.edge_attr, page.src.len(), schema.attr_dim, Dtype::Float32)?;
+    let attrs = lists(&page.edge_attr, page.src.len(), schema.attr_dim(), Dtype::Float32)?;
     let more = [
         schema.timed.map(|timed| (TIME, times(page.time, timed.unit))),
-        (schema.attr_dim > 0).then_some((EDGE_ATTR, attrs)),
-        schema.edge_ids.then(|| (EDGE_ID, column(page.e_id))),
+        (schema.attr_dim() > 0).then_some((EDGE_ATTR, attrs)),
+        schema.edge_ids().then(|| (EDGE_ID, column(page.e_id))),
     ];
     with_columns(&edges(page.src, page.dst)?, more)
 }
@@ -173,11 +173,11 @@ pub fn write_file(
 pub fn import_flags(schema: &Schema) -> String {
     let number = |flag: &str, value: Option<i64>| value.map(|value| format!("{flag} {value}"));
     let flags = [
-        schema.directed.then(|| "directed".to_owned()),
-        (schema.repeats == Repeats::Merge).then(|| "repeats merge".to_owned()),
-        schema.names.map(|table| format!("name-bytes {}", table.width)),
-        (schema.attr_dim > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
-        schema.edge_ids.then(|| format!("edge-id {}", EDGE_ID)),
+        schema.directed().then(|| "directed".to_owned()),
+        (schema.repeats() == Repeats::Merge).then(|| "repeats merge".to_owned()),
+        schema.names().map(|table| format!("name-bytes {}", table.width)),
+        (schema.attr_dim() > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
+        schema.edge_ids().then(|| format!("edge-id {}", EDGE_ID)),
     ];
     let time_flags = schema.timed.into_iter().flat_map(|timed| {
         [

@@ -77,7 +77,7 @@ fn default_bytes(schema: &Schema, options: &Options) -> usize {
     // `torchrun` and Slurm say how many trainers they started on this host.
     let number = |name| std::env::var(name).ok()?.parse().ok().filter(|&count: &u64| count > 0);
     let trainers = number("LOCAL_WORLD_SIZE").or(number("SLURM_NTASKS_PER_NODE")).unwrap_or(1);
-    let graph_bytes = schema.imported_nodes * schema.row_bytes() as u64;
+    let graph_bytes = schema.imported_nodes() * schema.row_bytes() as u64;
     let each = trainer_bytes(graph_bytes, trainers, shoal_memory::memory_bytes());
     (if options.share_cache { each * trainers } else { each }) as usize
 }
@@ -149,7 +149,7 @@ impl Caching {
         }
         lock(&self.past_rows).get(reading, VersionCache::newest, |name| {
             let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(schema, options));
-            let name = name ^ shoal_types::mix(schema.dtype as u64);
+            let name = name ^ shoal_types::mix(schema.dtype() as u64);
             VersionCache::open(options.share_cache.then_some(name), bytes, schema.row_bytes())
                 .ok()?
         })

@@ -41,7 +41,7 @@ impl Client {
         let deadline = Deadline::new(call, &options);
         let cluster = Arc::new(Cluster::connect(addresses, options, deadline)?);
         Ok(Self {
-            dtype: cluster.schema.dtype,
+            dtype: cluster.schema.dtype(),
             cluster,
             workspaces: Arc::default(),
             min_epoch: Arc::new(min_epoch.0.into()),
@@ -69,8 +69,8 @@ impl Client {
     }
 
     /// The shape of the graph.
-    pub fn schema(&self) -> Schema {
-        self.cluster.schema
+    pub fn schema(&self) -> &Schema {
+        &self.cluster.schema
     }
 
     /// The history that all of this client's epochs belong to.

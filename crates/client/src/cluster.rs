@@ -159,7 +159,7 @@ impl Cluster {
     /// Adopts a map that a server has sent, if it is newer and of the same history.
     pub fn offer_map(&self, offered: ClusterMap) {
         let (lineage, seen) = (&offered.lineage, self.seen.mark());
-        if offered.schema == Some(self.schema)
+        if offered.schema == Some(self.schema.clone())
             && !lineage.contradicts(seen)
             && !lineage.is_short_of(seen)
         {

@@ -47,7 +47,7 @@ pub enum Found {
 impl Client {
     /// Connects to the table of this graph's names. It fails unless the graph has string ids.
     pub fn connect_to_names(&self, call: &Call) -> Result<Names, Error> {
-        let table = self.schema().names.ok_or_else(|| {
+        let table = self.schema().names().ok_or_else(|| {
             Error::InvalidArgument("this graph was imported with integer ids: give integers".into())
         })?;
         let deadline = self.deadline(call);
@@ -74,7 +74,7 @@ impl Client {
             ..Options::default()
         };
         let client = Self::connect_with(&addresses.join(","), options, call)?;
-        if client.schema().names != Some(table) {
+        if client.schema().names() != Some(table) {
             let problem =
                 "this graph's string ids were replaced by another import's: import it again";
             return Err(Error::InvalidArgument(problem.into()));

@@ -74,7 +74,7 @@ impl Snapshot {
     /// An undirected edge comes with its ends in either order. The first error is the last item.
     pub fn edges(&self, partition: PartitionId) -> impl Iterator<Item = Result<EdgePage, Error>> {
         let mut scan =
-            Scan::new(self, partition, page_entries(&self.client().schema()).min(PAGE_NODES));
+            Scan::new(self, partition, page_entries(self.client().schema()).min(PAGE_NODES));
         until_error(move || scan.next_edges())
     }
 }
@@ -190,18 +190,18 @@ impl<'a> Scan<'a> {
     fn next_edges(&mut self) -> Result<Option<EdgePage>, Error> {
         let Some(nodes) = self.take_open()? else { return Ok(None) };
         let (epoch, schema) = (self.snapshot.epoch(), self.snapshot.client().schema());
-        let limit = (page_entries(&schema) / nodes.len().max(1)) as u32;
+        let limit = (page_entries(schema) / nodes.len().max(1)) as u32;
         let entries = self.reader().lists(epoch, self.partition, &nodes, self.position, limit)?;
         self.position += u64::from(limit);
 
-        let (widths, mut columns) = (edge_data::widths(&schema), [const { Vec::new() }; 3]);
+        let (widths, mut columns) = (edge_data::widths(schema), [const { Vec::new() }; 3]);
         let (mut neighbors, mut ends, mut listed_at) =
             (entries.neighbors.iter().enumerate(), nodes.clone(), vec![]);
         let mut known_at = Vec::new();
         for (place, (&node, &count)) in nodes.iter().zip(&entries.counts).enumerate() {
             // An undirected edge is listed at both ends, and taken from the one with the lesser handle.
             for (entry, &neighbor) in neighbors.by_ref().take(count as usize) {
-                if schema.directed || node <= neighbor {
+                if schema.directed() || node <= neighbor {
                     ends.push(neighbor);
                     listed_at.push(place);
                     known_at.extend(entries.known_at.get(entry));

@@ -222,7 +222,7 @@ impl Client {
         let has_times = !(write.time.is_empty() && write.row_time.is_empty());
         // A node that does not exist yet may need a string id, or a row of zeros that is one too many.
         let needs_nodes =
-            write.create_missing || (self.schema().names.is_some() && !write.ids_have_names);
+            write.create_missing || (self.schema().names().is_some() && !write.ids_have_names);
         let is_conditional = has_times || request.bookmark.is_some() || needs_nodes;
         // The write may be sent through a second server while the first still has it. The key keeps it
         // from being committed twice.

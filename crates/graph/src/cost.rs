@@ -68,7 +68,7 @@ impl Cost {
     fn of_entry(schema: &Schema) -> Self {
         let data = (data_bytes(schema) + schema.timed.map_or(0, |_| size_of::<Time>())) as u64;
         let (record, stripe) = (12 + data, entry_bytes(schema, 4) + 4);
-        let seen = if schema.repeats == Repeats::Merge { 40 + record } else { 0 };
+        let seen = if schema.repeats() == Repeats::Merge { 40 + record } else { 0 };
         Self {
             lasting_memory: 2 * Tails::entry_bytes(schema) + 2 * record + stripe + seen,
             passing_memory: 36,

@@ -63,7 +63,7 @@ impl EdgeData {
     pub(crate) fn fits(&self, entries: usize, schema: &Schema) -> bool {
         self.times.len() == if schema.timed.is_some() { entries } else { 0 }
             && self.known().len() == self.times.len()
-            && self.ids.len() == if schema.edge_ids { entries } else { 0 }
+            && self.ids.len() == if schema.edge_ids() { entries } else { 0 }
             && Some(self.attrs.len()) == entries.checked_mul(schema.attr_bytes())
     }
 

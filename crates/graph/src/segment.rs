@@ -74,10 +74,15 @@ impl SegmentWriter {
         let folder = Folder::new(dir, schema, partition);
         let set = FileSet { folder, epoch: Epoch::IMPORT, serial: 0, durable: false };
         let kept = Retention::new(Epoch::IMPORT, []);
-        let plan =
-            Plan { schema: *schema, stripe_bytes, width: width_for(0), kept, horizon: Time::MIN };
+        let plan = Plan {
+            schema: schema.clone(),
+            stripe_bytes,
+            width: width_for(0),
+            kept,
+            horizon: Time::MIN,
+        };
         Ok(Self {
-            schema: *schema,
+            schema: schema.clone(),
             partition,
             files: Vec::new(),
             rows: RowsWriter::new(schema, set.clone()),
@@ -144,7 +149,7 @@ impl SegmentWriter {
         })?;
         self.lists.push(neighbors.iter().copied().map(Handle::imported), edges)?;
         edges.known().first().into_iter().for_each(|&time| self.lists.note_oldest(time));
-        if self.schema.repeats == Repeats::Merge {
+        if self.schema.repeats() == Repeats::Merge {
             neighbors.clone_into(&mut self.sorted);
             self.sorted.sort_unstable();
             self.lists.push_members(self.sorted.iter().copied().map(Handle::imported))?;

@@ -100,7 +100,7 @@ impl EntryFormat {
         Self {
             known_bytes: if columns.known_at { size_of::<Time>() } else { 0 },
             time_bytes: if schema.timed.is_some() { size_of::<Time>() } else { 0 },
-            id_bytes: if schema.edge_ids { size_of::<i64>() } else { 0 },
+            id_bytes: if schema.edge_ids() { size_of::<i64>() } else { 0 },
             attr_bytes: schema.attr_bytes(),
         }
     }

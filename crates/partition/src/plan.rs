@@ -101,17 +101,17 @@ impl<'a> Plan<'a> {
     pub fn schema(&self, graph: GraphId) -> Schema {
         let (shape, &Options { directed, repeats, .. }) = (self.source.shape(), self.options);
         let partitions = self.layout.members.len() as u32;
-        Schema {
-            directed,
-            repeats,
-            communities: self.layout.communities,
-            imported_nodes: self.nodes.ids.len() as u64,
-            timed: self.timed,
-            attr_dim: shape.edge_data.attr_dim,
-            edge_ids: shape.edge_data.ids,
-            names: self.source.names().map(|names| names.table()),
-            ..Schema::plain(graph, partitions, shape.dim, shape.dtype)
-        }
+        let plain = Schema::plain(graph, partitions, shape.dim, shape.dtype);
+        Schema { communities: self.layout.communities, timed: self.timed, ..plain }
+            .with_node_type(|nodes| {
+                nodes.imported_nodes = self.nodes.ids.len() as u64;
+                nodes.names = self.source.names().map(|names| names.table());
+            })
+            .with_relation(|edges| {
+                (edges.directed, edges.repeats) = (directed, repeats);
+                edges.attributes = shoal_types::ColumnSet::unnamed(shape.edge_data.attr_dim);
+                edges.edge_ids = shape.edge_data.ids;
+            })
     }
 
     /// A digest of every id, row and edge, and of each node's partition. Two plans with the same

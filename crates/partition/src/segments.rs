@@ -122,9 +122,10 @@ impl<'a> Wave<'a> {
         let Plan { graph, nodes, layout, budget, scratch, source, .. } = plan;
         let (format, row_bytes) =
             (EntryFormat::of(&schema, source.shape().edge_data), schema.row_bytes());
+        let has_edge_data = schema.has_edge_data();
         // A plain list is one record. A list with edge data has a record for each entry.
         let list = move |rank| match graph.entries(rank) as usize {
-            count if schema.has_edge_data() => Records { count, bytes_each: format.bytes() },
+            count if has_edge_data => Records { count, bytes_each: format.bytes() },
             count => Records { count: 1, bytes_each: count * size_of::<u32>() },
         };
         let bytes_each = row_bytes + if nodes.have_times() { VERSION_BYTES } else { 0 };
@@ -133,7 +134,7 @@ impl<'a> Wave<'a> {
         let mut wave = Self {
             activity: Arc::default(),
             plan,
-            schema,
+            schema: schema.clone(),
             format,
             lists: Buckets::new(scratch.passing("lists"), members, partitions, buffer_bytes, list)?,
             rows: Buckets::new(scratch.passing("rows"), members, partitions, buffer_bytes, rows)?,
@@ -201,7 +202,7 @@ impl<'a> Wave<'a> {
                         activity.note(layout.handles[src as usize], time);
                         activity.note(layout.handles[dst as usize], time);
                     }
-                    let lists = if self.schema.directed || src == dst { 1 } else { 2 };
+                    let lists = if self.schema.directed() || src == dst { 1 } else { 2 };
                     for &(node, neighbor) in &[(dst, src), (src, dst)][..lists] {
                         let handle = layout.handles[node as usize];
                         if let Some(record) =

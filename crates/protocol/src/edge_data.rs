@@ -11,7 +11,7 @@ use crate::frames::Malformed;
 /// The width of one edge's time, of its attributes, and of its id.
 pub fn widths(schema: &Schema) -> [usize; 3] {
     let number = |present: bool| usize::from(present) * size_of::<i64>();
-    [number(schema.timed.is_some()), schema.attr_bytes(), number(schema.edge_ids)]
+    [number(schema.timed.is_some()), schema.attr_bytes(), number(schema.edge_ids())]
 }
 
 /// Splits the three columns off the end of a body that holds `edges` edges.

@@ -3,7 +3,8 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use shoal_types::{Epoch, PartitionId, Schema};
+use shoal_types::names::NameTable;
+use shoal_types::{Dtype, Epoch, GraphId, PartitionId, Repeats, Schema, Timed};
 
 use crate::ServerId;
 
@@ -34,7 +35,7 @@ pub struct ClusterStatus {
     /// for each of them.
     pub pin_bytes: BTreeMap<String, u64>,
     /// The graph's shape, once it is imported.
-    pub schema: Option<Schema>,
+    pub schema: Option<SchemaStatus>,
     /// The version of the formats that the cluster uses, if the server that was asked knows it.
     pub format_version: Option<u8>,
     /// The catalog's members.
@@ -47,6 +48,43 @@ pub struct ClusterStatus {
     pub graph: Option<String>,
     /// Every graph of the cluster, in the order of their names.
     pub graphs: Vec<GraphStatus>,
+}
+
+/// A graph's [`Schema`] as the status shows it. Each field means what it does there.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[expect(missing_docs)]
+pub struct SchemaStatus {
+    pub graph: GraphId,
+    pub partitions: u32,
+    pub communities: u32,
+    pub imported_nodes: u64,
+    pub dim: u32,
+    pub dtype: Dtype,
+    pub directed: bool,
+    pub repeats: Repeats,
+    pub timed: Option<Timed>,
+    pub attr_dim: u32,
+    pub edge_ids: bool,
+    pub names: Option<NameTable>,
+}
+
+impl From<&Schema> for SchemaStatus {
+    fn from(schema: &Schema) -> Self {
+        Self {
+            graph: schema.graph,
+            partitions: schema.partitions,
+            communities: schema.communities,
+            imported_nodes: schema.imported_nodes(),
+            dim: schema.dim(),
+            dtype: schema.dtype(),
+            directed: schema.directed(),
+            repeats: schema.repeats(),
+            timed: schema.timed,
+            attr_dim: schema.attr_dim(),
+            edge_ids: schema.edge_ids(),
+            names: schema.names(),
+        }
+    }
 }
 
 /// One of a cluster's graphs.

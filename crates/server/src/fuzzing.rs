@@ -35,7 +35,7 @@ pub fn decode(input: &[u8]) {
         }
         _ => {
             let (graph, dtype, repeats) = (GraphId(0), Dtype::Float16, Repeats::Keep);
-            let schema = Schema { repeats, ..Schema::plain(graph, 2, 1, dtype) };
+            let schema = Schema::plain(graph, 2, 1, dtype).with_relation(|it| it.repeats = repeats);
             drop(
                 WriteRequest::decode(bytes)
                     .map(|write| Write::check(write, &schema).map(|it| it.name())),

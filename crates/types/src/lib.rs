@@ -7,13 +7,17 @@ mod dtype;
 mod ids;
 mod lives;
 pub mod names;
+mod owners;
 mod schema;
+mod tables;
 mod time;
 
 pub use dtype::Dtype;
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
 pub use lives::{Settlement, is_alive};
-pub use schema::{Owners, Repeats, Schema};
+pub use owners::Owners;
+pub use schema::Schema;
+pub use tables::{Column, ColumnSet, Group, NodeType, Relation, Repeats, TableId};
 pub use time::{TimeUnit, Timed, format_span, format_time};
 
 /// The most neighbors that one hop samples for each node.

@@ -1,23 +1,18 @@
 //! What an import fixes for the life of a graph.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::names::NameTable;
-use crate::{Dtype, GraphId, Handle, NodeId, PartitionId, Time, Timed, mix};
+use crate::{
+    ColumnSet, Dtype, GraphId, Group, Handle, NodeId, NodeType, Owners, PartitionId, Relation,
+    Repeats, TableId, Time, Timed,
+};
 
-/// What becomes of a second edge between the same two nodes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(rename_all = "lowercase")]
-pub enum Repeats {
-    /// The neighbor appears once more in the neighbor list.
-    Keep,
-    /// The second edge is ignored, so a list has each neighbor once.
-    Merge,
-}
-shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
-
-/// The shape of a graph.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// The shape of a graph: how it is partitioned, how it treats times, and its tables. A clone shares the
+/// tables.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Schema {
     /// Which graph this is.
     pub graph: GraphId,
@@ -27,30 +22,16 @@ pub struct Schema {
     /// is a power of two, up to [`Schema::MAX_COMMUNITIES`]. A node's community is its row number
     /// modulo this, and communities with close numbers are close in the graph.
     pub communities: u32,
-    /// How many nodes the import had.
-    pub imported_nodes: u64,
-    /// Features in a row.
-    pub dim: u32,
-    /// The type of each feature.
-    pub dtype: Dtype,
-    /// Whether an edge appears only in the neighbor list of `dst`, rather than in those of both ends.
-    pub directed: bool,
-    /// What becomes of repeated edges.
-    pub repeats: Repeats,
     /// Set if edges and rows have times.
     pub timed: Option<Timed>,
-    /// How many float32 attributes each edge has.
-    pub attr_dim: u32,
-    /// Whether each edge has an id of the user's.
-    pub edge_ids: bool,
-    /// Set if the nodes have string ids.
-    pub names: Option<NameTable>,
+    /// The types of node, each with its groups of features.
+    pub node_types: Arc<Vec<NodeType>>,
+    /// The types of edge.
+    pub relations: Arc<Vec<Relation>>,
 }
+
 shoal_wire::message! {
-    Schema {
-        1: graph, 2: partitions, 3: communities, 4: imported_nodes, 5: dim, 6: dtype, 7: directed,
-        8: repeats, 9: timed, 10: attr_dim, 11: edge_ids, 12: names
-    }
+    Schema { 1: graph, 2: partitions, 3: communities, 4: timed, 5: node_types, 6: relations }
 }
 
 impl Schema {
@@ -58,37 +39,85 @@ impl Schema {
     pub const MAX_PARTITIONS: u32 = 4096;
     /// The most communities that a partition may have.
     pub const MAX_COMMUNITIES: u32 = 256;
+    /// The most bytes that the names of all columns may have together. Every server and every client
+    /// gets the schema.
+    pub const MAX_NAME_BYTES: usize = 1 << 20;
 
     /// The most nodes that a partition may hold at once. It is a little below `u32::MAX`, so that a
     /// count that goes slightly past it does not overflow.
     pub const MAX_PARTITION_NODES: u32 = u32::MAX - (1 << 16);
 
-    /// An undirected graph that keeps repeated edges, and has no times or edge data.
+    /// An undirected graph without types. It keeps repeated edges, and has no times or edge data.
     pub fn plain(graph: GraphId, partitions: u32, dim: u32, dtype: Dtype) -> Self {
-        Self {
-            graph,
-            partitions,
-            communities: 1,
+        let columns = ColumnSet::unnamed(dim);
+        let nodes = NodeType {
+            table: TableId::NODES,
+            name: String::new(),
+            names: None,
             imported_nodes: 0,
-            dim,
-            dtype,
+            groups: vec![Group {
+                table: TableId::ROWS,
+                name: Group::DEFAULT.into(),
+                columns,
+                dtype,
+            }],
+        };
+        let edges = Relation {
+            table: TableId::LISTS,
+            source: nodes.table,
+            name: String::new(),
+            target: nodes.table,
             directed: false,
             repeats: Repeats::Keep,
-            timed: None,
-            attr_dim: 0,
+            attributes: ColumnSet::default(),
             edge_ids: false,
-            names: None,
+            window: None,
+        };
+        let (node_types, relations) = (vec![nodes].into(), vec![edges].into());
+        Self { graph, partitions, communities: 1, timed: None, node_types, relations }
+    }
+
+    /// Says what is wrong with a schema that came from a file or from another process.
+    pub fn check(&self) -> Result<(), String> {
+        let require = |holds, problem: &str| if holds { Ok(()) } else { Err(problem.to_owned()) };
+        if !(1..=Self::MAX_PARTITIONS).contains(&self.partitions) {
+            return Err(format!("a graph has from 1 to {} partitions", Self::MAX_PARTITIONS));
         }
+        require(
+            self.node_types.iter().map(|it| it.table).eq([TableId::NODES])
+                && self.groups().map(|(_, it)| it.table).eq([TableId::ROWS])
+                && (self.relations.iter().map(|it| (it.source, it.table, it.target))).eq([(
+                    TableId::NODES,
+                    TableId::LISTS,
+                    TableId::NODES,
+                )])
+                && self.relation().window.is_none(),
+            "a graph has one type of node, one group of features, one relation and one window",
+        )?;
+        if let Some((_, group)) = self.groups().find(|(_, it)| !it.dtype.can_be_stored()) {
+            return Err(format!("rows can be read as {}, but not stored so", group.dtype));
+        }
+        let features = self.groups().map(|(_, group)| &group.columns);
+        let sets = features.chain(self.relations.iter().map(|relation| &relation.attributes));
+        require(sets.clone().all(ColumnSet::is_sound), "the widths of the columns do not add up")?;
+        require(
+            sets.flat_map(ColumnSet::names).map(str::len).sum::<usize>() <= Self::MAX_NAME_BYTES,
+            "the names of the columns take over 1 MiB; put the numbers in one column of lists",
+        )?;
+        let Some(timed) = self.timed else { return Ok(()) };
+        require(
+            timed.row_step > 0 && timed.window.is_none_or(|window| window >= 0),
+            "the row step must be positive, and the window must not be negative",
+        )?;
+        require(
+            self.relations.iter().all(|relation| relation.repeats == Repeats::Keep),
+            "a graph with times keeps repeated edges",
+        )
     }
 
-    /// The width of one edge's attributes.
-    pub fn attr_bytes(&self) -> usize {
-        self.attr_dim as usize * size_of::<f32>()
-    }
-
-    /// Whether edges have any of times, attributes and ids.
-    pub fn has_edge_data(&self) -> bool {
-        self.timed.is_some() || self.attr_dim > 0 || self.edge_ids
+    /// Every group of features, with the type of node that has it.
+    pub fn groups(&self) -> impl Iterator<Item = (&NodeType, &Group)> + Clone {
+        self.node_types.iter().flat_map(|nodes| nodes.groups.iter().map(move |it| (nodes, it)))
     }
 
     /// The earliest time that an edge can have in an epoch with this clock. Without a window, there
@@ -100,11 +129,6 @@ impl Schema {
     /// Whether a node is dropped once its row and all its edges have left the window.
     pub fn drops_idle(&self) -> bool {
         self.timed.is_some_and(|timed| timed.drop_idle && timed.window.is_some())
-    }
-
-    /// The width of one row.
-    pub fn row_bytes(&self) -> usize {
-        self.dim as usize * self.dtype.bytes()
     }
 
     /// The converter between this graph's handles and their partitions and row numbers.
@@ -124,68 +148,112 @@ impl Schema {
     }
 }
 
-/// Turns handles into partitions and rows, and back, without dividing.
-#[derive(Clone, Copy, Debug)]
-pub struct Owners {
-    partitions: u32,
-    /// `u64::MAX / partitions`. For any handle `h`, the upper 64 bits of `(h + 1) * reciprocal` are
-    /// exactly `h / partitions`.
-    reciprocal: u64,
-}
-
-impl Owners {
-    /// For a graph of this many partitions, at least one.
-    pub fn new(partitions: u32) -> Self {
-        Self { partitions, reciprocal: u64::MAX / u64::from(partitions) }
+/// A graph without types has one table of each kind. These are for code that names no table.
+impl Schema {
+    /// Its nodes.
+    #[inline]
+    pub fn node_type(&self) -> &NodeType {
+        &self.node_types[0]
     }
 
-    /// The partition that holds the directory's entry for `id`, which is chosen by a hash. The node
-    /// itself may be in another partition.
+    /// Its features.
     #[inline]
-    pub fn shard_of(self, id: NodeId) -> PartitionId {
-        PartitionId((((mix(id.0 as u64) >> 32) * u64::from(self.partitions)) >> 32) as u32)
+    pub fn group(&self) -> &Group {
+        &self.node_type().groups[0]
     }
 
-    /// The handle of a partition's row as a 32-bit *index*, or `None` if it is too large. Every
-    /// imported node's handle must fit.
+    /// Its edges.
     #[inline]
-    pub fn index_of(self, partition: PartitionId, row: u32) -> Option<u32> {
-        Handle(u64::from(row) * u64::from(self.partitions) + u64::from(partition.0)).index()
+    pub fn relation(&self) -> &Relation {
+        &self.relations[0]
     }
 
-    /// The partition and row of an imported node.
-    #[inline]
-    pub fn split(self, index: u32) -> (PartitionId, u32) {
-        let row = (((u128::from(index) + 1) * u128::from(self.reciprocal)) >> 64) as u32;
-        (PartitionId(index - row * self.partitions), row)
+    /// The same schema, with a change to its nodes.
+    #[must_use]
+    pub fn with_node_type(mut self, change: impl FnOnce(&mut NodeType)) -> Self {
+        change(&mut Arc::make_mut(&mut self.node_types)[0]);
+        self
     }
 
-    /// The handle of a partition's row.
-    #[inline]
-    pub fn handle(self, partition: PartitionId, row: u64) -> Handle {
-        Handle(row.saturating_mul(self.partitions.into()).saturating_add(partition.0.into()))
+    /// The same schema, with a change to its features.
+    #[must_use]
+    pub fn with_group(self, change: impl FnOnce(&mut Group)) -> Self {
+        self.with_node_type(|nodes| change(&mut nodes.groups[0]))
     }
 
-    /// The partition and row of a node. A value above [`Handle::MAX`] gets a row that no partition
-    /// has.
-    #[inline]
-    pub fn place(self, node: Handle) -> (PartitionId, u64) {
-        let number = node.0.min(Handle::MAX.0 + 1);
-        let row = (((u128::from(number) + 1) * u128::from(self.reciprocal)) >> 64) as u64;
-        (PartitionId((number - row * u64::from(self.partitions)) as u32), row)
+    /// The same schema, with a change to its edges.
+    #[must_use]
+    pub fn with_relation(mut self, change: impl FnOnce(&mut Relation)) -> Self {
+        change(&mut Arc::make_mut(&mut self.relations)[0]);
+        self
     }
 
-    /// The partition that owns a node. For a placeholder that holds only an id ([`Handle::unlocated`]),
-    /// it is the partition that has the id's directory entry.
+    /// See [`NodeType::names`].
+    pub fn names(&self) -> Option<NameTable> {
+        self.node_type().names
+    }
+
+    /// See [`NodeType::imported_nodes`].
+    pub fn imported_nodes(&self) -> u64 {
+        self.node_type().imported_nodes
+    }
+
+    /// Features in a row.
     #[inline]
-    pub fn of(self, node: Handle) -> PartitionId {
-        if node <= Handle::MAX {
-            return self.place(node).0;
-        }
-        match (node.unlocated_id(), node.unborn_place()) {
-            (Some(id), _) => self.shard_of(id),
-            (_, Some((partition, _))) if partition.0 < self.partitions => partition,
-            _ => PartitionId(0),
-        }
+    pub fn dim(&self) -> u32 {
+        self.group().columns.dim()
+    }
+
+    /// The type of each feature.
+    #[inline]
+    pub fn dtype(&self) -> Dtype {
+        self.group().dtype
+    }
+
+    /// The width of one row.
+    #[inline]
+    pub fn row_bytes(&self) -> usize {
+        self.group().row_bytes()
+    }
+
+    /// The width of one row for a reader, who may ask for another type than the stored one.
+    pub fn row_bytes_as(&self, dtype: Option<Dtype>) -> usize {
+        self.dim() as usize * dtype.unwrap_or(self.dtype()).bytes()
+    }
+
+    /// See [`Relation::directed`].
+    #[inline]
+    pub fn directed(&self) -> bool {
+        self.relation().directed
+    }
+
+    /// See [`Relation::repeats`].
+    #[inline]
+    pub fn repeats(&self) -> Repeats {
+        self.relation().repeats
+    }
+
+    /// See [`Relation::edge_ids`].
+    #[inline]
+    pub fn edge_ids(&self) -> bool {
+        self.relation().edge_ids
+    }
+
+    /// How many attributes each edge has.
+    #[inline]
+    pub fn attr_dim(&self) -> u32 {
+        self.relation().attributes.dim()
+    }
+
+    /// The width of one edge's attributes.
+    #[inline]
+    pub fn attr_bytes(&self) -> usize {
+        self.relation().attr_bytes()
+    }
+
+    /// Whether edges have any of times, attributes and ids.
+    #[inline]
+    pub fn has_edge_data(&self) -> bool {
+        self.timed.is_some() || self.attr_dim() > 0 || self.edge_ids()
     }
 }

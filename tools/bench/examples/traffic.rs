@@ -72,7 +72,7 @@ impl Lists {
         for list in entries.chunk_by(|a, b| a.0 == b.0) {
             neighbors[list[0].0 as usize] = list.iter().map(|entry| entry.1).collect();
         }
-        Ok(Self { schema, neighbors, accounts })
+        Ok(Self { schema: schema.clone(), neighbors, accounts })
     }
 
     fn seeds(&self, kind: Seeds, home: u32, random: &mut Random) -> Vec<u32> {

@@ -79,7 +79,7 @@ fn survey(plan: &Plan) -> Result<ConductorLog> {
     ensure!(schema.row_bytes() == plan.spec.row_bytes(), remedy);
     let rules = plan.timed.map(|timed| (timed.rules(&graph).window, timed.timeline().attr_dim));
     ensure!(
-        schema.timed.map(|timed| (timed.window, schema.attr_dim)) == rules,
+        schema.timed.map(|timed| (timed.window, schema.attr_dim())) == rules,
         "the graph's times do not fit the run: import it with {:?}",
         plan.timed.map(|timed| timed.import_flags(&graph)).unwrap_or_default().join(" ")
     );

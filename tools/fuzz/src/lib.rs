@@ -15,7 +15,7 @@ const NODES: u32 = 40;
 /// The graph's schema. It has two partitions, so that some handles belong to one that the replica does
 /// not hold.
 pub fn schema(repeats: Repeats) -> Schema {
-    Schema { repeats, ..Schema::plain(GraphId(0), 2, 1, Dtype::Float32) }
+    Schema::plain(GraphId(0), 2, 1, Dtype::Float32).with_relation(|it| it.repeats = repeats)
 }
 
 /// The bytes, followed by their checksum.
@@ -66,7 +66,8 @@ pub fn replica(dir: &Path, schema: &Schema) -> Replica {
 /// Makes in `dir` a replica of a table of string ids, whose archive has stripes and a run.
 pub fn table_of_names(dir: &Path) -> Replica {
     let table = NameTable { digest: 0, width: 64 };
-    let schema = Schema { names: Some(table), ..Schema::plain(GraphId(0), 1, 16, Dtype::Float32) };
+    let schema = Schema::plain(GraphId(0), 1, 16, Dtype::Float32)
+        .with_node_type(|it| it.names = Some(table));
     let mut writer = SegmentWriter::with_stripes_of(4 << 10, dir, &schema, PARTITION).unwrap();
     writer.write_directory(&[]).unwrap();
     writer.finish().unwrap().install(dir).unwrap();

@@ -48,7 +48,11 @@ impl shoal_server::reads::Graphs for OneGraph {
 #[async_trait::async_trait]
 impl Holdings for OneReplica {
     fn map(&self) -> Arc<ClusterMap> {
-        Arc::new(ClusterMap { version: 1, schema: Some(*self.0.schema()), ..Default::default() })
+        Arc::new(ClusterMap {
+            version: 1,
+            schema: Some(self.0.schema().clone()),
+            ..Default::default()
+        })
     }
 
     fn held(&self) -> Vec<(PartitionId, Epoch)> {

@@ -21,7 +21,7 @@ impl Catalog {
         record: &mut EpochRecord,
     ) -> Result<Ack, Refusal> {
         self.require_graph()?;
-        let schema = *self.state.schema().ok_or(Refusal::NoGraph)?;
+        let schema = self.state.schema().ok_or(Refusal::NoGraph)?.clone();
         let nodes = self.arbiter.complete(commit.write, listing);
         if let Some(ack) = self.recall(commit.key, commit.contents)? {
             self.arbiter.release(commit.key);

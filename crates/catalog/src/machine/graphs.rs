@@ -480,11 +480,11 @@ fn epoch_of_export(command: &Command) -> Option<Epoch> {
 /// Whether a graph was imported without nodes, and has taken no write.
 fn is_empty(graph: &Catalog) -> bool {
     graph.state.newest() == Epoch::IMPORT
-        && graph.state.schema().is_some_and(|it| it.imported_nodes == 0)
+        && graph.state.schema().is_some_and(|it| it.imported_nodes() == 0)
 }
 
 fn name_table(graph: &Catalog) -> Option<NameTable> {
-    graph.state.schema()?.names
+    graph.state.schema()?.names()
 }
 
 fn companion(name: &str) -> String {

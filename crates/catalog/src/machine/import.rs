@@ -11,15 +11,15 @@ impl Catalog {
     pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64) -> Verdict {
         let resumes = |graph: &Graph| {
             graph.fingerprint == fingerprint
-                && Schema { graph: schema.graph, ..graph.schema } == schema
+                && Schema { graph: schema.graph, ..graph.schema.clone() } == schema
         };
         match &self.state.layout.graph {
             Some(graph) if resumes(graph) => return Ok(self.resume_import(graph.clone())),
             Some(graph) if graph.manifests.is_some() => return Err(Refusal::AlreadyImported),
             _ => {}
         }
-        if !(1..=Schema::MAX_PARTITIONS).contains(&schema.partitions) {
-            return invalid(format!("a graph has from 1 to {} partitions", Schema::MAX_PARTITIONS));
+        if let Err(problem) = schema.check() {
+            return invalid(problem);
         }
         let servers = first_placement::servers(&self.state.layout);
         if servers.is_empty() {

@@ -128,7 +128,7 @@ impl Catalog {
             Command::SetShortOfSpace { by, short } => self.set_short_of_space(*by, *short),
             Command::SetStanding { server, standing } => self.set_standing(*server, *standing),
             Command::BeginImport { schema, fingerprint } => {
-                self.begin_import(*schema, *fingerprint)
+                self.begin_import(schema.clone(), *fingerprint)
             }
             Command::CommitImport { graph, partitions, edges } => {
                 self.commit_import(*graph, partitions, *edges)

@@ -5,7 +5,7 @@ use std::time::Duration;
 use shoal_catalog::*;
 use shoal_protocol::ServerId;
 use shoal_types::names::NameTable;
-use shoal_types::{Epoch, GraphId, Schema};
+use shoal_types::{Epoch, GraphId};
 
 use crate::rig::*;
 
@@ -132,7 +132,7 @@ fn a_swap_or_a_drop_acts_once_and_takes_the_companion_along() {
 fn a_graph_keeps_its_string_ids_wherever_a_drop_of_them_falls_in_its_import() {
     let begin = |name: &str, id| {
         let names = Some(NameTable { digest: 1, width: 8 });
-        let schema = Box::new(Schema { names, ..schema(id, 3) });
+        let schema = Box::new(schema(id, 3).with_node_type(|it| it.names = names));
         Order::BeginImport { name: name.into(), schema, fingerprint: 1 }
     };
     let commit = |id| {

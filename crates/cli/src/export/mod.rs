@@ -110,7 +110,7 @@ pub fn run(args: Args) -> Result<()> {
         "shoal import --cluster ADDRS --nodes {} --edges {}{}{}{}",
         nodes_at.display(),
         edges_at.display(),
-        tables::import_flags(&schema),
+        tables::import_flags(schema),
         if nodes == 0 { " --empty" } else { "" },
         bookmarks.unwrap_or_default(),
     );
@@ -218,13 +218,14 @@ impl Pin {
 fn write(snapshot: &Snapshot, bookmarks: &Bookmarks, out: &Folder) -> Result<[u64; 2]> {
     let (schema, folders) = (snapshot.client().schema(), out.begin()?);
     let style = ProgressStyle::with_template("{bar:40} {percent}%, {eta} left")?;
-    let bar = ProgressBar::new(2 * Writer::steps(&schema)).with_style(style);
+    let bar = ProgressBar::new(2 * Writer::steps(schema)).with_style(style);
     let names =
-        schema.names.map(|_| snapshot.client().connect_to_names(&Call::default())).transpose()?;
-    let writer = Writer { schema, names, collisions: Collisions::default(), bar: &bar };
+        schema.names().map(|_| snapshot.client().connect_to_names(&Call::default())).transpose()?;
+    let writer =
+        Writer { schema: schema.clone(), names, collisions: Collisions::default(), bar: &bar };
     let clock = || Source::Snapshot(snapshot.clone()).clock(&Call::default());
     let clock = schema.timed.map(|_| clock()).transpose()?;
-    let earliest = earliest_row_time(&schema, clock);
+    let earliest = earliest_row_time(schema, clock);
     let not_too_early = |mut page: NodePage| {
         page.time.iter_mut().for_each(|time| *time = earliest.max(*time));
         page
@@ -243,8 +244,8 @@ fn write(snapshot: &Snapshot, bookmarks: &Bookmarks, out: &Folder) -> Result<[u6
     let bookmarks = if let Bookmarks::Exact(all) = bookmarks { Some(all) } else { None };
     let about = serde_json::json!({
         "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
-        "dim": schema.dim, "dtype": schema.dtype, "directed": schema.directed, "repeats": schema.repeats,
-        "time": schema.timed, "clock": clock, "edge_dim": schema.attr_dim, "edge_ids": schema.edge_ids,
+        "dim": schema.dim(), "dtype": schema.dtype(), "directed": schema.directed(), "repeats": schema.repeats(),
+        "time": schema.timed, "clock": clock, "edge_dim": schema.attr_dim(), "edge_ids": schema.edge_ids(),
         "bookmarks": bookmarks, "colliding_ids": colliding.unwrap_or_default(),
         "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });

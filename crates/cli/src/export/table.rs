@@ -137,7 +137,7 @@ impl Page for NodePage {
 /// A record is an edge's `known_at`, its time, both ends, its id if it has one, and its attributes.
 impl Page for EdgePage {
     fn record_bytes(schema: &Schema) -> usize {
-        (4 + usize::from(schema.edge_ids)) * size_of::<i64>() + schema.attr_bytes()
+        (4 + usize::from(schema.edge_ids())) * size_of::<i64>() + schema.attr_bytes()
     }
 
     fn to_records(&self, schema: &Schema) -> Vec<u8> {
@@ -160,7 +160,7 @@ impl Page for EdgePage {
             page.time.push(take_number(&mut record));
             page.src.push(take_number(&mut record));
             page.dst.push(take_number(&mut record));
-            page.e_id.extend(schema.edge_ids.then(|| take_number(&mut record)));
+            page.e_id.extend(schema.edge_ids().then(|| take_number(&mut record)));
             page.edge_attr.extend_from_slice(record);
         }
         page

@@ -76,16 +76,16 @@ pub fn read_files(
 ) -> Result<()> {
     let shape = source.shape();
     ensure!(
-        shape.nodes == 0 || shape.dim == schema.dim,
+        shape.nodes == 0 || shape.dim == schema.dim(),
         "the rows have {} features, and the graph's {}: name the graph's columns with --features",
         shape.dim,
-        schema.dim,
+        schema.dim(),
     );
     ensure!(
-        shape.edges == 0 || shape.edge_data.attr_dim == schema.attr_dim,
+        shape.edges == 0 || shape.edge_data.attr_dim == schema.attr_dim(),
         "the edges have {} attributes, and the graph's {}: name the graph's columns with --edge-attr",
         shape.edge_data.attr_dim,
-        schema.attr_dim,
+        schema.attr_dim(),
     );
     for Group { nodes, edges } in groups {
         if schema.timed.is_none() {

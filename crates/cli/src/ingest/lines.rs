@@ -42,8 +42,8 @@ struct Renames<'a>(Vec<(&'static str, &'a [String])>);
 impl<'a> Renames<'a> {
     fn new(columns: &'a Columns, schema: &Schema) -> Result<Self> {
         ensure!(
-            (columns.edge_attr.is_empty() || schema.attr_dim > 0)
-                && (columns.edge_id.is_none() || schema.edge_ids),
+            (columns.edge_attr.is_empty() || schema.attr_dim() > 0)
+                && (columns.edge_id.is_none() || schema.edge_ids()),
             "this graph was imported without --edge-attr or --edge-id, so it cannot keep them"
         );
         let given = [
@@ -149,7 +149,7 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
         (None, _) | (_, None) => None,
     };
     let mut node = |field: &str, value: Value| match value {
-        Value::String(name) if let Some(table) = schema.names => {
+        Value::String(name) if let Some(table) = schema.names() => {
             let width = table.width as usize;
             ensure!(
                 name.len() <= width,
@@ -159,7 +159,7 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
             names.push(name);
             Ok(names.len() as i64 - 1)
         }
-        _ if schema.names.is_some() => {
+        _ if schema.names().is_some() => {
             bail!("the {field} {value} is not a string, as this graph's ids are")
         }
         _ => integer(field, Some(&value)),
@@ -176,15 +176,15 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
             ..
         } => {
             ensure!(time.is_some() || schema.timed.is_none(), "the edge has no \"time\"");
-            let values = match edge_attr.filter(|_| schema.attr_dim > 0) {
+            let values = match edge_attr.filter(|_| schema.attr_dim() > 0) {
                 Some(Value::Number(one)) => Vec::from_iter(one.as_f64()),
                 Some(list) => {
                     serde_json::from_value(list).context("edge_attr is not a list of numbers")?
                 }
                 None => Vec::new(),
             };
-            let attr = floats("edge_attr", values, schema.attr_dim, Dtype::Float32, casts)?;
-            let e_id = schema.edge_ids.then(|| integer("e_id", e_id.as_ref())).transpose()?;
+            let attr = floats("edge_attr", values, schema.attr_dim(), Dtype::Float32, casts)?;
+            let e_id = schema.edge_ids().then(|| integer("e_id", e_id.as_ref())).transpose()?;
             let (src, dst) = (node("src", src)?, node("dst", dst)?);
             let mut hint =
                 |field, value: Option<_>| value.map_or(Ok(NO_HINT), |it| node(field, it));
@@ -192,7 +192,7 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
             Ok(Record::Edge { src, dst, time, attr, e_id, near })
         }
         Line { id: Some(id), x: Some(values), src: None, dst: None, near, .. } => {
-            let x = floats("x", values, schema.dim, schema.dtype, casts)?;
+            let x = floats("x", values, schema.dim(), schema.dtype(), casts)?;
             let id = node("id", id)?;
             let near = near.map_or(Ok(NO_HINT), |it| node("near", it))?;
             Ok(Record::Row { id, x, time, near })

@@ -125,7 +125,7 @@ pub fn run(args: Args) -> Result<()> {
         (patience.into(), Options { graph: graph.name(), ..Options::default() });
     let client = patiently(patience, || Client::connect(&cluster.addresses, options.clone()))?;
     let connect_to_names = || patiently(patience, || client.connect_to_names(&Call::default()));
-    let names = client.schema().names.map(|_| connect_to_names()).transpose()?;
+    let names = client.schema().names().map(|_| connect_to_names()).transpose()?;
     let registrar = names.map(|names| Arc::new(Registrar::new(client.clone(), names, patience)));
     let mut ingest = Ingest {
         client,
@@ -146,7 +146,7 @@ pub fn run(args: Args) -> Result<()> {
         return ingest.sweep(&listed, &Saved::default());
     }
     let named_time = columns.time.clone();
-    let mut columns = for_graph(columns, &ingest.client.schema())?;
+    let mut columns = for_graph(columns, ingest.client.schema())?;
     columns.casts.rounds_twice = before.records > 0 && !before.rounds_once;
     ingest.rounds_once = !columns.casts.rounds_twice && columns.dtype != Some(Dtype::Float32);
     let files = match (nodes.as_deref(), edges.as_deref()) {
@@ -165,7 +165,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let origin = edges.as_deref().map(|it| Origin::of_tables(nodes.as_deref(), it));
     let origin = origin.transpose()?.flatten();
-    origin.iter().for_each(|it| origin::check_direction(it, ingest.client.schema().directed));
+    origin.iter().for_each(|it| origin::check_direction(it, ingest.client.schema().directed()));
     let has_nodes = nodes.as_deref().map(|it| Origin::of_table(it, "nodes"));
     let has_nodes = has_nodes.transpose()?.flatten().is_some();
     let is_early = !has_nodes && Bookmarks::are_awaited(&ingest.client, patience)?;
@@ -182,7 +182,7 @@ pub fn run(args: Args) -> Result<()> {
     let last_clock = files.as_ref().filter(|_| is_whole).and_then(|(source, _)| source.clock());
     let order = files.as_ref().map(|(_, groups)| order::encode(groups));
 
-    let schema = ingest.client.schema();
+    let schema = ingest.client.schema().clone();
     let rules =
         Rules { timed: schema.timed, create_missing, clock: None, most_records: usize::MAX };
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
@@ -414,11 +414,11 @@ fn for_graph(mut columns: Columns, schema: &Schema) -> Result<Columns> {
         columns.time.get_or_insert_with(|| tables::TIME.into());
         columns.time_unit = timed.unit;
     }
-    if schema.attr_dim > 0 && columns.edge_attr.is_empty() {
+    if schema.attr_dim() > 0 && columns.edge_attr.is_empty() {
         columns.edge_attr.push(tables::EDGE_ATTR.into());
     }
-    if schema.edge_ids {
+    if schema.edge_ids() {
         columns.edge_id.get_or_insert_with(|| tables::EDGE_ID.into());
     }
-    Ok(Columns { dtype: Some(schema.dtype), ..columns })
+    Ok(Columns { dtype: Some(schema.dtype()), ..columns })
 }

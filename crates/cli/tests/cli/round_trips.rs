@@ -519,5 +519,5 @@ fn an_export_without_edges_keeps_the_width_of_their_attributes() {
     let client = small_graph(&servers, "g", "--window 5 --edge-attr w,v");
     servers.run("clock --graph g --move-to 50 --force", "");
     let copy = servers.import("copy", 1, &servers.export("g").1);
-    assert_eq!([client.schema().attr_dim, copy.schema().attr_dim], [2, 2]);
+    assert_eq!([client.schema().attr_dim(), copy.schema().attr_dim()], [2, 2]);
 }

@@ -123,11 +123,11 @@ pub fn discover(
     let mut hearsay = Hearsay::default();
     let mut denials = BTreeSet::new();
     // The graph's schema if a map can be used, and otherwise why it cannot.
-    let judge = |map: &ClusterMap| match map.schema {
+    let judge = |map: &ClusterMap| match map.schema.clone() {
         Some(_) if options.mark.is_some_and(|mark| map.lineage.is_short_of(mark)) => {
             Err("lacks epochs that this client has seen: it lags, or was restored".to_owned())
         }
-        Some(schema) if is_sound(&schema) => Ok(schema),
+        Some(schema) if schema.check().is_ok() => Ok(schema),
         _ if map.version == 0 => Err("is still starting".to_owned()),
         _ => Err(no_graph.clone()),
     };
@@ -245,8 +245,4 @@ pub(super) fn reply(link: &mut Link) -> io::Result<Option<Reply>> {
     link.flush()?;
     link.receive()?;
     Ok(link.inbox.take()?.map(|(reply, _)| reply))
-}
-
-fn is_sound(schema: &Schema) -> bool {
-    (1..=Schema::MAX_PARTITIONS).contains(&schema.partitions)
 }

@@ -27,7 +27,7 @@ pub fn has_successor(
     dialer: &Dialer,
     deadline: Deadline,
 ) -> Result<bool, Error> {
-    let graph = |map: &ClusterMap| map.schema.map(|schema| schema.graph);
+    let graph = |map: &ClusterMap| map.schema.clone().map(|schema| schema.graph);
     let request = Request::Map(name.to_owned(), Some(seen.history));
     let mut unasked = Vec::from_iter(map.servers.values());
     fastrand::shuffle(&mut unasked);

@@ -104,7 +104,7 @@ impl<'a> Session<'a> {
         Self {
             cluster,
             process,
-            schema: Schema { dtype, ..cluster.schema },
+            schema: cluster.schema.clone().with_group(|it| it.dtype = dtype),
             epoch: read.epoch(),
             stats: Stats::default(),
             stragglers: Vec::new(),
@@ -135,7 +135,7 @@ impl<'a> Session<'a> {
 
     /// The cache for rows of this read's type.
     pub fn caching(&self) -> &'a Caching {
-        &self.process.caching[self.schema.dtype as usize]
+        &self.process.caching[self.schema.dtype() as usize]
     }
 
     /// When half of the time that the read has left will have passed.
@@ -295,7 +295,7 @@ impl<'a> Session<'a> {
         let pace = lock(&self.process.health).pace();
         head.urgency = Urgency { age: self.deadline.began.elapsed(), pace };
         head.per_node = task.per_node();
-        head.dtype = Some(self.schema.dtype);
+        head.dtype = Some(self.schema.dtype());
         head.pieces = asks.iter().map(|ask| (ask.partition, ask.nodes.len() as u32)).collect();
         if let Some(invalidations) = task.invalidations {
             let unheard = |ask: &Ask| {

@@ -200,7 +200,8 @@ fn main() {
     let repeats =
         if std::env::args().any(|it| it == "merge") { Repeats::Merge } else { Repeats::Keep };
     let (graph, dim, dtype) = (GraphId(1), ROW_BYTES as u32 / 4, Dtype::Float32);
-    let schema = Schema { repeats, ..Schema::plain(graph, PARTITIONS, dim, dtype) };
+    let schema =
+        Schema::plain(graph, PARTITIONS, dim, dtype).with_relation(|it| it.repeats = repeats);
     let (root, random) = (tempfile::tempdir().unwrap(), &mut Random(0));
     if std::env::args().any(|it| it == "soak") {
         import(root.path(), &schema, 0, random);

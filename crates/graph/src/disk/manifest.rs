@@ -148,16 +148,12 @@ impl Manifest {
         let is_plain = |file: &FileEntry| {
             Kind::of(&file.name).is_some() && (1..=MAX_FILE_BYTES).contains(&file.bytes)
         };
-        (1..=Schema::MAX_PARTITIONS).contains(&schema.partitions)
+        schema.check().is_ok()
             && self.partition.0 < schema.partitions
             && schema.row_bytes() <= MAX_ROW_BYTES
             && self.files.len() <= 1 << 16
             && self.files.iter().all(|file| is_plain(file) && names.insert(&file.name))
             && schema.attr_bytes() <= MAX_ROW_BYTES
-            && schema
-                .timed
-                .is_none_or(|it| it.row_step > 0 && it.window.is_none_or(|window| window >= 0))
-            && (schema.timed.is_none() || schema.repeats == crate::Repeats::Keep)
             && self.lists.is_sound(self.epoch)
             && self.rows_kept.is_sound()
             && self.rows_kept.horizon() <= self.epoch

@@ -49,13 +49,13 @@ impl Appender {
     /// Gives each of `stripes` empty tails. The appender covers the slots from the first stripe's first
     /// up to `end`, or all later ones if that is `None`.
     pub fn new(schema: &Schema, stripes: Vec<super::stripe::Stripe>, end: Option<u32>) -> Self {
-        let shards = if schema.repeats == Repeats::Merge { SEEN_SHARDS } else { 0 };
+        let shards = if schema.repeats() == Repeats::Merge { SEEN_SHARDS } else { 0 };
         let written =
             || Written { filled: Filled::default(), seen: vec![HashSet::default(); shards] };
         let live =
             |stripe| LiveStripe { stripe: Arc::new(stripe), tails: Arc::new(Tails::new(schema)) };
         Self {
-            schema: *schema,
+            schema: schema.clone(),
             slots: stripes[0].layout.first.into()..end.map_or(u64::MAX, u64::from),
             written: stripes.iter().map(|_| written()).collect(),
             lists: Arc::new(Lists::new(stripes.into_iter().map(live).collect())),
@@ -66,7 +66,7 @@ impl Appender {
     /// slots.
     pub fn join(shares: Vec<Self>) -> Self {
         let stripes = shares.iter().flat_map(|share| share.lists.stripes.clone()).collect();
-        let (schema, lists) = (shares[0].schema, Arc::new(Lists::new(stripes)));
+        let (schema, lists) = (shares[0].schema.clone(), Arc::new(Lists::new(stripes)));
         let written = shares.into_iter().flat_map(|share| share.written).collect();
         Self { schema, lists, slots: 0..u64::MAX, written }
     }
@@ -128,7 +128,7 @@ impl Appender {
     /// is opened and when compaction has written new stripes. Entries that a stripe's files already
     /// include are skipped.
     pub fn replay(&mut self, record: &Record) {
-        if self.schema.repeats == Repeats::Merge {
+        if self.schema.repeats() == Repeats::Merge {
             for (&slot, &neighbor) in record.lists.iter().zip(&record.neighbors) {
                 if self.lacks(slot, record.epoch) {
                     self.see(slot, neighbor);

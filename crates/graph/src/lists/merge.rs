@@ -35,7 +35,7 @@ impl EntryCount {
     /// Twice the number of edges that these entries stand for. An undirected edge has an entry at each
     /// end, unless it is a self-loop, and a directed edge has only one.
     pub fn edge_ends(self, schema: &crate::Schema) -> u64 {
-        self.entries.saturating_add(if schema.directed { self.entries } else { self.self_loops })
+        self.entries.saturating_add(if schema.directed() { self.entries } else { self.self_loops })
     }
 
     pub fn without(self, other: Self) -> Self {
@@ -140,7 +140,7 @@ impl<'a> Merge<'a> {
     ) -> Result<(), StoreError> {
         writer.begin_list(|| merger.next_files())?;
         self.write_list(old, node, list, writer, merger)?;
-        if self.plan.schema.repeats == Repeats::Merge {
+        if self.plan.schema.repeats() == Repeats::Merge {
             self.write_members(list, writer)?;
         }
         self.count_expired(list, || merger.handle(writer.slot()));

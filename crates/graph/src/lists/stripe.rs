@@ -72,12 +72,12 @@ pub(crate) struct Stripe {
 
 /// The width of an entry's id and attributes together.
 pub(crate) fn data_bytes(schema: &Schema) -> usize {
-    usize::from(schema.edge_ids) * size_of::<i64>() + schema.attr_bytes()
+    usize::from(schema.edge_ids()) * size_of::<i64>() + schema.attr_bytes()
 }
 
 /// The bytes that an entry takes in all the columns of a stripe.
 pub(crate) fn entry_bytes(schema: &Schema, width: u8) -> u64 {
-    let copies = if schema.repeats == Repeats::Merge { 2 } else { 1 };
+    let copies = if schema.repeats() == Repeats::Merge { 2 } else { 1 };
     let time_bytes = if schema.timed.is_some() { size_of::<Time>() } else { 0 };
     (copies * usize::from(width) + time_bytes + data_bytes(schema)) as u64
 }
@@ -125,7 +125,7 @@ impl Stripe {
             && holds(&neighbors, true, width)
             && holds(&times, schema.timed.is_some(), size_of::<Time>())
             && holds(&data, true, data_bytes)
-            && holds(&members, schema.repeats == Repeats::Merge, width)
+            && holds(&members, schema.repeats() == Repeats::Merge, width)
             && late.is_sound()
             && past.is_sound(layout.nodes);
         if !is_sound {
@@ -217,7 +217,7 @@ impl Stripe {
     #[inline(always)]
     pub fn values(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
         let mut data = self.data(position..position + 1);
-        if schema.edge_ids {
+        if schema.edge_ids() {
             let (id, attrs) = data.split_first_chunk().expect("the data begin with the id");
             out.ids.push(i64::from_le_bytes(*id));
             data = attrs;

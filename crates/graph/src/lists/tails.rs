@@ -184,7 +184,7 @@ impl Tails {
     pub fn values(&self, address: u64, schema: &Schema, out: &mut EdgeData) {
         let first = address + 1 + u64::from(schema.timed.is_some());
         let mut words = (first..address + self.entry_words).map(|at| self.entries.get(at));
-        out.ids.extend(schema.edge_ids.then(|| words.next()).flatten().map(|word| word as i64));
+        out.ids.extend(schema.edge_ids().then(|| words.next()).flatten().map(|word| word as i64));
         let end = out.attrs.len() + schema.attr_bytes();
         words.for_each(|word| out.attrs.extend_from_slice(&word.to_le_bytes()));
         out.attrs.truncate(end);

@@ -76,7 +76,7 @@ impl Replica {
         let is_logged = !record.is_empty() || record.clock > nodes.timeline.last().clock;
         nodes.apply(&record);
         nodes.recount(record.created.iter().map(|&(slot, _)| slot), &self.schema);
-        if self.schema.repeats == Repeats::Merge {
+        if self.schema.repeats() == Repeats::Merge {
             applier.appender.drop_repeats(&mut record);
             committed = record.lists.len();
             let entries = record.lists.iter().zip(&record.neighbors);

@@ -15,7 +15,7 @@ impl Replica {
     ///
     /// A replica that has archived anything goes on doing so, even after it has been opened again.
     pub fn archive_names(&self) {
-        self.archives.store(self.schema.names.is_some() && self.schema.timed.is_none(), Relaxed);
+        self.archives.store(self.schema.names().is_some() && self.schema.timed.is_none(), Relaxed);
     }
 
     /// Whether a look-up may have to read the disk.

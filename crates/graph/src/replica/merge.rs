@@ -251,7 +251,7 @@ impl Replica {
         // A stripe that has grown to twice the target size is split into equal parts.
         let parts = bytes / self.state.load().layout.stripe_bytes;
         let plan = || Plan {
-            schema: self.schema,
+            schema: self.schema.clone(),
             stripe_bytes: if parts < 2 { u64::MAX } else { bytes.div_ceil(parts) },
             width,
             kept: readable.epochs.clone(),

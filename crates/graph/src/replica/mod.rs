@@ -166,7 +166,8 @@ impl Replica {
         let manifest = Arc::new(Manifest::read(dir)?);
         // The last process may have died between renaming the manifest and making that durable.
         File::open(dir).and_then(|dir| dir.sync_all()).map_err(StoreError::at(dir))?;
-        let Manifest { schema, partition, epoch, .. } = *manifest;
+        let (schema, partition, epoch) =
+            (manifest.schema.clone(), manifest.partition, manifest.epoch);
         let folder = Folder::new(dir, &schema, partition);
         let layout = &manifest.lists;
         let (loaded, rows) = parallel::join(
@@ -186,7 +187,7 @@ impl Replica {
         leftovers.readable.push(Arc::downgrade(&readable));
         let expiry = Expiry::new(&appender.lists, &nodes, &schema);
         let state = State {
-            schema,
+            schema: schema.clone(),
             applied: epoch,
             totals: layout.totals,
             held: expiry.as_ref().map_or(layout.totals.entries, |expiry| expiry.held),

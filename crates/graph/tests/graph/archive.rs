@@ -27,7 +27,8 @@ fn row_of(name: &str, table: NameTable) -> Vec<u8> {
 impl Table {
     fn new(table: NameTable, stripe_bytes: u64, seed: u64) -> Self {
         let plain = Schema::plain(GraphId(1), 1, table.width / 4, Dtype::Float32);
-        let (schema, dir) = (Schema { names: Some(table), ..plain }, tempfile::tempdir().unwrap());
+        let (schema, dir) =
+            (plain.with_node_type(|it| it.names = Some(table)), tempfile::tempdir().unwrap());
         let mut writer =
             SegmentWriter::with_stripes_of(stripe_bytes, dir.path(), &schema, PartitionId(0))
                 .unwrap();
@@ -40,7 +41,7 @@ impl Table {
     /// Adds strings in one epoch. Some have the id that they would have after a collision.
     fn write(&mut self, count: usize) {
         let (epoch, mut part) = (self.replica.applied().next(), Part::default());
-        let table = self.replica.schema().names.unwrap();
+        let table = self.replica.schema().names().unwrap();
         for _ in 0..count {
             let (row, width) = (self.names.len(), table.width as usize);
             let name = match row {
@@ -76,7 +77,9 @@ impl Table {
         for _ in nodes.chunks(300) {
             rows.for_each(300, |id, row| {
                 let (name, own_id, _) = &self.names[expected.next().unwrap().0 as usize];
-                assert!(id == *own_id && row == row_of(name, self.replica.schema().names.unwrap()));
+                assert!(
+                    id == *own_id && row == row_of(name, self.replica.schema().names().unwrap())
+                );
             })?;
         }
         assert_eq!(expected.len(), 0);

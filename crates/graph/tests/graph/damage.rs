@@ -14,7 +14,7 @@ use crate::model::{Pair, check_all, copy, schema};
 /// compacted with history, and checkpointed since.
 pub fn with_every_file() -> Pair {
     let mut pair = Pair::new(
-        Schema { attr_dim: 1, ..schema(5, Repeats::Merge) },
+        schema(5, Repeats::Merge).with_relation(|it| it.attributes = ColumnSet::unnamed(1)),
         &[200, 60, 9, 4, 4, 1, 0],
         7,
     );

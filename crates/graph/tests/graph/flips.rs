@@ -105,7 +105,8 @@ fn assert_a_flip_in_the_nodes_is_found(
     drop_idle: bool,
     mark: fn(&mut Part, &mut Time, i64),
 ) {
-    let schema = Schema { dim: 0, ..timed_schema(Some(Time::MAX / 2), drop_idle) };
+    let schema = timed_schema(Some(Time::MAX / 2), drop_idle)
+        .with_group(|it| it.columns = ColumnSet::unnamed(0));
     let mut pair = Pair::new(schema, &[3; 100], seed);
     let (replica, mut clock) = (&pair.replica, 1000);
     let mut part = pair.model.part(&mut pair.random, 5, 0, 0);

@@ -110,7 +110,7 @@ fn a_manifest_that_lies_makes_errors_and_no_panic() {
 #[test]
 fn a_part_that_does_not_fit_is_refused_whole() {
     let mut pair = Pair::new(schema(2, Repeats::Merge), &[3, 3], 4);
-    let (own, schema) = (pair.model.handles[0], pair.model.schema);
+    let (own, schema) = (pair.model.handles[0], pair.model.schema.clone());
     let unwritten = schema.owners().handle(PARTITION, 4);
     let foreign = schema.owners().handle(PartitionId(0), 2);
     let entry = |list, neighbor| Part { entries: vec![(list, neighbor)], ..Part::default() };

@@ -12,7 +12,7 @@ use tempfile::TempDir;
 pub const PARTITION: PartitionId = PartitionId(1);
 
 pub fn schema(dim: u32, repeats: Repeats) -> Schema {
-    Schema { repeats, ..Schema::plain(GraphId(9), 3, dim, Dtype::Float16) }
+    Schema::plain(GraphId(9), 3, dim, Dtype::Float16).with_relation(|it| it.repeats = repeats)
 }
 
 /// Numbers from a seed.
@@ -49,7 +49,9 @@ impl Random {
 /// A schema with times, ids and an odd number of attributes.
 pub fn timed_schema(window: Option<i64>, drop_idle: bool) -> Schema {
     let timed = Timed { window, drop_idle, first_clock: IMPORTED_TIMES, ..Timed::default() };
-    Schema { timed: Some(timed), attr_dim: 3, edge_ids: true, ..schema(2, Repeats::Keep) }
+    Schema { timed: Some(timed), ..schema(2, Repeats::Keep) }
+        .with_relation(|it| it.attributes = ColumnSet::unnamed(3))
+        .with_relation(|it| it.edge_ids = true)
 }
 
 /// Imported entries have times from zero to this.
@@ -84,7 +86,7 @@ fn edge_data(schema: &Schema, mut times: Vec<Time>, random: &mut Random) -> Edge
     let count = times.len();
     times.sort_unstable();
     times.retain(|_| schema.timed.is_some());
-    let ids = (0..count).filter(|_| schema.edge_ids).map(|_| random.next() as i64).collect();
+    let ids = (0..count).filter(|_| schema.edge_ids()).map(|_| random.next() as i64).collect();
     let attrs = random.bytes(count * schema.attr_bytes());
     let mut edges = EdgeData { ids, attrs, ..EdgeData::default() };
     // Of some lists and parts no edge is late, of others a few, and of the rest most.
@@ -106,7 +108,7 @@ impl Model {
     ) -> Self {
         let clocks = vec![(Epoch::IMPORT, schema.timed.map_or(Time::MIN, |it| it.first_clock))];
         let mut model = Self {
-            schema,
+            schema: schema.clone(),
             handles: Vec::new(),
             nodes: BTreeMap::new(),
             writings: Vec::new(),
@@ -121,7 +123,7 @@ impl Model {
             let mut list: Vec<_> = (0..degree)
                 .map(|_| (Epoch::IMPORT, Handle(random.below(2 * degree + 9) as u64)))
                 .collect();
-            list.retain(|entry| members.insert(entry.1) || schema.repeats == Repeats::Keep);
+            list.retain(|entry| members.insert(entry.1) || schema.repeats() == Repeats::Keep);
             let times =
                 list.iter().map(|_| random.below(IMPORTED_TIMES as usize + 1) as Time).collect();
             let edges = edge_data(&schema, times, random);
@@ -213,7 +215,7 @@ impl Model {
         }
         for (at, &(list, neighbor)) in part.entries.iter().enumerate() {
             let node = self.nodes.get_mut(&list).unwrap();
-            if node.members.insert(neighbor) || self.schema.repeats == Repeats::Keep {
+            if node.members.insert(neighbor) || self.schema.repeats() == Repeats::Keep {
                 node.list.push((epoch, neighbor));
                 node.edges.push_from(&part.edges, at, &self.schema);
                 node.activity.extend(part.edges.known().get(at).map(|&time| (epoch, time)));
@@ -284,7 +286,7 @@ impl Model {
         assert_eq!(replica.stats().existing_nodes, nodes.count() as u64);
         let ends = self.handles.iter().flat_map(|&own| {
             let list = self.list(own, replica.applied()).into_iter();
-            list.map(move |it| if self.schema.directed || it == own { 2 } else { 1 })
+            list.map(move |it| if self.schema.directed() || it == own { 2 } else { 1 })
         });
         assert_eq!(replica.stats().edge_ends, ends.sum::<u64>());
     }

@@ -65,7 +65,7 @@ fn schemas() -> impl Strategy<Value = Schema> {
     let repeats = prop::sample::select(vec![Repeats::Keep, Repeats::Merge]);
     prop_oneof![
         4 => (dim, repeats).prop_map(|(dim, repeats)| schema(dim, repeats)),
-        1 => Just(Schema { attr_dim: 2, ..schema(1, Repeats::Merge) }),
+        1 => Just(schema(1, Repeats::Merge).with_relation(|it| it.attributes = ColumnSet::unnamed(2))),
         1 => Just(timed_schema(None, false)),
         4 => (0..80_i64, any::<bool>()).prop_map(|(window, drops)| timed_schema(Some(window), drops)),
     ]
@@ -188,7 +188,7 @@ fn check_history(
     seed: u64,
     steps: Vec<Step>,
 ) {
-    let mut pair = Pair::with_stripes_of(stripe_bytes, schema, degrees, seed);
+    let mut pair = Pair::with_stripes_of(stripe_bytes, schema.clone(), degrees, seed);
     pair.model.lead = [0, 0, 5, 40][seed as usize % 4];
     let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
     let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };

@@ -15,7 +15,7 @@ fn folder_bytes(dir: &Path) -> u64 {
 
 /// Gives these nodes new rows, in one epoch. They have no time, as in a graph that has no clock yet.
 fn rewrite(pair: &mut Pair, nodes: impl IntoIterator<Item = Handle>) {
-    let (nodes, schema) = (Vec::from_iter(nodes), *pair.replica.schema());
+    let (nodes, schema) = (Vec::from_iter(nodes), pair.replica.schema().clone());
     let rows = pair.random.bytes(nodes.len() * schema.row_bytes());
     let row_times = vec![Time::MIN; if schema.timed.is_some() { nodes.len() } else { 0 }];
     pair.apply(&Part { nodes, rows, row_times, ..Part::default() });

@@ -46,7 +46,7 @@ impl Server {
                 epoch: own.epoch,
                 nodes: own.nodes,
                 edges: own.edges,
-                dim: state.schema().map_or(0, |schema| schema.dim),
+                dim: state.schema().map_or(0, |schema| schema.dim()),
                 healthy: own.healthy,
             });
             if state.schema().map(|it| it.graph) == shown {
@@ -86,8 +86,8 @@ impl Server {
         let Some(owner) = owner else { return Ok(()) };
         if matches!(order, Order::Drop { .. }) {
             self.proposer.newest_state(deadline).await?;
-            let schema = self.mirror.named(owner).and_then(|(_, it)| it.state().schema().copied());
-            if schema.is_none_or(|schema| schema.names.is_none()) {
+            let schema = self.mirror.named(owner).and_then(|(_, it)| it.state().schema().cloned());
+            if schema.is_none_or(|schema| schema.names().is_none()) {
                 return Ok(());
             }
         }

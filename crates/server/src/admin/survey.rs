@@ -194,7 +194,7 @@ impl Survey {
                 .iter()
                 .map(|(name, &at)| (name.clone(), self.held_by(at)))
                 .collect(),
-            schema: state.schema().copied().filter(|_| !partitions.is_empty()),
+            schema: state.schema().map(Into::into).filter(|_| !partitions.is_empty()),
             format_version: state.layout.format,
             catalog: CatalogStatus {
                 leader: self.leader.as_deref().and_then(|leader| self.server_at(leader)),

@@ -188,8 +188,9 @@ impl Mirror {
 
 fn map_of(state: &State) -> ClusterMap {
     let layout = &state.layout;
-    let schema = state.schema().copied().filter(|_| state.newest() >= Epoch::IMPORT);
-    let placements = layout.placements().iter().filter(|_| schema.is_some());
+    let schema = state.schema().cloned().filter(|_| state.newest() >= Epoch::IMPORT);
+    let is_imported = schema.is_some();
+    let placements = layout.placements().iter().filter(|_| is_imported);
     ClusterMap {
         version: layout.version,
         schema,

@@ -168,10 +168,11 @@ impl Gateway {
             return Err(Error::InvalidArgument(HOLDS_NAMES.into()));
         }
         let _under_way = self.traffic.enter(request.urgent);
-        let check = move || Write::check(request, &schema).map(|write| (write.name(), write));
+        let own = schema.clone();
+        let check = move || Write::check(request, &own).map(|write| (write.name(), write));
         let (name, write) = self.compute(room, bytes, deadline, check).await??;
         let mut losses = Losses::default();
-        let carrying = self.carry(schema, write, (bytes, counted), &mut losses, deadline);
+        let carrying = self.carry(schema.clone(), write, (bytes, counted), &mut losses, deadline);
         let outcome = self.unless_committed(&name, carrying, deadline).await;
         let outcome = outcome.map_err(|error| losses.explain(error, deadline));
         self.note_stall(&schema, name.times, outcome)
@@ -194,7 +195,7 @@ impl Gateway {
             let shards = || write.ids().iter().map(|&id| schema.shard_of(id));
             let resolved = self.unless_hopeless(shards, resolving).await?;
             drop(room);
-            if schema.names.is_some() && !write.ids_have_names && !resolved.created.is_empty() {
+            if schema.names().is_some() && !write.ids_have_names && !resolved.created.is_empty() {
                 if std::mem::replace(&mut is_retry, true) {
                     return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
                 }
@@ -220,9 +221,10 @@ impl Gateway {
             let refuse = |refusal| with_new_nodes(refusal, new_nodes);
             let room =
                 self.room_for(Step::place(&resolved, bytes), deadline).await.map_err(refuse)?;
+            let own = schema.clone();
             let place = move || {
                 write.set_created(&resolved.created[..resolved.created.len() - resolved.zero_rows]);
-                (placing::place(&schema, &write, &resolved, sizes), write.name(), write, resolved)
+                (placing::place(&own, &write, &resolved, sizes), write.name(), write, resolved)
             };
             let (mut homes, name, placed, resolved) =
                 self.compute(room, bytes, deadline, place).await?;
@@ -235,7 +237,8 @@ impl Gateway {
             } else if !homes.is_empty() {
                 self.choices.lock().agree(&resolved, &mut homes);
             }
-            let work = move || (Split::new(&schema, &placed, resolved, &homes), placed);
+            let own = schema.clone();
+            let work = move || (Split::new(&own, &placed, resolved, &homes), placed);
             let split;
             (split, write) = self.compute(room, bytes + zeros, deadline, work).await?;
             if let Some(ack) = self.commit(schema.graph, &split, name, deadline).await? {
@@ -317,7 +320,7 @@ impl Gateway {
             state = timeout_at(deadline, heard).await.map_err(|_| out_of_touch())?;
         }
         let schema = state.schema().filter(|_| state.newest() >= Epoch::IMPORT);
-        schema.copied().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
+        schema.cloned().ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))
     }
 
     /// Stores the parts and commits them. If the catalog refuses because they are too old or no longer

@@ -96,8 +96,8 @@ impl Write {
                 "x has {} bytes for {} ids: give each a row of {} {:?} features",
                 x.len(),
                 rows.len(),
-                schema.dim,
-                schema.dtype
+                schema.dim(),
+                schema.dtype()
             ));
         }
         for (name, hints, ids) in

@@ -213,7 +213,7 @@ fn renewable(
     fading: &BTreeMap<NodeId, Fading>,
     zero_rows: usize,
 ) -> Vec<NodeId> {
-    if fading.is_empty() || (schema.names.is_some() && !write.ids_have_names) {
+    if fading.is_empty() || (schema.names().is_some() && !write.ids_have_names) {
         return Vec::new();
     }
     let (late_rows, mut zero_rows) = (write.times.late_rows(write.ids()), 0..zero_rows);

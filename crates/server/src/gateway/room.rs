@@ -67,9 +67,9 @@ impl Counts {
     /// What splitting it takes, however often it names its new nodes.
     fn split_bytes(self, schema: &Schema) -> usize {
         let (ends, rows) = (2 * self.edges, self.rows);
-        let entries = if schema.directed { ends / 2 } else { ends };
+        let entries = if schema.directed() { ends / 2 } else { ends };
         let data = schema.attr_bytes()
-            + 8 * (usize::from(schema.timed.is_some()) + usize::from(schema.edge_ids));
+            + 8 * (usize::from(schema.timed.is_some()) + usize::from(schema.edge_ids()));
         entries * (56 + 3 * data)
             + rows * (48 + 3 * schema.row_bytes())
             + self.new_nodes * 200

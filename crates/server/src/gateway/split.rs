@@ -63,7 +63,7 @@ impl Split {
                 }
             };
             list(dst, src);
-            if !schema.directed && src != dst {
+            if !schema.directed() && src != dst {
                 list(src, dst);
             }
         }
@@ -172,7 +172,7 @@ fn note_edges(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [P
     for (&id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {
         parts[owners.shard_of(id).index()].active_ids.push((id, time));
     }
-    for (&src, &time) in handles[write.src()].iter().zip(edge_times).filter(|_| schema.directed) {
+    for (&src, &time) in handles[write.src()].iter().zip(edge_times).filter(|_| schema.directed()) {
         parts[owners.of(src).index()].active_sources.push((src, time));
     }
 }

@@ -32,8 +32,9 @@ impl Times {
             (request.src.len(), request.ids.len(), schema.timed.is_some());
         let edge_count = |has_column: bool| has_column.then_some(edges);
         check_column("time", "--time", request.time.len(), edge_count(is_timed))?;
-        check_column("e_id", "--edge-id", request.e_id.len(), edge_count(schema.edge_ids))?;
-        let floats = (schema.attr_dim > 0).then(|| edges.saturating_mul(schema.attr_dim as usize));
+        check_column("e_id", "--edge-id", request.e_id.len(), edge_count(schema.edge_ids()))?;
+        let floats =
+            (schema.attr_dim() > 0).then(|| edges.saturating_mul(schema.attr_dim() as usize));
         if !request.edge_attr.len().is_multiple_of(size_of::<f32>()) {
             return Err(Error::InvalidArgument("edge_attr must hold whole float32 values".into()));
         }

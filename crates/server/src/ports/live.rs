@@ -57,11 +57,11 @@ impl CatalogLink for Catalog {
     }
 
     fn named_graph(&self) -> Option<Schema> {
-        let own = self.state().schema().copied().filter(|schema| schema.names.is_some())?;
+        let own = self.state().schema().cloned().filter(|schema| schema.names().is_some())?;
         let names = &self.root.state().layout.names;
         let (name, _) = names.iter().find(|&(_, &id)| id == own.graph)?;
         let named = self.root.graph(*names.get(name.strip_prefix(COMPANION_PREFIX)?)?)?;
-        named.state().schema().copied().filter(|schema| schema.names == own.names)
+        named.state().schema().cloned().filter(|schema| schema.names() == own.names())
     }
 }
 

@@ -62,12 +62,11 @@ impl<'a> Call<'a> {
 
         let holdings = shared.graphs.holdings(read.graph);
         let newest_map = || holdings.as_ref().ok().map(|holdings| holdings.map());
-        let schema = newest_map().and_then(|map| map.schema);
+        let schema = newest_map().and_then(|map| map.schema.clone());
         if self.stream.is_local() {
             read.urgency.pace.inspect(|&pace| shared.host_pace.lock().observe(pace, self.began));
-        } else if let Some(schema) = schema.filter(|_| is_bulk) {
-            let row_bytes =
-                Schema { dtype: read.dtype.unwrap_or(schema.dtype), ..schema }.row_bytes();
+        } else if let Some(schema) = schema.as_ref().filter(|_| is_bulk) {
+            let row_bytes = schema.row_bytes_as(read.dtype);
             let answer_bytes = nodes.saturating_mul(size_of::<NodeId>() + row_bytes);
             self.share = Some(shared.link.join(read.urgency, answer_bytes, self.began));
         } else {
@@ -92,7 +91,7 @@ impl<'a> Call<'a> {
         }
         let graph = holdings.clone().and_then(|holdings| {
             let map = map.as_ref().ok_or(Refusal::NotServing)?;
-            let schema = map.schema.ok_or(Refusal::NotServing)?;
+            let schema = map.schema.as_ref().ok_or(Refusal::NotServing)?;
             let is_foreign =
                 map.lineage.contradicts(read.claim.seen) || seen == Err(Refusal::OtherGraph);
             if is_foreign { Err(Refusal::OtherGraph) } else { Ok((holdings, schema)) }

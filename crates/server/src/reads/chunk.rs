@@ -143,15 +143,15 @@ impl Answer {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
             }
-            Work::Rows if schema.dtype == dtype => rows.append(nodes.len(), out)?,
+            Work::Rows if schema.dtype() == dtype => rows.append(nodes.len(), out)?,
             Work::Rows => rows.for_each(nodes.len(), |id, row| {
                 out.extend_from_slice(&id.0.to_le_bytes());
-                schema.dtype.convert_onto(row, dtype, out);
+                schema.dtype().convert_onto(row, dtype, out);
             })?,
             Work::RowsInPlace => {
                 let Some((array, row_bytes)) = array else { return Ok(()) };
                 let (matrix, mut places) = (array.matrix(row_bytes), fetched_ahead(places));
-                let converts = schema.dtype != dtype;
+                let converts = schema.dtype() != dtype;
                 converted.resize(row_bytes, 0);
                 rows.for_each(
                     nodes.len(),
@@ -159,7 +159,7 @@ impl Answer {
                     |id, row| {
                         out.extend_from_slice(&id.0.to_le_bytes());
                         if converts {
-                            schema.dtype.convert(row, dtype, converted);
+                            schema.dtype().convert(row, dtype, converted);
                         }
                         let row = if converts { &converted[..] } else { row };
                         matrix.put(places.next().expect("each node has a place") as usize, row);
@@ -195,7 +195,7 @@ impl Answer {
                     nodes,
                     from..from.saturating_add(limit.into()),
                     room,
-                    (schema.dtype, dtype),
+                    (schema.dtype(), dtype),
                     out,
                 )?;
             }

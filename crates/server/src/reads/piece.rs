@@ -136,7 +136,7 @@ impl Piece<'_> {
 
     /// The width of a row, in the type that the client wants.
     fn row_bytes(&self, read: &Read) -> usize {
-        Schema { dtype: read.dtype.unwrap_or(self.schema.dtype), ..*self.schema }.row_bytes()
+        self.schema.row_bytes_as(read.dtype)
     }
 
     /// Answers one stretch of the nodes from index `next` on, and moves that index past them. If
@@ -180,7 +180,7 @@ impl Piece<'_> {
                 rows: &mut rows,
                 places: self.places.get(range.clone()).unwrap_or_default(),
                 array: self.array.map(|array| (array, row_bytes)),
-                dtype: dtype.unwrap_or(schema.dtype),
+                dtype: dtype.unwrap_or(schema.dtype()),
                 max_edges,
                 subgraphs: Subgraphs {
                     seeds: self.seeds.get(range.clone()).unwrap_or_default(),

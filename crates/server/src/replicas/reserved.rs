@@ -126,7 +126,7 @@ impl Replicas {
     }
 
     async fn costs(&self, parts: Vec<(PartName, SealedPart)>) -> Vec<Cost> {
-        let Some(&schema) = self.ports.state().schema() else { return Vec::new() };
+        let Some(schema) = self.ports.state().schema().cloned() else { return Vec::new() };
         let bytes: usize = parts.iter().map(|(_, part)| part.bytes().len()).sum();
         let replicas = Vec::from_iter(parts.iter().map(|(name, _)| self.serving(name.partition)));
         let job = move || {

@@ -168,7 +168,7 @@ impl Graph for Server {
         // The catalog counts all that was written. Only the replicas know how many repeated edges were
         // merged, and what has left the window.
         let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
-        let (nodes, edges) = match schema.repeats {
+        let (nodes, edges) = match schema.repeats() {
             _ if request.get_ref().skip_counts => (0, 0),
             Repeats::Keep if !has_window => (state.nodes, state.edges),
             _ => self.count(graph, &state).await.ok_or_else(|| {

@@ -48,10 +48,7 @@ impl Import for Server {
         let schema: Schema = shoal_wire::decode(&schema).map_err(|error| {
             Error::InvalidArgument(format!("import with the servers' release: {error}"))
         })?;
-        if !schema.dtype.can_be_stored() {
-            let problem = format!("rows can be read as {}, but not stored so", schema.dtype);
-            return Err(Error::InvalidArgument(problem).into());
-        }
+        schema.check().map_err(Error::InvalidArgument)?;
         let schema = Box::new(Schema { graph: GraphId(rand::random()), ..schema });
         let begun = self.proposer.order(Order::BeginImport { name, schema, fingerprint }, deadline);
         let Outcome::Placed(graph) = begun.await.map_err(Error::from)? else {

@@ -48,7 +48,9 @@ impl World {
     }
 
     async fn begin_import(&self) {
-        self.decide(Command::BeginImport { schema: self.schema, fingerprint: 0 }).await.unwrap();
+        self.decide(Command::BeginImport { schema: self.schema.clone(), fingerprint: 0 })
+            .await
+            .unwrap();
         sleep(TIMEOUT / 50).await;
     }
 

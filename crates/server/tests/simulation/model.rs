@@ -68,7 +68,7 @@ impl Model {
     pub fn at(&self, epoch: Epoch) -> BTreeMap<i64, Node> {
         let imported = |id: i64| {
             let mut ends = [(id + IMPORTED - 1) % IMPORTED, (id + 1) % IMPORTED];
-            let ends = &mut ends[..if self.schema.directed { 1 } else { 2 }];
+            let ends = &mut ends[..if self.schema.directed() { 1 } else { 2 }];
             ends.sort_unstable();
             let list = ends.to_vec();
             (id, Node { row: id.to_le_bytes().to_vec(), list })
@@ -82,10 +82,10 @@ impl Model {
             for (&src, &dst) in write.src.iter().zip(&write.dst) {
                 let both = [(dst, src), (src, dst)];
                 for &(node, other) in
-                    &both[..if self.schema.directed || src == dst { 1 } else { 2 }]
+                    &both[..if self.schema.directed() || src == dst { 1 } else { 2 }]
                 {
                     let list = &mut nodes.get_mut(&node).expect("an edge's end exists").list;
-                    if self.schema.repeats == Repeats::Keep || !list.contains(&other) {
+                    if self.schema.repeats() == Repeats::Keep || !list.contains(&other) {
                         list.push(other);
                     }
                 }

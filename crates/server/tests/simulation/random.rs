@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Digest};
 use shoal_protocol::{Error, ServerId};
-use shoal_types::{Epoch, PartitionId, Repeats, Schema};
+use shoal_types::{Epoch, PartitionId, Repeats};
 use tokio::time::{Instant, sleep};
 
 use crate::model::IMPORTED;
@@ -73,7 +73,9 @@ fn a_seed_always_gives_the_same_run() {
 fn run(seed: u64, crowd: Crowd, totals: &Totals) -> u64 {
     let (servers, partitions) = (3 + seed % 4, 1 + seed / 4 % 5);
     let repeats = if seed / 20 % 3 == 2 { Repeats::Merge } else { Repeats::Keep };
-    let schema = Schema { directed: seed / 60 % 2 == 1, repeats, ..schema(partitions as u32) };
+    let schema = schema(partitions as u32)
+        .with_relation(|it| it.directed = seed / 60 % 2 == 1)
+        .with_relation(|it| it.repeats = repeats);
     simulate(seed, servers as usize, schema, async |world| {
         world.import(world.chance(30).then(|| world.roll(world.ids()))).await;
         world.ids().for_each(|id| world.back_up(id));

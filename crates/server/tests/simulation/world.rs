@@ -64,7 +64,7 @@ pub struct Started {
 
 pub fn schema(partitions: u32) -> Schema {
     let (dtype, repeats) = (Dtype::Float32, Repeats::Keep);
-    Schema { repeats, ..Schema::plain(GraphId(7), partitions, 2, dtype) }
+    Schema::plain(GraphId(7), partitions, 2, dtype).with_relation(|it| it.repeats = repeats)
 }
 
 /// Starts a cluster, runs a script on it, and returns a hash of all that happened and when.
@@ -84,7 +84,7 @@ pub fn simulate(
             process: Mutex::default(),
         };
         let world = Arc::new(World {
-            schema,
+            schema: schema.clone(),
             consensus: Consensus::default(),
             network: Mutex::default(),
             model: Mutex::new(Model::new(schema)),

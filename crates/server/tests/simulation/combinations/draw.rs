@@ -45,31 +45,29 @@ impl Dice {
             first_clock: Time::MIN,
         };
         let timed = self.chance(80).then_some(timed);
-        Schema {
-            graph: GraphId(7),
-            partitions: self.pick(&[1, 2, 3, 5]),
-            communities: self.pick(&[1, 4]),
-            imported_nodes: self.pick(&[0, 3, 8, 8]),
-            dim: self.pick(&[0, 1, 2, 3]),
-            dtype: self.pick(&[Dtype::Float32, Dtype::Float16, Dtype::Bfloat16]),
-            directed: self.chance(50),
-            repeats: if timed.is_none() && self.chance(50) {
-                Repeats::Merge
-            } else {
-                Repeats::Keep
-            },
-            timed,
-            attr_dim: self.pick(&[0, 1, 3]),
-            edge_ids: self.chance(50),
-            names: self.chance(15).then_some(NameTable { digest: 1, width: 8 }),
-        }
+        let (partitions, communities) = (self.pick(&[1, 2, 3, 5]), self.pick(&[1, 4]));
+        let (imported_nodes, dim) = (self.pick(&[0, 3, 8, 8]), self.pick(&[0, 1, 2, 3]));
+        let dtype = self.pick(&[Dtype::Float32, Dtype::Float16, Dtype::Bfloat16]);
+        Schema { communities, timed, ..Schema::plain(GraphId(7), partitions, dim, dtype) }
+            .with_relation(|edges| {
+                edges.directed = self.chance(50);
+                if timed.is_none() && self.chance(50) {
+                    edges.repeats = Repeats::Merge;
+                }
+                edges.attributes = shoal_types::ColumnSet::unnamed(self.pick(&[0, 1, 3]));
+                edges.edge_ids = self.chance(50);
+            })
+            .with_node_type(|nodes| {
+                nodes.imported_nodes = imported_nodes;
+                nodes.names = self.chance(15).then_some(NameTable { digest: 1, width: 8 });
+            })
     }
 
     /// A graph as its import's files hold it, in which the ids count from zero. Its clock has not
     /// been set, so it still has the nodes that are idle from the start.
     pub fn import(&mut self) -> Graph {
         let mut graph = Graph::empty(self.schema());
-        let (schema, nodes) = (graph.schema, graph.schema.imported_nodes as usize);
+        let (schema, nodes) = (graph.schema.clone(), graph.schema.imported_nodes() as usize);
         for id in 0..nodes as i64 {
             let is_dated = schema.timed.is_some() && self.chance(60);
             let mut time = if is_dated { self.0.random_range(-10..-5) } else { Time::MIN };
@@ -84,7 +82,7 @@ impl Dice {
                 time: schema.timed.map(|_| time - Time::from(time % 3 == 0)),
                 known_at: schema.timed.map(|_| time),
                 attrs: self.bytes(schema.attr_bytes()),
-                e_id: schema.edge_ids.then(|| self.0.random()),
+                e_id: schema.edge_ids().then(|| self.0.random()),
             };
             graph.add_edge(self.below(nodes) as i64, entry);
         }
@@ -124,7 +122,7 @@ impl Dice {
             }),
             time: (0..edges).filter(|_| is_timed).map(|_| self.time(graph)).collect(),
             edge_attr: self.bytes(edges * schema.attr_bytes()).into(),
-            e_id: (0..edges).filter(|_| schema.edge_ids).map(|_| self.0.random()).collect(),
+            e_id: (0..edges).filter(|_| schema.edge_ids()).map(|_| self.0.random()).collect(),
             row_time: (0..rows).filter(|_| has_row_times).map(|_| self.time(graph)).collect(),
             urgent: self.chance(50),
             create_missing: self.chance(40),

@@ -21,7 +21,7 @@ fn replicas_that_return_to_a_thinned_log_are_as_the_model_has_them() {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let graph = std::iter::repeat_with(|| dice.import()).find(|it| it.schema.partitions == 5);
         let graph = graph.unwrap();
-        simulate(seed, 5, graph.schema, async |world| {
+        simulate(seed, 5, graph.schema.clone(), async |world| {
             let mut run = Run::import(world, graph, dice, Dice::write).await;
             for _ in 0..10 {
                 run.step().await;
@@ -72,7 +72,7 @@ fn so_are_they_if_partitions_lose_and_regain_their_majorities_in_turn() {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let graph = std::iter::repeat_with(|| dice.import()).find(|it| it.schema.partitions == 5);
         let (graph, draw) = (graph.unwrap(), dice.pick(&[Dice::write, Dice::write_with_order]));
-        simulate(seed, 5, graph.schema, async |world| {
+        simulate(seed, 5, graph.schema.clone(), async |world| {
             let mut run = Run::import(world, graph, dice, draw).await;
             let mut may_wipe = true;
             for _ in 0..3 {

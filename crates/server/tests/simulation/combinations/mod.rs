@@ -54,9 +54,9 @@ fn a_sequence_does_not_keep_a_node_that_is_created_meanwhile_and_goes_idle_befor
         first_clock: 0,
     };
     let schema = Schema { timed: Some(timed), ..Schema::plain(GraphId(7), 1, 0, Dtype::Float32) };
-    let mut graph = Graph::empty(Schema { imported_nodes: 1, ..schema });
+    let mut graph = Graph::empty(schema.with_node_type(|it| it.imported_nodes = 1));
     graph.add_row(0, 0, Vec::new());
-    simulate(0, 1, graph.schema, async |world| {
+    simulate(0, 1, graph.schema.clone(), async |world| {
         world.import_with(None, |at, writer| read::write_partition(&graph, at, writer)).await;
         let rows = |key: &str, ids: &[i64], times: &[Time]| {
             let write = WriteRequest {
@@ -94,7 +94,7 @@ fn check_writes(draw_write: DrawWrite) {
     for_each_seed(|seed| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let (graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
-        simulate(seed, servers, graph.schema, async |world| {
+        simulate(seed, servers, graph.schema.clone(), async |world| {
             let mut run = Run::import(world, graph, dice, draw_write).await;
             run.check().await;
             for _ in 0..STEPS {
@@ -120,7 +120,7 @@ impl Run {
         dice: Dice,
         draw_write: DrawWrite,
     ) -> Self {
-        world.note(format_args!("{:?}", graph.schema));
+        world.note(format_args!("{:?}", graph.schema.clone()));
         world.import_with(None, |at, writer| read::write_partition(&graph, at, writer)).await;
         graph.move_clock(graph.schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
         let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);

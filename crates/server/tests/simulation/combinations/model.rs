@@ -122,7 +122,7 @@ impl Graph {
                 next.write_row(id, first_edge(id).unwrap(), None, vec![0; width]);
             }
         }
-        if self.schema.names.is_some()
+        if self.schema.names().is_some()
             && !write.ids_have_names
             && next.nodes.len() > self.nodes.len()
         {
@@ -170,7 +170,7 @@ impl Graph {
 
     /// One write cannot drop a node and create it anew, as the records of a sequence would one by one.
     fn check_none_goes_idle(&self, write: &WriteRequest) -> Result<(), &'static str> {
-        let mut graph = Self::empty(self.schema);
+        let mut graph = Self::empty(self.schema.clone());
         let mut active = BTreeMap::from_iter(self.nodes.iter().map(|(&id, it)| (id, it.active)));
         graph.clock = self.clock;
         for (time, ids) in self.records(write) {
@@ -192,7 +192,7 @@ impl Graph {
         let [.., (before_last, _), _] = records[..] else { return false };
         let active = |id| self.nodes.get(&id).map_or(self.clock, |node| node.active);
         let earliest = records.iter().flat_map(|it| it.1).map(active).fold(first, Time::min);
-        earliest < Self { clock: before_last, ..Self::empty(self.schema) }.horizon()
+        earliest < Self { clock: before_last, ..Self::empty(self.schema.clone()) }.horizon()
     }
 
     /// The places of a write's rows, in the order in which they take effect.
@@ -229,12 +229,12 @@ impl Graph {
     pub fn add_edge(&mut self, dst: i64, entry: Entry) {
         let src = entry.neighbor;
         for (end, neighbor, is_listed) in
-            [(dst, src, true), (src, dst, !self.schema.directed && src != dst)]
+            [(dst, src, true), (src, dst, !self.schema.directed() && src != dst)]
         {
             let node = self.nodes.get_mut(&end).unwrap();
             node.active = node.active.max(entry.known_at.unwrap_or(Time::MIN));
             let is_repeat = node.list.iter().any(|it| it.neighbor == neighbor);
-            if is_listed && !(is_repeat && self.schema.repeats == Repeats::Merge) {
+            if is_listed && !(is_repeat && self.schema.repeats() == Repeats::Merge) {
                 node.list.push(Entry { neighbor, ..entry.clone() });
             }
         }
@@ -289,7 +289,7 @@ impl Graph {
         let fits = write.dst.len() == edges
             && write.x.len() == rows * schema.row_bytes()
             && write.time.len() == count_if(schema.timed.is_some(), edges)
-            && write.e_id.len() == count_if(schema.edge_ids, edges)
+            && write.e_id.len() == count_if(schema.edge_ids(), edges)
             && write.edge_attr.len() == edges * schema.attr_bytes()
             && [0, count_if(schema.timed.is_some(), rows)].contains(&write.row_time.len())
             && [0, rows].contains(&write.near.len())

@@ -1,0 +1,178 @@
+//! The three kinds of table that a graph is made of: the nodes of a type, the rows of a group of
+//! features, and the neighbor lists of a relation.
+
+use std::fmt;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Dtype;
+use crate::names::NameTable;
+
+/// A table's number in its graph's schema. Tables of all kinds share one sequence, and no number is
+/// used twice. Parts, log records and manifests tag their sections with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct TableId(pub u32);
+
+impl TableId {
+    /// The nodes of a graph without types.
+    pub const NODES: Self = Self(0);
+    /// The group `x` of a graph without types.
+    pub const ROWS: Self = Self(1);
+    /// The edges of a graph without types.
+    pub const LISTS: Self = Self(2);
+}
+
+impl fmt::Display for TableId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// A type of node, such as accounts. Ids and handles are numbered within a type.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeType {
+    /// Its table of nodes.
+    pub table: TableId,
+    /// It is empty in a graph without types.
+    pub name: String,
+    /// Set if its nodes have string ids.
+    pub names: Option<NameTable>,
+    /// How many nodes the import had.
+    pub imported_nodes: u64,
+    /// Its features.
+    pub groups: Vec<Group>,
+}
+
+/// Features that are written, versioned, cached and sent together.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Group {
+    /// Its table of rows.
+    pub table: TableId,
+    /// The name that reads and writes give.
+    pub name: String,
+    /// The features in a row.
+    pub columns: ColumnSet,
+    /// The type of each feature.
+    pub dtype: Dtype,
+}
+
+impl Group {
+    /// The group that a read or a write means if it names none.
+    pub const DEFAULT: &str = "x";
+
+    /// The width of one row.
+    #[inline]
+    pub fn row_bytes(&self) -> usize {
+        self.columns.dim() as usize * self.dtype.bytes()
+    }
+}
+
+/// A type of edge, such as an account paying a merchant.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Relation {
+    /// Its table of neighbor lists.
+    pub table: TableId,
+    /// The type of the neighbors in the lists.
+    pub source: TableId,
+    /// It is empty in a graph without types.
+    pub name: String,
+    /// The type of the nodes that have the lists.
+    pub target: TableId,
+    /// Whether an edge appears only in the neighbor list of `dst`, rather than in those of both ends.
+    pub directed: bool,
+    /// What becomes of repeated edges.
+    pub repeats: Repeats,
+    /// The attributes of each edge, which are float32.
+    pub attributes: ColumnSet,
+    /// Whether each edge has an id of the user's.
+    pub edge_ids: bool,
+    /// Set if it keeps its edges for less than [the graph's window](crate::Timed::window).
+    pub window: Option<i64>,
+}
+
+impl Relation {
+    /// The width of one edge's attributes.
+    #[inline]
+    pub fn attr_bytes(&self) -> usize {
+        self.attributes.dim() as usize * size_of::<f32>()
+    }
+}
+
+/// What becomes of a second edge between the same two nodes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Repeats {
+    /// The neighbor appears once more in the neighbor list.
+    Keep,
+    /// The second edge is ignored, so a list has each neighbor once.
+    Merge,
+}
+
+/// A column of the input that a graph was imported from.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Column {
+    /// Its name.
+    pub name: String,
+    /// How many numbers it holds: one, or the length of its lists.
+    pub width: u32,
+}
+
+/// The numbers of a row of features, or of an edge's attributes: how many there are, and which columns
+/// they came from, if that is known. Arrays, and graphs of earlier releases, have no names.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ColumnSet {
+    dim: u32,
+    /// Either it is empty, or its widths add up to `dim`.
+    named: Arc<Vec<Column>>,
+}
+
+impl ColumnSet {
+    /// So many numbers, without names.
+    pub fn unnamed(dim: u32) -> Self {
+        Self { dim, named: Arc::default() }
+    }
+
+    /// The numbers of these columns, side by side.
+    pub fn of(columns: impl IntoIterator<Item = Column>) -> Self {
+        let named = Arc::new(Vec::from_iter(columns));
+        Self { dim: total_width(&named), named }
+    }
+
+    /// How many numbers there are.
+    #[inline]
+    pub fn dim(&self) -> u32 {
+        self.dim
+    }
+
+    /// The columns in order. There are none if the numbers have no names.
+    pub fn named(&self) -> &[Column] {
+        &self.named
+    }
+
+    /// The names of the columns, in order.
+    pub fn names(&self) -> impl Iterator<Item = &str> + Clone {
+        self.named.iter().map(|column| column.name.as_str())
+    }
+
+    pub(crate) fn is_sound(&self) -> bool {
+        self.named.is_empty() || total_width(&self.named) == self.dim
+    }
+}
+
+shoal_wire::newtype! { TableId(u32) }
+shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
+shoal_wire::message! {
+    NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups }
+    Group { 1: table, 2: name, 3: columns, 4: dtype }
+    Relation {
+        1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
+        9: window,
+    }
+    Column { 1: name, 2: width }
+    ColumnSet { 1: dim, 2: named }
+}
+
+fn total_width(columns: &[Column]) -> u32 {
+    columns.iter().fold(0, |sum, column| sum.saturating_add(column.width))
+}
