@@ -42,6 +42,13 @@ impl Bookmarks {
         all
     }
 
+    /// Takes the value from `before` of each bookmark that is not here, and deletes those that are empty.
+    pub fn inherit(&mut self, before: Self) {
+        let changed = std::mem::replace(&mut self.0, before.0);
+        self.0.extend(changed);
+        self.0.retain(|_, value| !value.is_empty());
+    }
+
     /// Sets some of the bookmarks that a graph begins with.
     pub fn import(&mut self, bookmarks: &[(String, Vec<u8>)]) -> Result<(), Refusal> {
         for (name, to) in bookmarks.iter().cloned() {

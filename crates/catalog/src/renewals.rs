@@ -33,10 +33,9 @@ pub(crate) struct Renewals {
     /// writes, or the operator has chosen to do without them. Once the two have been swapped, each counts
     /// as a copy of the other.
     copied: BTreeMap<(GraphId, GraphId), Epoch>,
-    /// A snapshot has these last, so that one without them can still be read.
     pub presumptions: Presumptions,
 }
-shoal_wire::message! { Renewals { 1: last_plain, 2: copied; presumptions } }
+shoal_wire::message! { Renewals { 1: last_plain, 2: copied, 3: presumptions } }
 
 /// What the catalog presumes of the graphs whose origin it has not been told.
 #[derive(Clone, Default)]

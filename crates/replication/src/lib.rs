@@ -72,3 +72,9 @@ pub use restore::SavedLog;
 pub use status::{Role, Seat, Status, Waiting};
 pub use store::mend;
 pub use voters::Voters;
+
+/// The frames that a member's files are made of, for a program that reads or writes those of a stopped one.
+pub mod frames {
+    pub use crate::store::format::{file, frame, is_torn, log, split_frame};
+    pub use crate::store::mend_frames;
+}

@@ -119,13 +119,15 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
     ending
 }
 
-/// Locks the data folder, checks its format version, and reads its cluster.
+/// Locks the data folder, converts it if it is old, checks its format version, and reads its cluster.
 async fn open_folder(
     path: &Path,
     address: &str,
 ) -> Result<(DataFolder, Option<ClusterIdentity>), StartError> {
     let open = || {
         let folder = DataFolder::open(path)?;
+        let failed = |cause| StartError::Folder { path: path.to_owned(), cause };
+        shoal_convert::convert(folder.path()).map_err(failed)?;
         folder.version()?;
         let charter = folder.charter(address)?;
         Ok((folder, charter))

@@ -16,6 +16,7 @@ use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_types::names::NameTable;
 use shoal_types::{Epoch, GraphId, Schema};
 
+use super::inheriting::Inheritance;
 use super::{Catalog, invalid};
 use crate::renewals::Renewals;
 use crate::{Command, Entry, Outcome, Refusal, State, States, Verdict};
@@ -75,12 +76,16 @@ pub enum Order {
         /// The epoch that was exported.
         epoch: Epoch,
     },
+    /// Makes the catalogs what these bytes say, and is alone in its entry. It is never proposed. It stands
+    /// for an entry that was logged under other rules than today's, and must have the result that it had then.
+    Become(Bytes),
 }
 shoal_wire::oneof! {
     Order {
         1: Command(1: a, 2: b), 2: BeginImport { 1: name, 2: schema, 3: fingerprint },
         3: Drop { 1: name, 2: nonce, 3: conditions }, 4: Swap { 1: names, 2: nonce, 3: conditions },
         5: NoteCopy { 1: name, 2: original, 3: epoch }, 6: NoteUnnamedCopy { 1: name, 2: epoch },
+        15: Become(1: result),
     }
 }
 
@@ -160,6 +165,10 @@ impl Catalogs {
             None => Catalog::default(),
         };
         for Entry { elapsed, retention, leader, commands: orders } in entries {
+            if let [Order::Become(result)] = &orders[..] {
+                root = Self { root, ..Self::default() }.becoming(result).root;
+                continue;
+            }
             let joins = |it: &&Command| matches!(it, Command::Found { .. } | Command::Add { .. });
             let commands =
                 orders.iter().filter_map(Order::command).filter(joins).cloned().collect();
@@ -174,6 +183,10 @@ impl Catalogs {
     /// them. Changes of names come last.
     pub fn apply(&mut self, entry: Entry<Order>) -> Vec<Verdict> {
         let Entry { elapsed, retention, leader, commands: orders } = entry;
+        if let [Order::Become(result)] = &orders[..] {
+            *self = std::mem::take(self).becoming(result);
+            return vec![Ok(Outcome::Done)];
+        }
         self.root.apply(&Entry { elapsed, retention, leader, commands: Vec::new() });
 
         let mut verdicts = vec![Err(Refusal::NoGraph); orders.len()];
@@ -240,6 +253,17 @@ impl Catalogs {
         verdicts
     }
 
+    fn becoming(mut self, result: &[u8]) -> Self {
+        let (mut next, mut heirs): (Self, BTreeMap<GraphId, Inheritance>) =
+            shoal_wire::decode(result).expect("it was applied once before it was stored");
+        next.root.inherit(self.root, Inheritance::default());
+        for (id, graph) in &mut next.graphs {
+            let before = self.graphs.remove(id).unwrap_or_default();
+            graph.inherit(before, heirs.remove(id).unwrap_or_default());
+        }
+        next
+    }
+
     fn change_cluster(&mut self, command: &Command) -> Verdict {
         if let Command::SetStanding { server, standing } = *command {
             self.graphs
@@ -270,6 +294,7 @@ impl Catalogs {
                 return self.note_copy(name, *original, *epoch);
             }
             Order::NoteUnnamedCopy { name, epoch } => return self.note_unnamed_copy(name, *epoch),
+            Order::Become(_) => return invalid("this order must be alone in its entry"),
             Order::Command(..) => unreachable!("commands change no names"),
         };
         if let Some(verdict) = self.root.decided.get(nonce) {
@@ -281,7 +306,10 @@ impl Catalogs {
             }
             Order::Drop { name, conditions, .. } => self.drop_graph(&name, &conditions),
             Order::Swap { names, conditions, .. } => self.swap(&names, &conditions),
-            Order::Command(..) | Order::NoteCopy { .. } | Order::NoteUnnamedCopy { .. } => {
+            Order::Command(..)
+            | Order::Become(_)
+            | Order::NoteCopy { .. }
+            | Order::NoteUnnamedCopy { .. } => {
                 unreachable!("it has no nonce")
             }
         };

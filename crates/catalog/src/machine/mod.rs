@@ -10,6 +10,7 @@ mod commits;
 pub(crate) mod graphs;
 mod history;
 mod import;
+mod inheriting;
 mod moves;
 mod pins;
 mod roster;

@@ -35,7 +35,7 @@ pub async fn mend(disk: &impl Disk) -> io::Result<()> {
 }
 
 /// Mends frames up to the first that cannot be mended, and returns how many it has changed.
-fn mend_frames(file: &mut [u8]) -> usize {
+pub fn mend_frames(file: &mut [u8]) -> usize {
     let (mut at, mut mended) = (0, 0);
     loop {
         while let Some((payload, _)) = split_frame(&file[at..]) {

@@ -71,7 +71,7 @@ pub fn file(payload: &impl Wire) -> Bytes {
 }
 
 /// A whole log.
-pub fn log(records: &[Record]) -> Bytes {
+pub fn log<R: Wire + Clone>(records: &[R]) -> Bytes {
     let (mut bytes, mut start, mut size) = (first_frame(), 0, 0);
     for (at, record) in records.iter().enumerate() {
         if size >= FRAME_BYTES {
@@ -123,7 +123,7 @@ pub fn split_frame(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
 
 /// Whether `tail`, which follows the last good frame at `offset` in its file, is what a loss of power
 /// can leave of one write.
-fn is_torn(tail: &[u8], offset: usize) -> bool {
+pub fn is_torn(tail: &[u8], offset: usize) -> bool {
     let Some(written) = tail.len().checked_sub(HEADER_BYTES) else { return true };
     // A few zeros at the very end may well be the frame's own.
     let is_blank = |sector: &[u8]| sector.len() >= 8 && sector.iter().all(|&byte| byte == 0);

@@ -57,6 +57,9 @@ impl Committer {
     }
 
     pub async fn propose(&self, command: Order) -> Led<Verdict> {
+        if matches!(command, Order::Become(_)) {
+            return Ok(Err(Refusal::Invalid("this order cannot be proposed".into())));
+        }
         let bytes = wire::encode(&command).len();
         if bytes > FULL_BYTES {
             return Ok(Err(Refusal::Invalid(format!(

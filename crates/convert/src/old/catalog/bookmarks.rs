@@ -1,0 +1,77 @@
+//! A bookmark records how far a pipeline has read its input, and changes atomically with a write.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::old::catalog::{Digest, Refusal};
+
+const MAX_BOOKMARKS: usize = 10_000;
+/// No bookmark can have this name. It holds the digest of each list of bookmarks that the import was given.
+const IMPORTED: &str = "";
+
+/// A change of a bookmark that goes with a write. If it cannot be made, the write is refused.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct BookmarkMove {
+    /// The bookmark's name.
+    pub name: String,
+    /// The value that the bookmark must have before the write. It is empty for a bookmark that does not
+    /// exist yet.
+    pub from: Vec<u8>,
+    /// What it holds afterwards. Only the pipeline knows what that means.
+    pub to: Vec<u8>,
+}
+
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Bookmarks(pub BTreeMap<String, Vec<u8>>);
+
+impl Bookmarks {
+    pub fn get(&self, name: &str) -> &[u8] {
+        self.0.get(name).map_or(&[], Vec::as_slice)
+    }
+
+    pub fn all(&self) -> BTreeMap<String, Vec<u8>> {
+        let mut all = self.0.clone();
+        all.remove(IMPORTED);
+        all
+    }
+
+    /// Sets some of the bookmarks that a graph begins with.
+    pub fn import(&mut self, bookmarks: &[(String, Vec<u8>)]) -> Result<(), Refusal> {
+        for (name, to) in bookmarks.iter().cloned() {
+            let from = self.get(&name).to_vec();
+            self.apply(&BookmarkMove { name, from, to })?;
+        }
+        if !self.were_imported(bookmarks) {
+            self.0.entry(IMPORTED.into()).or_default().extend(digest(bookmarks).0);
+        }
+        Ok(())
+    }
+
+    /// Whether the graph began with these bookmarks, whatever has become of them since.
+    pub fn were_imported(&self, bookmarks: &[(String, Vec<u8>)]) -> bool {
+        self.get(IMPORTED).as_chunks().0.contains(&digest(bookmarks).0)
+    }
+
+    pub fn apply(&mut self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
+        if self.get(name) != from {
+            return Err(Refusal::Bookmark(format!(
+                "bookmark {name:?} is not where this write expects: read it, and go on from there"
+            )));
+        }
+        let count = self.0.len() - usize::from(self.0.contains_key(IMPORTED));
+        if to.is_empty() {
+            self.0.remove(name);
+        } else if count < MAX_BOOKMARKS || self.0.contains_key(name) {
+            self.0.insert(name.clone(), to.clone());
+        } else {
+            let problem = format!("there are {MAX_BOOKMARKS} bookmarks already: delete old ones");
+            return Err(Refusal::Bookmark(problem));
+        }
+        Ok(())
+    }
+}
+
+fn digest(bookmarks: &[(String, Vec<u8>)]) -> Digest {
+    Digest::of(&postcard::to_stdvec(bookmarks).expect("bookmarks are plain data"))
+}

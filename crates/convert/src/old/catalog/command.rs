@@ -1,0 +1,356 @@
+//! What the catalog can be asked to do, and what it answers.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use crate::old::catalog::Versions;
+use crate::old::history::Mark;
+use serde::{Deserialize, Serialize};
+use shoal_protocol::ServerId;
+use shoal_types::{Epoch, GraphId, PartitionId, Position};
+
+use crate::old::catalog::{
+    BookmarkMove, ClusterId, Digest, Graph, Homes, Incarnation, Listing, Move, PartitionSet,
+    Receipt, Refusal, Standing, Unsettled, WriteId, WriteTimes,
+};
+use crate::old::schema::Schema;
+
+/// One entry of the Raft log. All the writes that it commits make one epoch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Entry<C = Command> {
+    /// The time that the leader measured since its previous entry, or zero for its first.
+    pub elapsed: Duration,
+    /// The retention time, as the leader is configured: how long an epoch stays readable after a newer
+    /// one has replaced it.
+    pub retention: Duration,
+    /// A random number that the leader drew for its term. It tells this term from any other, even from
+    /// one with the same Raft term number after the members' disks were restored from older copies.
+    pub leader: u64,
+    /// The commands. Each is accepted or refused independently of the others.
+    pub commands: Vec<C>,
+}
+
+/// One request to the catalog.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Command {
+    /// Names the cluster and its first servers, whose ids are their places in the list.
+    Found {
+        /// The new cluster's identity.
+        cluster: ClusterId,
+        /// The addresses of the first servers.
+        addresses: Vec<String>,
+    },
+    /// Starts a new history, because epochs may have been lost.
+    Restore {
+        /// Chosen at random by the sender, and the same in every copy of the command.
+        nonce: u64,
+        /// The cluster's new identity, if the restore had to start a new Raft group.
+        cluster: Option<ClusterId>,
+    },
+    /// Puts an address on the roster, or lets a server that is being drained or was removed serve
+    /// again. Gives `Outcome::Added`.
+    Add {
+        /// Where the server is reached.
+        address: String,
+    },
+    /// A server has started, and takes its next incarnation. Gives `Outcome::Started`.
+    Start {
+        /// The server that starts.
+        server: ServerId,
+        /// The server's previous incarnation. The command is refused if that is out of date, so a late
+        /// request from a dead process changes nothing.
+        after: Incarnation,
+        /// The server's zone: the rack or other group of machines that may fail together with it.
+        zone: Option<String>,
+        /// The format versions that its program supports. They must include the one in use.
+        versions: Versions,
+    },
+    /// Begins to use the newest format version that every server on the roster supports.
+    Upgrade,
+    /// The leader has stopped hearing from a server, or hears from it again.
+    SetSilent {
+        /// The server.
+        server: ServerId,
+        /// Whether it is silent.
+        silent: bool,
+    },
+    /// A server says whether it has the disk and memory for another replica.
+    SetShortOfSpace {
+        /// The server that reports this.
+        by: Receipt,
+        /// True if it lacks them.
+        short: bool,
+    },
+    /// Marks a server as lost, as giving up its replicas (draining), or as removed.
+    SetStanding {
+        /// The server.
+        server: ServerId,
+        /// Its new status.
+        standing: Standing,
+    },
+    /// Places the partitions of a graph that is about to be uploaded. Gives `Outcome::Placed`.
+    ///
+    /// If it is sent again with the same fingerprint and schema, the import is resumed, and the graph
+    /// keeps the id that it got first. If either differs, it replaces an import that was never
+    /// committed.
+    BeginImport {
+        /// The graph's schema, with a new id.
+        schema: Schema,
+        /// A hash of the input and of the options that shape the files.
+        fingerprint: u64,
+    },
+    /// Commits an import, so that the uploaded graph becomes epoch 1.
+    CommitImport {
+        /// The import that was begun.
+        graph: GraphId,
+        /// Every partition, in order.
+        partitions: Vec<ImportedPartition>,
+        /// The edges imported.
+        edges: u64,
+    },
+    /// Forgets an import that was begun and not committed.
+    AbortImport(GraphId),
+    /// Makes a stored write part of the next epoch. Gives `Outcome::Committed`.
+    Commit(Commit),
+    /// Sends some of the ids that a write creates ahead of its commit, when they do not all fit in one
+    /// command. Only format version 8 uses it.
+    Announce {
+        /// As `Commit::write`.
+        write: WriteId,
+        /// The number of this command among the write's announcements, from zero.
+        piece: u32,
+        /// At most `Births::COMMAND_IDS`.
+        ids: Arc<Vec<shoal_types::NodeId>>,
+    },
+    /// Looks up a write's key and changes nothing. If a write with that key has been committed, the
+    /// answer is the one that committing it again would get. Otherwise it is `Outcome::Done`.
+    Recall {
+        /// As in `Commit`.
+        key: Digest,
+        /// As in `Commit`.
+        contents: Digest,
+    },
+    /// Moves the graph's clock forward to this time, unless it is there already. If the entry has
+    /// no writes, this makes an epoch of its own. Gives `Outcome::Clock`.
+    MoveClock(shoal_types::Time),
+    /// Changes nothing. Gives `Outcome::Bookmark`.
+    ReadBookmark(String),
+    /// Keeps an epoch readable under a name.
+    Pin {
+        /// The name, which no other epoch may have.
+        name: String,
+        /// An epoch that is still readable.
+        epoch: Epoch,
+        /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
+        nonce: u64,
+    },
+    /// Forgets a pin, if it exists.
+    Unpin {
+        /// The pin's name.
+        name: String,
+        /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
+        nonce: u64,
+    },
+    /// Reports the epochs that a server's replicas have saved to disk, so that the log before them can
+    /// be dropped.
+    Checkpointed {
+        /// The server that reports this.
+        by: Receipt,
+        /// For each replica, the epoch of its durable checkpoint.
+        checkpoints: Vec<(PartitionId, Epoch)>,
+    },
+    /// Begins a *move*, which builds another replica of a partition on a server called its target.
+    /// In an unfinished import, from format version 10 on, the move is made at once.
+    BeginMove {
+        /// The partition.
+        partition: PartitionId,
+        /// The replica that the new one will replace, unless the partition has too few.
+        from: Option<ServerId>,
+        /// Where the new one is built.
+        to: ServerId,
+    },
+    /// Gives up a move, whose target cannot finish it.
+    CancelMove {
+        /// The partition.
+        partition: PartitionId,
+        /// The move that is meant.
+        moving: Move,
+    },
+    /// The target of a move can serve, and so takes the old replica's place.
+    FinishMove {
+        /// The target.
+        by: Receipt,
+        /// The partition.
+        partition: PartitionId,
+        /// The target has every write up to this epoch on its disk. It must be at least
+        /// `Move::since`, the newest epoch when the move began.
+        durable: Epoch,
+    },
+    /// As `Command::Commit`, for a write with nodes that may or may not exist by now, because another
+    /// write may have created them or they may have been dropped as idle. The `Listing` names those
+    /// nodes, and the catalog decides which of them exist. From format version 9.
+    Settle(Commit, Listing),
+    /// Sends some of the nodes of a `Command::Settle` ahead of it, when they do not all fit in one
+    /// command.
+    List {
+        /// As `Commit::write`.
+        write: WriteId,
+        /// The number of this command among those that the write sends ahead, from zero.
+        piece: u32,
+        /// At most `Listing::COMMAND_NODES`.
+        nodes: Arc<Vec<Unsettled>>,
+    },
+    /// Asks that any write that creates one of these nodes puts it in the given partition, its *home*.
+    /// This holds until the write with this key is committed, or for ten seconds at most. Gives
+    /// `Outcome::Homes`. From format version 9.
+    Claim {
+        /// As `Commit::key`.
+        key: Digest,
+        /// Each node with its partition. There are at most `Listing::COMMAND_NODES`.
+        homes: Arc<Homes>,
+        /// The gateway looked up each of these nodes at this epoch or a later one.
+        looked: Epoch,
+    },
+    /// Changes nothing. Gives `Outcome::Bookmarks`. From format version 9.
+    ListBookmarks,
+    /// Makes sure that a writer's call is never committed. It is refused if the key has been committed.
+    /// From format version 10.
+    Withdraw {
+        /// As `Commit::key`.
+        key: Digest,
+        /// The random number that the writer gave the call.
+        call: u64,
+    },
+    /// Lets a write commit although another call with its key has been withdrawn. From format version 10.
+    Admit {
+        /// As `Commit::key`.
+        key: Digest,
+        /// The random number that the writer gave the call, or zero.
+        call: u64,
+        /// As `Commit::write`.
+        write: WriteId,
+    },
+    /// Asks about a key whose write has not been read. If a write with that key has been committed, the
+    /// answer is `Refusal::KeyReused`, and the key is kept for another
+    /// hour. From format version 10.
+    Prolong {
+        /// As `Commit::key`.
+        key: Digest,
+    },
+    /// Removes the log's oldest records, as far as a majority of their replicas has saved them. A replica
+    /// that has not must then copy a peer's files. The writes of a partition without a majority stay, but
+    /// do not keep later ones in the log. From format version 10.
+    CutLog {
+        /// The last epoch to remove.
+        through: Epoch,
+    },
+    /// Gives bookmarks these values in a graph whose import is not committed yet, so that they appear
+    /// together with the graph. From format version 10.
+    ImportBookmarks(Vec<(String, Vec<u8>)>),
+}
+
+impl Command {
+    /// The write that this command commits, if any.
+    pub fn commit(&self) -> Option<&Commit> {
+        match self {
+            Self::Commit(commit) | Self::Settle(commit, _) => Some(commit),
+            _ => None,
+        }
+    }
+}
+
+/// A write whose parts are stored.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Commit {
+    /// The name under which the parts are stored.
+    pub write: WriteId,
+    /// The digest of the key that the writer gave the write, so that it is applied once however often
+    /// it is sent.
+    pub key: Digest,
+    /// The digest of what the writer sent.
+    pub contents: Digest,
+    /// The partitions that have a part.
+    pub partitions: PartitionSet,
+    /// The servers that have synced *all* of this write's parts for the partitions that they hold.
+    pub receipts: Vec<Receipt>,
+    /// The version of the replicas' placement by which the gateway sent out
+    /// the parts. If the placement of one of these partitions has changed since, this commit can never
+    /// be accepted, and the parts must be stored again.
+    pub layout: u64,
+    /// The nodes that it creates, in format version 8.
+    pub births: crate::old::catalog::Births,
+    /// Every node that the write names has had a row or an edge at this time or later, apart from its
+    /// new nodes and those that a `Command::Settle` lists. While this time is in the window, the
+    /// catalog knows that none of them has been dropped as idle.
+    pub active_since: shoal_types::Time,
+    /// The edges in it.
+    pub edges: u64,
+    /// The rows that the writer gave. Only the leader needs this, to limit the rows of one epoch, so it
+    /// is not part of the log's entry.
+    #[serde(skip)]
+    pub rows: u64,
+    /// Whether writers are waiting to send more, so that the leader should make epochs more often.
+    pub urgent: bool,
+    /// The bookmark that it moves, if any.
+    pub bookmark: Option<BookmarkMove>,
+    /// Its times, if the writer gave any.
+    pub times: Option<WriteTimes>,
+}
+
+/// One uploaded partition.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct ImportedPartition {
+    /// The digest of its manifest.
+    pub manifest: Digest,
+    /// The servers that have installed it.
+    pub receipts: Vec<Receipt>,
+    /// The nodes that it owns.
+    pub nodes: u64,
+}
+
+/// Where a write appears.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Ack {
+    /// The first epoch that holds it.
+    pub epoch: Epoch,
+    /// Its place in the order of all writes.
+    pub position: Position,
+    /// Identifies the history that the epoch belongs to, since a restore can use its number again.
+    pub mark: Mark,
+    /// The graph's clock just before this write, if the graph has times. Any earlier time in the write
+    /// was replaced by this one.
+    pub clock: Option<shoal_types::Time>,
+}
+
+/// The catalog's answer to one command.
+pub type Verdict = Result<Outcome, Refusal>;
+
+/// What an accepted command did.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The command was carried out.
+    Done,
+    /// The address is on the roster under this id.
+    Added(ServerId),
+    /// The process has an incarnation.
+    Started {
+        /// The number that its receipts must carry.
+        incarnation: Incarnation,
+        /// The newest epoch when the start was recorded.
+        epoch: Epoch,
+    },
+    /// Where each partition is to be uploaded.
+    Placed(Graph),
+    /// The write is committed, by this command or by an earlier one with the same key.
+    Committed(Ack),
+    /// The graph's clock is now at this time.
+    Clock(shoal_types::Time),
+    /// What the bookmark holds, which is nothing if it does not exist.
+    Bookmark(Vec<u8>),
+    /// The `Command::Claim` is accepted, except that these nodes must go to the partitions given
+    /// here, because another write chose first.
+    Homes(Homes),
+    /// Every bookmark, as the writes up to this epoch left it.
+    Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),
+}

@@ -1,0 +1,156 @@
+//! Who is in the cluster and what each server holds.
+
+use std::collections::BTreeMap;
+
+use crate::old::history::Lineage;
+use serde::{Deserialize, Serialize};
+use shoal_protocol::ServerId;
+use shoal_types::{Epoch, GraphId, PartitionId};
+
+use crate::old::catalog::{ClusterId, Digest, Incarnation, Placement, Receipt, Time};
+use crate::old::schema::Schema;
+
+/// The part of the catalog that changes seldom: the servers, the placement of replicas and the pins.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Layout {
+    /// A counter that rises with every change to the layout.
+    pub version: u64,
+    /// None until the cluster is founded.
+    pub cluster: Option<ClusterId>,
+    /// The format version that the cluster uses for its files and messages. It is set when the first
+    /// server starts, and only rises.
+    pub format: Option<u8>,
+    /// The identities that the cluster had before each restore, oldest first.
+    pub predecessors: Vec<ClusterId>,
+    /// The latest terms of leadership, oldest first. Each has the revision of its first Raft entry, and
+    /// the random tag that its leader drew (`Entry::leader`).
+    pub leaders: Vec<(u64, u64)>,
+    /// The graph's history, and which leader committed each run of its epochs. This tells an epoch from
+    /// one that had the same number before a restore.
+    pub lineage: Lineage,
+    /// The cluster's graphs by name. Each graph has a catalog of its own, in which this is empty. It is
+    /// filled only in the one catalog that is for the cluster as a whole: see
+    /// `Catalogs`.
+    pub names: BTreeMap<String, GraphId>,
+    /// Every server that has ever joined. Removed ones are kept, so no id is ever used for two addresses.
+    pub servers: BTreeMap<ServerId, Server>,
+    /// The graph, from the moment that its import is begun.
+    pub graph: Option<Graph>,
+    /// The epochs that are kept by name.
+    pub pins: BTreeMap<String, Epoch>,
+}
+
+/// One server on the roster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Server {
+    /// Where it is reached.
+    pub address: String,
+    /// The rack or other group of machines that may fail together. A server without one fails alone.
+    pub zone: Option<String>,
+    /// How many times it has started.
+    pub incarnation: Incarnation,
+    /// The format versions that the server's program supported when it last started.
+    pub versions: Option<Versions>,
+    /// Whether it is serving, lost (silent for so long that its replicas are rebuilt elsewhere),
+    /// draining (giving up its replicas) or removed.
+    pub standing: Standing,
+    /// When the leader stopped hearing from it, if it has.
+    pub silent_since: Option<Time>,
+    /// Whether it lacks the disk or the memory for another replica.
+    pub short_of_space: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Standing {
+    Serving,
+    Lost,
+    Draining,
+    Removed,
+}
+
+/// A range of format versions.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Versions {
+    pub oldest: u8,
+    pub newest: u8,
+}
+
+/// The graph that a catalog holds.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Graph {
+    /// Its schema.
+    pub schema: Schema,
+    /// A hash of the import's input and options, by which a resumed import is recognized.
+    pub fingerprint: u64,
+    /// Where each partition is.
+    pub placements: Vec<Placement>,
+    /// The digest of each partition's imported manifest. None until the import is committed.
+    pub manifests: Option<Vec<Digest>>,
+}
+
+impl Server {
+    /// Whether it can be given a replica or made a member of the catalog.
+    pub fn is_available(&self) -> bool {
+        self.standing == Standing::Serving && self.silent_since.is_none()
+    }
+}
+
+impl Layout {
+    /// Whether the cluster uses this format version, or a later one.
+    pub fn uses(&self, format: u8) -> bool {
+        self.format >= Some(format)
+    }
+
+    /// The random tag of the latest term of leadership.
+    pub fn leader(&self) -> u64 {
+        self.leaders.last().map_or(0, |&(_, leader)| leader)
+    }
+
+    /// The server at an address.
+    pub fn server_at(&self, address: &str) -> Option<ServerId> {
+        self.servers.iter().find(|(_, server)| server.address == address).map(|(&id, _)| id)
+    }
+
+    /// Whether a server can be given a replica or made a member of the catalog.
+    pub fn is_available(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(Server::is_available)
+    }
+
+    /// The zone that a server was last started in, if it was given one.
+    pub fn zone(&self, server: ServerId) -> Option<&str> {
+        self.servers.get(&server)?.zone.as_deref()
+    }
+
+    /// Whether two servers may fail together.
+    pub fn share_a_zone(&self, one: ServerId, other: ServerId) -> bool {
+        self.zone(one).is_some_and(|zone| self.zone(other) == Some(zone))
+    }
+
+    /// The servers that have not been removed.
+    pub fn roster(&self) -> impl Iterator<Item = (ServerId, &Server)> {
+        self.servers
+            .iter()
+            .map(|(&id, server)| (id, server))
+            .filter(|(_, server)| server.standing != Standing::Removed)
+    }
+
+    /// Where each partition is; empty until an import is begun.
+    pub fn placements(&self) -> &[Placement] {
+        self.graph.as_ref().map_or(&[], |graph| &graph.placements)
+    }
+
+    /// The partitions of which a server has a replica, or is building one.
+    pub fn held_by(&self, server: ServerId) -> impl Iterator<Item = PartitionId> + '_ {
+        let placements = (0..).map(PartitionId).zip(self.placements());
+        placements
+            .filter(move |(_, placement)| placement.is_held_by(server))
+            .map(|(partition, _)| partition)
+    }
+
+    /// Whether a receipt is from its server's latest start.
+    pub fn is_current(&self, receipt: Receipt) -> bool {
+        self.servers
+            .get(&receipt.server)
+            .is_some_and(|server| server.incarnation == receipt.incarnation)
+    }
+}

@@ -1,0 +1,168 @@
+//! The log of epochs: which writes each epoch holds, in order, and which partitions they touch.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+use shoal_types::{Epoch, PartitionId, Position};
+
+use crate::old::catalog::{State, Time, WriteId};
+use crate::old::schema::Settlement;
+
+/// A set of partitions, stored as a bitmap.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PartitionSet(pub Vec<u8>);
+
+impl PartitionSet {
+    /// Whether the set holds this partition.
+    pub fn contains(&self, partition: PartitionId) -> bool {
+        self.0.get(partition.index() / 8).is_some_and(|byte| byte >> (partition.0 % 8) & 1 == 1)
+    }
+
+    /// The partitions, ascending.
+    pub fn iter(&self) -> impl Iterator<Item = PartitionId> + '_ {
+        (0..self.0.len() as u32 * 8).map(PartitionId).filter(|&partition| self.contains(partition))
+    }
+}
+
+impl FromIterator<PartitionId> for PartitionSet {
+    fn from_iter<I: IntoIterator<Item = PartitionId>>(partitions: I) -> Self {
+        let mut bytes = Vec::new();
+        for partition in partitions {
+            bytes.resize(bytes.len().max(partition.index() / 8 + 1), 0);
+            bytes[partition.index() / 8] |= 1 << (partition.0 % 8);
+        }
+        Self(bytes)
+    }
+}
+
+/// One committed write.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WriteRecord {
+    /// The name of its parts.
+    pub write: WriteId,
+    /// Its place in the order of all writes.
+    pub position: Position,
+    /// The partitions that have a part.
+    pub partitions: PartitionSet,
+    /// The graph's clock just before this write, if the graph has times. Any earlier time in the write
+    /// is replaced by this one.
+    pub clock: Option<shoal_types::Time>,
+    /// The row numbers of the write's new nodes, and the handles of those that it was ready to create
+    /// but that existed already.
+    pub nodes: Settlement,
+}
+
+/// One epoch after the import.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EpochRecord {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// When it was committed.
+    pub at: Time,
+    /// In commit order. There is at least one, unless the epoch only moves the clock.
+    pub writes: Vec<WriteRecord>,
+    /// The graph's clock at the end of this epoch, if the epoch moved it.
+    pub new_clock: Option<shoal_types::Time>,
+}
+
+impl EpochRecord {
+    /// The partitions that this epoch changes, in a graph with `of` partitions. Some may be given more
+    /// than once.
+    pub fn partitions(&self, of: u32) -> impl Iterator<Item = PartitionId> + '_ {
+        let all = (0..if self.new_clock.is_some() { of } else { 0 }).map(PartitionId);
+        all.chain(self.writes.iter().flat_map(|write| write.partitions.iter()))
+    }
+}
+
+/// The epochs after `Log::base`. Records and writes may be missing up to `Log::thinned`, and none
+/// is after that. A clone shares its records.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Log {
+    pub base: Epoch,
+    pub records: imbl::Vector<Arc<EpochRecord>>,
+    /// For each partition, the last epoch that changed it and that its replicas can no longer count on.
+    pub last_cut: Arc<BTreeMap<PartitionId, Epoch>>,
+}
+
+impl Log {
+    /// The epoch after which the log holds everything. It is the base unless the log has been thinned.
+    pub fn thinned(&self) -> Epoch {
+        self.last_cut.values().copied().fold(self.base, Epoch::max)
+    }
+
+    /// The newest epoch. Thinning never removes its record.
+    pub fn newest(&self) -> Epoch {
+        self.records.back().map_or(self.base, |record| record.epoch)
+    }
+
+    /// How many records there are up to this epoch.
+    fn count_through(&self, epoch: Epoch) -> usize {
+        // Counting back from the newest record is enough unless there is a gap after the epoch.
+        let later = self.newest().0.saturating_sub(epoch.max(self.base).0);
+        let count = self.records.len().saturating_sub(later as usize);
+        if self.records.get(count).is_none_or(|next| next.epoch > epoch) {
+            return count;
+        }
+        let found = self.records.binary_search_by(|record| record.epoch.cmp(&epoch));
+        found.map_or_else(|count| count, |index| index + 1)
+    }
+
+    /// The record of one epoch, if the log holds it.
+    pub fn record(&self, epoch: Epoch) -> Option<&EpochRecord> {
+        let last = self.records.get(self.count_through(epoch).checked_sub(1)?)?;
+        (last.epoch == epoch).then_some(last)
+    }
+
+    /// Drops the oldest record. `partitions` is the graph's number of partitions.
+    pub fn cut(&mut self, partitions: u32) {
+        let Some(record) = self.records.pop_front() else { return };
+        self.base = record.epoch;
+        record.partitions(partitions).for_each(|partition| self.note_cut(partition, record.epoch));
+    }
+
+    /// Notes that the log no longer has to keep a partition's writes up to this epoch.
+    pub fn note_cut(&mut self, partition: PartitionId, epoch: Epoch) {
+        let last = Arc::make_mut(&mut self.last_cut).entry(partition).or_default();
+        *last = epoch.max(*last);
+    }
+
+    /// For each of so many partitions, the last epoch whose writes the log no longer has to keep.
+    pub fn last_cuts(&self, partitions: usize) -> Vec<Epoch> {
+        let last = |partition| self.last_cut.get(&partition).copied().unwrap_or_default();
+        (0..partitions as u32).map(PartitionId).map(last).collect()
+    }
+}
+
+impl State {
+    /// Removes the writes that no partition can count on any more, from wherever they are in the log.
+    ///
+    /// A record that is left without writes stays only if it moves the clock, which every replica keeps.
+    /// Such a record goes too once its epochs have expired and the next one only moves the clock further,
+    /// since nothing can then read or depend on the clock in between.
+    pub fn thin_log(&mut self) {
+        let (thinned, pinned) = (self.log.thinned(), self.pinned());
+        let last_cuts = self.log.last_cuts(self.layout.placements().len());
+        let mut kept = Vec::<Arc<EpochRecord>>::new();
+        for _ in 0..self.log.count_through(thinned) {
+            let Some(mut record) = self.log.records.pop_front() else { break };
+            let epoch = record.epoch;
+            let is_needed = |write: &WriteRecord| {
+                write.partitions.iter().any(|it| last_cuts.get(it.index()) < Some(&epoch))
+            };
+            if !record.writes.iter().all(is_needed) {
+                let writes = record.writes.iter().filter(|it| is_needed(it)).cloned().collect();
+                record = Arc::new(EpochRecord { writes, ..*record });
+            }
+            if record.writes.is_empty() && record.new_clock.is_none() {
+                continue;
+            }
+            if record.writes.is_empty() && epoch <= self.horizon {
+                let is_pinned_from = |first| pinned.iter().any(|pin| (first..epoch).contains(pin));
+                kept.pop_if(|last| last.writes.is_empty() && !is_pinned_from(last.epoch));
+            }
+            kept.push(record);
+        }
+        kept.into_iter().rev().for_each(|record| self.log.records.push_front(record));
+    }
+}

@@ -1,0 +1,115 @@
+//! The commands of an import. Like a write, an import stores its data first and then commits it.
+
+use shoal_types::{Epoch, GraphId};
+
+use super::{Catalog, invalid};
+use crate::old::catalog::births::Register;
+use crate::old::catalog::bookmarks::Bookmarks;
+use crate::old::catalog::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
+use crate::old::schema::Schema;
+
+impl Catalog {
+    pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64) -> Verdict {
+        let resumes = |graph: &Graph| {
+            graph.fingerprint == fingerprint
+                && Schema { graph: schema.graph, ..graph.schema } == schema
+        };
+        match &self.state.layout.graph {
+            Some(graph) if resumes(graph) => return Ok(self.resume_import(graph.clone())),
+            Some(graph) if graph.manifests.is_some() => return Err(Refusal::AlreadyImported),
+            _ => {}
+        }
+        if !(1..=Schema::MAX_PARTITIONS).contains(&schema.partitions) {
+            return invalid(format!("a graph has from 1 to {} partitions", Schema::MAX_PARTITIONS));
+        }
+        let servers = first_placement::servers(&self.state.layout);
+        if servers.is_empty() {
+            return invalid("no server is serving; start or add one first");
+        }
+        // Any bookmarks are those of the unfinished import that this one replaces.
+        self.bookmarks = Bookmarks::default();
+        let layout = self.edit();
+        let placements = first_placement::place(layout, schema.partitions, &servers);
+        let graph = Graph { schema, fingerprint, placements, manifests: None };
+        layout.graph = Some(graph.clone());
+        Ok(Outcome::Placed(graph))
+    }
+
+    /// Resumes an import. If it is unfinished, each partition that has no majority of its servers up
+    /// gets other servers, since the import could not be committed otherwise.
+    fn resume_import(&mut self, mut graph: Graph) -> Outcome {
+        if graph.manifests.is_none()
+            && first_placement::replace_stranded(&self.state.layout, &mut graph.placements)
+        {
+            self.edit().graph = Some(graph.clone());
+        }
+        Outcome::Placed(graph)
+    }
+
+    pub(super) fn import_bookmarks(&mut self, bookmarks: &[(String, Vec<u8>)]) -> Verdict {
+        if self.require_graph().is_err() {
+            self.bookmarks.import(bookmarks)?;
+        } else if !self.bookmarks.were_imported(bookmarks) {
+            return Err(Refusal::AlreadyImported);
+        }
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn commit_import(
+        &mut self,
+        id: GraphId,
+        partitions: &[ImportedPartition],
+        edges: u64,
+    ) -> Verdict {
+        let Some(graph) = self.state.layout.graph.as_ref().filter(|graph| graph.schema.graph == id)
+        else {
+            return invalid(format!(
+                "the import of graph {id} was aborted or never begun; run it again"
+            ));
+        };
+        let manifests: Vec<_> = partitions.iter().map(|partition| partition.manifest).collect();
+        match &graph.manifests {
+            Some(committed) if *committed == manifests => return Ok(Outcome::Done),
+            Some(_) => return Err(Refusal::AlreadyImported),
+            None if partitions.len() != graph.placements.len() => {
+                return invalid(format!(
+                    "the import has {} partitions, not {}",
+                    graph.placements.len(),
+                    manifests.len()
+                ));
+            }
+            None => {}
+        }
+        let weak =
+            (0..).zip(partitions).zip(&graph.placements).filter(|((_, partition), placement)| {
+                let stored = self.current(&partition.receipts);
+                !placement.is_durable(|server| stored.contains(&server))
+            });
+        let weak: Vec<u32> = weak.map(|((index, _), _)| index).collect();
+        if !weak.is_empty() {
+            return Err(Refusal::NotDurable(weak));
+        }
+
+        if let Some(graph) = &mut self.edit().graph {
+            graph.manifests = Some(manifests);
+        }
+        self.state.nodes =
+            partitions.iter().fold(0, |nodes, partition| partition.nodes.saturating_add(nodes));
+        self.state.edges = edges;
+        self.begin_history(id);
+        self.register = Register::new(partitions.iter().map(|it| it.nodes).collect());
+        self.clock = self.state.schema().and_then(|schema| Some(schema.timed?.first_clock));
+        self.state.log.base = Epoch::IMPORT;
+        self.state.horizon = Epoch::IMPORT;
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn abort_import(&mut self, id: GraphId) -> Verdict {
+        match self.state.layout.graph.as_ref().filter(|graph| graph.schema.graph == id) {
+            Some(graph) if graph.manifests.is_some() => return Err(Refusal::AlreadyImported),
+            Some(_) => self.edit().graph = None,
+            None => {}
+        }
+        Ok(Outcome::Done)
+    }
+}

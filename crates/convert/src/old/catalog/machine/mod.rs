@@ -1,0 +1,227 @@
+//! Applies Raft entries to the catalog.
+
+mod commits;
+pub mod graphs;
+mod history;
+mod import;
+mod moves;
+mod pins;
+mod roster;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use shoal_protocol::ServerId;
+use shoal_types::{Epoch, Position};
+
+use crate::old::catalog::births::Register;
+use crate::old::catalog::bookmarks::Bookmarks;
+use crate::old::catalog::keys::{Keys, Remembered};
+use crate::old::catalog::races::Arbiter;
+use crate::old::catalog::retention::{Ages, Checkpoints};
+use crate::old::catalog::withdrawals::Withdrawals;
+use crate::old::catalog::{
+    Ack, Command, Digest, Entry, EpochRecord, Layout, Listing, Outcome, Receipt, Refusal, State,
+    Verdict,
+};
+
+/// How long a write may take from its first stored part to its commit.
+const COMMIT_WINDOW: Duration = Duration::from_secs(60);
+
+/// The most that one entry advances catalog time, so that a leader that was paused for long does not
+/// expire everything at once when it resumes.
+const MAX_STEP: Duration = Duration::from_secs(2);
+
+/// The catalog of one graph, as a member holds it.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Catalog {
+    pub state: State,
+    /// The place of the last committed write in the order of all writes.
+    pub position: Position,
+    /// The graph's clock, once a graph with times has been imported.
+    pub clock: Option<shoal_types::Time>,
+    pub keys: Keys,
+    pub register: Register,
+    pub bookmarks: Bookmarks,
+    pub ages: Ages,
+    pub checkpoints: Checkpoints,
+    pub decided: pins::Decided,
+    /// Settles the races over which of a write's nodes exist. Snapshots of format version 8 have no
+    /// such field, so it is saved after the others, and only if there is one.
+    #[serde(skip)]
+    pub arbiter: Option<Arbiter>,
+    /// A snapshot has these at its end, and only from format version 10 on.
+    #[serde(skip)]
+    pub withdrawals: Withdrawals,
+}
+
+impl Catalog {
+    /// Applies the next entry, and answers its commands in their order.
+    pub fn apply(&mut self, entry: &Entry) -> Vec<Verdict> {
+        self.state.revision += 1;
+        self.note_leader(entry.leader);
+        let before = self.state.now;
+        self.state.now = self.state.now.after(entry.elapsed.min(MAX_STEP));
+        self.state.fence = self.state.now.before(COMMIT_WINDOW);
+        self.ages.advance(&mut self.state, entry.retention);
+        self.register.expire(self.state.now, self.state.fence);
+        self.arbiter.iter_mut().for_each(|it| it.expire(&self.state));
+        self.keys.added.clear();
+        self.keys.expire(self.state.now);
+
+        let mut verdicts: Vec<Verdict> =
+            entry.commands.iter().map(|command| self.execute(command)).collect();
+        let mut record = EpochRecord {
+            epoch: self.state.newest().next(),
+            at: self.state.now,
+            writes: Vec::new(),
+            new_clock: None,
+        };
+        for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
+            match command {
+                Command::Commit(commit) => {
+                    *verdict = self
+                        .commit(commit, &Listing::default(), &mut record)
+                        .map(Outcome::Committed);
+                }
+                Command::Settle(commit, listing) => {
+                    *verdict = self.commit(commit, listing, &mut record).map(Outcome::Committed);
+                }
+                Command::MoveClock(to) => *verdict = self.move_clock(*to, &mut record),
+                _ => {}
+            }
+        }
+        if !record.writes.is_empty() || record.new_clock.is_some() {
+            self.extend_history(record.epoch);
+            self.state.log.records.push_back(Arc::new(record));
+        }
+        self.checkpoints.cut(&mut self.state, Epoch(0));
+        self.checkpoints.thin_if_due(&mut self.state, before);
+        verdicts
+    }
+
+    /// Carries out any command that is not part of an epoch.
+    fn execute(&mut self, command: &Command) -> Verdict {
+        match command {
+            Command::Found { cluster, addresses } => self.found(*cluster, addresses),
+            Command::Restore { nonce, cluster } => {
+                self.once(*nonce, |this| this.restore(*nonce, *cluster))
+            }
+            Command::Add { address } => self.add(address),
+            Command::Start { server, after, zone, versions } => {
+                self.start(*server, *after, zone.as_deref(), *versions)
+            }
+            Command::Upgrade => self.upgrade(),
+            Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
+            Command::SetShortOfSpace { by, short } => self.set_short_of_space(*by, *short),
+            Command::SetStanding { server, standing } => self.set_standing(*server, *standing),
+            Command::BeginImport { schema, fingerprint } => {
+                self.begin_import(*schema, *fingerprint)
+            }
+            Command::CommitImport { graph, partitions, edges } => {
+                self.commit_import(*graph, partitions, *edges)
+            }
+            Command::ImportBookmarks(bookmarks) => self.import_bookmarks(bookmarks),
+            Command::AbortImport(graph) => self.abort_import(*graph),
+            Command::Pin { name, epoch, nonce } => self.once(*nonce, |this| this.pin(name, *epoch)),
+            Command::Unpin { name, nonce } => self.once(*nonce, |this| this.unpin(name)),
+            Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
+            Command::CutLog { through } => {
+                self.checkpoints.cut(&mut self.state, *through);
+                self.checkpoints.thin(&mut self.state, *through);
+                Ok(Outcome::Done)
+            }
+            Command::BeginMove { partition, from, to } => self.begin_move(*partition, *from, *to),
+            Command::CancelMove { partition, moving } => self.cancel_move(*partition, *moving),
+            Command::FinishMove { by, partition, durable } => {
+                self.finish_move(*by, *partition, *durable)
+            }
+            Command::Recall { key, contents } => {
+                Ok(self.recall(*key, *contents)?.map_or(Outcome::Done, Outcome::Committed))
+            }
+            Command::Prolong { key } => match self.keys.prolong(*key, self.state.now) {
+                true => Err(Refusal::KeyReused),
+                false => Ok(Outcome::Done),
+            },
+            Command::Withdraw { key, call } => self.withdraw(*key, *call),
+            Command::Admit { key, call, write } => self
+                .withdrawals
+                .admit(*key, *call, *write, self.state.fence)
+                .map(|()| Outcome::Done),
+            Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
+            // This entry's writes are committed later, so they are in neither the epoch nor the bookmarks.
+            Command::ListBookmarks => {
+                self.require_graph()?;
+                Ok(Outcome::Bookmarks(self.state.newest(), self.bookmarks.all()))
+            }
+            Command::Announce { write, piece, ids } => {
+                self.register.announce(*write, *piece, ids);
+                Ok(Outcome::Done)
+            }
+            Command::List { write, piece, nodes } => {
+                self.arbiter().into_iter().for_each(|it| it.add_piece(*write, *piece, nodes));
+                Ok(Outcome::Done)
+            }
+            Command::Claim { key, homes, looked } => {
+                self.require_graph()?;
+                let owners = self.state.schema().ok_or(Refusal::NoGraph)?.owners();
+                let now = self.state.now;
+                let claimed = self.arbiter().map(|it| it.claim(*key, homes, *looked, owners, now));
+                Ok(Outcome::Homes(claimed.unwrap_or_default()))
+            }
+            Command::Commit(_) | Command::Settle(..) | Command::MoveClock(_) => Ok(Outcome::Done),
+        }
+    }
+
+    fn move_clock(&mut self, to: shoal_types::Time, record: &mut EpochRecord) -> Verdict {
+        self.require_graph()?;
+        self.advance_clock(to, record);
+        self.clock.map_or_else(
+            || invalid("this graph has no clock, since it was imported without --time"),
+            |clock| Ok(Outcome::Clock(clock)),
+        )
+    }
+
+    fn advance_clock(&mut self, to: shoal_types::Time, record: &mut EpochRecord) {
+        if self.clock.is_some_and(|clock| clock < to) {
+            (self.clock, record.new_clock) = (Some(to), Some(to));
+        }
+    }
+
+    /// If a write with this key has been committed, returns its acknowledgement. That has the epoch of
+    /// the first commit, but names the present history, which a restore may have changed since.
+    fn recall(&self, key: Digest, contents: Digest) -> Result<Option<Ack>, Refusal> {
+        Ok(self.keys.recall(key, contents, self.state.now)?.map(|write| self.acknowledge(write)))
+    }
+
+    fn acknowledge(&self, Remembered { epoch, position, clock }: Remembered) -> Ack {
+        Ack { epoch, position, clock, mark: self.state.layout.lineage.mark(epoch) }
+    }
+
+    /// Gives the layout (the roster, the placement and the pins) for changing, and raises its version.
+    /// Call it only for a command that is accepted.
+    fn edit(&mut self) -> &mut Layout {
+        let layout = Arc::make_mut(&mut self.state.layout);
+        layout.version += 1;
+        layout
+    }
+
+    /// The servers whose receipts still count, because they have not restarted since.
+    fn current(&self, receipts: &[Receipt]) -> BTreeSet<ServerId> {
+        receipts
+            .iter()
+            .filter(|&&receipt| self.state.layout.is_current(receipt))
+            .map(|receipt| receipt.server)
+            .collect()
+    }
+
+    fn require_graph(&self) -> Result<(), Refusal> {
+        if self.state.newest() < Epoch::IMPORT { Err(Refusal::NoGraph) } else { Ok(()) }
+    }
+}
+
+fn invalid<T>(message: impl Into<String>) -> Result<T, Refusal> {
+    Err(Refusal::Invalid(message.into()))
+}

@@ -1,0 +1,336 @@
+//! Settles two races: between writes that create the same node, and between a write and the dropping of
+//! idle nodes.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use crate::old::limits::LONGEST_WRITE;
+use crate::old::limits::SLOW_WRITES;
+use serde::{Deserialize, Serialize};
+use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, Settlement, is_alive};
+
+use crate::old::catalog::births::{MEMORY, MOST_IDS};
+use crate::old::catalog::{Digest, State, Time, WriteId};
+
+/// A node that may or may not exist when a write is committed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsettled {
+    /// Its id.
+    pub id: NodeId,
+    /// If the write is able to create the node, its parts refer to it by a placeholder
+    /// handle, since its row number is not known yet. The placeholder consists of
+    /// these two: the node's home, and its index among the write's new nodes there. Otherwise the parts
+    /// use the handle in `found`.
+    pub unborn: Option<(PartitionId, u32)>,
+    /// What the gateway's look-up found, unless the node was missing: its handle, and the exact time of
+    /// its latest row or edge.
+    pub found: Option<(Handle, shoal_types::Time)>,
+    /// Whether the write gives it a row or an edge even if it exists already.
+    pub is_refreshed: bool,
+}
+
+/// The nodes of one write that are `Unsettled`.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Listing {
+    /// The nodes, by ascending id. A large write sends its smallest ids ahead,
+    /// and those are left out here.
+    pub nodes: Arc<Vec<Unsettled>>,
+    /// How many there are, with those that were sent ahead.
+    pub count: u64,
+    /// Each of them was looked up at this epoch or a later one.
+    pub looked: Epoch,
+}
+
+impl Listing {
+    /// The most nodes in one epoch that writes expected to create and that turn out to exist. The
+    /// epoch's record lists them all, so this bounds its size.
+    pub const MOST_EXISTING: usize = 1 << 18;
+}
+
+/// Ids, ascending, each with the partition in which it is to be created.
+pub type Homes = Vec<(NodeId, PartitionId)>;
+
+/// What the arbiter remembers of a commit.
+#[derive(Clone, Serialize, Deserialize)]
+struct Recent {
+    epoch: Epoch,
+    at: Time,
+    /// The listed nodes that it created, or kept alive with a new row or edge, by ascending id.
+    nodes: Arc<Vec<(NodeId, Handle)>>,
+    /// The graph's clock before it. Each of `nodes` got a row or an edge at this time or later.
+    clock: shoal_types::Time,
+    /// Every node that the write named but did not list had a row or an edge at this time or later.
+    active_since: shoal_types::Time,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Claim {
+    key: Digest,
+    at: Time,
+    homes: Arc<Homes>,
+}
+
+/// What a commit would do with its listed nodes.
+#[derive(Default)]
+pub struct Ruling {
+    /// How many nodes it creates in each partition that gets any, by ascending partition.
+    pub counts: Vec<(PartitionId, u32)>,
+    /// The nodes that the write was ready to create but that exist. Each has its real handle, and the
+    /// index in its placeholder.
+    pub existing: Vec<(Handle, u32)>,
+    /// Whether a node that the gateway found missing exists.
+    pub was_overtaken: bool,
+    /// The listed nodes that get a row or an edge from it, each with its handle in the write's parts.
+    active: Vec<(NodeId, Handle)>,
+}
+
+/// What the catalog remembers in order to settle races, from format version 9 on.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Arbiter {
+    /// The listed nodes that large writes have sent ahead of their commits, by write and by the number
+    /// of the command.
+    #[serde(deserialize_with = "crate::old::catalog::decode_map")]
+    pieces: imbl::OrdMap<(WriteId, u32), Arc<Vec<Unsettled>>>,
+    /// The attempts that were refused here. A late copy of one must be refused too, even if the claim
+    /// that it conflicted with has expired.
+    refused: imbl::OrdSet<WriteId>,
+    /// The recent commits, oldest first.
+    recent: VecDeque<Recent>,
+    recent_nodes: usize,
+    /// The last epoch whose commits have been forgotten.
+    forgotten: Epoch,
+    /// The claims that are in force, oldest first. No two have different homes for one id.
+    claims: VecDeque<Claim>,
+}
+
+impl Arbiter {
+    /// An arbiter that knows nothing of the commits up to `newest`.
+    pub fn after(newest: Epoch) -> Self {
+        Self { forgotten: newest, ..Self::default() }
+    }
+
+    pub fn add_piece(&mut self, write: WriteId, piece: u32, nodes: &Arc<Vec<Unsettled>>) {
+        self.pieces.insert((write, piece), nodes.clone());
+    }
+
+    /// The nodes of a write that is being committed, with those that were sent ahead.
+    pub fn complete(&mut self, write: WriteId, listing: &Listing) -> Vec<Unsettled> {
+        let pieces = (0..).map_while(|piece| self.pieces.remove(&(write, piece)));
+        let pieces = Vec::from_iter(pieces.chain([listing.nodes.clone()]));
+        pieces.iter().flat_map(|piece| piece.iter().copied()).collect()
+    }
+
+    /// Reserves the partitions that the write with this key chose for its new nodes, until it commits.
+    /// Returns the nodes that must go elsewhere, because another write claimed or created them first.
+    pub fn claim(
+        &mut self,
+        key: Digest,
+        wanted: &Homes,
+        looked: Epoch,
+        owners: Owners,
+        now: Time,
+    ) -> Homes {
+        // The write looked up its nodes too long ago, and will be refused. Its choices may contradict
+        // nodes that exist, so they are not reserved.
+        if looked < self.forgotten {
+            return Homes::new();
+        }
+        let mut homes = wanted.clone();
+        let listed = self.last_listed(wanted, |it| it.0, looked);
+        for ((_, home), listed) in homes.iter_mut().zip(listed) {
+            *home = listed.map_or(*home, |(node, _)| owners.of(node));
+        }
+        for claim in &self.claims {
+            for_common(wanted, |it| it.0, &claim.homes, |at, home| homes[at].1 = home);
+        }
+        let changed = homes.iter().zip(wanted).filter(|(home, wanted)| home != wanted);
+        let changed = changed.map(|(&home, _)| home).collect();
+        self.claims.push_back(Claim { key, at: now, homes: Arc::new(homes) });
+        changed
+    }
+
+    /// Drops the claims of a write that has been committed.
+    pub fn release(&mut self, key: Digest) {
+        if self.claims.iter().any(|claim| claim.key == key) {
+            self.claims.retain(|claim| claim.key != key);
+        }
+    }
+
+    /// Decides which of a write's nodes exist in a window that begins at `horizon`. `None` means that
+    /// the gateway must look them up again.
+    pub fn rule(
+        &self,
+        write: WriteId,
+        nodes: &[Unsettled],
+        looked: Epoch,
+        horizon: shoal_types::Time,
+        owners: Owners,
+    ) -> Option<Ruling> {
+        let mut ruling = Ruling::default();
+        if self.refused.contains(&write) {
+            return None;
+        } else if nodes.is_empty() {
+            return Some(ruling);
+        } else if looked < self.forgotten {
+            return None;
+        }
+        let unlisted_since = self.since(looked).map(|it| it.active_since).min();
+        let (mut births, mut counts) = (Homes::new(), BTreeMap::new());
+        for (node, listed) in nodes.iter().zip(self.last_listed(nodes, |it| it.id, looked)) {
+            let handle = match (fate(node, listed, unlisted_since, horizon)?, node.unborn) {
+                (Fate::Exists(handle), None) if node.found?.0 == handle => {
+                    node.is_refreshed.then_some(handle)
+                }
+                (Fate::Exists(handle), Some((home, place))) if owners.of(handle) == home => {
+                    ruling.existing.push((handle, place));
+                    ruling.was_overtaken |= node.found.is_none();
+                    node.is_refreshed.then_some(handle)
+                }
+                (Fate::Missing, Some((home, place))) => {
+                    births.push((node.id, home));
+                    *counts.entry(home).or_default() += 1;
+                    Some(Handle::unborn(home, place))
+                }
+                _ => return None,
+            };
+            ruling.active.extend(handle.map(|handle| (node.id, handle)));
+        }
+        let mut follows_claims = true;
+        for claim in &self.claims {
+            for_common(
+                &births,
+                |it| it.0,
+                &claim.homes,
+                |at, home| {
+                    follows_claims &= births[at].1 == home;
+                },
+            );
+        }
+        ruling.existing.sort_unstable_by_key(|&(node, place)| (owners.of(node), place));
+        ruling.counts = counts.into_iter().collect();
+        follows_claims.then_some(ruling)
+    }
+
+    /// Makes the refusal of an attempt final.
+    pub fn refuse(&mut self, write: WriteId) {
+        self.refused.insert(write);
+    }
+
+    /// Carries out a ruling, and remembers the commit for later ones. `first_rows` has the first row
+    /// number that the new nodes get in each partition, and `clock` is the graph's clock before the
+    /// write.
+    pub fn settle(
+        &mut self,
+        Ruling { existing, mut active, .. }: Ruling,
+        first_rows: Vec<(PartitionId, u64)>,
+        owners: Owners,
+        (epoch, at): (Epoch, Time),
+        clock: shoal_types::Time,
+        active_since: shoal_types::Time,
+    ) -> Settlement {
+        let settlement = Settlement { first_rows, existing };
+        active.iter_mut().for_each(|(_, node)| *node = settlement.handle(*node, owners));
+        if !active.is_empty() || active_since < shoal_types::Time::MAX {
+            self.recent_nodes += active.len();
+            let nodes = Arc::new(active);
+            self.recent.push_back(Recent { epoch, at, nodes, clock, active_since });
+        }
+        settlement
+    }
+
+    /// Forgets old commits and claims, and the attempts that can no longer commit. Those are the ones
+    /// that began before the state's `fence`.
+    pub fn expire(&mut self, &State { now, fence, ref layout, .. }: &State) {
+        let memory = if layout.uses(SLOW_WRITES) { LONGEST_WRITE + MEMORY } else { MEMORY };
+        while self.pieces.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
+            self.pieces = self.pieces.without_min().1;
+        }
+        while self.refused.get_min().is_some_and(|write| write.begun < fence) {
+            self.refused.remove_min();
+        }
+        while let Some(oldest) = self.recent.front()
+            && (now.since(oldest.at) > memory || self.recent_nodes > MOST_IDS)
+        {
+            self.recent_nodes -= oldest.nodes.len();
+            self.forgotten = oldest.epoch;
+            self.recent.pop_front();
+        }
+        let mut claimed: usize = self.claims.iter().map(|claim| claim.homes.len()).sum();
+        while let Some(oldest) = self.claims.front()
+            && (now.since(oldest.at) > memory || claimed > MOST_IDS)
+        {
+            claimed -= oldest.homes.len();
+            self.claims.pop_front();
+        }
+    }
+
+    /// The commits after an epoch, newest first.
+    fn since(&self, epoch: Epoch) -> impl Iterator<Item = &Recent> {
+        self.recent.iter().rev().take_while(move |it| it.epoch > epoch)
+    }
+
+    /// For each of `nodes` that a commit after `looked` listed and gave a row or an edge: its handle in
+    /// the last such commit, and a time no later than that row or edge.
+    fn last_listed<T>(
+        &self,
+        nodes: &[T],
+        id: impl Fn(&T) -> NodeId + Copy,
+        looked: Epoch,
+    ) -> Vec<Option<(Handle, shoal_types::Time)>> {
+        let mut last = vec![None; nodes.len()];
+        for recent in self.since(looked) {
+            for_common(nodes, id, &recent.nodes, |at, handle| {
+                last[at].get_or_insert((handle, recent.clock));
+            });
+        }
+        last
+    }
+}
+
+enum Fate {
+    Exists(Handle),
+    Missing,
+}
+
+/// Whether a node exists now, or `None` if that cannot be told. `listed` is what
+/// `Arbiter::last_listed` found for the node, and `unlisted_since` is the least `active_since` of the
+/// commits since the look-up.
+fn fate(
+    node: &Unsettled,
+    listed: Option<(Handle, shoal_types::Time)>,
+    unlisted_since: Option<shoal_types::Time>,
+    horizon: shoal_types::Time,
+) -> Option<Fate> {
+    let mut sightings = listed.into_iter().chain(node.found);
+    if let Some((handle, _)) = sightings.find(|&(_, active)| is_alive(active, horizon)) {
+        return Some(Fate::Exists(handle));
+    }
+    // The node seems idle, but another write may have kept it alive without listing it. The first such
+    // write saw the same latest row or edge as this gateway did, so its `active_since` is no later than
+    // that. If no commit has such an `active_since`, the node is gone.
+    let may_be_refreshed = |(_, active)| unlisted_since.is_some_and(|since| since <= active);
+    (listed.is_none() && !node.found.is_some_and(may_be_refreshed)).then_some(Fate::Missing)
+}
+
+/// Joins two lists that are both sorted by id. For every id in both, calls `each` with its index in
+/// `nodes` and its value in `table`.
+fn for_common<T, V: Copy>(
+    nodes: &[T],
+    id: impl Fn(&T) -> NodeId,
+    table: &[(NodeId, V)],
+    mut each: impl FnMut(usize, V),
+) {
+    let (mut at, mut other) = (0, 0);
+    while let (Some(node), Some(&(next, value))) = (nodes.get(at), table.get(other)) {
+        match id(node).cmp(&next) {
+            std::cmp::Ordering::Less => at += nodes[at..].partition_point(|it| id(it) < next),
+            std::cmp::Ordering::Greater => {
+                other += table[other..].partition_point(|it| it.0 < id(node));
+            }
+            std::cmp::Ordering::Equal => {
+                each(at, value);
+                (at, other) = (at + 1, other + 1);
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+//! The reasons for which the catalog refuses a command.
+
+use serde::{Deserialize, Serialize};
+use shoal_types::Epoch;
+
+use crate::old::catalog::Incarnation;
+
+/// Why a command changed nothing.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// Too few of the receipts still count: a server has restarted, or a replica has moved.
+    #[error("partitions {0:?} are not on a majority of their replicas; store them again")]
+    NotDurable(Vec<u32>),
+    /// The write took too long between storing its parts and committing, so the parts may have been
+    /// deleted.
+    #[error("the write took too long between storing and committing; store it again")]
+    Fenced,
+    /// A node has been created or dropped since the gateway looked up the write's nodes, in a way that
+    /// the write's parts do not allow for.
+    #[error("the write's nodes have changed since they were looked up; look again")]
+    NodesChanged,
+    /// The partition has given out all its row numbers.
+    #[error(
+        "partition {0} can take no more nodes; export the graph and import it into more partitions"
+    )]
+    NoMoreRows(u32),
+    /// A write with other contents has been committed under the same key.
+    #[error("this key was already used for a write with other contents; use a new key")]
+    KeyReused,
+    /// The write's bookmark, which records how far its writer has read its input, does not have the
+    /// expected value or would be one too many. A listing of bookmarks gets this if its entry has too
+    /// many others, and may be sent again.
+    #[error("{0}")]
+    Bookmark(String),
+    /// The write's times do not fit the graph's clock.
+    #[error("{0}")]
+    Time(String),
+    /// There is no committed import.
+    #[error("the cluster does not hold this graph; run `shoal import` first")]
+    NoGraph,
+    /// There is a committed import.
+    #[error(
+        "the cluster already holds a graph of this name; drop it, or give another with --graph"
+    )]
+    AlreadyImported,
+    /// The epoch is older than the retention time allows, and is not pinned.
+    #[error("epoch {0} is past retention and not pinned; use a newer one")]
+    Expired(Epoch),
+    /// The sending server has restarted since, and this is its present incarnation.
+    #[error("the server has started again since")]
+    Superseded(Incarnation),
+    /// The command makes no sense, or no longer does.
+    #[error("{0}")]
+    Invalid(String),
+    /// A call with this key has been withdrawn, and this attempt is not admitted as another call's. From
+    /// format version 10.
+    #[error("nothing was written: the writer has withdrawn a call with this key")]
+    Withdrawn,
+}
