@@ -87,19 +87,13 @@ impl From<Schema> for shoal_types::Schema {
         let names =
             old.names.map(|(digest, width)| shoal_types::names::NameTable { digest, width });
         let plain = Self::plain(old.graph, old.partitions, old.dim, old.dtype.into());
-        let Schema { communities, imported_nodes, directed, attr_dim, edge_ids, .. } = old;
-        let (timed, repeats) = (old.timed.map(Into::into), old.repeats.into());
-        Self {
-            communities,
-            imported_nodes,
-            directed,
-            repeats,
-            timed,
-            attr_dim,
-            edge_ids,
-            names,
-            ..plain
-        }
+        Self { communities: old.communities, timed: old.timed.map(Into::into), ..plain }
+            .with_node_type(|it| (it.imported_nodes, it.names) = (old.imported_nodes, names))
+            .with_relation(|edges| {
+                (edges.directed, edges.repeats) = (old.directed, old.repeats.into());
+                edges.attributes = shoal_types::ColumnSet::unnamed(old.attr_dim);
+                edges.edge_ids = old.edge_ids;
+            })
     }
 }
 
