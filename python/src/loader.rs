@@ -29,6 +29,12 @@ impl Loader {
         Ok(Self(Mutex::new(shoal_client::Loader::new(&source.0, sampling.recipe()?))))
     }
 
+    /// A source for loaders whose batches use memory that no other read's ever do.
+    #[staticmethod]
+    fn own_buffers_for(source: &Source) -> Source {
+        Source(source.0.with_own_buffers())
+    }
+
     fn advance_to(&mut self, epoch: u64) {
         self.inner().advance_to(Epoch(epoch));
     }

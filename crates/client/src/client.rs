@@ -63,6 +63,13 @@ impl Client {
         Self { dtype, ..self.clone() }
     }
 
+    /// The same client, whose results use memory that no other client's ever do. That memory can thus be
+    /// registered with a GPU.
+    #[must_use]
+    pub fn with_own_buffers(&self) -> Self {
+        Self { workspaces: Arc::new(Workspaces::with_own_buffers()), ..self.clone() }
+    }
+
     /// The type that this client reads its rows in.
     pub fn dtype(&self) -> Dtype {
         self.dtype

@@ -111,6 +111,12 @@ impl Snapshot {
         Self { client: self.client.with_dtype(dtype), ..self.clone() }
     }
 
+    /// The same snapshot, with memory of its own. See [`Client::with_own_buffers`].
+    #[must_use]
+    pub fn with_own_buffers(&self) -> Self {
+        Self { client: self.client.with_own_buffers(), ..self.clone() }
+    }
+
     /// The client that made it.
     pub fn client(&self) -> &Client {
         &self.client

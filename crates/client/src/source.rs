@@ -35,6 +35,15 @@ impl Source {
         }
     }
 
+    /// The same source, with memory of its own. See [`Client::with_own_buffers`].
+    #[must_use]
+    pub fn with_own_buffers(&self) -> Self {
+        match self {
+            Self::Live(client) => Self::Live(client.with_own_buffers()),
+            Self::Snapshot(snapshot) => Self::Snapshot(snapshot.with_own_buffers()),
+        }
+    }
+
     /// Samples a batch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
         match self {

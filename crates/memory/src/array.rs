@@ -15,7 +15,7 @@ use std::cell::RefCell;
 use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
-use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::sync::{Arc, Mutex, MutexGuard, Once, PoisonError, Weak};
 
 use rustix::fs::{FlockOperation, MemfdFlags, SealFlags};
@@ -39,6 +39,8 @@ struct Inner {
     /// Set after a fork. The child may still read the file, so it must never be reused for another
     /// batch.
     forked: AtomicBool,
+    /// How many [`Region`]s refer to it.
+    regions: AtomicUsize,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -87,6 +89,7 @@ impl Array {
             file: file.map(Arc::new),
             state: Mutex::new(State::Open),
             forked: false.into(),
+            regions: 0.into(),
         }))
     }
 
@@ -107,6 +110,7 @@ impl Array {
 
     /// A reference to the array's memory that may outlive the array.
     pub fn region(&self) -> Region {
+        self.0.regions.fetch_add(1, Ordering::SeqCst);
         Region(Arc::clone(&self.0))
     }
 
@@ -151,7 +155,16 @@ impl Array {
 }
 
 /// Keeps an array's addresses mapped, so that they can stay registered with a GPU's driver.
+///
+/// It also keeps a fork from moving the pages that the GPU reads. Only the child's mapping then becomes
+/// copy-on-write, so the child may see the parent's later changes.
 pub struct Region(Arc<Inner>);
+
+impl Drop for Region {
+    fn drop(&mut self) {
+        self.0.regions.fetch_sub(1, Ordering::SeqCst);
+    }
+}
 
 impl Region {
     /// The addresses.
@@ -164,7 +177,8 @@ impl Region {
     /// array is copy-on-write, since the GPU would read the old pages and miss what the trainer has
     /// written since.
     pub fn can_be_pinned(&self) -> bool {
-        Arc::strong_count(&self.0) > 1 && *lock(&self.0.state) != State::Isolated
+        Arc::strong_count(&self.0) > self.0.regions.load(Ordering::SeqCst)
+            && *lock(&self.0.state) != State::Isolated
     }
 }
 
@@ -189,8 +203,15 @@ type Watched = Vec<Weak<Inner>>;
 static WATCHED: Mutex<Watched> = Mutex::new(Vec::new());
 
 thread_local! {
-    /// The lock on `WATCHED`, held across a fork so that the child finds it free.
-    static FORKING: RefCell<Option<MutexGuard<'static, Watched>>> = const { RefCell::new(None) };
+    static FORKING: RefCell<Option<Fork>> = const { RefCell::new(None) };
+}
+
+/// What is held across a fork.
+struct Fork {
+    /// The lock on `WATCHED`, so that the child finds it free.
+    watched: MutexGuard<'static, Watched>,
+    /// The arrays that have a [`Region`], which only the child isolates.
+    pinned: Vec<Arc<Inner>>,
 }
 
 /// Installs the handlers that keep shared arrays private across a fork, unless that has been done.
@@ -214,16 +235,20 @@ fn watch_for_forks(array: &Arc<Inner>) -> io::Result<()> {
 }
 
 extern "C" fn before_fork() {
-    let watched = lock(&WATCHED);
+    let (watched, mut pinned) = (lock(&WATCHED), Vec::new());
     for array in watched.iter().filter_map(Weak::upgrade) {
         let mut state = lock(&array.state);
         if *state != State::Open {
             array.forked.store(true, Ordering::SeqCst);
-            // If this fails the two processes share their writes, but the rows are still right.
-            array.isolate_locked(&mut state).ok();
+            if *state == State::Filled && array.regions.load(Ordering::SeqCst) > 0 {
+                pinned.push(Arc::clone(&array));
+            } else {
+                // If this fails the two processes share their writes, but the rows are still right.
+                array.isolate_locked(&mut state).ok();
+            }
         }
     }
-    FORKING.set(Some(watched));
+    FORKING.set(Some(Fork { watched, pinned }));
 }
 
 extern "C" fn after_fork() {
@@ -233,7 +258,10 @@ extern "C" fn after_fork() {
 /// The child stops tracking the arrays that it inherited. They are private to it now, and their locks
 /// may be held by threads that do not exist in the child.
 extern "C" fn after_fork_in_child() {
-    if let Some(mut watched) = FORKING.take() {
+    if let Some(Fork { mut watched, pinned }) = FORKING.take() {
+        for array in pinned {
+            array.isolate_locked(&mut State::Filled).ok();
+        }
         watched.clear();
     }
 }

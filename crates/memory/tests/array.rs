@@ -28,11 +28,14 @@ fn neither_a_late_server_nor_a_forked_child_disturbs_the_owner() {
     let mut array = array.reopen().expect("it can be filled again");
     server.matrix(ROW).put(1, &[9; ROW]);
     array.filled();
+    let (mut pinned, its_server) = written_by_a_server(1);
+    let region = pinned.region();
     // SAFETY: the child only touches memory and exits.
     unsafe {
         let child = libc::fork();
         if child == 0 {
             let seen = std::mem::replace(&mut array.bytes_mut()[ROW], 10);
+            pinned.bytes_mut()[ROW] = 2;
             libc::_exit(seen.into());
         }
         let mut status = 0;
@@ -41,6 +44,12 @@ fn neither_a_late_server_nor_a_forked_child_disturbs_the_owner() {
     }
     assert_eq!(array.bytes()[ROW], 9);
     assert!(array.reopen().is_none(), "a child may still be reading it");
+
+    assert_eq!(std::mem::replace(&mut pinned.bytes_mut()[ROW], 3), 1);
+    its_server.matrix(ROW).put(1, &[4; ROW]);
+    assert_eq!(pinned.bytes()[ROW], 4, "the owner keeps the pages that a GPU would read");
+    assert!(region.can_be_pinned());
+    assert!(pinned.reopen().is_none() && !region.can_be_pinned());
 }
 
 #[test]

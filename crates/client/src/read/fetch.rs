@@ -22,7 +22,7 @@ use super::past_rows::PastRows;
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::task::{Chunk, Task};
-use crate::buffer::{Buffer, Writers};
+use crate::buffer::{Buffer, Pool, Writers};
 use crate::process::lock;
 
 /// While ids are being stored, the place of the one this many nodes ahead is prefetched.
@@ -34,6 +34,8 @@ type Fetched = (Buffer<i64>, Buffer<u8>);
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
 pub struct Fetcher {
+    /// Where the arrays of the present request's result come from.
+    pub buffers: Arc<Pool>,
     pieces: Pieces,
     visit: Visit,
     past: PastRows,
@@ -48,7 +50,7 @@ impl Fetcher {
         features: bool,
     ) -> Result<Fetched, Stop> {
         let Self { pieces, visit, .. } = self;
-        Filling::run(session, pieces, nodes, features, |filling| {
+        Filling::run(session, &self.buffers, pieces, nodes, features, |filling| {
             let (session, lookups) = (&*filling.session, filling.remote_rows());
             let map = session.cluster.map.load();
             let reading = (&map.lineage, session.epoch);
@@ -74,7 +76,7 @@ impl Fetcher {
         time_at: impl Fn(usize) -> Time,
     ) -> Result<Fetched, Stop> {
         let Self { pieces, past, .. } = self;
-        Filling::run(session, pieces, nodes, true, |filling| {
+        Filling::run(session, &self.buffers, pieces, nodes, true, |filling| {
             let Filling { session, pieces, remote, ids, x, .. } = filling;
             let map = session.cluster.map.load();
             let (reading, options) = ((&map.lineage, session.epoch), &session.cluster.options);
@@ -113,6 +115,7 @@ impl Filling<'_, '_> {
     /// Makes the arrays for `nodes`, and has `fill` fill them.
     fn run(
         session: &mut Session,
+        buffers: &Arc<Pool>,
         pieces: &mut Pieces,
         nodes: &[Handle],
         features: bool,
@@ -140,8 +143,8 @@ impl Filling<'_, '_> {
         let any_local = features && pieces.count(&remote) < nodes.len();
         let writers =
             if any_local { Writers::Servers(session.halftime()) } else { Writers::Client };
-        let mut ids = session.process.buffers.take(nodes.len(), Writers::Client)?;
-        let mut rows = session.process.buffers.take(nodes.len() * row_bytes, writers)?;
+        let mut ids = buffers.take(nodes.len(), Writers::Client)?;
+        let mut rows = buffers.take(nodes.len() * row_bytes, writers)?;
 
         let outcome = {
             let ((x, file), ids, remote) = (rows.fill(row_bytes), &mut *ids, &remote);

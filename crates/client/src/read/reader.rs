@@ -15,6 +15,7 @@ use super::session::{Session, Stop};
 use super::steps::{Scratch, Steps};
 use super::times::{ROWS_ALONE, check_request, require_times};
 use crate::batch::{Batch, Rows, Sample, Subgraphs};
+use crate::buffer::Pool;
 use crate::cluster::{Cluster, Process};
 use crate::freshness::Dated;
 use crate::options::Deadline;
@@ -27,7 +28,17 @@ const MAX_KEPT_DRAW_BYTES: usize = 32 << 20;
 
 /// The working memory of past reads, kept for the next ones.
 #[derive(Default)]
-pub struct Workspaces(PerProcess<Mutex<Vec<Scratch>>>);
+pub struct Workspaces {
+    idle: PerProcess<Mutex<Vec<Scratch>>>,
+    /// The pool for these reads' results, if that is not the connection's.
+    own_buffers: Option<PerProcess<Pool>>,
+}
+
+impl Workspaces {
+    pub fn with_own_buffers() -> Self {
+        Self { idle: PerProcess::default(), own_buffers: Some(PerProcess::default()) }
+    }
+}
 
 /// One request.
 pub struct Reader<'a> {
@@ -139,8 +150,12 @@ impl<'a> Reader<'a> {
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
     ) -> Result<T, Error> {
-        let workspaces = self.workspaces.0.get();
+        let workspaces = self.workspaces.idle.get();
         let mut scratch = lock(&workspaces).pop().unwrap_or_default();
+        scratch.fetcher.buffers = match &self.workspaces.own_buffers {
+            Some(own) => own.get(),
+            None => Arc::clone(&self.process.buffers),
+        };
         let session = Session::new(self.cluster, &self.process, self.dtype, wanted, self.deadline);
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);

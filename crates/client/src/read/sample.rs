@@ -56,7 +56,7 @@ impl Steps<'_> {
             }
             None => fetcher.fetch(session, nodes, sample.features),
         }?;
-        let (buffers, deadline) = (&session.process.buffers, &session.deadline);
+        let (buffers, deadline) = (&fetcher.buffers, &session.deadline);
         let widen = |_| {
             let mut batch: Buffer<i64> = buffers.take(nodes.len(), Writers::Client)?;
             batch.iter_mut().zip(subgraph_of).for_each(|(wide, &seed)| *wide = seed.into());
