@@ -115,3 +115,17 @@ def test_skip_unknown_leaves_out_what_did_not_exist_yet(growing):
     links = LinkNeighborLoader(growing, [1], pairs, times, times, batch_size=4, skip_unknown=True)
     (data,) = links
     assert (data.edge_label.tolist(), loader.skipped, links.skipped) == ([9, 5], 2, 2)
+
+
+@pytest.mark.parametrize(("directed", "name"), [(False, int), (True, int), (False, "n{}".format)])
+def test_without_a_table_of_nodes_no_negative_comes_before_its_first_edge(
+    start_cluster, directed, name
+):
+    names, days = [name(node) for node in range(400)], np.arange(200)
+    edges = {"src": names[::2], "dst": names[1::2], "day": days}
+    graph = shoal.import_graph(start_cluster(1).address, None, edges, time="day", directed=directed)
+    assert graph.created(names).tolist() == days.repeat(2).tolist()
+    pairs = [[names[20]] * 100, [names[21]] * 100]
+    for how in ("binary", "triplet"):
+        (data,) = LinkNeighborLoader(graph, [2], pairs, None, 10, neg_sampling=how, batch_size=100)
+        assert graph.created(data.n_id).max() == 10

@@ -21,6 +21,8 @@ mod times;
 
 use std::borrow::Cow;
 use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
 
 use arrow_array::cast::AsArray;
 use arrow_array::{ArrayRef, StringArray};
@@ -34,7 +36,7 @@ use self::distinct::distinct;
 use self::numbers::Numbers;
 use self::table::RUN_BYTES;
 use super::{EdgeColumns, EdgeRun, EdgeSink, Names, NodeRun, NodeSink, Place, Shape, Source};
-use crate::{Error, Result};
+use crate::{Error, Result, workers};
 
 pub use columns::{Columns, FIRST_ROW, KNOWN_AT, is_same_name};
 pub use description::{DESCRIPTION, Origin};
@@ -62,6 +64,8 @@ pub struct Tables {
     attributes: Numbers,
     /// If no table of nodes was given, the distinct endpoints of the edges, in ascending order.
     implied_nodes: Vec<i64>,
+    /// If edges have times, when each of those nodes was created: at the time of its first edge.
+    implied_times: Vec<Time>,
     naming: Naming,
     /// It is empty unless the tables are those of an export.
     description: Description,
@@ -190,6 +194,7 @@ impl Tables {
             features,
             attributes,
             implied_nodes: Vec::new(),
+            implied_times: Vec::new(),
             naming: Naming::Integers,
             description: description.unwrap_or_default(),
             awaited_export: None,
@@ -264,6 +269,9 @@ impl Tables {
             })?;
             tables.implied_nodes.sort_unstable();
         }
+        if tables.columns.time.is_some() && !tables.implied_nodes.is_empty() {
+            tables.implied_times = tables.times_of_first_edges()?;
+        }
         if is_empty {
             let has_no_rows = tables.nodes.rows() + tables.edges.rows() == 0;
             tables.nodes.clear();
@@ -294,6 +302,24 @@ impl Tables {
     /// Says that this empty graph is to be loaded with an export.
     pub fn await_export(&mut self, export: &Origin) {
         self.awaited_export = export.digest();
+    }
+
+    fn times_of_first_edges(&self) -> Result<Vec<Time>> {
+        let firsts = Vec::from_iter(self.implied_nodes.iter().map(|_| AtomicI64::new(Time::MAX)));
+        let read_chunk = |(): &mut (), chunk| {
+            self.read_edges(chunk, &mut |run| {
+                for (id, &time) in run.src.iter().chain(run.dst).zip(run.data.times.iter().cycle())
+                {
+                    let at = self.implied_nodes.binary_search(id).map_err(|_| Error::changed())?;
+                    if time < firsts[at].load(Relaxed) {
+                        firsts[at].fetch_min(time, Relaxed);
+                    }
+                }
+                Ok(())
+            })
+        };
+        workers::run(rayon::current_num_threads(), self.edges.chunks(), || (), read_chunk)?;
+        Ok(firsts.into_iter().map(AtomicI64::into_inner).collect())
     }
 
     /// Treats the input's ids as string ids of an existing graph, which `look_up` turns into integers.
@@ -456,7 +482,8 @@ impl Source for Tables {
     fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
         if let Some(ids) = self.implied_nodes.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
             let place = Place::new("the ends of the edges", (chunk * IMPLIED_CHUNK_NODES) as u64);
-            return each(NodeRun { place, ids, x: &[], time: &[], is_first: &[], near: &[] });
+            let time = self.implied_times.chunks(IMPLIED_CHUNK_NODES).nth(chunk).unwrap_or(&[]);
+            return each(NodeRun { place, ids, x: &[], time, is_first: &[], near: &[] });
         }
         let run_rows = RUN_BYTES.div_ceil(self.shape().row_bytes() + 8);
         self.nodes.read(chunk, run_rows, |place, read| {
