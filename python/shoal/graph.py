@@ -6,6 +6,7 @@ is the Rust client's, which runs on the calling thread with the GIL released.
 
 import os
 from collections.abc import Iterator, Sequence
+from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
 import numpy as np
@@ -90,8 +91,8 @@ class Graph(Reader):
     """The live graph, made by `connect`. Its reads never go back to an older epoch.
 
     It may be shared by threads, inherited by `fork`, and pickled for another process, which then
-    connects with the same settings (the token too) and never reads an older epoch than this one has
-    seen.
+    connects with the same settings and never reads an older epoch than this one has seen. A pickle
+    holds the token only on its way to a worker process. Otherwise `SHOAL_TOKEN` supplies it.
     """
 
     num_partitions: int
@@ -296,6 +297,15 @@ class Graph(Reader):
         self._client.unpin(_checks.text("name", name), _checks.seconds("timeout", timeout))
 
     def __reduce__(self) -> tuple[Any, ...]:
+        kind, (settings, *rest) = self._reduce_with_token()
+        return kind, (settings | {"token": None}, *rest)
+
+    def __deepcopy__(self, _memo: Any = None) -> "Graph":
+        return Graph(*self._reduce_with_token()[1])
+
+    __copy__ = __deepcopy__
+
+    def _reduce_with_token(self) -> tuple[Any, ...]:
         # The copy finds the graph by its history, and so would not check the name itself.
         self._client.confirm_name()
         given, known = self._settings["addresses"].split(","), self._client.addresses()
@@ -313,6 +323,10 @@ class Graph(Reader):
             size = ""
         shape = f"dim={self.dim}, dtype={self.dtype!r}, directed={self.directed}"
         return f"Graph({self._settings['addresses']!r}, {size}{shape})"
+
+
+# `multiprocessing` pickles with this class whatever it hands to a worker.
+ForkingPickler.register(Graph, Graph._reduce_with_token)
 
 
 class Snapshot(Reader, Stamped):

@@ -1,6 +1,9 @@
 """A cluster with TLS and tokens."""
 
+import copy
+import multiprocessing
 import pickle
+from concurrent.futures import ProcessPoolExecutor
 
 import pytest
 
@@ -26,7 +29,19 @@ def test_a_token_gives_its_rights_and_no_more(
     for token in (None, "wrong"):
         with pytest.raises(shoal.Unauthorized):
             connect(token)
-    reader = pickle.loads(pickle.dumps(connect(tokens["read"])))
+    reader = copy.deepcopy(copy.copy(connect(tokens["read"])))
+    for holder in (reader, reader.snapshot(), shoal.Loader(reader, [3], [1])):
+        saved = pickle.dumps(holder)
+        assert tokens["read"].encode() not in saved
+        with pytest.raises(shoal.Unauthorized):
+            pickle.loads(saved)
+        with monkeypatch.context() as other:
+            other.setenv("SHOAL_TOKEN", tokens["read"])
+            assert type(pickle.loads(saved)) is type(holder)
+    with ProcessPoolExecutor(
+        1, multiprocessing.get_context("spawn"), reader.degree, ([1],)
+    ) as pool:
+        assert pool.submit(reader.snapshot().degree, [1]).result() == reader.degree([1])
     reference.check(next(iter(shoal.Loader(reader, [3], [1]))), [1], [3])
     assert tokens["read"] not in repr(reader)
     with pytest.raises(shoal.Unauthorized):
