@@ -80,9 +80,18 @@ def score(model, graph, payments, with_time):
 
 def score_one(model, graph, payment):
     """What a service does as a payment arrives: it reads the graph as of just before it."""
-    batch = graph.sample([payment.src, payment.dst], FANOUTS, input_time=payment.day - 1)
-    arrays = map(torch.from_numpy, (batch.x, batch.edge_index, batch.edge_attr))
-    return model(*arrays, torch.tensor([[0], [1]]), torch.tensor([payment.log_amount])).item()
+    ends = known = [payment.src, payment.dst]
+    while True:
+        try:
+            batch = graph.sample(known, FANOUTS, input_time=payment.day - 1)
+            break
+        except shoal.UnknownNode as error:
+            known = [account for account in known if account not in error.ids]
+    x, edge_index, edge_attr = map(torch.from_numpy, (batch.x, batch.edge_index, batch.edge_attr))
+    # An account that is new has no past: no neighbors, and features of zero.
+    pair = torch.tensor([[known.index(it) if it in known else len(x)] for it in ends])
+    x = F.pad(x, (0, 0, 0, 1))
+    return model(x, edge_index, edge_attr, pair, torch.tensor([payment.log_amount])).item()
 
 
 def serve(graph, models, payments, rows):

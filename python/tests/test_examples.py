@@ -3,14 +3,17 @@
 import json
 import os
 import re
+import runpy
 import subprocess
 import sys
 from contextlib import ExitStack
+from types import SimpleNamespace
 
 import numpy as np
 import pyarrow.parquet as pq
 import pytest
 
+import shoal
 from cluster import PATIENCE, ROOT, free_ports, run
 
 FRAUD, TOLOKERS = ROOT / "examples/fraud", ROOT / "examples/tolokers"
@@ -119,3 +122,18 @@ def test_a_model_that_saw_the_future_does_well_in_testing_and_badly_in_service()
     (leaky_test, leaky_service), (honest_test, honest_service) = leaky, honest
     assert leaky_test > honest_test
     assert leaky_service < honest_service
+
+
+def test_the_scorer_takes_payments_of_new_accounts(start_cluster, monkeypatch):
+    monkeypatch.syspath_prepend(ROOT / "examples/payments")
+    score_one = runpy.run_path(str(ROOT / "examples/payments/train.py"))["score_one"]
+    nodes, edges = {"id": [1, 2], "x": [3.0, 4.0]}, {"src": [1], "dst": [2], "t": [1], "a": [1.0]}
+    graph = shoal.import_graph(start_cluster(1).address, nodes, edges, time="t", edge_attr="a")
+    graph.write(src=[9], dst=[2], time=5, edge_attr=[1.0], create_missing=True)
+
+    def model(x, edge_index, edge_attr, pair, amount):
+        return 10 * x[pair[0]] + x[pair[1]]
+
+    pairs = [(1, 2), (9, 2), (1, 8), (8, 9), (8, 8)]
+    payments = [SimpleNamespace(src=src, dst=dst, day=5, log_amount=1.0) for src, dst in pairs]
+    assert [score_one(model, graph, it) for it in payments] == [34, 4, 30, 0, 0]
