@@ -164,7 +164,8 @@ help: ## List these targets
 	$(PIP) install --requirement $<
 	touch $@
 
-.venv/.torch: $(TORCH)/complete .venv/.run
+.venv/.torch: python/requirements/lightning.txt $(TORCH)/complete .venv/.run
+	$(PIP) install --no-deps --requirement $<
 	echo "$(TORCH)" > "$(SITE)/torch.pth"
 	touch $@
 

@@ -18,3 +18,5 @@ under one rank's progress bar or profiler, so it was undone.
 **Cost.** None.
 
 **Review.** A tester reran the script. It still shows the bug, with 51 distinct seeds of 64, and its control has all 64.
+
+**Closed** since by [fixed shares](ranks.md). `test_course.py` and `regressions/test_shares.py` replace its script.

@@ -5,7 +5,7 @@
 **Found by.** An independent audit of the promises.
 
 **How it showed.** The audit made a loader on rank 0 alone, while rank 1, which had never made one, stood in a barrier. The loader was still waiting after two
-minutes, where [python.md](../docs/python.md#loaders) says that it goes on alone.
+minutes, where [python.md](../docs/ranks.md#whose-seeds) says that it goes on alone.
 
 **Cause.** A rank gave signs of life only once it had made a loader.
 

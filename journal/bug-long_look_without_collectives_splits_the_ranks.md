@@ -20,3 +20,5 @@ loop would make each `set_epoch` a barrier, and hang scripts that work today.
 
 **Review.** A tester repeated it, with the new rule and without. A rank that finds that the others left its pass unfinished and then chose another could make that pass
 again, since a look may have any batches. Three lines to that effect mended this test under the new rule. They need its record of each rank's loops, and were not kept.
+
+**Closed** since by [fixed shares](ranks.md). `test_course.py` and `regressions/test_shares.py` replace its script.

@@ -26,3 +26,5 @@ of 365 on two ranks and 176 on three. But if each rank looks in its turn, with a
 hangs if its steps have collectives. That raised `InvalidArgument` before.
 
 That review was of the smaller fix, and is why it was undone.
+
+**Closed** since by [fixed shares](ranks.md). `test_course.py` and `regressions/test_shares.py` replace its script.

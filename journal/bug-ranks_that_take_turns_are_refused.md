@@ -21,3 +21,5 @@ pass `rank=` and `world_size=`.
 **Review.** A tester repeated both cases, and found that `rank=` and `world_size=` avoid the error. The argument holds for ranks that take turns: until its loop returns,
 rank 0 cannot tell them from ranks that will never come. It is weaker for a rank that is merely slow after an asynchronous collective, whose own stack might show that it
 is not waiting, which was not tried.
+
+**Shown impossible.** [The design of the ranks](ranks.md#what-no-loader-can-get-right) keeps the error.

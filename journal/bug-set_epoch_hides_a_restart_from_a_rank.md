@@ -27,3 +27,5 @@ case is `python/tests/known_bugs/2-wrong-answers/set_epoch_hides_a_restart_from_
 **Review.** A tester who had not seen the fix reran the first script and the test, which pass, and the open case, which had 29 distinct seeds of 32. 48 more scripts that
 keep an iterator, have a late rank and use numbers again made the same passes as before the fix. The known bug's script now shows the second case only, and the test
 covers the first.
+
+**Closed** since by [fixed shares](ranks.md). `test_course.py` and `regressions/test_shares.py` replace its script.

@@ -70,6 +70,19 @@ def deal_by_owner(
     return [_padded(share_of(rank), order, rank, world_size, spare) for rank in ranks]
 
 
+def is_whole(order: NDArray[np.int64], count: int) -> bool:
+    """Whether `order` has each of `count` positions once."""
+    return len(order) == count and bool(np.bincount(order, minlength=count).all())
+
+
+def arranged(shares: list[Share], order: NDArray[np.int64]) -> list[Share]:
+    """The same shares, each in the order of `order`, which is whole. The padding stays last."""
+    place = np.empty_like(order)
+    place[order] = np.arange(len(order))
+    split = [np.split(it.positions, [len(it.positions) - it.padding]) for it in shares]
+    return [Share(np.append(order[np.sort(place[own])], last), len(last)) for own, last in split]
+
+
 def by_community(
     share: Share, communities: NDArray[np.integer], batch_size: int, seed: int | None
 ) -> Share:

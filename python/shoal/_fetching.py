@@ -4,6 +4,7 @@ The Rust loader does the work, on threads of its own. This module keeps it suppl
 after an error or a `fork`, and leaves out unknown seeds if it is asked to.
 """
 
+import functools
 import itertools
 import os
 import time
@@ -62,11 +63,20 @@ class Fetcher:
         retry_for: float,
     ) -> None:
         self._inputs, self._sampling, self._dtype = inputs, sampling, dtype
+        self.has_own_buffers = False  # Whether no other read may get the memory of its batches.
         self.depth, self.retry_for = depth, retry_for
         self.min_epoch = 0  # The newest epoch handed over.
         self.skipped, self.totals = 0, Totals()
         self.waiting_since: float | None = None  # Set while the trainer waits for a batch.
         self._has_warned_of_clamping = False
+
+    def __getstate__(self) -> dict[str, Any]:
+        return {name: value for name, value in vars(self).items() if name != "_source"}
+
+    @functools.cached_property
+    def _source(self) -> _native.Source:
+        source = self._inputs.graph._source.with_dtype(self._dtype)
+        return _native.Loader.own_buffers_for(source) if self.has_own_buffers else source
 
     def fetch(self, step: Step) -> LoaderBatch:
         """One batch, outside any pass."""
@@ -76,7 +86,7 @@ class Fetcher:
         return batch
 
     def new_queue(self) -> _native.Loader:
-        queue = _native.Loader(self._inputs.graph._source.with_dtype(self._dtype), self._sampling)
+        queue = _native.Loader(self._source, self._sampling)
         queue.advance_to(self.min_epoch)
         return queue
 
@@ -171,24 +181,24 @@ class Loop(Steps[LoaderBatch]):
 
     def __del__(self) -> None:
         if hasattr(self, "planned"):
-            self.planned.is_left = True
+            self.planned.is_closed = True
 
     def begin(self) -> None:
-        """Begins the pass, or goes on with it.
+        """Begins the pass, unless that has been done.
 
         Creating the iterator does not, because Lightning creates some that it never reads.
         """
-        if self.has_begun:
-            self._plan.go_on(self.planned)
-        else:
-            while not self._plan.begin(self.planned):
+        if not self.has_begun:
+            plan = self._plan
+            if (self.planned.start, self.planned.seed) != (plan.course.next, plan.seed):
                 self._ahead = None
-                self.planned = self._plan.next_pass()
+                self.planned = plan.next_pass()
+            plan.course.begin(self.planned)
             self._fetcher.totals, self.has_begun = Totals(), True
 
     def peek(self) -> LoaderBatch:
         self.begin()
-        self.planned.moved_at = time.monotonic()
+        self._plan.course.ask(self.planned)
         if self.planned.is_finished:
             self._ahead, self.planned.has_ended = None, True
             raise StopIteration

@@ -1,11 +1,9 @@
-"""Plans a loader's passes: which inputs each step has, and where the next loop starts.
+"""Plans a loader's passes: which inputs each step has.
 
-A pass goes once over all the inputs, and a loop is one `for` statement over the loader. A run is
-all of a loader's passes, and a place in it is a pass and a step within that pass.
-
-`_dealing` gives each rank its share of a pass, and each batch's random seed is derived from its
-place in the run. So all of a loader's state is a place in the run. Whatever stops a pass (an error,
-Ctrl-C, `fork`, a restart), the loader recovers by fetching again from that place.
+`_dealing` gives each rank its share of the inputs, the same in every pass, and each batch's
+random seed is derived from its place. So all of a loader's state is a place, which `_course` keeps.
+Whatever stops a pass (an error, Ctrl-C, `fork`, a restart), the loader recovers by fetching again
+from that place.
 
 With a `Balance`, the ranks hand inputs to each other within each step. A step as a whole still has
 the same inputs, so the state is the same with and without one.
@@ -19,6 +17,7 @@ from numpy.typing import NDArray
 
 from . import _checks, _dealing, _native, _seeds
 from ._checks import Ids
+from ._course import Course, Place, Progress
 from ._inputs import Nodes, digest
 from .errors import InvalidArgument
 from .graph import Graph, Snapshot, live_graph
@@ -75,46 +74,6 @@ class Step(NamedTuple):
     """If the batches are unequal, `loss_scale` is this times the batch's number of inputs."""
 
 
-class Place(NamedTuple):
-    """A place in a run."""
-
-    number: int
-    """The pass."""
-    step: int
-
-
-class Course(NamedTuple):
-    """Where a loader is in its run. It is replaced whole, so an interrupt cannot tear it."""
-
-    next: Place
-    """Where the next loop starts."""
-    is_chosen: bool
-    """Whether the user has chosen that place, which otherwise follows from the loops so far."""
-    latest: "Pass | None"
-    """The pass of the latest loop, unless the loader has been moved elsewhere since."""
-    outer: "tuple[Pass, int] | None" = None
-    """The pass that was under way when that loop began, and the step that it was at."""
-
-    @property
-    def current(self) -> "Pass | None":
-        """The pass that the script is in. Either of two loops may be the one that only looks."""
-        if self.outer is None:
-            return self.latest
-        (outer, step), latest = self.outer, self.latest
-        outer_steps = outer.handed - step + outer.has_ended
-        if latest is None or (latest.is_left and latest.handed <= latest.start.step + 1):
-            return outer if outer_steps or not outer.is_left else latest
-        if latest.is_left or latest.has_ended:
-            return outer if outer.moved_at > latest.moved_at else latest
-        return outer if outer_steps >= max(latest.handed - latest.start.step, 1) else latest
-
-    def with_latest(self, latest: "Pass | None", next: Place) -> "Course":
-        """The course once another loop has begun, or is about to."""
-        current = self.current
-        outer = None if current is None or current.has_ended else (current, current.handed)
-        return Course(next, latest is None, latest, outer)
-
-
 class Plan:
     """The passes of one loader. The arguments are the loader's."""
 
@@ -130,7 +89,7 @@ class Plan:
         seed: int,
         locality: bool | Literal["community"],
     ) -> None:
-        self.inputs, self.job = inputs, job
+        self.inputs, self.course = inputs, Course()
         self.batch_size = _checks.integer("batch_size", batch_size, 1)
         self.shuffle = _checks.flag("shuffle", shuffle)
         self.sampler: Any = sampler
@@ -144,12 +103,27 @@ class Plan:
             raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
         self.locality = locality if isinstance(locality, str) else bool(locality)
         self._read_communities(inputs.graph)
-        if job.world_size > 1:
+        self.join(job)
+        if self.is_shared:
             self._refuse_a_deal_that_may_change()
         # If a pass is resumed part of the way through, the state that it is resumed from. The pass
         # must go on with the same shares, even if the ranks are now on other hosts.
         self._resumed: Mapping[str, Any] = {}
-        self._course = Course(Place(0, 0), is_chosen=False, latest=None)
+
+    def join(self, job: Job) -> None:
+        """Says which ranks use the loader. A sampler's own split among them is not split again."""
+        self.job = job._replace(shares_inputs=False) if _seeds.splits(self.sampler) else job
+        self.course.has_peers = job.world_size > 1
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether the inputs are dealt among several ranks."""
+        return self.job.world_size > 1 and self.job.shares_inputs
+
+    @property
+    def is_in_order(self) -> bool:
+        """Whether a pass has all the inputs, as they were given."""
+        return self.sampler is None and not (self.shuffle or self.locality or self.drop_last)
 
     def __len__(self) -> int:
         """The number of steps in a pass."""
@@ -160,75 +134,45 @@ class Plan:
         """The number of steps in which a rank takes `share` inputs."""
         return share // self.batch_size if self.drop_last else -(-share // self.batch_size)
 
-    @property
-    def course(self) -> Course:
-        return self._course
-
-    @property
-    def deals_by_pass(self) -> bool:
-        """Whether ranks that share the inputs would lose some if they were in different passes."""
-        return self.shuffle or self.sampler is not None or self.job.balance is not None
-
     def next_pass(self) -> "Pass":
-        """The pass of the next loop, which has not begun until it is given to `begin`."""
-        start, job = self._course.next, self.job
+        """The pass of the next loop, which has not begun until it is given to `Course.begin`."""
+        start, job = self.course.next, self.job
         order = self.order(start.number)
         drawn = None if self.sampler is None else digest(order)
         self._check_resumed_order(start, drawn)
         ranks = range(job.world_size) if job.balance else [job.rank]
-        shares = self._shares(order, start.number, ranks)
+        is_drawn = self.sampler is not None and not _seeds.needs_no_agreement(self.sampler)
+        is_reordered = self.shuffle or (is_drawn and _dealing.is_whole(order, len(self.inputs)))
+        shares = self._shares(order, start, ranks, is_reordered and self.is_shared)
         if job.balance is None:
             planned = Pass(self, start, shares[0])
         else:
             homes = [self._home(share) for share in shares]
             planned = BalancedPass(self, start, shares, homes, job.balance)
-        planned.drawn, planned.deal = drawn, self._identify_deal(start.number, drawn)
+        planned.drawn = drawn
+        if self.is_shared:
+            planned.is_coupled = job.balance is not None or (is_drawn and not is_reordered)
+            is_dealt_as_drawn = planned.is_coupled or _seeds.is_constant(self.sampler)
+            planned.deal = self._identify_deal(
+                start,
+                self.seed if is_reordered else None,
+                start.number if planned.is_coupled else None,
+                drawn if is_dealt_as_drawn else None,
+            )
         return planned
 
-    def begin(self, planned: "Pass") -> bool:
-        """Begins a pass, unless the next loop's starting place has changed since `next_pass`."""
-        if planned is not self._course.latest:
-            if (planned.start, planned.seed) != (self._course.next, self.seed):
-                return False
-            self._course = self._course.with_latest(planned, Place(planned.start.number + 1, 0))
-        return True
-
-    def go_on(self, planned: "Pass") -> None:
-        """Makes a loop the latest again, if the later one was only a look into the same pass."""
-        latest = self._course.latest
-        if latest is not None and latest.start.number == planned.start.number:
-            self._course = self._course._replace(latest=planned)
-
-    def set_pass(self, number: int) -> None:
-        number, latest = _checks.integer("the number of a pass", number), self._course.latest
-        if number == self._course.next.number:
-            self._course = self._course._replace(is_chosen=True)
-        elif latest is not None and latest.start.number == number and not latest.was_gone_through:
-            # If that loop was only a look into a resumed pass, the other ranks will resume it too.
-            self.move_to(latest.start)
-        else:
-            self.move_to(Place(number, 0))
-
-    def move_to(self, place: Place) -> None:
-        """Makes the next loop start at a place."""
-        self._course = Course(place, is_chosen=True, latest=None)
-
-    def repeat(self, planned: "Pass") -> None:
-        """Makes the next loop start where an earlier one did, which may still be under way."""
-        self._course = self._course.with_latest(None, planned.start)
-
     def state(self) -> dict[str, Any]:
-        place, latest = self._course.next, self._course.current
-        drawn = self._resumed_in(place.number).get("drawn") if place.step else None
-        if latest is not None and not latest.has_ended:
-            place, drawn = Place(latest.start.number, latest.handed), latest.drawn
-            drawn = drawn and [self.job.rank, drawn]
+        place, loop, is_sure = self.course.saved(self.shuffle or self.sampler is not None)
+        drawn, hosts = self._resumed_at(place).get("drawn"), self._hosts_at(place)
+        if isinstance(loop, Pass):
+            drawn, hosts = loop.drawn and [self.job.rank, loop.drawn], self._hosts_at(loop.start)
         return {
             "pass": place.number,
             "batch": place.step,
+            "is_sure": is_sure,
             "seed": self.seed,
             "deal": self._describe_deal(),
-            "hosts": self._hosts_in(place.number),
+            "hosts": hosts,
             "drawn": drawn,
         }
 
@@ -240,7 +184,7 @@ class Plan:
                     f" {ours}): build this one alike, or start a whole pass with set_epoch()"
                 )
         self.seed, self._resumed = state["seed"], dict(state) if state["batch"] else {}
-        self.move_to(Place(state["pass"], state["batch"]))
+        self.course.resume(Place(state["pass"], state["batch"]), state.get("is_sure", True))
 
     def layout(self) -> list[str | None]:
         """Digests of what the graph has said that the deal depends on."""
@@ -259,16 +203,21 @@ class Plan:
             return _seeds.run_sampler(self.sampler, count, seed)
         return _dealing.shuffled(count, seed) if self.shuffle else np.arange(count)
 
-    def _shares(self, order: Ids, number: int, ranks: Sequence[int]) -> list[_dealing.Share]:
-        """The inputs of some ranks in one pass."""
-        job, communities = self.job, self._communities
+    def _shares(
+        self, order: Ids, start: Place, ranks: Sequence[int], is_fixed: bool
+    ) -> list[_dealing.Share]:
+        """The inputs of some ranks in a pass. If `is_fixed`, `order` decides only their order."""
+        job, communities, number = self.job, self._communities, start.number
+        dealt = _dealing.shuffled(len(order), _dealing.derive(self.seed, 0)) if is_fixed else order
         if not job.shares_inputs:
             shares = [_dealing.Share(order, 0)]
         elif communities is None:
-            shares = [_dealing.deal(order, rank, job.world_size) for rank in ranks]
+            shares = [_dealing.deal(dealt, rank, job.world_size) for rank in ranks]
         else:
-            hosts = self._hosts_in(number) or [[]] * job.world_size
-            shares = _dealing.deal_by_owner(order, self._owners(communities), ranks, hosts)
+            hosts = self._hosts_at(start) or [[]] * job.world_size
+            shares = _dealing.deal_by_owner(dealt, self._owners(communities), ranks, hosts)
+        if is_fixed:
+            shares = _dealing.arranged(shares, order)
         if communities is None or self.locality != "community":
             return shares
         is_random = self.shuffle or self.sampler is not None
@@ -321,32 +270,26 @@ class Plan:
             " themselves if you leave rank and world_size out"
         )
 
-    def _resumed_in(self, number: int) -> Mapping[str, Any]:
-        return self._resumed if self._resumed.get("pass") == number else {}
+    def _resumed_at(self, start: Place) -> Mapping[str, Any]:
+        return self._resumed if start.step else {}
 
     def _check_resumed_order(self, start: Place, drawn: str | None) -> None:
-        rank, saved = self._resumed_in(start.number).get("drawn") or (None, None)
+        rank, saved = self._resumed_at(start).get("drawn") or (None, None)
         is_ours = saved and (self.job.shares_inputs or rank == self.job.rank)
-        if start.step and is_ours and saved != drawn:
+        if is_ours and saved != drawn:
             raise InvalidArgument(
                 "the sampler gives another order than when the state was saved, so seeds would be"
                 " lost: put it in the state that it had, or start a whole pass with set_epoch()"
             )
 
-    def _hosts_in(self, number: int) -> list[list[int]] | None:
-        hosts: list[list[int]] | None = self._resumed_in(number).get("hosts", self.job.hosts)
+    def _hosts_at(self, start: Place) -> list[list[int]] | None:
+        hosts: list[list[int]] | None = self._resumed_at(start).get("hosts", self.job.hosts)
         return hosts
 
-    def _identify_deal(self, number: int, drawn: str | None) -> int:
-        """A number that ranks have in common if their shares of a pass fit together.
-
-        It is 0 if the inputs are not shared.
-        """
-        if self.job.world_size == 1 or not self.job.shares_inputs:
-            return 0
-        order = drawn or ((self.seed, number) if self.shuffle else None)
-        sizes = (len(self.inputs), self.job.world_size, number if self.job.balance else None)
-        facts = repr([order, sizes, self.layout(), self._hosts_in(number)]).encode()
+    def _identify_deal(self, start: Place, *order: Any) -> int:
+        """A number that ranks have in common if their shares, from `start` on, fit together."""
+        sizes = (len(self.inputs), self.job.world_size, start.step)
+        facts = repr([order, sizes, self.layout(), self._hosts_at(start)]).encode()
         return int(digest(np.frombuffer(facts, np.uint8)), 16)
 
     def _describe_deal(self) -> dict[str, Any]:
@@ -362,27 +305,15 @@ class Plan:
         }
 
 
-class Pass:
+class Pass(Progress):
     """One rank's steps in one pass, each of which is the next batch of its share."""
 
     def __init__(self, plan: Plan, start: Place, share: _dealing.Share) -> None:
-        self.start, self.seed, self.length = start, plan.seed, plan.steps_for(len(share.positions))
+        super().__init__(start, plan.steps_for(len(share.positions)), handed=start.step)
         self._rank, self._batch_size, self._share = plan.job.rank, plan.batch_size, share
-        self.handed = start.step  # The first step that has not been handed over.
-        self.has_ended = False  # Whether the loop has asked for a batch after the last one.
-        self.is_left = False  # Whether the loop's iterator has been dropped.
-        self.moved_at = 0.0  # When the loop last asked for a batch.
+        self.seed = plan.seed
         self.drawn: str | None = None  # A digest of the order, if a sampler drew it.
-        self.deal = 0  # See `Plan._identify_deal`.
-
-    @property
-    def is_finished(self) -> bool:
-        return self.handed >= self.length
-
-    @property
-    def was_gone_through(self) -> bool:
-        """Whether the loop has finished the pass, and was more than a look at its last batch."""
-        return self.has_ended or (self.is_finished and self.handed > self.start.step + 1)
+        self.deal = 0  # See `Plan._identify_deal`. It is 0 if the inputs are not shared.
 
     def step(self, number: int) -> Step:
         """The step with this number, which is the same however often it is asked for."""

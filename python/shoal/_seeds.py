@@ -147,6 +147,21 @@ def check_sampler(sampler: Any) -> None:
         )
 
 
+def splits(sampler: Any) -> bool:
+    """Whether a sampler gives each rank a share by itself, as `DistributedSampler` does."""
+    return bool(getattr(sampler, "num_replicas", 1) > 1)
+
+
+def is_constant(sampler: Any) -> bool:
+    """Whether a sampler is sure to give the same in every pass."""
+    return type(sampler) in (list, tuple, range, np.ndarray)
+
+
+def needs_no_agreement(sampler: Any) -> bool:
+    """Whether shares of a sampler's different passes are as good as shares of one."""
+    return is_constant(sampler) or getattr(sampler, "replacement", False) is True
+
+
 def run_sampler(sampler: Iterable[int], count: int, seed: int) -> Ids:
     """One pass of a sampler over `count` inputs.
 

@@ -18,7 +18,8 @@ from .errors import InvalidArgument, OtherHistory
 from .graph import Graph, Snapshot, live_graph
 from .results import LoaderBatch
 
-STATE_VERSION = 1
+# In version 1, the ranks' shares changed from pass to pass.
+STATE_VERSION = 2
 
 
 class Loader:
@@ -185,10 +186,10 @@ class Loader:
     def set_epoch(self, number: int) -> None:
         """Sets the number of the next pass, from 0, as `DistributedSampler.set_epoch` does.
 
-        This is optional, since each loop begins the next pass. It has nothing to do with the
-        graph's epochs.
+        Without it, each loop is the next pass. Ranks need it, or `in_step`, to save a state in the
+        middle of a shuffled pass. It has nothing to do with the graph's epochs.
         """
-        self.plan.set_pass(number)
+        self.plan.course.set_pass(_checks.integer("the number of a pass", number))
 
     def state_dict(self) -> dict[str, Any]:
         """The loader's position, in plain values. One rank's state can be loaded on every rank."""
@@ -197,8 +198,14 @@ class Loader:
 
     def load_state_dict(self, state: Mapping[str, Any]) -> None:
         """Makes the next loop resume at the first batch that had not been returned."""
-        if not isinstance(state, Mapping) or state.get("version") != STATE_VERSION:
+        if not isinstance(state, Mapping) or state.get("version") not in (1, STATE_VERSION):
             raise InvalidArgument("this is not what state_dict() returns in this version of Shoal")
+        is_dealt_anew = self.plan.sampler is not None or (self.plan.shuffle and state["pass"])
+        if state["version"] == 1 and state["batch"] and self.plan.is_shared and is_dealt_anew:
+            raise InvalidArgument(
+                "an earlier release dealt this pass among the ranks in another way: in place of"
+                f" loading the state, start a whole pass with set_epoch({state['pass']})"
+            )
         is_same_history = self._still_has(state["graph"])
         self.plan.restore(state)
         if is_same_history:

@@ -64,8 +64,11 @@ def test_the_guide_from_tables_to_a_model(tmp_path, amlsim):
 
 
 def test_the_reference(own_cluster):
-    """Its Python blocks are one program."""
-    program = "".join(code for kind, code in code_blocks("docs/python.md") if kind == "python")
+    """The Python blocks of its three pages are one program."""
+    blocks = [
+        it for page in ("python", "loaders", "ranks") for it in code_blocks(f"docs/{page}.md")
+    ]
+    program = "".join(code for kind, code in blocks if kind == "python")
     run(sys.executable, "-c", program.replace("graph1:7400,graph2:7400", own_cluster.address))
 
 

@@ -1,13 +1,20 @@
-"""`pin_memory=` and `device=`. The tests that need a GPU are skipped without one."""
+"""`pin_memory=` and `device=`. Tests that need a real GPU are skipped without one."""
 
+import gc
 import os
+import subprocess
+import threading
+from contextlib import ExitStack
+from types import SimpleNamespace
+from typing import Any
 
 import numpy as np
 import pytest
 import torch
 
 import shoal
-from shoal.torch import NeighborLoader
+from cluster import eventually
+from shoal.torch import NeighborLoader, _gpu, in_step
 
 needs_gpu = pytest.mark.skipif(not torch.cuda.is_available(), reason="there is no GPU")
 
@@ -65,3 +72,131 @@ def test_batches_arrive_on_the_gpu_whole_across_a_fork(address, same_host):
                 os._exit(0)
             os.waitpid(child, 0)
     assert_exact(batches)
+
+
+def is_registered(tensor: torch.Tensor) -> bool:
+    regions = list(_gpu._pinned()._regions.values())
+    return any(0 <= tensor.data_ptr() - it.address < it.size for it in regions)
+
+
+def batches_of(graph: shoal.Graph, **options: Any) -> NeighborLoader:
+    return NeighborLoader(graph, [10, 10], range(4000), **OPTIONS, **options)
+
+
+class MockCuda:
+    """The driver of a machine with three GPUs, of which this process uses the last two."""
+
+    def __init__(self) -> None:
+        self.error, self.synchronized = 0, list[int]()
+        self.is_idle = threading.Event()  # While it is not set, the releaser waits for the GPU.
+        self.is_idle.set()
+        self.cuMemHostRegister_v2 = lambda *_: self.error
+        self.cuMemHostUnregister = lambda _: 0
+        self.cuDeviceGet = lambda device, gpu: device.__setitem__(0, gpu)
+        self.cuDevicePrimaryCtxGetState = lambda gpu, _, used: used.__setitem__(0, gpu.value > 0)
+
+    def synchronize(self, gpu: int) -> None:
+        self.synchronized.append(gpu)
+        if threading.current_thread().name == "shoal-release":
+            self.is_idle.wait()
+
+
+@pytest.fixture
+def mock_cuda(monkeypatch):
+    cuda, pinned = MockCuda(), _gpu._Pinned()
+    pinned._driver = cuda
+    monkeypatch.setattr(_gpu, "_pinned", lambda: pinned)
+    monkeypatch.setattr(torch.cuda, "is_available", lambda: True)
+    monkeypatch.setattr(torch.cuda, "device_count", lambda: 3)
+    monkeypatch.setattr(torch.cuda, "synchronize", cuda.synchronize)
+    monkeypatch.setattr(torch.cuda, "current_stream", lambda: SimpleNamespace(query=bool))
+    monkeypatch.setattr(torch.Tensor, "pin_memory", lambda tensor: tensor)
+    yield cuda
+    cuda.is_idle.set()
+    pinned._end()
+    pinned._regions.clear()
+
+
+@pytest.fixture(params=["mock", pytest.param("real", marks=needs_gpu)])
+def any_cuda(request):
+    if request.param == "mock":
+        request.getfixturevalue("mock_cuda")
+
+
+@pytest.mark.usefixtures("any_cuda")
+@pytest.mark.parametrize("same_host", [True, False])
+def test_only_a_loader_that_pins_gets_registered_memory(address, same_host):
+    graph = shoal.connect(address, same_host=same_host, timeout=60)
+    pinning = batches_of(graph, pin_memory=True)
+    # A batch whose call was hedged is copied instead.
+    assert sum(is_registered(data.x) for data in pinning) > len(pinning) / 2
+    assert not any(is_registered(data.x) for data in batches_of(graph))
+    assert not is_registered(torch.from_numpy(graph.sample(range(100), [10, 10]).x))
+    del pinning
+    gc.collect()
+    eventually(lambda: not _gpu._pinned()._regions)
+
+
+def test_a_trainer_that_runs_ahead_of_its_gpus_waits_for_each_that_it_uses(address, mock_cuda):
+    mock_cuda.is_idle.clear()
+    loader = batches_of(shoal.connect(address, timeout=60), pin_memory=True, prefetch=2)
+    for _ in range(3):
+        for _ in loader:
+            assert len(_gpu._pinned()._regions) < 3 * _gpu.MAX_DROPPED
+    assert set(mock_cuda.synchronized) == {1, 2}
+
+
+def test_a_dropped_batch_is_left_alone_until_the_gpu_has_been_waited_for(address, mock_cuda):
+    mock_cuda.is_idle.clear()
+    graph = shoal.connect(address, same_host=False, timeout=60)
+    batches = iter(batches_of(graph, pin_memory=True, prefetch=2))
+    places = [next(batches).x.data_ptr() for _ in range(_gpu.MAX_DROPPED)]
+    assert len(set(places)) == len(places)
+
+
+@pytest.mark.usefixtures("mock_cuda")
+def test_the_cycle_collector_may_drop_a_batch_at_any_moment(address):
+    loader = batches_of(shoal.connect(address, timeout=60), pin_memory=True)
+    with ExitStack() as undo:
+        undo.callback(gc.set_threshold, *gc.get_threshold())
+        batches = list(loader)
+        for allocations in range(1, len(batches) // 2):
+            gc.collect(0)
+            cycle = [batches.pop()]
+            cycle.append(cycle)
+            del cycle
+            with _gpu._pinned()._lock:
+                gc.set_threshold(allocations)
+                batches.pop()
+                gc.collect(0)
+            gc.set_threshold(0)
+    eventually(_gpu._pinned()._dropped.empty)
+
+
+def test_memory_that_cannot_be_registered_gives_a_warning_and_a_copy(address, mock_cuda):
+    mock_cuda.error, graph = 2, shoal.connect(address, same_host=False, timeout=60)
+    with pytest.warns(RuntimeWarning, match="could not pin"):
+        data = next(iter(batches_of(graph, pin_memory=True)))
+    assert not is_registered(data.x)
+    assert_exact([(data.n_id, data.x)])
+
+
+@needs_gpu
+def test_the_gpu_sees_a_change_in_place_after_a_fork_in_c(address):
+    data = next(iter(batches_of(shoal.connect(address), pin_memory=True)))
+    subprocess.run(["true"], user=os.getuid(), check=True)  # This forks without Python's hooks.
+    data.x += 1
+    assert_exact([(data.n_id + 1, data.x.cuda().cpu())])
+
+
+@pytest.mark.parametrize(
+    "backend",
+    ["cuda:gloo", *(pytest.param(it, marks=needs_gpu) for it in (None, "nccl", "cuda:nccl"))],
+)
+def test_in_step_works_in_a_group_that_takes_no_cpu_tensors(address, backend, tmp_path):
+    torch.distributed.init_process_group(backend, f"file://{tmp_path}/store", world_size=1, rank=0)
+    try:
+        loader = in_step(NeighborLoader(shoal.connect(address, timeout=60), [2], range(3)))
+        assert [len(list(loader)) for _ in range(2)] == [3, 3]
+    finally:
+        torch.distributed.destroy_process_group()

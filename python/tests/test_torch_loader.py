@@ -97,7 +97,7 @@ def test_every_default_of_pygs_and_pytorchs_is_accepted(graph):
         options |= {"subgraph_type": SubgraphType.directional, "num_workers": 4}
         loader = ours(graph, [2], inputs, **options)
         assert len(loader) == len(in_step(loader)) == len(loader.dataset) == 2
-        assert (loader.sampler, loader.batch_sampler) == (None, None)  # Lightning reads both.
+        assert (loader.sampler, loader.batch_sampler.sampler) == (None, loader)  # For Lightning.
         assert loader([1]).input_id.tolist() == [1]
 
 

@@ -10,6 +10,7 @@ from importlib.util import find_spec
 if not (find_spec("torch") and find_spec("torch_geometric")):
     raise ImportError('shoal.torch needs PyTorch Geometric: pip install ".[torch]" in the clone')
 
+from . import _inference  # noqa: F401
 from .backend import FeatureStore, GraphStore, NeighborSampler
 from .distributed import in_step
 from .importing import import_data

@@ -1,6 +1,7 @@
 """What `NeighborLoader` and `LinkNeighborLoader` have in common."""
 
 from collections.abc import Callable, Iterator, Mapping
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -8,7 +9,7 @@ import torch
 from numpy.typing import ArrayLike
 from torch_geometric.data import Data
 
-from .. import _checks, _lag
+from .. import _checks, _lag, _seeds
 from .._checks import Ids
 from .._fetching import Loop, Steps, Totals
 from .._inputs import digest
@@ -30,8 +31,6 @@ class BaseLoader:
     """What the loader was given."""
     graph: Graph | Snapshot
     """Where the edges and the feature rows come from."""
-    batch_sampler = None
-    """Lightning reads this from any loader that has a `sampler`."""
 
     def __init__(
         self,
@@ -77,6 +76,7 @@ class BaseLoader:
 
     def _wrap(self, loader: Loader, options: dict[str, Any], has_labels: bool = False) -> None:
         self._loader, plan, inputs = loader, loader.plan, loader.plan.inputs
+        loader.fetcher.has_own_buffers = self._delivery.pins
         # Seeds cannot be listed anew if the script has given something for each by its position.
         is_positional = has_labels or plan.sampler is not None or not inputs.has_one_time()
         self._may_list_again = inputs.are_listed and not is_positional
@@ -97,6 +97,11 @@ class BaseLoader:
     def world_size(self) -> int:
         """The number of ranks."""
         return (self._given_job or _presence.job())[1]
+
+    @property
+    def batch_sampler(self) -> Any:
+        """Lightning calls `batch_sampler.sampler.set_epoch` before each of its epochs."""
+        return SimpleNamespace(sampler=self)
 
     @property
     def dataset(self) -> range:
@@ -141,7 +146,7 @@ class BaseLoader:
         return f"{type(self).__name__}()"
 
     def set_epoch(self, number: int) -> None:
-        """Sets the number of the next pass, as `DistributedSampler.set_epoch` does. Optional."""
+        """Sets the number of the next pass, as `DistributedSampler.set_epoch` does."""
         self._loader.set_epoch(number)
 
     def state_dict(self) -> dict[str, Any]:
@@ -152,7 +157,7 @@ class BaseLoader:
         """Makes the next loop resume at the first batch that had not been returned."""
         self._ready().load_state_dict(state)
 
-    def _complete(self, data: Data) -> None:
+    def _complete(self, data: Data, batch: LoaderBatch) -> None:
         """Adds the fields that are particular to the kind of loader."""
         raise NotImplementedError
 
@@ -164,10 +169,11 @@ class BaseLoader:
         inputs, settings = _describe_inputs(plan, self._may_list_again)
         names = ("batch_size", "shuffle", "drop_last", "locality", "seed")
         settings |= {"balance": self._is_balanced, **{name: getattr(plan, name) for name in names}}
+        settings["split"] = _seeds.splits(plan.sampler)
         local = graph.local_partitions() if plan.locality else []
         epoch = self.graph.epoch if isinstance(self.graph, Snapshot) else graph._client.seen()
         findings = _ranks.Findings(local, epoch, plan.layout())
-        plan.job = Job(0, 1)  # `_ready` sets the real job, once the other ranks have answered.
+        plan.join(Job(0, 1))  # `_ready` sets the real job, once the other ranks have answered.
         self._comparison = _ranks.Comparison(inputs, settings, findings, self._loader.fetcher)
 
     def _ready(self) -> Loader:
@@ -187,9 +193,9 @@ class BaseLoader:
                 " init_process_group, and leave rank and world_size out"
             )
         if self._comparison is None:
-            plan.job = Job(*job)
+            plan.join(Job(*job))
         elif plan.job[:2] != job:
-            plan.job = self._join(self._comparison)
+            plan.join(self._join(self._comparison))
         return self._loader
 
     def _join(self, comparison: _ranks.Comparison) -> Job:
@@ -200,7 +206,7 @@ class BaseLoader:
                 "balance=True moves seeds between the ranks: give every rank all the seeds"
             )
         if verdict != "shared":
-            return Job(*job, shares_inputs=False)
+            return Job(0, 1) if verdict == "alone" else Job(*job, shares_inputs=False)
         hosts, epochs, layouts = zip(*comparison.findings, strict=True)
         if any(layout != layouts[0] for layout in layouts):
             loader.plan.deal_as_of(live_graph(self.graph).snapshot(max(epochs)))
@@ -210,14 +216,14 @@ class BaseLoader:
         return Job(*job, hosts=list(hosts) if loader.plan.locality else None, balance=balance)
 
     def _finish(self, batch: LoaderBatch) -> Any:
-        data = _batches.to_data(batch)
+        data = _batches.to_data(batch, self._local)
         if self._local is not None:
             _batches.check_edge_ids(data, self._local, live_graph(self.graph).directed)
         if self._is_bidirectional:
             _batches.make_bidirectional(data)
         if self._local is not None:
             _batches.add_local_attributes(data, self._local)
-        self._complete(data)
+        self._complete(data, batch)
         self._delivery.deliver(data, batch)
         return data if self.transform is None else self.transform(data)
 
@@ -244,20 +250,14 @@ class DataLoop(Steps[Data]):
 
     def __init__(self, loader: BaseLoader, loop: Loop) -> None:
         self._loader, self.loop, self._comparison = loader, loop, loader._comparison
-        self._plan = loader._loader.plan
+        self._has_met = False
 
     def __len__(self) -> int:
         return len(self._loader)
 
     def peek(self) -> Data:
-        if not self.loop.has_begun:
-            self._stay_with_the_other_ranks()
-            if self._comparison is not None:
-                self._comparison.begin_loop()
-        self.loop.begin()
-        self._report()
-        if self._comparison is not None and self.loop.planned.is_finished:
-            self._comparison.end_pass(self.loop.planned)
+        if self._comparison is not None:
+            self._check_the_other_ranks(self._comparison)
         # A batch that waited in the queue may pass `max_lag` during its transform.
         for _ in range(2):
             batch = self.loop.peek()
@@ -272,21 +272,12 @@ class DataLoop(Steps[Data]):
 
     def advance(self) -> None:
         self.loop.advance()
-        if self.loop.planned.was_gone_through:
-            self._report()
 
-    def _report(self) -> None:
-        """Tells the other ranks of this loop, unless they have been told of a later one."""
-        latest = self._plan.course.latest
-        if self._comparison is not None and latest in (None, self.loop.planned):
-            self._comparison.report(self.loop.planned)
-
-    def _stay_with_the_other_ranks(self) -> None:
-        """Begins the last pass again, if the loop over it was this rank's alone."""
-        _, is_chosen, latest, _ = self._plan.course
-        if self._comparison is None or is_chosen or latest is None:
-            return
-        # A resumed pass has fewer steps than the next one, even if it has the same order.
-        differs_from_next = self._plan.deals_by_pass or latest.start.step > 0
-        if differs_from_next and not self._comparison.is_over(latest):
-            self._plan.repeat(latest)
+    def _check_the_other_ranks(self, comparison: _ranks.Comparison) -> None:
+        if not self.loop.has_begun:
+            self.loop.begin()
+            comparison.begin_loop()
+        # This comes before the last batch, since a script that counts its steps asks for no more.
+        if self.loop.planned.is_closing and not self._has_met:
+            comparison.end_pass(self.loop.planned)
+            self._has_met = True

@@ -1,5 +1,6 @@
 """Makes a PyG `Data` of a batch."""
 
+import copy
 import dataclasses
 from typing import Any
 
@@ -10,21 +11,29 @@ from torch_geometric.utils import coalesce
 
 from .._seeds import EDGE_FIELDS
 from ..errors import InvalidArgument
-from ..results import Batch
+from ..results import LoaderBatch
 from ._tensors import rows_tensor
 
 # The fields of a batch that an attribute of the user's own `Data` takes the place of.
 REPLACEABLE = ("n_id", "e_id", "time")
+# The fields that PyG's batches lack, so that a script may well use their names for something else.
+ADDED = ("epoch", "history", "seed", "lag", "stats", "padding", "loss_scale", "skipped")
 
 
-def to_data(batch: Batch) -> Data:
-    """Every field of the batch, with tensors that share its memory."""
-    fields = {}
-    for field in dataclasses.fields(batch):
+def to_data(batch: LoaderBatch, local: Data | None) -> Data:
+    """The fields of the batch, with tensors that share its memory.
+
+    As in PyG, the result has the class of the user's own `Data`, and its private attributes.
+    """
+    data = Data() if local is None else copy.copy(local)
+    for name in data.keys():  # noqa: SIM118
+        del data[name]
+    for field in dataclasses.fields(LoaderBatch):
         value = getattr(batch, field.name)
         as_tensor = rows_tensor if field.name == "x" else torch.from_numpy
-        fields[field.name] = as_tensor(value) if isinstance(value, np.ndarray) else value
-    return Data(**fields, num_nodes=len(batch.n_id))
+        data[field.name] = as_tensor(value) if isinstance(value, np.ndarray) else value
+    data["num_nodes"] = len(batch.n_id)
+    return data
 
 
 def make_bidirectional(data: Data) -> None:
@@ -80,6 +89,11 @@ def add_local_attributes(data: Data, local: Data) -> None:
     for name, value in local.items():
         if name == "num_nodes":
             continue
+        if name in ADDED and (local.is_node_attr(name) or local.is_edge_attr(name)):
+            raise InvalidArgument(
+                f"each batch has a field {name} of its own, which would hide data.{name}: give"
+                " that attribute another name"
+            )
         if name in data and name not in REPLACEABLE:
             if name in ("x", "edge_index", "edge_attr") and isinstance(value, torch.Tensor):
                 data[name] = data[name].to(value.device)

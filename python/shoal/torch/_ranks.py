@@ -1,5 +1,5 @@
-"""Decides whether a loader shares its seeds among the ranks of `torch.distributed`, and keeps the
-ranks that share them in the same pass.
+"""Decides whether a loader shares its seeds among the ranks of `torch.distributed`, and checks
+that the ranks which share them all make each whole pass.
 
 Some scripts give every rank all the seeds and expect the loader to split them. Others, as in PyG's
 examples, split the seeds first, or evaluate on rank 0 alone. Guessing wrong would silently repeat
@@ -8,9 +8,10 @@ key-value store and not with a collective, so a loader that only one rank uses c
 """
 
 import json
+import threading
 import time
 import weakref
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from contextlib import suppress
 from typing import Any, ClassVar, Literal, NamedTuple
 
@@ -29,14 +30,13 @@ PATIENCE_SECONDS = 600.0
 # How many seeds each rank shows the others, so that they can tell whether their seeds overlap.
 SAMPLE_SIZE = 32
 
+# At the end of a pass, a rank that has begun the same loop is waited for this many beats at most.
+GRACE_BEATS = 5
+
 ALONE = "If only some ranks use this loader, pass rank=0, world_size=1"
 
 Verdict = Literal["shared", "own", "alone"]
 """All ranks have the same seeds, or each has its own, or some ranks do not have this loader."""
-
-
-State = Literal["begun", "finished", "abandoned", "paused"]
-"""A rank that begins another loop has abandoned the last, or paused it if it keeps the iterator."""
 
 
 class Findings(NamedTuple):
@@ -50,18 +50,14 @@ class Findings(NamedTuple):
 
 
 class Progress(NamedTuple):
-    """Which pass one rank's latest loop is over."""
+    """What one rank has done with a loader."""
 
-    number: int
-    deal: int
-    state: State
-    finished: int | None
-    """The last pass that the rank has finished, unless it has begun that one again."""
-    loops: int
-    """How many loops the rank has begun."""
-    restarts: list[int]
-    """A pass's number for each time that all ranks began it again, as some had paused it and some
-    abandoned it. Earlier passes stay in the list, since a slow rank may still be in one."""
+    passes: int = 0
+    """How many passes it has come to the end of."""
+    deal: int = 0
+    """The `Pass.deal` of the last of those."""
+    loops: int = 0
+    """How many loops it has begun since."""
 
 
 class Comparison:
@@ -87,15 +83,12 @@ class Comparison:
         """Publishes this rank's inputs without waiting. `settings` includes a digest of them."""
         self.presence = presence = Presence.current()
         self._verdict: Verdict | None = None
-        self._progress: Progress | None = None
-        self._restarts: list[int] = []  # See `Progress.restarts`.
-        self._is_used_by_all = False
-        self._loops = self._whole_passes = 0
-        # The ranks that had yet to join this rank's latest loop as it began, with their `loops`.
-        self._absent: dict[int, int] = {}
+        self._progress = Progress()
+        self._was_heard = False  # Whether the store was still there as the latest loop began.
         presence.loaders += 1
         self._number, self._lives = presence.loaders, {presence.rank: presence.life}
-        self._unshared = f"unshared-{digest(np.frombuffer(json.dumps(settings).encode(), 'u1'))}"
+        self._digest = digest(np.frombuffer(json.dumps(settings).encode(), np.uint8))
+        self._unshared = f"unshared-{self._digest}"
         presence.watch(self._loader, fetcher)
         self._existing.add(self)
         # The sample is chosen by hashing the inputs, so equal sets of inputs give equal samples,
@@ -116,98 +109,54 @@ class Comparison:
             settings, samples, findings = zip(*(made[rank] for rank in sorted(made)), strict=True)
             self.findings = [Findings(*it) for it in findings]
             self.name = self._key(0, self._loader)
-            self._verdict = "shared" if _are_same(settings, samples) else "own"
-            if self._verdict == "shared":
+            if _are_same(settings, samples):
                 store().delete_key(self._key(self.presence.rank, self._unshared))
+                self._verdict = "shared"
+            else:
+                taken_by = _presence.read({0: f"shoal/alone-{self._digest}"}).values()
+                self._refuse_if_any([r for r, life in self._lives.items() if life in taken_by])
+                self._verdict = "own"
         return self._verdict
 
-    def is_over(self, latest: Pass) -> bool:
-        """Whether the ranks are done with the pass of this rank's latest loop.
-
-        They are not if that loop was this rank's alone, such as one that looked at a first batch.
-        This waits until the others have left the pass too, or are known to be staying in it.
-        """
-        if self._verdict != "shared":
-            return True
-        number = latest.start.number
-        restarts = self._restarts.count(number)
-
-        def has_left(_: int, told: Any) -> bool:
-            other = Progress(*told)
-            if other.number != number:
-                return other.number > number
-            if other.restarts.count(number) != restarts:
-                return other.restarts.count(number) > restarts or other.state == "finished"
-            return other.state != "begun"
-
-        try:
-            unfinished: State = "abandoned" if latest.is_left else "paused"
-            self._tell_progress(latest, "finished" if latest.was_gone_through else unfinished)
-            told, obstacles = self._wait_for(
-                "progress", f"left pass {number} over this loader", has_left, is_in_training=True
-            )
-        except RuntimeError:  # Rank 0 hosted the store, and has exited.
-            return True
-        ranks = [Progress(*it) for it in told.values()]
-        is_finished_elsewhere = any(it.finished == number for it in ranks)
-        # One rank may only have looked at the pass, while another is in it and looks at a batch.
-        states = {it.state if it.number == number else None for it in ranks}
-        is_mixed = states == {"abandoned", "paused"} and not obstacles
-        # A rank that has seen that may have told something else since, so it counts the restart.
-        if is_mixed or any(it.restarts.count(number) > restarts for it in ranks):
-            self._restarts.append(number)
-            return False
-        is_awaited = _presence.BLOCKED in obstacles.values()
-        return not is_awaited and (latest.was_gone_through or not is_finished_elsewhere)
-
     def begin_loop(self) -> None:
-        """Notes which ranks are between two loops, and have made no more than this one's passes."""
-        self._loops += 1
-        self._absent = {}
-        if self._verdict == "shared" and self._whole_passes:
-            keys = {rank: self._key(rank, f"{self._loader}/progress") for rank in self._lives}
-            with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
-                told = {r: Progress(*json.loads(it)) for r, it in _presence.read(keys).items()}
-                # A loop that a rank is still in may go with this one, and not with an earlier one.
-                ended = [it.loops - 1 for it in told.values() if it.state == "begun"]
-                self._whole_passes = min([self._whole_passes, *ended])
-                self._absent = {
-                    rank: it.loops for rank, it in told.items() if it.loops <= self._whole_passes
-                }
-
-    def report(self, current: Pass) -> None:
-        """Tells the other ranks that this one is taking its share of a pass, or has taken it."""
+        """Tells the other ranks that this one has begun another loop."""
         if self._verdict == "shared":
+            self._was_heard = False
             with suppress(RuntimeError):  # Rank 0 hosted the store, and has exited.
-                self._tell_progress(current, "finished" if current.is_finished else "begun")
+                self._tell_progress(self._progress._replace(loops=self._progress.loops + 1))
+                self._was_heard = True
 
     def end_pass(self, ended: Pass) -> None:
-        """Raises if the other ranks' shares of a pass were never read, or do not fit this one's."""
-        if self._verdict != "shared" or ended.has_ended:
+        """Raises if the other ranks do not make this pass too, or their shares do not fit."""
+        if self._verdict != "shared":
             return
+        before, go_on_at = self._progress, time.monotonic() + GRACE_BEATS * _presence.BEAT_SECONDS
 
-        def has_joined(rank: int, told: Any) -> bool:
-            return Progress(*told).loops > self._absent.get(rank, 0)
+        def makes_it_too(told: Any) -> bool:
+            other = Progress(*told)
+            is_in_it = other.passes == before.passes and other.loops >= max(before.loops, 1)
+            return other.passes > before.passes or (is_in_it and time.monotonic() > go_on_at)
 
         try:
-            is_later = self._is_used_by_all
-            told, obstacles = self._wait_for(
-                "progress", "used this loader", has_joined, is_later, outlasts_silence=is_later
-            )
-        except RuntimeError:
-            if self._is_used_by_all:  # Rank 0 hosted the store, and has exited.
+            self._tell_progress(Progress(before.passes + 1, ended.deal))
+            if ended.is_common:  # `in_step` compares the ranks at every step.
                 return
+            told, obstacles = self._wait_for("progress", "come to the end of a pass", makes_it_too)
+            if obstacles:
+                raise InvalidArgument(
+                    "this pass has only one rank's share of the seeds, and other ranks that made"
+                    f" the loader do not use it for this pass: {describe(obstacles)}. {ALONE}. If"
+                    " the ranks take turns, pass each its rank= and world_size="
+                )
+        except RuntimeError:
+            if self._was_heard:  # Rank 0 hosted the store, and has exited at the end of its pass.
+                return
+            raise InvalidArgument(f"rank 0 has ended without this pass. {ALONE}") from None
+        except BaseException:
+            self._tell_progress(before)
             raise
-        if obstacles:
-            raise InvalidArgument(
-                "this pass had only one rank's share of the seeds, and other ranks that made the"
-                f" loader have not used it for that pass: {describe(obstacles)}. {ALONE}. If the"
-                " ranks take turns, pass each its rank= and world_size="
-            )
-        self._is_used_by_all = True
-        self._whole_passes += 1
-        for rank, (number, deal, *_) in told.items():
-            if number == ended.start.number and deal != ended.deal:
+        for rank, (passes, deal, _) in told.items():
+            if passes == self._progress.passes and deal != ended.deal:
                 raise InvalidArgument(
                     f"rank {rank} dealt this pass in another order, so some seeds went to no rank:"
                     " use a sampler that gives every rank the same order, and load a state on all"
@@ -235,11 +184,10 @@ class Comparison:
         and its next loader is compared with the next one that the others make.
         """
         presence = self.presence
-        if store().check([self._key(rank, self._unshared) for rank in obstacles]):
-            raise InvalidArgument(
-                f"rank {min(obstacles)} has a loader like this one, but not at the same place among"
-                f" its loaders. Make them in the same order on all ranks. {ALONE}"
-            )
+        store().set(f"shoal/alone-{self._digest}", presence.life)
+        self._refuse_if_any(
+            _presence.read({r: self._key(r, self._unshared) for r in self._lives if r in obstacles})
+        )
         warn(
             RuntimeWarning(
                 f"rank {presence.rank} takes all the seeds, since others have not made this loader:"
@@ -255,74 +203,76 @@ class Comparison:
             store().delete_key(self._key(presence.rank, f"loader-{number}/made"))
         presence.loaders = self._number - 1
 
+    def _refuse_if_any(self, ranks: Iterable[int]) -> None:
+        """Raises if any of these ranks, which have this loader at another place, is another one."""
+        if others := set(ranks) - {self.presence.rank}:
+            raise InvalidArgument(
+                f"rank {min(others)} has a loader like this one, but not at the same place among"
+                " its loaders, or made it long before this rank made any. Call dist.barrier(), and"
+                f" then make them in the same order on all ranks. {ALONE}"
+            )
+
     def _key(self, rank: int, name: str) -> str:
         return f"shoal/{self._lives[rank]}/{name}"
 
     def _tell(self, name: str, value: Any) -> None:
         store().set(self._key(self.presence.rank, name), json.dumps(value))
 
-    def _tell_progress(self, of: Pass, state: State) -> None:
-        number, finished = of.start.number, self._progress and self._progress.finished
-        if state == "finished" or finished == number:
-            finished = number if state == "finished" else None
-        progress = Progress(number, of.deal, state, finished, self._loops, list(self._restarts))
-        if progress != self._progress:
-            self._tell(f"{self._loader}/progress", progress)
-            self._progress = progress
+    def _tell_progress(self, progress: Progress) -> None:
+        self._progress = progress
+        self._tell(f"{self._loader}/progress", progress)
 
     def _wait_for(
-        self,
-        topic: str,
-        done: str,
-        is_enough: Callable[[int, Any], bool] = lambda *_: True,
-        is_in_training: bool = False,
-        outlasts_silence: bool = False,
+        self, topic: str, done: str, is_enough: Callable[[Any], bool] = lambda _: True
     ) -> tuple[dict[int, Any], dict[int, str]]:
         """Waits until every rank has told enough about a topic, and returns what each has told.
 
-        If some ranks turn out to be unable to, it also returns those ranks, each with the reason.
-        `done` says in words what is being waited for. In training, another rank may be evaluating
-        or saving, so this waits as long as a collective would, unless that rank is surely blocked.
-        With `outlasts_silence`, a rank that gives no sign of life has `PATIENCE_SECONDS` to return.
+        If none of the missing ranks can go on, it also returns those, each with the reason. `done`
+        says in words what is being waited for.
         """
-        allowed = store().timeout.total_seconds() if is_in_training else 0
-        first_beats: dict[int, int] = {}
         presence, began, has_warned = self.presence, time.monotonic(), False
+        is_new = self._verdict is None
+        # In training, a rank may be evaluating or saving. It has as long as in a collective.
+        patience = PATIENCE_SECONDS if is_new else max(PATIENCE_SECONDS, presence.timeout)
+        # If another thread takes the batches, the main one may yet join the others' collective.
+        is_main = is_new or threading.current_thread() is threading.main_thread()
         told: dict[int, Any] = {}
+        first_beats: dict[int, int] = {}
         missing = list(range(presence.world_size))
         while True:
-            waited, are_lives_known = time.monotonic() - began, self._verdict is not None
-            is_long = waited >= min(_presence.STILL_SECONDS, PATIENCE_SECONDS)
+            waited = time.monotonic() - began
+            is_long = waited >= _presence.STILL_SECONDS
             # Read the statuses before checking who is missing. In the other order, a rank could
             # tell its news and enter a collective in between, and be wrongly taken as stuck.
-            others = presence.others() if is_long or not are_lives_known else {}
-            if not are_lives_known:
+            others = presence.others() if is_long or is_new else {}
+            if is_new:
                 self._lives |= {rank: status.life for rank, status in others.items()}
                 presence.publish()  # The others may be waiting to see that this rank is alive.
-                if is_long and len(self._lives) < presence.world_size:
-                    store().set(_presence.WANTED, "")
             name = f"{self._loader}/{topic}"
             keys = {rank: self._key(rank, name) for rank in missing if rank in self._lives}
             told |= {rank: json.loads(text) for rank, text in _presence.read(keys).items()}
-            missing = [r for r in missing if r not in told or not is_enough(r, told[r])]
-            if is_in_training:
+            missing = [r for r in missing if r not in told or not is_enough(told[r])]
+            # If a second rank has made the loader, the silent ones are only late.
+            is_only_one = is_new and len(told) == 1
+            obstacles = {}
+            for rank in missing if is_long else []:
+                status = others.get(rank)
                 # An old status may show a collective that this rank has joined since.
-                for rank, status in others.items():
-                    if status.beat == first_beats.setdefault(rank, status.beat):
-                        others[rank] = status._replace(still_for=0.0)
-            reasons = {
-                r: presence.obstacle(others.get(r), is_in_training) for r in missing if is_long
-            }
-            obstacles = {rank: reason for rank, reason in reasons.items() if reason}
-            if outlasts_silence and waited < PATIENCE_SECONDS:
-                obstacles = {rank: it for rank, it in obstacles.items() if it == _presence.BLOCKED}
-            if obstacles or not missing:
+                is_fresh = status and status.beat != first_beats.setdefault(rank, status.beat)
+                if status and is_fresh and is_main and status.still_for >= _presence.STILL_SECONDS:
+                    obstacles[rank] = "waits in a collective"
+                elif (
+                    is_only_one
+                    and (status.silent_for if status else waited) >= _presence.SILENT_SECONDS
+                ):
+                    obstacles[rank] = "has ended or is frozen" if status else "has made no loader"
+            if len(obstacles) == len(missing):
                 return told, obstacles
             doing = {
                 r: "is busy elsewhere" if r in others else "has made no loader yet" for r in missing
             }
             problem = f"some ranks have not {done}: {describe(doing)}. {ALONE}"
-            if waited > max(allowed, PATIENCE_SECONDS):
+            if waited > patience:
                 raise InvalidArgument(problem)
             if waited > _presence.WARN_AFTER_SECONDS and not has_warned:
                 warn(RuntimeWarning(f"waiting, since {problem}"))
@@ -334,6 +284,8 @@ def _are_same(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) 
     differing = [
         name for name in settings[0] if any(s[name] != settings[0][name] for s in settings)
     ]
+    if all(it["split"] for it in settings):
+        return False
     if not differing:
         return True
     # A script that splits its seeds may pad the shares, so a small overlap is not a mistake.
@@ -343,5 +295,6 @@ def _are_same(settings: Sequence[dict[str, Any]], samples: Sequence[list[int]]) 
         return False
     raise InvalidArgument(
         f"the ranks' loaders have many seeds in common, but differ in {' and '.join(differing)}."
-        " Give every rank the same arguments, or seeds of its own, or pass rank= and world_size="
+        " Give every rank the same arguments, or say what you mean with rank= and world_size=. If"
+        " each rank should take all the seeds that it was given, that is rank=0, world_size=1"
     )

@@ -26,10 +26,11 @@ from torch_geometric.sampler import (
     SamplerOutput,
 )
 
-from .. import _checks
+from .. import _checks, _seeds
 from .._lag import Read
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
+from ..results import Batch
 from ._hand_over import CheckedSampler, Reading
 from ._tensors import rows_tensor
 from ._workers import Choices
@@ -196,7 +197,9 @@ class NeighborSampler(CheckedSampler):
 
     def _sample(self, seeds: torch.Tensor, metadata: tuple[Any, ...]) -> SamplerOutput:
         seed = int(torch.randint(2**63 - 1, ()))
-        batch = self._reader(seeds).sample(seeds, self.num_neighbors, seed, features=False)
+        distinct, places = _seeds.distinct(_checks.ids("seeds", seeds))
+        batch = self._reader(seeds).sample(distinct, self.num_neighbors, seed, features=False)
+        batch = Batch(**_seeds.repeat_seeds(vars(batch), places))
         read = Read.of(batch.epoch, batch.lag)
         if self._reading.reads is not None:
             self._reading.reads.append(read)

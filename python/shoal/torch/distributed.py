@@ -6,6 +6,7 @@ there for a rank that has left.
 """
 
 import pickle
+import weakref
 from collections.abc import Iterable, Iterator
 from typing import Any, Generic, TypeVar
 
@@ -14,7 +15,7 @@ import torch.distributed as dist
 
 from .. import _lag
 from .._fetching import Loop, Steps
-from .._plan import Place, Plan
+from .._plan import Plan
 from ..errors import Error, InvalidArgument
 from ..loader import Loader
 from ._base import BaseLoader, DataLoop
@@ -26,6 +27,12 @@ T = TypeVar("T")
 FAILED, ENDED = 0, 1
 # How often the ranks fetch one step again, if their batches pass `max_lag` while they wait.
 MAX_REFETCHES = 3
+MISFIT = (
+    "the ranks' shares of the seeds do not fit together: give every rank the same arguments, the"
+    " same state and the same set_epoch(), and a sampler that gives each the same order"
+)
+
+_cpu_groups = weakref.WeakKeyDictionary[Any, Any]()
 
 
 def in_step(loader: Iterable[T], group: dist.ProcessGroup | None = None) -> "InStep[T]":
@@ -67,7 +74,6 @@ class _Together(Steps[T]):
 
     def __init__(self, loader: Iterable[T], group: dist.ProcessGroup | None) -> None:
         self._loader, self._group = loader, group
-        self._device = "cuda" if dist.get_backend(group) == "nccl" else "cpu"
         self._steps: Steps[T] | None = None
         self._is_placed = self._has_ended = False
 
@@ -75,6 +81,7 @@ class _Together(Steps[T]):
         if self._has_ended:
             raise StopIteration
         if not self._is_placed:
+            self._group = _on_cpus(self._group)
             self._agree_on_a_place()
             self._is_placed = True
         batch, has_limit = self._meet(None)
@@ -122,10 +129,7 @@ class _Together(Steps[T]):
                     f"{ended} of {len(everyones)} ranks ran out of batches before the others: give"
                     " every rank as many seeds, or give all of them the same seeds"
                 )
-            raise InvalidArgument(
-                "the ranks' shares of the seeds do not fit together: give every rank the same"
-                " arguments and the same state, and a sampler that gives each the same order"
-            )
+            raise InvalidArgument(MISFIT)
         self._has_ended = news == ENDED
         if self._has_ended:
             raise StopIteration
@@ -134,7 +138,7 @@ class _Together(Steps[T]):
 
     def _most(self, *numbers: int) -> list[int]:
         """The greatest value that any rank gives for each of the numbers."""
-        most = torch.tensor(numbers, dtype=torch.int64, device=self._device)
+        most = torch.tensor(numbers, dtype=torch.int64, device="cpu")
         dist.all_reduce(most, dist.ReduceOp.MAX, self._group)
         return most.tolist()
 
@@ -152,12 +156,13 @@ class _Together(Steps[T]):
             plan = _shared_plan(self._loader)
         except Exception as failure:
             error = failure
-        own = None if plan is None else (tuple(plan.course.next), plan.course.is_chosen)
+        own = None if plan is None else plan.course.proposal()
         courses = [course for course in self._share(own, error) if course is not None]
         chosen = {place for place, is_chosen in courses if is_chosen}
-        # Places that were chosen differently stay so. The first step shows whether that matters.
-        if plan is not None and len(chosen) <= 1:
-            plan.move_to(Place(*min(chosen or {place for place, _ in courses})))
+        if len(chosen) > 1:
+            raise InvalidArgument(MISFIT)
+        if plan is not None:
+            plan.course.agree_on(min(chosen or {place for place, _ in courses}))
 
     def _share(self, value: Any, error: Exception | None) -> list[Any]:
         """Every rank's value. If any rank has an error, this raises on all."""
@@ -187,10 +192,27 @@ class _Held(Steps[T]):
         self._held.clear()
 
 
+def _on_cpus(group: Any) -> Any:
+    """The group if it takes CPU tensors, or else a gloo group of the same ranks.
+
+    A collective on GPUs would have to know the script's device, and would wait for the training
+    step that is running there.
+    """
+    group = group or dist.group.WORLD
+    if "cpu:" in dist.get_backend_config(group):
+        return group
+    if group not in _cpu_groups:
+        ranks, is_part = dist.get_process_group_ranks(group), group is not dist.group.WORLD
+        _cpu_groups[group] = dist.new_group(
+            ranks, backend="gloo", use_local_synchronization=is_part
+        )
+    return _cpu_groups[group]
+
+
 def _shared_plan(loader: Any) -> Plan | None:
-    """The plan of a loader of Shoal's whose seeds are shared among ranks."""
+    """The plan of a loader of Shoal's that several ranks use."""
     loader = loader._ready() if isinstance(loader, BaseLoader) else loader
-    if isinstance(loader, Loader) and loader.world_size > 1 and loader.plan.job.shares_inputs:
+    if isinstance(loader, Loader) and loader.world_size > 1:
         return loader.plan
     return None
 

@@ -11,10 +11,11 @@ from torch_geometric.sampler import NegativeSampling
 
 from .. import _checks, _seeds
 from .._checks import Ids
-from .._links import Links, Negatives
+from .._links import LinkBatch, Links, Negatives
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot
 from ..loader import Loader
+from ..results import LoaderBatch
 from . import _arguments
 from ._base import BaseLoader
 from ._tensors import labels_tensor
@@ -127,8 +128,9 @@ class LinkNeighborLoader(BaseLoader):
             raise InvalidArgument("triplets have no labels: leave edge_label out")
         return labels + 1 if how and len(labels) and labels.min() == 0 else labels
 
-    def _complete(self, data: Data) -> None:
-        ends, pairs = data.pop("ends"), data.pop("batch_size")
+    def _complete(self, data: Data, batch: LoaderBatch) -> None:
+        assert isinstance(batch, LinkBatch)
+        ends, pairs = torch.from_numpy(batch.ends), data.pop("batch_size")
         times = data.pop("seed_time", None)
         if "batch" in data and pairs:
             data.batch %= pairs

@@ -9,6 +9,7 @@ from torch_geometric.data import Data
 
 from ..graph import Graph, Snapshot
 from ..loader import Loader
+from ..results import LoaderBatch
 from . import _arguments
 from ._base import BaseLoader
 from ._tensors import labels_tensor
@@ -77,6 +78,6 @@ class NeighborLoader(BaseLoader):
             loader.plan.inputs.check_labels(self._labels.shape)
         self._wrap(loader, options, has_labels=labels is not None)
 
-    def _complete(self, data: Data) -> None:
+    def _complete(self, data: Data, batch: LoaderBatch) -> None:
         if self._labels is not None:
             data.y = self._labels[data.input_id]

@@ -23,6 +23,7 @@ COUNT, BATCH, MISSING = 120, 5, 5000
 address, port, rank, ranks, case = sys.argv[1:]
 rank, ranks = int(rank), int(ranks)
 graph = shoal.connect(address, timeout=60)
+SILENT_SECONDS = _presence.SILENT_SECONDS
 _presence.SILENT_SECONDS = 600  # On a busy machine, a rank may be silent for long.
 
 
@@ -98,7 +99,11 @@ def a_look_of_one_rank_within_a_pass():
             next(iter(loader))
         assert loader.state_dict()["batch"] == step + 1
 
-    return fit(loader, after_step=look)
+    def one_pass(number):
+        loader.set_epoch(number)
+        return fit(loader, after_step=look, passes=1)[0]
+
+    return [one_pass(0), one_pass(1)]
 
 
 def a_look_of_all_ranks_within_a_pass():
@@ -132,6 +137,7 @@ def a_look_before_a_resumed_pass():
     loader.load_state_dict(state)
     if rank == 0:
         next(iter(loader))
+    loader.set_epoch(0)
     return [first + fit(loader, passes=1)[0]]
 
 
@@ -149,11 +155,13 @@ def a_look_at_the_last_batch_of_a_resumed_pass():
     loader.load_state_dict(state)
     if rank == 0:
         next(iter(loader))
+    loader.set_epoch(0)
     return [first + fit(loader, passes=1)[0]]
 
 
 def a_look_before_set_epoch_resumes_a_pass():
     loader = loader_of(shuffle=True)
+    loader.set_epoch(0)
     first, state = train(itertools.islice(loader, 5)), loader.state_dict()
     loader.load_state_dict(state)
     if rank == 0:
@@ -207,40 +215,42 @@ def given_ranks_in_forked_workers():
     return passes
 
 
+def refusal_of_a_lone_pass(loader):
+    try:
+        if rank == 0:
+            list(loader)
+    except shoal.InvalidArgument as error:
+        return str(error)
+
+
 def a_whole_loop_of_one_rank():
     loader = loader_of(shuffle=True)
     first = train(loader)
-    if rank == 0:
-        list(loader)
-    return [first, train(loader)]
+    return refusal_of_a_lone_pass(loader), [first, train(loader)]
 
 
-def a_whole_loop_of_one_rank_while_the_other_waits():
-    loader, refusal = loader_of(), None
-    train(loader)
+def a_whole_loop_of_one_rank_while_the_other_waits(steps_before=None):
+    loader = loader_of()
+    train(itertools.islice(loader, steps_before))
     dist.barrier()
-    if rank == 0:
-        try:
-            list(loader)
-        except shoal.InvalidArgument as error:
-            refusal = str(error)
+    refusal = refusal_of_a_lone_pass(loader)
     dist.barrier()
     passes = [train(loader), train(loader)]
     dist.barrier()
     return refusal, passes
 
 
+def a_whole_loop_of_one_rank_after_a_short_one_of_all():
+    return a_whole_loop_of_one_rank_while_the_other_waits(steps_before=2)
+
+
 def a_pass_without_collectives_after_a_whole_loop_of_one_rank():
     loader = loader_of()
-    if rank == 0:
-        list(loader)
-    first = train(loader)
-    if rank == 0:
-        _presence.store().wait(["done"])
+    refusal, first = refusal_of_a_lone_pass(loader), train(loader)
+    time.sleep(5 if rank == 0 else 0)
     second = [data.input_id.tolist() for data in loader]
-    _presence.store().set("done", "")
     dist.barrier()
-    return [first, second]
+    return refusal, [first, second]
 
 
 def a_rank_that_is_silent_between_passes():
@@ -333,6 +343,7 @@ def rounds_in_which_one_rank_takes_one_batch():
 
 def state_after_a_last_step():
     loader = loader_of(shuffle=True)
+    loader.set_epoch(0)
     return [loader.state_dict() for _ in loader][-1]
 
 
@@ -343,7 +354,40 @@ def a_state_that_one_rank_loads_and_broadcasts():
         states = [loader.state_dict()]
     dist.broadcast_object_list(states)
     loader.load_state_dict(states[0])
-    return [len(train(loader)) for _ in range(3)]
+    return lengths_of_three_passes(loader)
+
+
+def a_look_at_an_empty_resumed_pass():
+    loader = loader_of(shuffle=True)
+    loader.load_state_dict(state_after_a_last_step())
+    if rank == 0:
+        next(iter(loader), None)
+    return lengths_of_three_passes(loader)
+
+
+def lengths_of_three_passes(loader):
+    lengths = []
+    for number in range(3):
+        loader.set_epoch(number)
+        lengths.append(len(train(loader)))
+    return lengths
+
+
+def a_distributed_sampler_over_repeated_seeds():
+    sampler = torch.utils.data.DistributedSampler(range(COUNT))
+    return [train(loader_of(np.arange(COUNT) % distinct, sampler=sampler)) for distinct in (1, 10)]
+
+
+def a_kept_look_and_another_ranks_look_in_the_first_step():
+    loader, steps = loader_of(shuffle=True), []
+    if rank == 0:
+        next(_kept := iter(loader))
+    for data in loader:
+        if rank == 1 and not steps:
+            next(iter(loader))
+        steps.append(data.input_id.tolist())
+        dist.barrier()
+    return [steps]
 
 
 def nodes_written_between_the_ranks():
@@ -406,29 +450,49 @@ def an_error_in_the_first_batch():
     return train(in_step(Failing()))
 
 
-def a_sampler_that_only_one_rank_has_advanced():
+def a_sampler_that_only_one_rank_has_advanced(count=COUNT):
     class Shuffler:
         rng = np.random.default_rng(0)
 
         def __len__(self):
-            return COUNT
+            return count
 
         def __iter__(self):
-            return iter(self.rng.permutation(COUNT))
+            return iter(self.rng.permutation(COUNT)[:count])
 
     loader = loader_of(sampler=Shuffler())
     if rank == 0:
         iter(loader)
-    return train(loader)
+    return [train(loader)]
+
+
+def a_subset_that_only_one_rank_has_advanced():
+    return a_sampler_that_only_one_rank_has_advanced(COUNT // 2)
 
 
 def a_loader_of_one_rank_beside_given_ranks():
     train(loader_of(rank=rank, world_size=ranks))
+    return a_loader_of_one_rank_and_no_other()
+
+
+def a_loader_of_one_rank_and_no_other(silence=SILENT_SECONDS):
+    _presence.SILENT_SECONDS = silence
     return [[data.input_id.tolist() for data in loader_of()] if rank == 0 else []]
 
 
-def a_loader_of_one_rank_and_no_other():
-    return [[data.input_id.tolist() for data in loader_of()] if rank == 0 else []]
+def a_loader_of_one_rank_while_the_other_waits_in_the_store():
+    train(loader_of())
+    passes = a_loader_of_one_rank_and_no_other(silence=600)
+    dist.new_group()
+    return passes
+
+
+def a_rank_that_starts_after_another_has_taken_all_the_seeds():
+    if rank == 0:
+        a_loader_of_one_rank_and_no_other()
+        loader_of(np.arange(200, 210))
+    dist.barrier()
+    return rank and train(loader_of())
 
 
 def a_rank_that_is_slow_to_start():

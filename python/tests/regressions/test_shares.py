@@ -64,12 +64,13 @@ def assert_whole(ranks, count=COUNT):
         ("a_look_at_the_last_batch_of_a_resumed_pass", 2),
         ("a_look_before_set_epoch_resumes_a_pass", 2),
         ("a_look_before_training_in_another_group", 2),
-        ("a_pass_without_collectives_after_a_whole_loop_of_one_rank", 2),
+        ("a_kept_look_and_another_ranks_look_in_the_first_step", 2),
+        ("a_distributed_sampler_over_repeated_seeds", 2),
+        ("a_sampler_that_only_one_rank_has_advanced", 2),
         ("a_rank_that_is_silent_between_passes", 2),
         ("a_long_pause_after_half_a_pass", 2),
         ("a_pause_after_sends_to_the_first_rank", 3),
         ("given_ranks_in_forked_workers", 2),
-        ("a_whole_loop_of_one_rank", 2),
         ("resumed_after_an_error", 2),
         ("balanced_again_after_an_error", 2),
         ("two_process_groups", 2),
@@ -84,8 +85,17 @@ def test_every_pass_is_whole(server, case, ranks):
         assert_whole(one_pass)
 
 
-def test_a_later_pass_of_one_rank_says_that_it_had_only_a_share(server):
-    (refusal, first), (_, second) = job(server, "a_whole_loop_of_one_rank_while_the_other_waits")
+@pytest.mark.parametrize(
+    "case",
+    [
+        "a_whole_loop_of_one_rank",
+        "a_whole_loop_of_one_rank_while_the_other_waits",
+        "a_whole_loop_of_one_rank_after_a_short_one_of_all",
+        "a_pass_without_collectives_after_a_whole_loop_of_one_rank",
+    ],
+)
+def test_a_pass_of_one_rank_says_that_it_had_only_a_share(server, case):
+    (refusal, first), (_, second) = job(server, case)
     assert "only one rank's share" in refusal
     for one_pass in zip(first, second, strict=True):
         assert_whole(one_pass)
@@ -95,15 +105,11 @@ def test_a_pass_that_all_ranks_leave_is_followed_by_the_next(server):
     assert all(first != second for first, second in job(server, "all_ranks_leave_a_pass"))
 
 
-def test_ranks_stay_in_one_pass_if_only_some_keep_their_iterators(server):
-    seen = job(server, "a_late_rank_keeps_the_iterator_of_a_pass_that_all_leave")
-    assert all(first == second != third for first, second, third in seen)
-
-
 @pytest.mark.parametrize(
     ("case", "numbers"),
     [
-        ("set_epoch_after_two_loops_that_all_leave", [0, 0, 5]),
+        ("set_epoch_after_two_loops_that_all_leave", [0, 1, 5]),
+        ("a_late_rank_keeps_the_iterator_of_a_pass_that_all_leave", [0, 1, 2]),
         ("a_first_loop_from_another_line", [0, 1, 2]),
         ("two_loops_at_once_under_one_ranks_progress_bar", [0, 1, 2, 3]),
         ("rounds_in_which_one_rank_takes_one_batch", [0, 1, 2, 3]),
@@ -118,8 +124,11 @@ def test_ranks_that_leave_loops_early_make_the_same_passes(server, case, numbers
             assert steps == [batch.input_id.tolist() for batch in plain][: len(steps)]
 
 
-def test_ranks_go_on_after_an_empty_resumed_pass_that_one_of_them_loaded_twice(server):
-    assert job(server, "a_state_that_one_rank_loads_and_broadcasts") == [[0, 12, 12]] * 2
+@pytest.mark.parametrize(
+    "case", ["a_state_that_one_rank_loads_and_broadcasts", "a_look_at_an_empty_resumed_pass"]
+)
+def test_ranks_go_on_after_an_empty_resumed_pass(server, case):
+    assert job(server, case) == [[0, 12, 12]] * 2
 
 
 def test_ranks_deal_by_one_epoch_of_the_graph(server):
@@ -147,7 +156,7 @@ def test_the_same_seeds_at_other_times_are_not_taken_for_a_split(server):
 
 
 def test_ranks_whose_samplers_differ_all_raise(server):
-    seen = job(server, "a_sampler_that_only_one_rank_has_advanced")
+    seen = job(server, "a_subset_that_only_one_rank_has_advanced")
     assert all("in another order" in message for message in seen)
 
 
@@ -161,6 +170,15 @@ def test_a_loader_of_one_rank_goes_alone_beside_loaders_with_given_ranks(server)
 
 def test_a_loader_of_one_rank_goes_alone_beside_a_rank_without_loaders(server):
     assert_whole(job(server, "a_loader_of_one_rank_and_no_other")[0])
+
+
+def test_a_loader_of_one_rank_sees_a_rank_that_waits_in_the_store(server):
+    assert_whole(job(server, "a_loader_of_one_rank_while_the_other_waits_in_the_store")[0])
+
+
+def test_a_rank_that_is_too_late_for_its_share_raises(server):
+    _, late = job(server, "a_rank_that_starts_after_another_has_taken_all_the_seeds")
+    assert "dist.barrier()" in late
 
 
 def test_a_rank_that_is_slow_to_start_is_waited_for(server):
@@ -178,14 +196,13 @@ def test_a_store_that_has_gone_is_not_asked_again_and_again(monkeypatch, tmp_pat
     with ExitStack() as undo:
         undo.callback(torch.distributed.destroy_process_group)
         undo.callback(monkeypatch.undo)
-        monkeypatch.setattr(_presence, "store", gone)
-        monkeypatch.setattr(_presence, "job", lambda: (1, 2))
         monkeypatch.setattr(_presence, "BEAT_SECONDS", 0.01)
-        listener = _presence._Listener()
-        undo.callback(listener._end)
-        eventually(lambda: listener._thread in asked)
+        presence = _presence.Presence.current()
+        undo.callback(presence._end)
+        monkeypatch.setattr(_presence, "store", gone)
+        eventually(lambda: presence._thread in asked)
         time.sleep(0.5)
-        assert asked.count(listener._thread) == 1
+        assert asked.count(presence._thread) == 1
 
 
 def test_a_status_is_made_while_loaders_are(tmp_path):

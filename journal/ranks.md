@@ -1,0 +1,63 @@
+# Ranks have fixed shares, and no loop is interpreted
+
+**The problem.** Which seeds a rank got depended on the number of the pass, and that number was each rank's own count of its loops. One `next(iter(loader))` on rank 0 thus made
+the ranks overlap. We tried to tell such looks from passes by what the other ranks were doing, and by whether an iterator was still alive. That needed three private interfaces of
+PyTorch, took another path on NCCL than in our tests, and left five bugs open. An independent review played 800 random scripts on it, and 108 were wrong with no error.
+
+No rule can infer the count. If rank 0 runs `look, train` and rank 1 runs `train, look`, the calls are those of `train, train` on both.
+
+**The decision.** A rank's share depends on `seed` alone, and a pass only orders it. So any loops of different ranks are disjoint. What still needs all ranks in one pass (`balance`, a sampler
+that draws a subset, a state in mid-pass) takes it from `set_epoch` or `in_step`, or raises. `_course.py` has these rules, and talks to no other rank.
+
+## The options
+
+| option | result |
+| --- | --- |
+| Infer looks from the other ranks (up to 0a047371). | 108 of 800 scripts wrong. |
+| Each loop is a pass, and ranks raise as soon as their counts differ. | Not built. A look on rank 0, which is right with `DistributedSampler`, would stop the job. |
+| Fixed shares, and a state that reads each rank's pass from the store. | The review's prototype. No overlap, but 15 of 1,000 scripts resumed wrongly. |
+| Fixed shares and explicit places, where a look is one batch. | In the model below, 1,080 of 10,000 scripts without resumes raise although they call `set_epoch` before each pass. |
+| The same, where a look after `set_epoch` is up to three batches. | **Kept.** None of those raises, but 56 of the 10,000 get the same short loop twice. |
+| The same, but a state is always that of the furthest loop. | No script with `set_epoch` raises, and 22 more of 10,000 hostile ones are wrong. So a state that fits two loops is refused. |
+
+Three is the longest look that the fuzzer makes. A longer one followed by a loop raises, so the number decides between an error and a repeated short loop, and not whether seeds overlap.
+
+The model was `_course.py` under the fuzzer's scripts and judge, without processes, on the seeds below 10,000. The rules were tuned on those. With the final rules:
+
+| 10,000 scripts on 2 ranks | right | raise | raise despite `set_epoch` | repeat a loop | wrong |
+| --- | --- | --- | --- | --- | --- |
+| ordinary | 7,136 | 2,846 | 18 | 0 | 0 |
+| hostile, without resumes | 8,975 | 969 | 0 | 56 | 0 |
+| hostile | 5,497 | 4,402 | 72 | 24 | 5 |
+
+RESULTS
+
+## What no loader can get right
+
+Each of these is two scripts that make the same calls on a rank, and expect different batches.
+
+- **Repeats.** `set_epoch`, a look of three batches and a loop must not raise, and must stay in that pass, since the look may be one rank's. `set_epoch` and two loops of three
+  batches are the same calls. They get the same batches twice, as with `DistributedSampler`. The sixth such loop raises.
+- **Refusals.** A loop at its first step, with a look of three batches inside it, makes the same calls as a kept look and a loop at its third step. A state that is saved there
+  is not resumed. It is refused at the resume and not in `state_dict`, because a script that saves at every step would otherwise stop for a state that it never uses.
+- **The five wrong ones** load a state, make a loop of at most three batches, and then call `set_epoch` with the number of that same pass, which they expect to start afresh. Those are
+  the calls of a look after a resume, which expects the rest of the pass. They get the rest.
+- **Ranks that take turns** while the others wait in a barrier look like one rank that evaluates alone, until the first turn has ended. They get an error.
+
+The review's judge expected a whole pass after all ranks had looked into an empty resumed pass, and an empty one after only rank 0 had. Rank 0 cannot tell those apart. Ours expects the empty pass in both,
+since a whole one would be trained on twice.
+
+A place never depends on whether an iterator is alive. A state does leave out a loop whose iterator was gone before the next loop began, since that loop cannot go on.
+
+## A loader that only one rank makes
+
+It still takes all the seeds, because PyG's examples rely on that. PyTorch's count of collectives is private, so a rank now reports whether its main thread stands still inside `torch.distributed`.
+That misses a rank that waits for its GPU, and the lone loader then warns and gives up after ten minutes. `register_pre_hook` is public, but would run Python inside every collective of DDP, and was not tried.
+
+With no thread at import, a rank that has made no loader cannot be seen. After 30 seconds we could raise, or take all the seeds. We take them, and leave a key by which a late rank with the same
+loader raises. So the timing chooses between a right result and an error. A rank that is 30 seconds behind only *some* others is waited for.
+
+## Wrong guesses
+
+- A state from the last step of a pass could be stored as the start of the next. But a script that resumes its own count of epochs then trains on an extra pass.
+- After a finished pass, a look could count as the first step of the next. But a look before the checkpoint then cost a batch. Such a state now waits for `set_epoch`.

@@ -1,0 +1,76 @@
+"""Lightning needs no change to a script: a resumed run trains as if it had never stopped."""
+
+import json
+import os
+import subprocess
+import sys
+from pathlib import Path
+from typing import Any
+
+import lightning
+import pytest
+import torch
+from lightning.pytorch.callbacks import ModelCheckpoint
+
+import shoal
+from cluster import free_ports
+from shoal.torch import NeighborLoader
+
+STEPS, PASSES = 8, 3
+
+
+class Model(lightning.LightningModule):
+    def __init__(self) -> None:
+        super().__init__()
+        self.weight, self.steps = torch.nn.Parameter(torch.ones(1)), []
+
+    def training_step(self, data: Any, _: int) -> torch.Tensor:
+        self.steps.append([self.current_epoch, data.input_id.item()])
+        return self.weight.sum()
+
+    def validation_step(self, data: Any, _: int) -> None:
+        pass
+
+    def configure_optimizers(self) -> torch.optim.Optimizer:
+        return torch.optim.SGD(self.parameters(), 0.1)
+
+
+def check_every_checkpoint(address: str, seeds: list[int], folder: Path, **options: Any) -> None:
+    graph, ranks = shoal.connect(address, timeout=60), len(seeds) // STEPS
+    quiet = {"logger": False, "enable_progress_bar": False, "enable_model_summary": False}
+    where = {"accelerator": "cpu", "devices": ranks, "strategy": "ddp" if ranks > 1 else "auto"}
+
+    def fit(name: str, every: int | None, limit: int, resume: Path | None = None) -> list[Any]:
+        saver = ModelCheckpoint(folder / name, "{step}", save_top_k=-1, every_n_train_steps=every)
+        trainer = lightning.Trainer(
+            max_epochs=PASSES, limit_train_batches=limit, callbacks=[saver], **quiet, **where
+        )
+        loaders = [NeighborLoader(graph, [1], seeds, shuffle=True, **options) for _ in range(2)]
+        trainer.fit(model := Model(), *loaders, ckpt_path=resume)
+        return model.steps
+
+    for every, limit in [(1, STEPS), (None, STEPS), (1, 2), (None, 2), (None, 5)]:
+        whole = fit(name := f"{every}-{limit}", every, limit)
+        orders = [tuple(at for number, at in whole if number == it) for it in range(PASSES)]
+        assert [len(set(order)) for order in orders] == [limit] * PASSES
+        assert len(set(orders)) == PASSES
+        for step in range(limit, 2 * limit + 1, every or limit):
+            rest = fit(f"{name}-{step}", every, limit, folder / name / f"step={step}.ckpt")
+            assert rest == whole[step:], (every, limit, step)
+
+
+@pytest.mark.filterwarnings("ignore")
+def test_one_process(cluster, reference, tmp_path):
+    check_every_checkpoint(cluster.address, reference.ids[:STEPS].tolist(), tmp_path)
+
+
+@pytest.mark.parametrize("balance", [False, True])
+def test_two_ranks(cluster, reference, tmp_path, balance):
+    given = [cluster.address, reference.ids[: 2 * STEPS].tolist(), str(tmp_path), balance]
+    environment = os.environ | {"MASTER_ADDR": "127.0.0.1", "MASTER_PORT": str(free_ports(1))}
+    subprocess.run([sys.executable, __file__, json.dumps(given)], env=environment, check=True)
+
+
+if __name__ == "__main__":  # Lightning starts the second rank by running this file again.
+    address, seeds, folder, balance = json.loads(sys.argv[1])
+    check_every_checkpoint(address, seeds, Path(folder), balance=balance)
