@@ -55,6 +55,7 @@ in the history, at the commit that its entry names.
 | [gpu](gpu.md) | Batches arrive in pinned memory, and go to a GPU on a side stream. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
 | [slowest-trainer](slowest-trainer.md) | The oldest batch gets most of each link, and a host whose trainers are behind serves less. |
+| [ranks](ranks.md) | Each rank has the same seeds in every pass. What needs one pass on all ranks takes it from `set_epoch` or `in_step`. |
 | [balance](balance.md) | Slow ranks leave some of each step's seeds to the others, by how long their batches take to fetch. |
 | [time](time.md) | A late edge gets the time at which it arrived, so the past never changes, and each version of a row is fetched once. |
 | [loader](loader.md) | How a loader fetches ahead, how far, and how it never goes back. |

@@ -9,16 +9,11 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [cut_off_image_answers_new_clients_stale](bug-cut_off_image_answers_new_clients_stale.md) | An image that is cut off from the other servers gives new clients old data with a false lag | yes |
 | [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
-| [kept_look_and_another_look_split_the_ranks](bug-kept_look_and_another_look_split_the_ranks.md) | If one rank keeps the iterator of a look and another looks in its first step, they deal different passes | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
-| [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | yes |
-| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | yes |
 | [only_member_gives_way_to_an_image_that_moved](bug-only_member_gives_way_to_an_image_that_moved.md) | A catalog's only member gives up its log for an image whose own server has been removed again | yes |
-| [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [restart_of_several_partitions_stops_writes](bug-restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions can refuse writes after a restart | yes |
 | [restore_that_loses_the_log_forgets_an_export](bug-restore_that_loses_the_log_forgets_an_export.md) | A restore that loses the end of the log forgets an export, and the swap of its data frames can lose a write | yes |
-| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | yes |
 | [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
@@ -26,6 +21,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
 | [writes_to_old_images_are_set_aside](bug-writes_to_old_images_are_set_aside.md) | Writes that old images take before the other servers return are set aside | yes |
 
@@ -35,6 +31,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [acknowledged_write_outgrows_memory](bug-acknowledged_write_outgrows_memory.md) | Replicas acknowledged a write that they could not apply | yes |
 | [acknowledged_write_outgrows_the_disk](bug-acknowledged_write_outgrows_the_disk.md) | Replicas acknowledged a write that they could not save | yes |
+| [advice_for_a_distributed_sampler_loses_half](bug-advice_for_a_distributed_sampler_loses_half.md) | A `DistributedSampler`'s share was split again | no |
 | [alias_becomes_a_phantom_server](bug-alias_becomes_a_phantom_server.md) | Another name for a server became a second server | yes |
 | [all_null_ids_are_dropped](bug-all_null_ids_are_dropped.md) | Rows whose ids were all null were dropped | yes |
 | [audit_blames_a_write_for_a_later_owner](bug-audit_blames_a_write_for_a_later_owner.md) | The audit blamed a write for where its node lay later | yes |
@@ -44,6 +41,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [backup_of_one_server_gives_a_false_other_history](bug-backup_of_one_server_gives_a_false_other_history.md) | A read that could have waited was told that its history was gone | yes |
 | [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | yes |
 | [batch_fails_on_a_slow_disk_while_memory_is_short](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) | A large batch starved beside smaller readers when rows came from a slow disk | yes |
+| [batch_forgets_its_class_and_type_names](bug-batch_forgets_its_class_and_type_names.md) | A batch lost the class of its `Data`, and the names of its types | no |
 | [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | yes |
 | [catalog_log_outgrows_memory](bug-catalog_log_outgrows_memory.md) | The catalog's log filled a server's memory, and kept it from starting | yes |
 | [catching_up_doubles_memory](bug-catching_up_doubles_memory.md) | A server that caught up by copying held its replica twice | yes |
@@ -68,6 +66,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
 | [drop_after_two_renewals_loses_a_write](bug-drop_after_two_renewals_loses_a_write.md) | After two renewals, the first graph was dropped with a write that no other had | yes |
 | [drop_of_an_abandoned_copy_loses_a_write](bug-drop_of_an_abandoned_copy_loses_a_write.md) | The drop of a copy that had been in service for a while lost a write | yes |
+| [dropped_pinned_batch_deadlocks](bug-dropped_pinned_batch_deadlocks.md) | Dropping a pinned batch could deadlock | no |
 | [durations_lose_their_unit](bug-durations_lose_their_unit.md) | Times that were durations lost their unit | yes |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
 | [edge_attributes_without_edge_index](bug-edge_attributes_without_edge_index.md) | A `Data` that was sorted and lost its `edge_index` gave each edge the attributes of another | yes |
@@ -75,6 +74,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [edited_export_in_an_older_empty_graph_is_not_guarded](bug-edited_export_in_an_older_empty_graph_is_not_guarded.md) | An edited export was not guarded in an empty graph that was older than the export | yes |
 | [empty_import_takes_a_full_graph_for_its_own](bug-empty_import_takes_a_full_graph_for_its_own.md) | An empty import took the graph of another export for its own | yes |
 | [epoch_gets_a_second_content](bug-epoch_gets_a_second_content.md) | A saved epoch got a second content after all disks went back to images | yes |
+| [example_scorer_fails_on_new_account](bug-example_scorer_fails_on_new_account.md) | The example's scorer failed on an account's first payment | no |
 | [expired_rows_are_never_reclaimed](bug-expired_rows_are_never_reclaimed.md) | Freeing expired rows needed room for all the live ones | yes |
 | [expired_versions_keep_memory_full](bug-expired_versions_keep_memory_full.md) | The index of versions kept the memory of its peak | yes |
 | [expiring_row_versions_kills_every_replica](bug-expiring_row_versions_kills_every_replica.md) | Expiring one version of every row built a second index, and all three replicas were killed | yes |
@@ -147,7 +147,9 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
 | [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | yes |
 | [kept_examples_spoil_the_state](bug-kept_examples_spoil_the_state.md) | An iterator that was kept for examples took over the loader's state | yes |
+| [kept_iterator_gives_a_wrong_state](bug-kept_iterator_gives_a_wrong_state.md) | An iterator that was kept for examples gave the state its own place | no |
 | [kept_iterator_puts_ranks_in_different_passes](bug-kept_iterator_puts_ranks_in_different_passes.md) | One rank's kept iterator put the ranks in different passes | yes |
+| [kept_look_and_another_look_split_the_ranks](bug-kept_look_and_another_look_split_the_ranks.md) | If one rank keeps the iterator of a look and another looks in its first step, they deal different passes | no |
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
 | [labels_follow_the_callers_array](bug-labels_follow_the_callers_array.md) | A loader copied its seeds but not their labels | yes |
@@ -155,7 +157,9 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | yes |
 | [late_server_undoes_a_restored_clusters_writes](bug-late_server_undoes_a_restored_clusters_writes.md) | After more than 64 elections, a server that was not put back could undo later writes | yes |
+| [layerwise_inference_fails_a_bare_assert](bug-layerwise_inference_fails_a_bare_assert.md) | `model.inference(loader)` failed an assertion | no |
 | [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
+| [lightning_resume_skips_a_pass](bug-lightning_resume_skips_a_pass.md) | A resume under Lightning skipped or repeated a pass | no |
 | [lines_ignore_a_missing_time_field](bug-lines_ignore_a_missing_time_field.md) | Rows on standard input that lacked the field named by `--time` got the clock's time | yes |
 | [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
 | [live_backup_copied_in_place_keeps_the_history](bug-live_backup_copied_in_place_keeps_the_history.md) | A backup of running servers that is copied back in place keeps the history | yes |
@@ -165,14 +169,19 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [loader_skips_a_string_that_exists](bug-loader_skips_a_string_that_exists.md) | A loader left out for ever a string id that was created after it | yes |
 | [local_data_overrides_the_batch](bug-local_data_overrides_the_batch.md) | The user's `Data` replaced fields of the batch | yes |
 | [local_stranger_hangs_all_reads](bug-local_stranger_hangs_all_reads.md) | A passed descriptor blocked every read thread | yes |
+| [lone_evaluation_gets_half_the_seeds](bug-lone_evaluation_gets_half_the_seeds.md) | One rank evaluated alone on its share, with no error | no |
 | [lone_founder_founds_a_second_cluster](bug-lone_founder_founds_a_second_cluster.md) | A cluster's only founder founded a second one | yes |
 | [lone_founder_runs_a_rogue_catalog](bug-lone_founder_runs_a_rogue_catalog.md) | A founder that knew its cluster still founded a Raft group | yes |
 | [lone_loader_waits_for_ranks_without_one](bug-lone_loader_waits_for_ranks_without_one.md) | A loader of one rank waited if the other ranks had made no loader at all | yes |
 | [lone_loader_waits_ten_minutes](bug-lone_loader_waits_ten_minutes.md) | A loader of one rank waited ten minutes | yes |
 | [lone_pass_has_part_of_the_seeds](bug-lone_pass_has_part_of_the_seeds.md) | A later pass that one rank made alone had only its share, with no error | yes |
 | [long_log_keeps_servers_from_starting](bug-long_log_keeps_servers_from_starting.md) | A long log kept every server from starting | yes |
+| [long_look_without_collectives_splits_the_ranks](bug-long_look_without_collectives_splits_the_ranks.md) | Without collectives, one rank's own loop can be taken for a short loop of all ranks | no |
+| [look_after_a_resume_drops_it](bug-look_after_a_resume_drops_it.md) | A look after a resume dropped the rest of the pass | no |
 | [look_after_resume_restarts_one_rank](bug-look_after_resume_restarts_one_rank.md) | After a look at a resumed pass, `set_epoch` began it again on that rank alone | yes |
+| [look_after_set_epoch_splits_the_ranks](bug-look_after_set_epoch_splits_the_ranks.md) | A look after `set_epoch` made ranks overlap | no |
 | [look_at_a_last_step_splits_the_ranks](bug-look_at_a_last_step_splits_the_ranks.md) | One rank's look at the last batch of a pass counted as that pass | yes |
+| [look_at_an_empty_resumed_pass_fails](bug-look_at_an_empty_resumed_pass_fails.md) | One rank's look into a resumed pass that has no steps left can put it ahead of the others | no |
 | [look_within_a_pass_spoils_the_state](bug-look_within_a_pass_spoils_the_state.md) | After a look at a batch within a pass, a resumed run skipped seeds | yes |
 | [lost_founders_found_a_second_cluster](bug-lost_founders_found_a_second_cluster.md) | Three founders that lost their disks founded a second cluster | yes |
 | [lost_partition_fills_every_servers_memory](bug-lost_partition_fills_every_servers_memory.md) | A partition without a majority stopped the writes to all others in the end | yes |
@@ -185,8 +194,10 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | yes |
 | [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | yes |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
+| [negatives_come_from_the_future](bug-negatives_come_from_the_future.md) | Negatives came from the future in a graph without a table of nodes | no |
 | [new_file_reorders_starred_features](bug-new_file_reorders_starred_features.md) | A new file changed what a `*` stood for, and stopped an ingest | yes |
 | [new_rule_for_ranks_repeats_passes](bug-new_rule_for_ranks_repeats_passes.md) | A new rule by which ranks agreed on the pass made ordinary scripts repeat or lose seeds | yes |
+| [node_attributes_are_hidden_by_shoals_fields](bug-node_attributes_are_hidden_by_shoals_fields.md) | A batch's fields hid attributes of nodes and edges | no |
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
 | [numpy_ids_are_cut_at_a_nul](bug-numpy_ids_are_cut_at_a_nul.md) | NumPy strings were cut at a NUL | yes |
@@ -216,9 +227,12 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [parts_outstay_their_time_with_many_partitions](bug-parts_outstay_their_time_with_many_partitions.md) | With very many partitions, stored parts stayed for longer than 90 s | yes |
 | [passing_error_strands_a_replica_short_of_memory](bug-passing_error_strands_a_replica_short_of_memory.md) | A passing read error kept a replica closed while memory was tight | yes |
 | [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | yes |
+| [pickle_holds_the_token](bug-pickle_holds_the_token.md) | A pickled graph held its token | no |
+| [pyg_node_loader_refuses_repeated_seeds](bug-pyg_node_loader_refuses_repeated_seeds.md) | PyG's `NodeLoader` failed on a repeated seed | no |
 | [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | yes |
 | [pyg_workers_hide_their_lag](bug-pyg_workers_hide_their_lag.md) | PyG's workers handed over stale batches with a false lag | yes |
 | [pyg_workers_miss_the_trainers_write](bug-pyg_workers_miss_the_trainers_write.md) | PyG's workers hand over batches from before the trainer's own write | yes |
+| [rank_that_waits_in_the_store_is_invisible](bug-rank_that_waits_in_the_store_is_invisible.md) | A rank that waited in the store gave no sign of life | no |
 | [ranks_deal_by_different_graphs](bug-ranks_deal_by_different_graphs.md) | Ranks dealt their seeds by different states of the graph | yes |
 | [ranks_pass_max_lag_in_turn](bug-ranks_pass_max_lag_in_turn.md) | Under `in_step`, ranks passed `max_lag` in turn until all raised | yes |
 | [read_error_after_restore_deletes_every_catalog](bug-read_error_after_restore_deletes_every_catalog.md) | One read error after a restore deleted every catalog | yes |
@@ -281,6 +295,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [server_hoards_dropped_batches](bug-server_hoards_dropped_batches.md) | A server kept the batches that its clients had dropped | yes |
 | [server_that_missed_import_and_swap_gives_the_old_graph](bug-server_that_missed_import_and_swap_gives_the_old_graph.md) | A server that missed both an import and a swap gives new clients the old graph | yes |
 | [servers_own_user_takes_its_socket](bug-servers_own_user_takes_its_socket.md) | A process of the server's own user could be sent a client's token | yes |
+| [set_epoch_hides_a_restart_from_a_rank](bug-set_epoch_hides_a_restart_from_a_rank.md) | Ranks that call `set_epoch` before only some loops can deal different passes | no |
 | [set_epoch_repeats_the_rest_of_a_pass](bug-set_epoch_repeats_the_rest_of_a_pass.md) | After a resumed pass, `set_epoch` with its number gave only the rest of it again | yes |
 | [short_absence_never_catches_up](bug-short_absence_never_catches_up.md) | A server on a nearly full disk never caught up | yes |
 | [short_of_memory_reads_fail](bug-short_of_memory_reads_fail.md) | Reads failed while servers were short of memory | yes |
