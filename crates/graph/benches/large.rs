@@ -74,12 +74,14 @@ fn import(dir: &Path, nodes: u64, entries: u64, dim: u32) {
     let mut shard = Vec::new();
     for node in 0..nodes {
         list.clear();
-        list.extend((start(node)..start(node + 1)).map(|_| random.next() as u32 >> 1));
+        list.extend(
+            (start(node)..start(node + 1)).map(|_| Handle::imported(random.next() as u32 >> 1)),
+        );
         writer.push_list(&list).unwrap();
         let mut ids = std::iter::repeat_with(|| NodeId((random.next() >> 1) as i64));
         let id = ids.find(|&id| schema.shard_of(id).0 == 0).unwrap();
         writer.push_node(id, &row).unwrap();
-        shard.push((id, (node * PARTITIONS) as u32));
+        shard.push((id, Handle(node * PARTITIONS)));
     }
     writer.write_directory(&shard).unwrap();
     writer.finish().unwrap().install(dir).unwrap();

@@ -11,7 +11,6 @@ use serde::de::{SeqAccess, Visitor};
 use serde::{Deserialize, Deserializer};
 
 use crate::envelope::Envelope;
-use crate::lists::expiry::Expiry;
 use crate::lists::stripe::{data_bytes, entry_bytes};
 use crate::lists::tails::Tails;
 use crate::row_times::RowTimes;
@@ -78,7 +77,12 @@ impl Cost {
 
     /// A list that gets an entry may begin a tail, whose first block has room for four.
     fn of_list(schema: &Schema) -> Self {
-        Self { lasting_memory: 2 * Tails::entry_bytes(schema), ..Self::default() }
+        Self {
+            lasting_memory: Tails::RECORD_BYTES
+                + Tails::LINE_BYTES / 8
+                + 2 * Tails::entry_bytes(schema),
+            ..Self::default()
+        }
     }
 
     /// A row cannot leave memory until it has been saved, and is in several queues until then. On disk
@@ -99,8 +103,7 @@ impl Cost {
     /// record of its tail is there twice during compaction.
     fn of_node(schema: &Schema) -> Self {
         let life = if schema.drops_idle() { 64 } else { 0 };
-        let lasting_memory =
-            32 + 2 * 16 + 2 * Tails::NODE_BYTES + life + 2 * Expiry::slot_bytes(schema);
+        let lasting_memory = 32 + 2 * 16 + 32 + life;
         Self { lasting_memory, passing_memory: 16, disk: 16 + 32 + 8 }
     }
 }

@@ -55,7 +55,7 @@ pub use error::{
 };
 pub use machine::Memory;
 pub use part::{Contingent, Part};
-pub use replica::{Checkpoint, Footprint, MergeRoom, Owed, Replica, Sizes, Stats};
+pub use replica::{Checkpoint, MergeRoom, Owed, Replica, Stats};
 pub use rows::{Permit, RowMemory};
 pub use segment::SegmentWriter;
 pub use shoal_types::*;

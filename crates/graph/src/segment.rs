@@ -1,6 +1,4 @@
 //! Building an imported partition, in memory that does not depend on its size.
-//!
-//! Here a node's *index* is its handle in 32 bits, which is enough for every imported node.
 
 use std::path::Path;
 use std::sync::Arc;
@@ -42,7 +40,9 @@ pub struct SegmentWriter {
     lists: ListsWriter,
     stripe_bytes: u64,
     entries: EntryCount,
-    sorted: Vec<u32>,
+    sorted: Vec<Handle>,
+    /// No neighbor has a greater handle.
+    largest: Handle,
 }
 
 impl SegmentWriter {
@@ -93,12 +93,23 @@ impl SegmentWriter {
             stripe_bytes,
             entries: EntryCount::default(),
             sorted: Vec::new(),
+            largest: Handle::imported(Handle::MAX_INDEX),
             set,
         })
     }
 
+    /// Gives the greatest handle of any node of the graph, from which the width of a neighbor follows. Call
+    /// it before the first list. Without it, handles must fit in 32 bits.
+    pub fn set_largest_handle(&mut self, largest: Handle) -> io::Result<()> {
+        require(largest <= Handle::MAX, "a handle has at most 40 bits")?;
+        require(self.lists.slot() == 0, "a list has been written already")?;
+        self.largest = largest;
+        self.lists.set_width(width_for(largest.0));
+        Ok(())
+    }
+
     /// For a graph that drops idle nodes: the time of the latest row or edge of every node of the graph,
-    /// by index. Call it first. A node that it leaves out counts as active at the import's clock.
+    /// by handle. Call it first. A node that it leaves out counts as active at the import's clock.
     pub fn set_activity(&mut self, times: Arc<Vec<Time>>) {
         self.activity = times;
     }
@@ -115,7 +126,7 @@ impl SegmentWriter {
         versions: impl IntoIterator<Item = (Time, &'a [u8])>,
     ) -> io::Result<()> {
         require(id.0 >= 0, "a node's id is negative")?;
-        let life = self.life(id, self.index_of(self.node_count)?);
+        let life = self.life(id, self.handle_of(self.node_count)?);
         self.rows.push(id, versions)?;
         self.node_count += 1;
         Ok(self.nodes.write(if self.schema.drops_idle() {
@@ -125,44 +136,46 @@ impl SegmentWriter {
         })?)
     }
 
-    /// Adds the next node's list. `neighbors` has their indices, in the order of their ids.
-    pub fn push_list(&mut self, neighbors: &[u32]) -> io::Result<()> {
+    /// Adds the next node's list. `neighbors` has their handles, in the order of their ids.
+    pub fn push_list(&mut self, neighbors: &[Handle]) -> io::Result<()> {
         self.push_list_with(neighbors, &EdgeData::default())
     }
 
     /// Adds the next node's list, with its entries' times, attributes and ids. Times must not decrease.
-    pub fn push_list_with(&mut self, neighbors: &[u32], edges: &EdgeData) -> io::Result<()> {
-        let own = self.index_of(self.lists.slot())?;
-        require(!neighbors.contains(&(Handle::MAX_INDEX + 1)), "a neighbor's index is too large")?;
+    pub fn push_list_with(&mut self, neighbors: &[Handle], edges: &EdgeData) -> io::Result<()> {
+        let own = self.handle_of(self.lists.slot())?;
+        require(neighbors.iter().max() <= Some(&self.largest), "a neighbor's handle is too large")?;
         require(
             edges.fits(neighbors.len(), &self.schema),
             "a list's edge data do not fit the schema",
         )?;
         let times = edges.known().iter().copied().chain([self.clock()]);
         require(times.is_sorted(), "a list is not in order of time, or is ahead of the clock")?;
-        let self_loops = neighbors.iter().filter(|&&index| index == own).count() as u64;
+        let self_loops = neighbors.iter().filter(|&&neighbor| neighbor == own).count() as u64;
         self.entries += EntryCount { entries: neighbors.len() as u64, self_loops };
 
         self.lists.begin_list(|| {
             self.set.serial += 1;
             self.set.clone()
         })?;
-        self.lists.push(neighbors.iter().copied().map(Handle::imported), edges)?;
+        self.lists.push(neighbors.iter().copied(), edges)?;
         edges.known().first().into_iter().for_each(|&time| self.lists.note_oldest(time));
         if self.schema.repeats() == Repeats::Merge {
             neighbors.clone_into(&mut self.sorted);
             self.sorted.sort_unstable();
-            self.lists.push_members(self.sorted.iter().copied().map(Handle::imported))?;
+            self.lists.push_members(self.sorted.iter().copied())?;
         }
         Ok(self.lists.end_list(&[], &[])?)
     }
 
-    /// Adds the partition's share of the directory, which is each id with its node's index. Call it
+    /// Adds the partition's share of the directory, which is each id with its node's handle. Call it
     /// once.
-    pub fn write_directory(&mut self, shard: &[(NodeId, u32)]) -> io::Result<()> {
+    pub fn write_directory(&mut self, shard: &[(NodeId, Handle)]) -> io::Result<()> {
         let owners = self.schema.owners();
-        let belongs = |&(id, _): &(NodeId, u32)| id.0 >= 0 && owners.shard_of(id) == self.partition;
+        let belongs =
+            |&(id, _): &(NodeId, Handle)| id.0 >= 0 && owners.shard_of(id) == self.partition;
         require(shard.iter().all(belongs), "an id is of another partition's shard")?;
+        require(shard.iter().all(|it| it.1 <= self.largest), "a node's handle is too large")?;
         // The file's name must not depend on how many stripes came before it.
         let set = FileSet { serial: 0, ..self.set.clone() };
         if !self.schema.drops_idle() {
@@ -173,7 +186,7 @@ impl SegmentWriter {
             )?);
         }
         let mut file = set.create(Kind::Names);
-        shard.iter().try_for_each(|&(id, index)| file.write(self.life(id, index).as_bytes()))?;
+        shard.iter().try_for_each(|&(id, handle)| file.write(self.life(id, handle).as_bytes()))?;
         Ok(file.finish(&mut self.files)?)
     }
 
@@ -210,15 +223,15 @@ impl SegmentWriter {
         self.schema.timed.map_or(Time::MIN, |timed| timed.first_clock)
     }
 
-    fn index_of(&self, row: u32) -> io::Result<u32> {
-        let index = self.schema.owners().index_of(self.partition, row);
-        let index = index.filter(|_| row < Schema::MAX_PARTITION_NODES);
-        index.ok_or_else(|| invalid("the partition has too many nodes"))
+    fn handle_of(&self, row: u32) -> io::Result<Handle> {
+        let handle = self.schema.owners().handle(self.partition, row.into());
+        let fits = handle <= self.largest && row < Schema::MAX_PARTITION_NODES;
+        require(fits, "the partition has too many nodes").map(|()| handle)
     }
 
-    fn life(&self, id: NodeId, index: u32) -> Life {
-        let active = self.activity.get(index as usize).copied().unwrap_or(self.clock());
-        Life { id, handle: Handle::imported(index), born: Epoch::IMPORT, active }
+    fn life(&self, id: NodeId, handle: Handle) -> Life {
+        let active = self.activity.get(handle.0 as usize).copied().unwrap_or(self.clock());
+        Life { id, handle, born: Epoch::IMPORT, active }
     }
 }
 

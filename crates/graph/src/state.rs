@@ -36,6 +36,8 @@ pub(crate) struct State {
     pub filled: Arc<[Filled]>,
     /// The memory that the tails' entries take.
     pub tail_bytes: u64,
+    /// The memory that counting the entries in the window takes.
+    pub expiry_bytes: u64,
     /// How many slots hold no node.
     pub vacant: u32,
     /// The memory taken by the records of what has changed since the last checkpoint.

@@ -7,14 +7,13 @@
 //! partitions at once, they are built in *waves*, each of which reads the lists and the nodes again.
 
 use std::fs;
-use std::io;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicI64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use shoal_graph::{EdgeData, Manifest, SegmentWriter};
-use shoal_types::{GraphId, NodeId, PartitionId, Schema, Time};
+use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema, Time};
 use zerocopy::{FromBytes, IntoBytes};
 
 use crate::adjacency::find_ends;
@@ -281,6 +280,9 @@ impl<'a> Wave<'a> {
         fs::create_dir_all(dir).map_err(&failed)?;
         let mut segment = SegmentWriter::create(dir, &self.schema, partition).map_err(&failed)?;
         segment.set_activity(Arc::clone(&self.activity));
+        let most_rows = layout.members.iter().map(Vec::len).max().unwrap_or(0) as u64;
+        let largest = Handle((most_rows * u64::from(self.schema.partitions)).saturating_sub(1));
+        segment.set_largest_handle(largest).map_err(&failed)?;
 
         self.rows.drain(partition, buffer, |rank, records| {
             let id = NodeId(nodes.ids[rank as usize]);
@@ -293,15 +295,17 @@ impl<'a> Wave<'a> {
             let versions = versions.into_iter().map(|(time, rest)| (time, &rest[1..]));
             segment.push_node_versions(id, versions).map_err(&failed)
         })?;
-        let (mut neighbors, mut data) = (Vec::new(), EdgeData::default());
+        let (mut ranks, mut neighbors, mut data) = (Vec::new(), Vec::new(), EdgeData::default());
         self.lists.drain(partition, buffer, |_, records| {
-            if !self.schema.has_edge_data() {
-                let list =
-                    <[u32]>::ref_from_bytes(records).map_err(|_| io::ErrorKind::InvalidData.into());
-                return list.and_then(|list| segment.push_list(list)).map_err(&failed);
+            neighbors.clear();
+            if self.schema.has_edge_data() {
+                self.format.sort(records, &mut ranks, &mut data);
+                let handles = ranks.iter().map(|&rank| layout.handles[rank as usize]);
+                neighbors.extend(handles.map(Handle::imported));
+            } else {
+                let handles = records.as_chunks().0.iter().copied().map(u32::from_le_bytes);
+                neighbors.extend(handles.map(Handle::imported));
             }
-            self.format.sort(records, &mut neighbors, &mut data);
-            neighbors.iter_mut().for_each(|rank| *rank = layout.handles[*rank as usize]);
             segment.push_list_with(&neighbors, &data).map_err(&failed)
         })?;
         *buffer = Vec::new();
@@ -311,7 +315,7 @@ impl<'a> Wave<'a> {
             while let Ok((id, rest)) = NodeId::read_from_prefix(records)
                 && let Ok((handle, rest)) = u32::read_from_prefix(rest)
             {
-                directory.push((id, handle));
+                directory.push((id, Handle::imported(handle)));
                 records = rest;
             }
         })?;

@@ -48,7 +48,7 @@ number! {
     ///
     /// It is `row * partitions + partition`, which [`Owners`](crate::Owners) takes apart. The import numbers
     /// each partition's rows, and the catalog gives a written node the next one. A handle that fits in 32
-    /// bits, as every imported one does, is also called an *index*.
+    /// bits is also called an *index*.
     ///
     /// Values above [`Handle::MAX`] stand in for nodes whose handles are not known yet.
     Handle(u64)
@@ -85,7 +85,7 @@ impl Handle {
     const OF_ID: u64 = 1 << 63;
     const UNBORN: u64 = 1 << 62;
 
-    /// The handle of the imported node with this index.
+    /// The handle with this index.
     #[inline]
     pub fn imported(index: u32) -> Self {
         Self(u64::from(index))

@@ -24,8 +24,8 @@ impl Owners {
         PartitionId((((mix(id.0 as u64) >> 32) * u64::from(self.partitions)) >> 32) as u32)
     }
 
-    /// The handle of a partition's row as a 32-bit *index*, or `None` if it is too large. Every
-    /// imported node's handle must fit.
+    /// The handle of a partition's row as a 32-bit *index*, or `None` if it is too large. The importer's
+    /// plan holds handles so.
     #[inline]
     pub fn index_of(self, partition: PartitionId, row: u32) -> Option<u32> {
         Handle(u64::from(row) * u64::from(self.partitions) + u64::from(partition.0)).index()

@@ -40,9 +40,9 @@ pub fn replica(dir: &Path, schema: &Schema) -> Replica {
     let is_ours = |id: &NodeId| schema.owners().shard_of(*id) == PARTITION;
     for row in 0..NODES {
         writer.push_node(NodeId(row.into()), &row.to_le_bytes()).unwrap();
-        writer.push_list(&Vec::from_iter(0..row)).unwrap();
+        writer.push_list(&Vec::from_iter((0..row).map(Handle::imported))).unwrap();
     }
-    let directory = (0..NODES).map(|row| (NodeId(row.into()), 2 * row));
+    let directory = (0..NODES).map(|row| (NodeId(row.into()), Handle::imported(2 * row)));
     writer.write_directory(&Vec::from_iter(directory.filter(|entry| is_ours(&entry.0)))).unwrap();
     writer.finish().unwrap().install(dir).unwrap();
 

@@ -83,8 +83,9 @@ fn import(dir: &Path, schema: &Schema, partition: u32, random: &mut Random) -> V
     (0..ENTRIES).for_each(|_| offsets[random.row() as usize + 1] += 1);
     let mut writer = SegmentWriter::create(dir, schema, PartitionId(partition)).unwrap();
     for row in 0..NODES {
-        let list: Vec<u32> =
-            (0..offsets[row + 1]).map(|_| random.next() as u32 % 5_000_000).collect();
+        let list: Vec<_> = (0..offsets[row + 1])
+            .map(|_| Handle::imported(random.next() as u32 % 5_000_000))
+            .collect();
         writer.push_list(&list).unwrap();
         writer.push_node(NodeId((random.next() >> 1) as i64), &[row as u8; ROW_BYTES]).unwrap();
         offsets[row + 1] += offsets[row];

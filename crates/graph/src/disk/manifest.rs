@@ -102,7 +102,7 @@ impl Manifest {
     pub(crate) fn list_and_node_bytes(&self) -> u64 {
         /// The memory that a node takes besides what is in its files: its entry in the index of rows,
         /// and the record of its list's tail.
-        const NODE_BYTES: u64 = 64;
+        const NODE_BYTES: u64 = 32;
         let loaded = |file: &FileEntry| match Kind::of(&file.name) {
             Some(Kind::Rows | Kind::Versions) => 0,
             // Only the index is loaded, which has two numbers for each block.

@@ -145,17 +145,19 @@ impl Appender {
         while slots.peek().is_some() {
             let lacking = slots.by_ref().filter(|&(_, slot)| self.lacks(slot, record.epoch));
             group.clear();
-            group.extend(lacking.take(APPENDED_TOGETHER));
-            let tails = || group.iter().map(|&(_, slot)| lists.find(slot));
-            prefetch_all(tails(), |(live, node), fetch| fetch.add(Some(live.tails.record(node))));
-            prefetch_all(tails(), |(live, node), fetch| {
-                fetch.add(live.tails.of(node).spine_word())
-            });
-            prefetch_all(tails(), |(live, node), fetch| fetch.add(live.tails.of(node).last_word()));
-            for (&(index, slot), (live, node)) in group.iter().zip(tails()) {
+            let place = |(index, slot)| (index, slot, lists.place(slot));
+            group.extend(lacking.take(APPENDED_TOGETHER).map(place));
+            prefetch_all(&group, |(.., place), fetch| fetch.add(Some(place.bounds.link)));
+            prefetch_all(&group, |(.., place), fetch| fetch.add(Some(place.record())));
+            prefetch_all(&group, |(.., place), fetch| fetch.add(place.tail().spine_word()));
+            prefetch_all(&group, |(.., place), fetch| fetch.add(place.tail().last_word()));
+            for &(index, slot, _) in &group {
+                // An earlier entry of the group may have given the list its link.
+                let (live, node) = lists.find(slot);
                 live.tails.push(
                     &mut self.written[lists.index_of(slot)].filled,
-                    (node, record.epoch, record.neighbors[index]),
+                    (node, live.place(node).bounds),
+                    (record.epoch, record.neighbors[index]),
                     (&record.edges, index, &self.schema),
                 );
             }

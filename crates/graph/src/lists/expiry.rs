@@ -6,29 +6,41 @@
 //! searched, in order of slot.
 
 use super::Lists;
-use super::list::List;
 use super::merge::EntryCount;
 use crate::disk::log::Record;
 use crate::nodes::Nodes;
 use crate::{Schema, Time};
 
-const BLOCK_SLOTS: usize = 64;
+const BLOCK_SLOTS: usize = u64::BITS as usize;
+/// A block gets room for this many more times at once.
+const GROWTH: usize = 2;
 
+#[derive(Default)]
 pub(crate) struct Expiry {
     /// The start of the window that `held` is for.
     horizon: Time,
     /// The entries whose time is `horizon` or later.
     pub held: EntryCount,
-    /// For each slot, the earliest time among those entries, or `Time::MAX` if it has none.
-    oldest: Vec<[Time; BLOCK_SLOTS]>,
-    /// The least time in each block of `oldest`.
+    blocks: Vec<Block>,
+    /// The least time in each block, or `Time::MAX` if it has none.
     due: Vec<Time>,
+    /// How many lists have an entry in the window.
+    lists: u64,
+}
+
+#[derive(Default)]
+struct Block {
+    /// A bit for each slot whose list has an entry in the window.
+    slots: u64,
+    /// The time of the oldest such entry, for each of those slots.
+    oldest: Vec<Time>,
 }
 
 impl Expiry {
-    /// The memory that it takes for each slot.
-    pub fn slot_bytes(schema: &Schema) -> u64 {
-        if has_window(schema) { size_of::<Time>() as u64 } else { 0 }
+    /// The memory that it takes.
+    pub fn bytes(&self) -> u64 {
+        (size_of_val(&self.blocks[..]) + size_of_val(&self.due[..])) as u64
+            + self.lists * size_of::<Time>() as u64
     }
 
     /// Counts the lists of a replica that has just been loaded, unless the graph has no window.
@@ -37,8 +49,7 @@ impl Expiry {
             return None;
         }
         let horizon = schema.horizon(nodes.timeline.last().clock);
-        let mut expiry =
-            Self { horizon, held: EntryCount::default(), oldest: Vec::new(), due: Vec::new() };
+        let mut expiry = Self { horizon, ..Self::default() };
         for slot in 0..nodes.slot_count {
             let list = lists.place(slot).newest();
             let first = list.count_before(horizon);
@@ -71,35 +82,47 @@ impl Expiry {
         if before == horizon {
             return;
         }
-        let blocks = self.due.iter_mut().zip(&mut self.oldest).enumerate();
-        for (block, (due, times)) in blocks.filter(|(_, (due, _))| **due < horizon) {
-            let slots = ((block * BLOCK_SLOTS) as u32..).zip(times.iter_mut());
-            for (slot, oldest) in slots.filter(|(_, oldest)| **oldest < horizon) {
-                let list = lists.place(slot).newest();
+        let blocks = (0_u32..).step_by(BLOCK_SLOTS).zip(self.due.iter_mut().zip(&mut self.blocks));
+        for (first, (due, block)) in blocks.filter(|(_, (due, _))| **due < horizon) {
+            let mut left = block.slots;
+            block.oldest.retain_mut(|oldest| {
+                let place = left.trailing_zeros();
+                left &= left - 1;
+                if *oldest >= horizon {
+                    return true;
+                }
+                let list = lists.place(first + place).newest();
                 let gone = list.count_before(before)..list.count_before(horizon);
-                *oldest = time_or_never(&list, gone.end);
-                self.held = self.held.without(list.count(gone, nodes.handle(slot)));
-            }
-            *due = times.iter().copied().fold(Time::MAX, Time::min);
+                self.held =
+                    self.held.without(list.count(gone.clone(), nodes.handle(first + place)));
+                match gone.end < list.len {
+                    true => *oldest = list.time(gone.end),
+                    false => (block.slots, self.lists) = (block.slots ^ 1 << place, self.lists - 1),
+                }
+                gone.end < list.len
+            });
+            block.oldest.shrink_to(block.oldest.len().next_multiple_of(GROWTH));
+            *due = block.oldest.iter().copied().fold(Time::MAX, Time::min);
         }
     }
 
-    /// Notes that a slot's list has an entry of this time.
+    /// Notes that a slot's list has got an entry, which is not earlier than its others.
     fn note(&mut self, slot: u32, time: Time) {
-        let (block, place) = (slot as usize / BLOCK_SLOTS, slot as usize % BLOCK_SLOTS);
-        if block >= self.due.len() {
-            self.oldest.resize(block + 1, [Time::MAX; _]);
-            self.due.resize(block + 1, Time::MAX);
+        let (at, bit) = (slot as usize / BLOCK_SLOTS, 1 << (slot as usize % BLOCK_SLOTS));
+        if at >= self.due.len() {
+            self.blocks.resize_with(at + 1, Block::default);
+            self.due.resize(at + 1, Time::MAX);
         }
-        self.oldest[block][place] = self.oldest[block][place].min(time);
-        self.due[block] = self.due[block].min(time);
+        let Block { slots, oldest } = &mut self.blocks[at];
+        if *slots & bit == 0 {
+            oldest.reserve_exact(GROWTH - oldest.len() % GROWTH);
+            oldest.insert((*slots & (bit - 1)).count_ones() as usize, time);
+            (*slots, self.lists) = (*slots | bit, self.lists + 1);
+            self.due[at] = self.due[at].min(time);
+        }
     }
 }
 
 fn has_window(schema: &Schema) -> bool {
     schema.timed.is_some_and(|timed| timed.window.is_some())
-}
-
-fn time_or_never(list: &List, position: u64) -> Time {
-    if position < list.len { list.time(position) } else { Time::MAX }
 }

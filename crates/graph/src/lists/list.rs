@@ -8,7 +8,7 @@ use super::merge::EntryCount;
 use super::search::Search;
 use super::starts::Bounds;
 use super::stripe::Stripe;
-use super::tails::{Tail, TailRecord};
+use super::tails::{Filled, Tail, TailRecord};
 use crate::machine::Prefetcher;
 use crate::{EdgeData, Epoch, Handle, Schema, Time};
 
@@ -29,26 +29,28 @@ pub(crate) struct List<'a> {
     pub len: u64,
 }
 
-/// The addresses of what describes one node's list: its bounds in the stripe, and its tail's *record*,
-/// which has the tail's length and where its entries are. Making one reads neither, so they can be
-/// prefetched first.
+/// The address of one node's [link](super::starts), which leads to its entries in the stripe and to its
+/// tail. Making one does not read it, so it can be prefetched first.
 pub(crate) struct Place<'a> {
     live: &'a LiveStripe,
-    node: u32,
-    bounds: Bounds<'a>,
-    record: &'a TailRecord,
+    pub rank: u32,
+    pub bounds: Bounds<'a>,
 }
 
 impl LiveStripe {
     /// The place of the stripe's `node`th slot.
     #[inline(always)]
     pub fn place(&self, node: u32) -> Place<'_> {
-        Place {
-            live: self,
-            node,
-            bounds: self.stripe.starts.bounds(node),
-            record: self.tails.record(node),
-        }
+        let rank = self.stripe.starts.rank(node);
+        let bounds = self.stripe.starts.bounds(rank).unwrap_or_else(|| self.tails.unlisted(node));
+        Place { live: self, rank, bounds }
+    }
+
+    /// Whether the stripe and the tails of its first `nodes` slots are unchanged in memory, up to `epoch`.
+    /// `filled` must be as it was at that epoch.
+    pub fn is_intact(&self, nodes: u32, epoch: Epoch, filled: &Filled) -> bool {
+        let lists = (0..nodes).map(|node| self.place(node).bounds);
+        self.stripe.is_intact() && self.tails.is_intact(lists, epoch, filled)
     }
 
     /// The list of the stripe's `node`th slot, at an epoch that can be read.
@@ -61,7 +63,7 @@ impl LiveStripe {
     /// no checksum covers them. The lists themselves must be intact.
     pub fn forget_wrong_cuts(&self) {
         for node in 0..self.stripe.layout.nodes {
-            let Some(cut) = self.stripe.starts.cut(node) else { return };
+            let Some(cut) = self.place(node).cut() else { continue };
             cut.forget_if_wrong(|position| {
                 let list = self.place(node).newest();
                 (position < list.len).then(|| list.time(position))
@@ -74,7 +76,25 @@ impl<'a> Place<'a> {
     /// The list with all that has been written to it.
     #[inline(always)]
     pub fn newest(&self) -> List<'a> {
-        let (stripe, tail) = (&*self.live.stripe, self.live.tails.with(self.record));
+        self.newest_with(self.record())
+    }
+
+    /// Where the record of its tail is. This reads the link.
+    #[inline(always)]
+    pub fn record(&self) -> &'a TailRecord {
+        self.live.tails.record(self.bounds)
+    }
+
+    /// Its tail, as it is now.
+    #[inline(always)]
+    pub fn tail(&self) -> Tail<'a> {
+        self.live.tails.of(self.bounds)
+    }
+
+    /// As [`Place::newest`], for a caller that has the [record](Place::record) already.
+    #[inline(always)]
+    pub fn newest_with(&self, record: &'a TailRecord) -> List<'a> {
+        let (stripe, tail) = (&*self.live.stripe, self.live.tails.with(record));
         let Range { start, end } = self.bounds.positions();
         List { stripe, tail, start, in_stripe: end - start, len: end - start + tail.count() }
     }
@@ -86,22 +106,21 @@ impl<'a> Place<'a> {
         if epoch >= stripe.epoch() {
             return List { len: in_stripe + tail.count_at(epoch), ..list };
         }
-        let len = stripe.past.of(self.node).degree_at(epoch, &stripe.layout.kept, in_stripe);
+        let len = stripe.past.of(self.rank).degree_at(epoch, &stripe.layout.kept, in_stripe);
         List { in_stripe: len, len, ..list }
     }
 
     /// The word that remembers where the graph's window begins in this list, if it has one.
     #[inline(always)]
     pub fn cut(&self) -> Option<Cut<'a>> {
-        self.live.stripe.starts.cut(self.node)
+        self.live.stripe.starts.cut(self.rank)
     }
 
-    /// Prefetches what [`Place::newest`] reads.
+    /// Prefetches the link.
     #[inline(always)]
     pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(Some(self.bounds.start));
-        fetch.add(Some(self.bounds.end));
-        fetch.add(Some(self.record));
+        fetch.add(Some(self.bounds.link));
+        fetch.add(Some(self.bounds.next));
     }
 
     /// If the list has grown since `epoch`, [`Place::at`] looks up its earlier length, which takes two
@@ -111,7 +130,7 @@ impl<'a> Place<'a> {
     #[inline(always)]
     pub fn prefetch_growth_index(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
         if epoch < self.live.stripe.epoch() {
-            self.live.stripe.past.prefetch(self.node, fetch);
+            self.live.stripe.past.prefetch(self.rank, fetch);
         }
     }
 
@@ -120,7 +139,7 @@ impl<'a> Place<'a> {
     #[inline(always)]
     pub fn prefetch_growth(&self, epoch: Epoch, fetch: &mut Prefetcher<'_, 'a>) {
         match epoch < self.live.stripe.epoch() {
-            true => self.live.stripe.past.prefetch_words(self.node, fetch),
+            true => self.live.stripe.past.prefetch_words(self.rank, fetch),
             false => fetch.add(self.newest().tail.last_word()),
         }
     }

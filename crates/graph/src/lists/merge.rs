@@ -121,7 +121,8 @@ impl<'a> Merge<'a> {
     ) -> Result<(), StoreError> {
         let first = old.stripe.layout.first;
         for node in 0..end - first {
-            old.tails.of(node + AHEAD).entry_word(0).inspect(|&first| prefetch(first));
+            prefetch(old.place(node + 2 * AHEAD).record());
+            old.place(node + AHEAD).tail().entry_word(0).inspect(|&first| prefetch(first));
             self.add_list(old, node, &old.list(node, self.epoch), writer, merger)?;
         }
         Ok(())
@@ -187,7 +188,8 @@ impl<'a> Merge<'a> {
         let horizon = kept.horizon();
         let in_tail = list.tail.count_at(horizon)..list.len - list.in_stripe;
         let of_tail = in_tail.map(|position| old.tails.epoch(list.tail.address(position)));
-        let of_stripe = stripe.past.of(node).after(horizon, &stripe.layout.kept);
+        let of_stripe =
+            stripe.past.of(stripe.starts.rank(node)).after(horizon, &stripe.layout.kept);
         let of_stripe = of_stripe.take_while(|&epoch| epoch <= self.epoch);
         self.recent.extend(of_stripe.chain(of_tail).map(|epoch| (epoch.0 - horizon.0) as u32));
         // A *mark* stores the list's degree at a pin. For a pin with no mark at or after it, a reader

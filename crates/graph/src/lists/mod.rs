@@ -18,7 +18,7 @@
 //! | `stripe`, `past` | a stripe's columns, and its degrees at earlier epochs |
 //! | `entries` | a stripe's neighbors and their times, side by side in memory |
 //! | `late` | the own times of a stripe's late entries |
-//! | `starts`, `cuts` | where each list starts, and where the window was last found to begin in it |
+//! | `starts`, `cuts` | where each list and its tail are, and where the window was last found to begin in it |
 //! | `tails` | the entries written since a stripe was made |
 //! | `search` | finding a time in many lists at once |
 

@@ -24,8 +24,8 @@ const MARK_WORDS: usize = 3;
 type Word = [u8; 4];
 
 pub(crate) struct Past {
-    /// Where each node's words start, followed by where the last node's end. Empty if no node has
-    /// any.
+    /// Where the words of each [listed](super::starts) list start, followed by where the last one's end.
+    /// Empty if no list has any. The file has this for every node.
     starts: Loaded,
     words: Loaded,
 }
@@ -46,6 +46,24 @@ impl Past {
         [0, nodes as usize + 1].contains(&self.starts.numbers::<8>().len())
     }
 
+    /// Whether a list has any words.
+    pub fn has(&self, rank: u32) -> bool {
+        let starts = self.starts.numbers::<8>();
+        starts.get(rank as usize) != starts.get(rank as usize + 1)
+    }
+
+    /// Keeps only these of the starts that the file has, so that a list is found by its rank.
+    pub fn keep(&mut self, kept: impl Iterator<Item = u32> + Clone) -> std::io::Result<()> {
+        let (all, count) = (self.starts.numbers::<8>(), kept.clone().count());
+        if count < all.len() {
+            self.starts = Loaded::filled(8 * count, |bytes| {
+                let starts = bytes.as_chunks_mut().0.iter_mut();
+                starts.zip(kept).for_each(|(start, node)| *start = all[node as usize]);
+            })?;
+        }
+        Ok(())
+    }
+
     /// Whether it is unchanged in memory.
     pub fn is_intact(&self) -> bool {
         self.starts.is_intact() && self.words.is_intact()
@@ -56,14 +74,14 @@ impl Past {
     }
 
     #[inline(always)]
-    pub fn prefetch<'a>(&'a self, node: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(self.starts.numbers::<8>().get(node as usize));
+    pub fn prefetch<'a>(&'a self, rank: u32, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(self.starts.numbers::<8>().get(rank as usize));
     }
 
     /// Prefetches both ends of a node's words: pins are at one, and the newest epochs at the other.
     #[inline]
-    pub fn prefetch_words<'a>(&'a self, node: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        let ends = self.starts.numbers().get(node as usize..node as usize + 2).unwrap_or_default();
+    pub fn prefetch_words<'a>(&'a self, rank: u32, fetch: &mut Prefetcher<'_, 'a>) {
+        let ends = self.starts.numbers().get(rank as usize..rank as usize + 2).unwrap_or_default();
         for (end, back) in ends.iter().zip([0, 1]) {
             let word = u64::from_le_bytes(*end).wrapping_sub(back) as usize;
             fetch.add(self.words.bytes().get(word.wrapping_mul(size_of::<Word>())));
@@ -71,9 +89,9 @@ impl Past {
     }
 
     #[inline]
-    pub fn of(&self, node: u32) -> Growth<'_> {
+    pub fn of(&self, rank: u32) -> Growth<'_> {
         let find = || {
-            let ends = self.starts.numbers().get(node as usize..node as usize + 2)?;
+            let ends = self.starts.numbers().get(rank as usize..rank as usize + 2)?;
             let [start, end] = [ends[0], ends[1]].map(|it| u64::from_le_bytes(it) as usize);
             let (count, words) = self.words.numbers().get(start..end)?.split_first()?;
             let (marks, recent) =

@@ -13,8 +13,7 @@ use super::cuts::Ticks;
 use super::entries::Entries;
 use super::late::Late;
 use super::past::Past;
-use super::starts::Starts;
-use super::tails::Tails;
+use super::starts::{Bounds, MOST_START, Starts};
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
 use crate::machine::prefetch;
@@ -83,8 +82,8 @@ pub(crate) fn entry_bytes(schema: &Schema, width: u8) -> u64 {
 }
 
 /// The most memory that a node takes while its stripe is loaded: its start in the file and in memory, its
-/// place in the window, and the record of its tail.
-pub(crate) const LOADING_NODE_BYTES: u64 = 3 * 8 + Tails::NODE_BYTES;
+/// place in the window, and where its earlier degrees are.
+pub(crate) const LOADING_NODE_BYTES: u64 = 4 * 8;
 
 /// The same for an entry. If it has a time, it is copied from its columns into `stride` further bytes.
 pub(crate) fn loading_bytes(schema: &Schema, width: u8, stride: usize) -> u64 {
@@ -106,7 +105,7 @@ impl Stripe {
         filled: &dyn Fn(usize),
     ) -> Result<Self, StoreError> {
         let load = |kind| Loaded::read_telling(dir, layout.files.find(kind, files), filled);
-        let past = Past::new(load(Kind::PastStarts)?, load(Kind::PastDegrees)?);
+        let mut past = Past::new(load(Kind::PastStarts)?, load(Kind::PastDegrees)?);
         let late = Late::new(load(Kind::LateMarks)?, load(Kind::LateTimes)?);
         let (starts, neighbors) = (load(Kind::Starts)?, load(Kind::Neighbors)?);
         let (times, data, members) =
@@ -121,7 +120,8 @@ impl Stripe {
                 == Some(column.bytes().len() as u64)
         };
         let is_sound = bounds.len() == layout.nodes as usize + 1
-            && bounds.clone().is_sorted()
+            && bounds.is_sorted()
+            && count <= MOST_START
             && holds(&neighbors, true, width)
             && holds(&times, schema.timed.is_some(), size_of::<Time>())
             && holds(&data, true, data_bytes)
@@ -141,10 +141,13 @@ impl Stripe {
         let (window, latest) =
             (schema.timed.and_then(|it| it.window), entries.latest.unwrap_or(layout.horizon));
         let ticks = window.map(|window| Ticks::new(window, latest));
+        let starts = Starts::new(starts.numbers(), |node| past.has(node), ticks);
+        let starts = starts.map_err(StoreError::at(dir))?;
+        past.keep(starts.listed_and_end(layout.nodes)).map_err(StoreError::at(dir))?;
         Ok(Self {
             successor: OnceLock::new(),
             layout: layout.clone(),
-            starts: Starts::new(bounds, ticks).map_err(StoreError::at(dir))?,
+            starts,
             mask: u64::MAX >> (64 - 8 * width),
             past,
             entries,
@@ -190,16 +193,17 @@ impl Stripe {
 
     #[inline(always)]
     pub fn prefetch_positions(&self, node: u32) {
-        let bounds = self.starts.bounds(node);
-        prefetch(bounds.start);
-        prefetch(bounds.end);
+        if let Some(Bounds { link, next }) = self.starts.bounds(self.starts.rank(node)) {
+            prefetch(link);
+            prefetch(next);
+        }
     }
 
     /// The positions of the stripe's `node`th list. They are empty for a node that was created after
     /// the stripe was written.
     #[inline(always)]
     pub fn positions(&self, node: u32) -> Range<u64> {
-        self.starts.bounds(node).positions()
+        self.starts.bounds(self.starts.rank(node)).map_or(0..0, Bounds::positions)
     }
 
     #[inline(always)]

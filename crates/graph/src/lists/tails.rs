@@ -4,13 +4,18 @@
 //! changed. Each entry carries its epoch, and a reader ignores those that are later than its own.
 //!
 //! A tail is made of blocks of 4, 8, 16... entries, so an append takes the same time at any degree and
-//! a position leads to its entry by arithmetic. Each node has a record of 32 bytes, which holds its
+//! a position leads to its entry by arithmetic. Each tail has a record of 32 bytes, which holds its
 //! count, the epoch of its last entry, and the places of its first five blocks. The places of later
 //! blocks lie in a separate table, the tail's *spine*.
+//!
+//! A list gets its tail with its first new entry, and its [link](super::starts) then has the record's number.
+//! A list that the stripe does not list has its link here, in a cache line that is made for eight nodes when
+//! the first of them needs it.
 
 use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
+use super::starts::Bounds;
 use super::stripe::data_bytes;
 use crate::machine::Words;
 use crate::{EdgeData, Epoch, Handle, Schema, Time, mix};
@@ -37,17 +42,24 @@ const BELOW_STAMP: u64 = (1 << STAMP_SHIFT) - 1;
 pub(crate) const MOST_EPOCHS: u64 = 1 << (u64::BITS - STAMP_SHIFT);
 
 /// As long as the tails have no more entries than this, the next epoch's entries are sure to fit,
-/// however they fall into blocks.
-pub(crate) const MOST_ENTRIES: u64 = 1 << 30;
+/// however they fall into tails and blocks.
+pub(crate) const MOST_ENTRIES: u64 = 1 << 29;
+
+/// The links in a cache line.
+const LINE_LINKS: u32 = 8;
 
 pub(crate) type TailRecord = [AtomicU64; RECORD_WORDS];
 
+static NO_LINK: AtomicU64 = AtomicU64::new(0);
 static NO_RECORD: TailRecord = [const { AtomicU64::new(0) }; RECORD_WORDS];
 
 pub(crate) struct Tails {
-    /// The record of each of the stripe's slots: one word for the stamp and the count, and then six
+    /// The record of each tail, from number one on: a word for the stamp and the count, and then six
     /// addresses of 32 bits. Five are those of its first blocks, and the last is that of its spine.
     records: Words,
+    /// For each eight nodes, 32 bits with the number of their line of `links`, from one on.
+    lines: Words,
+    links: Words,
     /// The blocks. An entry is its first word, then its time, its id and its attributes, if it has any.
     entries: Words,
     spines: Words,
@@ -72,6 +84,10 @@ pub(crate) struct Filled {
     checksum: u64,
     units: u64,
     spines: u64,
+    tails: u64,
+    /// How many lines of links there are, and how many words say where they are.
+    lines: u64,
+    line_words: u64,
 }
 
 impl Filled {
@@ -96,14 +112,16 @@ fn block_of(position: u64) -> (u32, u64) {
 }
 
 impl Tails {
-    /// The bytes of one node's record, which it takes even if its tail is empty.
-    pub const NODE_BYTES: u64 = RECORD_WORDS as u64 * 8;
+    /// The bytes of a tail's record.
+    pub const RECORD_BYTES: u64 = RECORD_WORDS as u64 * 8;
+    /// The bytes of a line of links.
+    pub const LINE_BYTES: u64 = LINE_LINKS as u64 * 8;
 
     pub fn new(schema: &Schema) -> Self {
-        let (records, entries, spines, delays, has_late) = Default::default();
+        let (records, lines, links, entries, spines, delays, has_late) = Default::default();
         let origin = AtomicU64::new(u64::MAX);
         let entry_words = Self::entry_bytes(schema) / 8;
-        Self { records, entries, spines, delays, has_late, origin, entry_words }
+        Self { records, lines, links, entries, spines, delays, has_late, origin, entry_words }
     }
 
     /// The room that one entry takes in a block.
@@ -111,15 +129,12 @@ impl Tails {
         8 * (1 + u64::from(schema.timed.is_some()) + data_bytes(schema).div_ceil(8) as u64)
     }
 
-    /// The memory that the entries take.
+    /// The memory that the tails take.
     pub fn bytes(&self, filled: &Filled) -> u64 {
         let entry_words = self.entry_words + u64::from(filled.late > 0);
-        (filled.units * UNIT * entry_words + filled.spines * SPINE_WORDS) * 8
-    }
-
-    /// Has the kernel supply the memory for this many records now, so that no append waits for it.
-    pub fn reserve(&self, nodes: u32) {
-        self.records.reserve(u64::from(nodes) * RECORD_WORDS as u64);
+        (filled.units * UNIT * entry_words + filled.spines * SPINE_WORDS + filled.line_words) * 8
+            + filled.tails * Self::RECORD_BYTES
+            + filled.lines * Self::LINE_BYTES
     }
 
     /// The stamp of an epoch, which is also how many epochs the tails would span if they had an entry
@@ -129,16 +144,25 @@ impl Tails {
         epoch.0.saturating_sub(self.origin.load(Acquire))
     }
 
-    /// Where the record of the stripe's `node`th slot is. This does not read it.
+    /// The bounds of the stripe's `node`th list, if the stripe does not list it.
     #[inline(always)]
-    pub fn record(&self, node: u32) -> &TailRecord {
-        self.records.group(node.into()).unwrap_or(&NO_RECORD)
+    pub fn unlisted(&self, node: u32) -> Bounds<'_> {
+        let group = node / LINE_LINKS;
+        let line = (self.lines.get((group / 2).into()) >> (group % 2 * 32)) as u32;
+        let link = u64::from(line) * u64::from(LINE_LINKS) + u64::from(node % LINE_LINKS);
+        Bounds::empty(self.links.word(link).filter(|_| line > 0).unwrap_or(&NO_LINK))
     }
 
-    /// The tail of the stripe's `node`th slot, as it is now.
+    /// Where the record of a list's tail is. This reads the list's link, but not the record.
     #[inline(always)]
-    pub fn of(&self, node: u32) -> Tail<'_> {
-        self.with(self.record(node))
+    pub fn record(&self, list: Bounds) -> &TailRecord {
+        self.records.group(list.tail()).unwrap_or(&NO_RECORD)
+    }
+
+    /// A list's tail, as it is now.
+    #[inline(always)]
+    pub fn of(&self, list: Bounds) -> Tail<'_> {
+        self.with(self.record(list))
     }
 
     /// The tail that has this record, as it is now.
@@ -196,16 +220,19 @@ impl Tails {
     pub fn push(
         &self,
         filled: &mut Filled,
-        (node, epoch, neighbor): (u32, Epoch, Handle),
+        (node, list): (u32, Bounds),
+        (epoch, neighbor): (Epoch, Handle),
         (edges, index, schema): (&EdgeData, usize, &Schema),
     ) {
         if filled.entries == 0 {
             self.origin.store(epoch.0 - 1, Release);
         }
-        let (tail, stamp) = (self.of(node), self.stamp(epoch));
+        let (tail, stamp, is_new) = (self.of(list), self.stamp(epoch), list.tail() == 0);
+        filled.tails += u64::from(is_new);
+        let number = if is_new { filled.tails } else { list.tail() };
         assert!(stamp < MOST_EPOCHS, "the tails were not merged in time");
         let address = match block_of(tail.count()) {
-            (block, 0) => self.add_block(filled, node, block),
+            (block, 0) => self.add_block(filled, (number, tail), block),
             _ => tail.address(tail.count()),
         };
         let delay = edges.known_at.get(index).map_or(0, |known| known.abs_diff(edges.times[index]));
@@ -230,21 +257,32 @@ impl Tails {
             (address + 1..).zip(words).for_each(|(at, word)| set(at, word));
         }
         let head = stamp << STAMP_SHIFT | (tail.count() + 1);
-        self.records.set(u64::from(node) * RECORD_WORDS as u64, head);
+        self.records.set(number * RECORD_WORDS as u64, head);
+        if is_new {
+            let has_link = !std::ptr::eq(list.link, &NO_LINK);
+            (if has_link { list } else { self.add_line(filled, node) }).set_tail(number);
+        }
         filled.entries += 1;
         filled.neighbor_bits |= neighbor.0;
         filled.checksum = filled.checksum.wrapping_add(digest);
     }
 
-    /// Whether a reader of `epoch` finds, in the tails of the stripe's `nodes` slots, exactly what was
+    /// Whether a reader of `epoch` finds, in the tails of all the stripe's `lists`, exactly what was
     /// appended. `filled` must be as it was at that epoch. Appending may go on meanwhile.
-    pub fn is_intact(&self, nodes: u32, epoch: Epoch, filled: &Filled) -> bool {
+    pub fn is_intact<'a>(
+        &self,
+        lists: impl Iterator<Item = Bounds<'a>>,
+        epoch: Epoch,
+        filled: &Filled,
+    ) -> bool {
         let (mut entries, mut checksum) = (0, 0_u64);
-        for node in 0..nodes {
-            let tail = self.of(node);
+        for (node, list) in (0..).zip(lists) {
+            let (has_tail, tail) = (list.tail() > 0, self.of(list));
             let last = tail.last_word().map_or(0, |word| word.load(Acquire));
             let count = || tail.count_at(epoch);
-            if last >> STAMP_SHIFT != tail.head >> STAMP_SHIFT || count() > filled.entries - entries
+            if (has_tail && tail.count() == 0)
+                || last >> STAMP_SHIFT != tail.head >> STAMP_SHIFT
+                || count() > filled.entries - entries
             {
                 return false;
             }
@@ -259,10 +297,19 @@ impl Tails {
         (entries, checksum) == (filled.entries, filled.checksum)
     }
 
+    /// Makes the line that has the link of an unlisted list.
+    fn add_line(&self, filled: &mut Filled, node: u32) -> Bounds<'_> {
+        let (word, shift) = (u64::from(node / LINE_LINKS / 2), node / LINE_LINKS % 2 * 32);
+        (filled.lines, filled.line_words) = (filled.lines + 1, filled.line_words.max(word + 1));
+        self.links.set(filled.lines * u64::from(LINE_LINKS), 0);
+        self.lines.set(word, self.lines.get(word) | filled.lines << shift);
+        self.unlisted(node)
+    }
+
     /// Gives a tail its next block, and returns the block's address.
-    fn add_block(&self, filled: &mut Filled, node: u32, block: u32) -> u64 {
+    fn add_block(&self, filled: &mut Filled, (number, tail): (u64, Tail), block: u32) -> u64 {
         let set_inline = |index: u32, place: u64| {
-            let word = u64::from(node) * RECORD_WORDS as u64 + 1 + u64::from(index / 2);
+            let word = number * RECORD_WORDS as u64 + 1 + u64::from(index / 2);
             self.records.set(word, self.records.get(word) | place << (index % 2 * 32));
         };
         if block == INLINE_BLOCKS {
@@ -274,7 +321,7 @@ impl Tails {
         filled.units += 1 << block;
         match block.checked_sub(INLINE_BLOCKS) {
             None => set_inline(block, place),
-            Some(further) => self.spines.set(self.of(node).spine() + u64::from(further), place),
+            Some(further) => self.spines.set(tail.spine() + u64::from(further), place),
         }
         place * UNIT * self.entry_words
     }

@@ -87,6 +87,11 @@ impl ListsWriter {
         Ok(Self { open: Open::new(&plan, first, set)?, plan, done: Vec::new(), files: Vec::new() })
     }
 
+    /// Changes the bytes that each neighbor takes. No list may have been written yet.
+    pub fn set_width(&mut self, width: u8) {
+        (self.plan.width, self.open.layout.width) = (width, width);
+    }
+
     /// The slot of the next list.
     pub fn slot(&self) -> u32 {
         self.open.layout.first + self.open.layout.nodes

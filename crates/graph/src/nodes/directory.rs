@@ -181,17 +181,6 @@ impl Directory {
         (self.imported.0.bytes().len() + written) as u64
     }
 
-    /// The memory that the hash tables will take when they next double, as far as their ids have brought
-    /// them towards that. The pieces fill evenly, so they all double at about the same time.
-    pub fn owed_bytes(&self) -> u64 {
-        let owed = |piece: &RwLock<Piece>| {
-            let table = &piece.read().latest;
-            let past_half = (2 * table.len()).saturating_sub(table.capacity());
-            table_bytes(table) * past_half / table.capacity().max(1)
-        };
-        self.pieces.iter().map(owed).sum::<usize>() as u64
-    }
-
     /// Locks all the pieces that hold these ids, in ascending order. Taking a lock waits for all
     /// earlier cache misses, so with a lock for each id no two look-ups would overlap.
     fn lock<'a, Guard>(
@@ -205,7 +194,11 @@ impl Directory {
     }
 }
 
+/// The last piece gets twice as many ids as the first, and the others lie between. So the pieces
+/// double one after another, and together they grow evenly.
 #[inline(always)]
 fn piece_of(id: NodeId) -> usize {
-    mix(id.0 as u64) as usize % PIECES
+    let even = mix(id.0 as u64) as u16 as usize;
+    let skewed = even + even * ((1 << 16) - even) / (3 << 16);
+    (skewed * PIECES) >> 16
 }

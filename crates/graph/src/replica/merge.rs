@@ -213,9 +213,6 @@ impl Replica {
         };
         let stripes = new_layouts.iter().map(load).collect::<Result<_, _>>()?;
         let appender = Appender::new(&self.schema, stripes, end);
-        // Reserve the new tails' memory now. Otherwise the thread that applies writes would have to
-        // wait while the kernel clears a huge page for nearly every entry.
-        appender.lists.stripes.iter().for_each(|live| live.tails.reserve(live.stripe.layout.nodes));
         room.take_all();
 
         let names =
@@ -362,6 +359,7 @@ impl Replica {
         state.lists = applier.appender.lists.clone();
         state.filled = applier.appender.filled();
         state.tail_bytes = applier.appender.bytes();
+        state.expiry_bytes = applier.expiry.as_ref().map_or(0, |expiry| expiry.bytes());
         state.vacant = applier.vacant.len() as u32;
         self.state.store(Arc::new(state));
     }

@@ -31,7 +31,6 @@ use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
-pub use self::footprint::{Footprint, Sizes};
 pub use self::owed::Owed;
 pub use self::room::MergeRoom;
 use crate::archive::Archive;
@@ -39,7 +38,6 @@ use crate::disk::folder::Folder;
 use crate::disk::log::Record;
 use crate::lists::appender::Appender;
 use crate::lists::expiry::Expiry;
-use crate::lists::tails::Tails;
 use crate::nodes::life::Readable;
 use crate::pile::Pile;
 use crate::retention::Retention;
@@ -154,15 +152,6 @@ impl Replica {
     /// It reads and checks the files of lists and nodes. Damage to a row is found by the read that meets
     /// it, or by [`Replica::scrub`].
     pub fn open(dir: &Path) -> Result<Self, StoreError> {
-        Self::open_asking(dir, |_| true)
-    }
-
-    /// As [`Replica::open`], but asks before it takes any memory that only later writes need. `may_take`
-    /// is called once, as soon as the sizes are known.
-    pub fn open_asking(
-        dir: &Path,
-        may_take: impl Fn(Sizes) -> bool + Sync,
-    ) -> Result<Self, StoreError> {
         let manifest = Arc::new(Manifest::read(dir)?);
         // The last process may have died between renaming the manifest and making that durable.
         File::open(dir).and_then(|dir| dir.sync_all()).map_err(StoreError::at(dir))?;
@@ -173,11 +162,7 @@ impl Replica {
         let (loaded, rows) = parallel::join(
             manifest.bytes(),
             || load::load(dir, &manifest),
-            || {
-                RowStore::open(&folder, &manifest, layout.totals.slots, |arrays| {
-                    may_take(manifest.sizes(arrays))
-                })
-            },
+            || RowStore::open(&folder, &manifest, layout.totals.slots),
         );
         let ((nodes, appender), rows) = (loaded?, rows?);
         let vacant = nodes.vacant();
@@ -198,6 +183,7 @@ impl Replica {
             layout: Arc::new(layout.clone()),
             filled: appender.filled(),
             tail_bytes: appender.bytes(),
+            expiry_bytes: expiry.as_ref().map_or(0, Expiry::bytes),
             vacant: vacant.len() as u32,
             unsaved_bytes: 0,
             unsaved_rows_digest: 0,
@@ -282,7 +268,7 @@ impl Replica {
     pub fn settled_bytes(&self) -> u64 {
         let state = self.state.load();
         state.lists.stripe_bytes()
-            + u64::from(state.totals.slots) * (Tails::NODE_BYTES + Expiry::slot_bytes(&self.schema))
+            + state.expiry_bytes
             + state.nodes.bytes()
             + state.archive.memory_bytes()
     }

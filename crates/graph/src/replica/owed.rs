@@ -3,7 +3,6 @@
 use super::Replica;
 use crate::disk::folder::Kind;
 use crate::lists::stripe::entry_bytes;
-use crate::lists::tails::Tails;
 use crate::{Cost, FileEntry};
 
 /// The bytes that a replica will need to save, compact and reload what it holds. They look free to the
@@ -35,15 +34,14 @@ impl Replica {
         let in_stripes: u64 =
             state.lists.stripes.iter().map(|it| u64::from(it.stripe.layout.nodes)).sum();
         let new_nodes = u64::from(state.totals.slots).saturating_sub(in_stripes);
-        let merging = state.tail_bytes + new_nodes * Tails::NODE_BYTES;
-        let doubling = self.rows.owed_bytes() + state.nodes.directory.owed_bytes();
+        let merging = state.tail_bytes + new_nodes * 16;
 
         let entries: u64 = state.filled.iter().map(|filled| filled.entries).sum();
         let saved_nodes: u64 = sizes(Kind::Slots).chain(sizes(Kind::Names)).sum();
         // A run of string ids is deleted only once all of it has been merged into the archive's stripes.
         let runs: u64 = sizes(Kind::NewStrings).sum();
         Owed {
-            memory: unsaved + reopening + merging + doubling,
+            memory: unsaved + reopening + merging + self.rows.owed_bytes(),
             disk: unsaved
                 + runs
                 + entries * entry_bytes(&self.schema, 4)

@@ -11,7 +11,6 @@ use std::sync::atomic::Ordering::SeqCst;
 use super::Replica;
 use crate::disk::folder::Kind;
 use crate::lists::stripe::{LOADING_NODE_BYTES, Stripe, StripeLayout, loading_bytes};
-use crate::lists::tails::Tails;
 use crate::{Epoch, Manifest, StoreError};
 
 /// Grants a merge its room, or says why not.
@@ -89,7 +88,7 @@ impl Manifest {
         let sizes = HashMap::<_, _>::from_iter(self.files.iter().map(|it| (&it.name, it.bytes)));
         let bytes = |layout: &StripeLayout| {
             let files = kinds.clone().filter_map(|kind| sizes.get(&layout.files.of(kind)));
-            files.sum::<u64>() + u64::from(layout.nodes) * Tails::NODE_BYTES
+            files.sum::<u64>() + u64::from(layout.nodes) * 2 * 8
         };
         self.lists.stripes.iter().map(|(layout, _)| bytes(layout)).max().unwrap_or(0)
     }

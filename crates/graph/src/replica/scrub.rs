@@ -118,8 +118,7 @@ impl Replica {
         let is_intact = run.all(|index| {
             let live = &lists.stripes[index];
             let end = lists.stripes.get(index + 1).map_or(slots, |next| next.stripe.layout.first);
-            live.stripe.is_intact()
-                && live.tails.is_intact(end - live.stripe.layout.first, epoch, &filled[index])
+            live.is_intact(end - live.stripe.layout.first, epoch, &filled[index])
         });
         is_intact.then_some(()).ok_or_else(|| changed_in_memory(&self.folder.dir))
     }

@@ -21,6 +21,7 @@ use std::time::{Duration, Instant};
 use parking_lot::MutexGuard;
 
 use super::file::{Key, RowFile};
+use super::history::records_for;
 use super::index::History;
 use super::lease::Lease;
 use super::ledger::{FileUse, GROUP, Ledger, Pruning};
@@ -41,7 +42,7 @@ const JOINED_FILES: usize = 4;
 /// Files are joined if they are smaller than this, or if there are more than `MANY_FILES`.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 const MANY_FILES: usize = 64;
-/// Pruning waits this long for readers to leave the arrays that it has replaced. Checkpoints wait meanwhile.
+/// Pruning waits this long for readers to leave the pages that it has replaced. Checkpoints wait meanwhile.
 const READERS_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A change to the row files that has been written, and takes effect once its manifest is committed.
@@ -228,7 +229,7 @@ impl RowStore {
     /// Drops the versions that no present or future reader can ask for, if that is due or
     /// `is_thorough`.
     ///
-    /// A pruned history is a new array, and the old one is reused once its readers have finished. So that
+    /// A pruned history is in new pages, and the old ones are reused once their readers have finished. So that
     /// there is never a second index, pruning waits for that after every few. If a reader is too slow, it
     /// stops and stays due, and next time begins where it stopped.
     pub fn prune(
@@ -256,7 +257,7 @@ impl RowStore {
         };
         let (mut pinned, mut copied) = (vec![0; kept.pins().len()], 0);
         let slots = (first..nodes).chain(0..first);
-        let mut slots = slots.filter(|&slot| self.index.has_old_versions(slot)).peekable();
+        let mut slots = slots.filter(|&slot| self.index.length(slot) > 1).peekable();
         while slots.peek().is_some() {
             let (mut group, lease): (Vec<_>, _) =
                 (slots.by_ref().take(GROUP).collect(), Lease::for_upkeep(self));
@@ -277,7 +278,7 @@ impl RowStore {
                     return;
                 }
                 self.prune_node(&mut ledger, slot, &kept, horizon_at);
-                copied += self.index.room(slot);
+                copied += records_for(self.index.history(slot).len());
                 if copied > most_copied {
                     (copied, ledger.pruning_awaits) = (0, ledger.garbage.added_records());
                 }
@@ -285,12 +286,14 @@ impl RowStore {
             drop(ledger);
             pace(GROUP * 16);
         }
+        let longest = (0..nodes).map(|slot| self.index.length(slot)).max().unwrap_or(0);
         let ledger = &mut *self.ledger.lock();
+        ledger.longest = longest;
         ledger.last_pruning = Pruning { horizon: horizon_at(kept.horizon()), kept, pinned };
         self.recycle(ledger);
     }
 
-    /// Waits a while until the arrays that pruning awaits have been freed, and says whether they have.
+    /// Waits a while until the pages that pruning awaits have been freed, and says whether they have.
     fn wait_for_readers(&self, ledger: &mut MutexGuard<Ledger>) -> bool {
         let is_freed = |ledger: &Ledger| ledger.garbage.has_freed(ledger.pruning_awaits);
         if !is_freed(ledger) {
@@ -307,21 +310,27 @@ impl RowStore {
     /// Moves the histories out of the [sparsest parts](super::heap) of the index's memory, if that is
     /// due, so that those go back to the kernel.
     pub fn pack_index(&self, pace: &mut dyn FnMut(usize)) {
-        let (nodes, chosen) = {
+        let nodes = {
             let ledger = &mut *self.ledger.lock();
             if !ledger.heap.is_emptying_due() {
                 return;
             }
-            (ledger.nodes, ledger.heap.begin_emptying())
+            ledger.heap.begin_emptying();
+            ledger.nodes
         };
-        let mut slots = (0..nodes).filter(|&slot| self.index.lies_in(slot, &chosen)).peekable();
+        let mut slots = (0..nodes).filter(|&slot| self.index.length(slot) > 0).peekable();
         while slots.peek().is_some() {
             let group = Vec::from_iter(slots.by_ref().take(GROUP));
             self.index.prefetch_histories(group.iter().copied());
             let mut ledger = self.ledger.lock();
-            group.into_iter().for_each(|slot| ledger.keep_only(&self.index, slot, |_| true));
+            let Ledger { heap, garbage, .. } = &mut *ledger;
+            let before = garbage.added_records();
+            for slot in group {
+                self.index.relocate(heap, slot, |page| garbage.add_page(page));
+            }
+            let moved = garbage.added_records() - before;
             drop(ledger);
-            pace(GROUP * 16);
+            pace(GROUP + moved.min(GROUP as u64) as usize * 16);
         }
         self.recycle(&mut self.ledger.lock());
     }

@@ -2,7 +2,7 @@
 //!
 //! Readers find rows through the [index](super::index), without a lock. Time is divided into
 //! *generations*, and a reader takes a reference to the current one before it looks in the index.
-//! Whoever takes a frame, a node's array of versions or a file out of the index adds it to the garbage,
+//! Whoever takes a frame, a page of versions or a file out of the index adds it to the garbage,
 //! and later starts a new generation. A reader of the new generation cannot find that garbage. So it is
 //! freed once no reader of its own or an earlier generation is left.
 //!
@@ -20,7 +20,7 @@ use arc_swap::ArcSwap;
 
 use super::file::RowFile;
 use super::files::Files;
-use super::heap::{Allocation, Heap};
+use super::heap::{Heap, Page};
 use crate::Epoch;
 use crate::machine::{Frame, Frames};
 use crate::retention::Retention;
@@ -43,7 +43,7 @@ impl Generation {
 #[derive(Default)]
 struct Removed {
     frames: Vec<Frame>,
-    arrays: Vec<Allocation>,
+    pages: Vec<Page>,
     files: Vec<Arc<RowFile>>,
 }
 
@@ -53,7 +53,7 @@ pub(super) struct Garbage {
     /// These are the earlier generations, oldest first, each with what waits for its readers to finish.
     retired: VecDeque<(Arc<Retention>, Removed)>,
     readable: Retention,
-    /// The room of all the arrays that have ever been added, and of those that have been freed. They are
+    /// The room of all the pages that have ever been added, and of those that have been freed. They are
     /// freed in the order in which they were added.
     added_records: u64,
     freed_records: u64,
@@ -69,9 +69,9 @@ impl Garbage {
         self.current.frames.push(frame);
     }
 
-    pub fn add_array(&mut self, array: Option<Allocation>) {
-        self.added_records += array.map_or(0, |array| array.room);
-        self.current.arrays.extend(array);
+    pub fn add_page(&mut self, page: Page) {
+        self.added_records += u64::from(page.room);
+        self.current.pages.push(page);
     }
 
     pub fn add_files(&mut self, files: Vec<Arc<RowFile>>) {
@@ -118,7 +118,7 @@ impl Garbage {
         files: &Files,
     ) {
         let current = &self.current;
-        if !(current.frames.is_empty() && current.arrays.is_empty() && current.files.is_empty()) {
+        if !(current.frames.is_empty() && current.pages.is_empty() && current.files.is_empty()) {
             self.start_generation(generation, Retention::clone(&generation.0.load()));
         }
         while self.retired.front_mut().is_some_and(|(it, _)| Arc::get_mut(it).is_some()) {
@@ -126,8 +126,9 @@ impl Garbage {
             // SAFETY: these frames left the index before their generation ended, and the readers of that
             // generation and of all earlier ones have finished.
             unsafe { frames.free(&removed.frames) };
-            self.freed_records += removed.arrays.iter().map(|array| array.room).sum::<u64>();
-            removed.arrays.into_iter().for_each(|array| heap.free(array));
+            self.freed_records +=
+                removed.pages.iter().map(|page| u64::from(page.room)).sum::<u64>();
+            removed.pages.into_iter().for_each(|page| heap.free(page));
             files.withdraw(&removed.files);
         }
         self.readable = match self.retired.front() {

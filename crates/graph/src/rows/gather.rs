@@ -18,7 +18,7 @@ use std::ops::{Range, RangeInclusive};
 
 use super::file::{SLOW_GAP_BYTES, Shape, is_disk_slow, read_cells};
 use super::files::file_at;
-use super::index::{History, TimeSearch};
+use super::index::History;
 use super::lease::Lease;
 use super::plan::Plan;
 use super::version::{Location, Stamp, Step, Version};
@@ -190,9 +190,7 @@ impl<'a> Gathered<'a> {
         };
         let slots = &slots[first..];
         let time = as_of.map(|times| move |at: usize| times[first + at]);
-        let searched = lease.search(slots, time, |at, history, place| {
-            put(slots[at], history.get(place));
-        });
+        let searched = lease.search(slots, time, |at, version, _| put(slots[at], version));
         searched.map_err(|error| error.after(first)).inspect_err(|_| {
             self.found.truncate(first);
             self.misses.clear();
@@ -286,10 +284,10 @@ impl Lease {
         as_of: impl Fn(usize) -> i64,
         ranges: &mut Vec<RangeInclusive<i64>>,
     ) -> Result<(), ReadError> {
-        self.search(slots, Some(as_of), |_, history, place| {
+        self.search(slots, Some(as_of), |_, version, (history, place)| {
             let next = (place + 1 < history.len()).then(|| history.get(place + 1));
             let next = next.filter(|next| next.stamp.epoch() <= self.epoch);
-            let range = self.store.step.map(|step| step.range(&history.get(place), next.as_ref()));
+            let range = self.store.step.map(|step| step.range(&version, next.as_ref()));
             ranges.push(range.unwrap_or(i64::MIN..=i64::MAX));
         })
     }
@@ -328,8 +326,8 @@ impl Lease {
     }
 
     /// Finds the version of each slot's row that a read as of its time gets, or the newest if there are
-    /// no times. It calls `each` with the slot's index in `slots`, the list of all its versions, and
-    /// that version's index in the list. A node that was created after its time gets its first version.
+    /// no times. It calls `each` with the slot's index in `slots`, the version, and the history
+    /// with the version's index in it. A node that was created after its time gets its first version.
     ///
     /// The search looks only at times. The version that it finds is seldom newer than the reader's
     /// epoch, and is corrected afterwards if it is.
@@ -338,40 +336,43 @@ impl Lease {
         &self,
         slots: &[u32],
         time: Option<impl Fn(usize) -> i64>,
-        mut each: impl FnMut(usize, History, u32),
+        mut each: impl FnMut(usize, Version, (History, u32)),
     ) -> Result<(), ReadError> {
         let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
         let (as_of, mut searches) = (self.store.step.zip(time), Vec::new());
         for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
             prefetch_all(block, |&slot, fetch| index.prefetch_node(slot, fetch));
             let histories = block.iter().map(|&slot| index.history(slot));
-            found.extend(histories.map(|it| (it, it.len().saturating_sub(1))));
+            found.extend(histories.map(|it| (it, (it.len().saturating_sub(1), 0))));
             if let Some((step, time)) = &as_of {
                 let sought =
                     (first..).zip(&found).map(|(at, it)| it.0.search(step.floor(time(at))));
                 searches.extend(sought);
-                let mut wide = Subset::<BLOCK>::default();
+                let (mut wide, pages) = (Subset::<BLOCK>::default(), &index.pages);
                 searches.iter().enumerate().for_each(|(at, it)| wide.add_if(it.is_wide(), at));
                 while !wide.is_empty() {
-                    prefetch_all(wide.iter(), |at, fetch| fetch.add(searches[at].next_probe()));
+                    prefetch_all(wide.iter(), |at, fetch| searches[at].prefetch_step(pages, fetch));
                     wide.retain(|at| {
-                        searches[at].step();
+                        searches[at].step(pages);
                         searches[at].is_wide()
                     });
                 }
-                prefetch_all(&searches, TimeSearch::prefetch_rest);
-                found
-                    .iter_mut()
-                    .zip(searches.drain(..))
-                    .for_each(|(it, rest)| it.1 = rest.finish());
+                prefetch_all(&searches, |search, fetch| search.prefetch_rest(pages, fetch));
+                let finished = searches.drain(..).map(|search| search.finish(pages));
+                found.iter_mut().zip(finished).for_each(|(it, place)| it.1 = place);
+            } else {
+                found.iter_mut().for_each(|(it, (place, record))| *record = it.record(*place));
             }
-            prefetch_all(&found, |(it, place), fetch| it.prefetch_version(*place, fetch));
-            for (at, (history, mut place)) in (first..).zip(found.drain(..)) {
-                if history.len() == 0 || history.get(place).stamp.epoch() > self.epoch {
+            prefetch_all(&found, |(it, (_, record)), fetch| it.prefetch(*record, fetch));
+            for (at, (history, (place, record))) in (first..).zip(found.drain(..)) {
+                let version = history.read(record);
+                if history.len() > 0 && version.stamp.epoch() <= self.epoch {
+                    each(at, version, (history, place));
+                } else {
                     let count = history.count_at(self.epoch);
-                    place = count.checked_sub(1).ok_or(ReadError::Unknown(at))?;
+                    let place = count.checked_sub(1).ok_or(ReadError::Unknown(at))?;
+                    each(at, history.get(place), (history, place));
                 }
-                each(at, history, place);
             }
         }
         Ok(())

@@ -25,6 +25,8 @@ pub(super) struct Ledger {
     pub nodes: u32,
     /// How many versions there are in all.
     pub versions: u64,
+    /// No node has more versions than this.
+    pub longest: u32,
     pub heap: Heap,
     /// The epoch of the last checkpoint.
     pub saved: Epoch,
@@ -69,6 +71,7 @@ impl Ledger {
         Self {
             nodes,
             versions: 0,
+            longest: 0,
             heap: Heap::default(),
             saved,
             unsaved: VecDeque::new(),
@@ -98,7 +101,7 @@ impl Ledger {
             version.frame.into_iter().for_each(|frame| self.garbage.add_frame(frame));
         }
         let staying = versions.filter(|&(at, _)| stays(at)).map(|(_, version)| version);
-        self.garbage.add_array(index.replace(&mut self.heap, slot, length, staying));
+        index.replace(&mut self.heap, (slot, length), staying, |page| self.garbage.add_page(page));
     }
 
     /// How many versions have been dropped from the index and are still in the files.

@@ -14,7 +14,8 @@
 //! | --- | --- |
 //! | `version` | which version answers a read, by epoch and by time |
 //! | `index` | from a node's slot to its versions |
-//! | `heap` | the memory of the index, and when to give some of it back |
+//! | `history` | a node's versions, in pages |
+//! | `heap` | the memory of those pages, and when to give some of it back |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
 //! | `descriptor` | how many of the files stay open |
@@ -45,6 +46,7 @@ mod garbage;
 mod gather;
 mod heap;
 mod heat;
+mod history;
 mod import;
 mod index;
 mod lease;

@@ -14,6 +14,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::arena::SLACK;
 use super::file::{Cell, Key};
+use super::history::records_for;
 use super::index::Index;
 use super::lease::Lease;
 use super::ledger::{GROUP, Ledger};
@@ -59,12 +60,11 @@ impl RowStore {
         }
     }
 
-    /// The memory that the index will take when its arrays next grow, or when it is loaded again.
+    /// The further memory that the index takes while its longest history is pruned, or when it is loaded
+    /// again with the dropped versions that are still in the files.
     pub fn owed_bytes(&self) -> u64 {
         let ledger = self.ledger.lock();
-        // A restart loads the dropped versions that are still in the files. With the rounding of their
-        // arrays, they take up to two records each besides what the heap foretells.
-        (ledger.heap.owed_records() + 2 * ledger.dropped_versions()) * self.index.record_bytes()
+        (records_for(ledger.longest) + 2 * ledger.dropped_versions()) * self.index.record_bytes()
     }
 
     /// Sets how much memory the rows may take. [`RowStore::evict`] gives back what is over.
@@ -314,8 +314,14 @@ impl RowStore {
                 let slots = first..end.min(first.saturating_add(GROUP as u32));
                 self.index.prefetch_histories(slots.clone());
                 let of_slot = |slot| self.index.history(slot).versions().map(move |it| (slot, it));
-                let in_memory = slots.flat_map(of_slot).filter(|(_, it)| it.frame.is_some());
+                let in_memory =
+                    slots.clone().flat_map(of_slot).filter(|(_, it)| it.frame.is_some());
                 let mut check = || {
+                    if !slots.clone().all(|slot| self.index.history(slot).is_intact()) {
+                        return Err(self
+                            .files
+                            .damage("an index has changed in this machine's memory"));
+                    }
                     batches(in_memory.clone(), LISTED_VERSIONS).try_for_each(|versions| {
                         lease.check_all(&versions, |_, cell| {
                             bytes += cell.row.len() as u64;

@@ -81,13 +81,8 @@ impl RowStore {
     pub const MAX_ROWS_IN_EPOCH: u64 = Stamp::MAX_PLACE as u64;
 
     /// Opens the rows of a replica that has this many nodes. It reads only which versions each file
-    /// holds, and no row. See [`RowStore::load_index`] for `may_take`.
-    pub fn open(
-        folder: &Folder,
-        manifest: &Manifest,
-        nodes: u32,
-        may_take: impl FnOnce([u64; 2]) -> bool,
-    ) -> Result<Self, StoreError> {
+    /// holds, and no row.
+    pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
         let (schema, kept) = (&manifest.schema, &manifest.rows_kept);
         let (row_bytes, step, imported) =
             (schema.row_bytes(), step_of(schema), manifest.lists.imported);
@@ -112,7 +107,7 @@ impl RowStore {
                 entry.verify(&folder.dir)?;
             }
         }
-        store.load_index(manifest, may_take)?;
+        store.load_index()?;
         store.cold.list(&store.files.current());
         Ok(store)
     }
@@ -194,7 +189,8 @@ impl RowStore {
             self.note_frame(frame, (slot, stamp), id, digest);
             all = mix(mix(all ^ digest).wrapping_add(time as u64 ^ u64::from(slot) << 32));
             let version = Version { stamp, time, location: None, frame: Some(frame) };
-            ledger.garbage.add_array(self.index.push(&mut ledger.heap, slot, version));
+            self.index.push(&mut ledger.heap, slot, version, |page| ledger.garbage.add_page(page));
+            ledger.longest = ledger.longest.max(self.index.history(slot).len());
             ledger.unsaved.push_back(Key { slot, stamp, time });
             let resident = previous.filter(|previous| previous.frame.is_some());
             ledger.replaced.extend(resident.map(|previous| (slot, previous.stamp, epoch)));
@@ -230,7 +226,7 @@ impl RowStore {
     /// Frees the frames, files and index memory that no lease can reach any more.
     pub(super) fn recycle(&self, ledger: &mut Ledger) {
         ledger.garbage.free(&self.generation, &self.arena.frames, &mut ledger.heap, &self.files);
-        self.index.give_back(&mut ledger.heap);
+        self.index.pages.give_back(&mut ledger.heap);
         self.arena.give_back_checksums();
     }
 }

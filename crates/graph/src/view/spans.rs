@@ -10,6 +10,7 @@ use super::View;
 use crate::ahead::{NewEntries, Waiting};
 use crate::lists::list::{List, Place};
 use crate::lists::search::Search;
+use crate::lists::tails::TailRecord;
 use crate::machine::{Subset, prefetch_all};
 use crate::nodes::When;
 use crate::{NodeId, ReadError, Time};
@@ -56,6 +57,7 @@ pub(super) struct Spans<'a> {
     window: Option<i64>,
     /// Where each node's list and id are.
     places: Vec<(Place<'a>, &'a AtomicU64)>,
+    records: Vec<&'a TailRecord>,
     found: Vec<Span<'a>>,
     /// The searches for the start of each span, and then those for the end of each.
     searches: Vec<Search<'a>>,
@@ -70,8 +72,8 @@ impl<'a> Spans<'a> {
         window: Option<i64>,
     ) -> Result<Self, ReadError> {
         let until = if view.state.schema.timed.is_some() { until } else { &[] };
-        let (places, found, searches) = Default::default();
-        let spans = Self { view, waiting, until, window, places, found, searches };
+        let (places, records, found, searches) = Default::default();
+        let spans = Self { view, waiting, until, window, places, records, found, searches };
         let has_expired = until.iter().any(|&until| spans.since(until) < view.when.horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
     }
@@ -93,7 +95,7 @@ impl<'a> Spans<'a> {
     #[inline(never)]
     fn find_lists(&mut self, slots: &[u32]) {
         let (state, epoch) = (&*self.view.state, self.view.when.epoch);
-        let Self { places, found, .. } = self;
+        let Self { places, records, found, .. } = self;
         places.clear();
         places
             .extend(slots.iter().map(|&it| (state.lists.place(it), state.nodes.slots.id_word(it))));
@@ -102,15 +104,27 @@ impl<'a> Spans<'a> {
             fetch.add(Some(*id));
         });
 
+        records.clear();
+        records.extend(places.iter().map(|(place, _)| place.record()));
+        prefetch_all(&*records, |&record, fetch| fetch.add(Some(record)));
+
         // Most lists have not grown since the epoch. The others are set aside, and searched together.
         let (mut grown, mut long) = <(Subset<BLOCK>, Subset<BLOCK>)>::default();
         found.clear();
-        found.extend(places.iter().enumerate().map(|(at, (place, id))| {
-            let list = place.newest();
-            grown.add_if(list.may_have_grown(epoch), at);
-            long.add_if(list.tail.has_spine(), at);
-            Span { list, id: NodeId(id.load(Acquire) as i64), first: 0, len: list.len, ahead: 0 }
-        }));
+        found.extend(places.iter().zip(&*records).enumerate().map(
+            |(at, ((place, id), record))| {
+                let list = place.newest_with(record);
+                grown.add_if(list.may_have_grown(epoch), at);
+                long.add_if(list.tail.has_spine(), at);
+                Span {
+                    list,
+                    id: NodeId(id.load(Acquire) as i64),
+                    first: 0,
+                    len: list.len,
+                    ahead: 0,
+                }
+            },
+        ));
         // A long tail finds its later blocks through a table, its *spine*. Nearly every search or
         // sample of such a tail reads that.
         prefetch_all(long.iter(), |at, fetch| fetch.add(found[at].list.tail.spine_word()));

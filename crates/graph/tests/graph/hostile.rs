@@ -143,8 +143,8 @@ fn a_writer_refuses_what_it_could_not_read_back() {
     let mut writer = SegmentWriter::create(dir.path(), &schema, PARTITION).unwrap();
     assert!(writer.push_node(NodeId(-1), &[0; 4]).is_err());
     assert!(writer.push_node(NodeId(1), &[0; 5]).is_err());
-    assert!(writer.push_list(&[u32::MAX]).is_err());
-    assert!(writer.write_directory(&[(NodeId(-1), 0)]).is_err());
+    assert!(writer.push_list(&[Handle(u32::MAX.into())]).is_err());
+    assert!(writer.write_directory(&[(NodeId(-1), Handle(0))]).is_err());
     writer.push_list(&[]).unwrap();
     assert!(writer.finish().is_err());
 }

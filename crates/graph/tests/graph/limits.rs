@@ -44,6 +44,40 @@ fn a_written_neighbor_takes_four_bytes_and_at_most_five() {
 }
 
 #[test]
+fn imported_handles_go_on_past_32_bits() {
+    let schema = Schema::plain(GraphId(1), Schema::MAX_PARTITIONS, 0, Dtype::Float32);
+    let (dir, rows) = (tempfile::tempdir().unwrap(), (1 << 20) + 3);
+    let handle = |row| schema.owners().handle(PARTITION, row);
+    let list_of = |row| vec![handle(row), Handle(u32::MAX.into()), Handle(1 << 32), Handle::MAX];
+    let mut writer = SegmentWriter::create(dir.path(), &schema, PARTITION).unwrap();
+    assert!(writer.set_largest_handle(Handle(1 << 40)).is_err());
+    writer.set_largest_handle(Handle::MAX).unwrap();
+    for row in 0..rows {
+        writer.push_node(NodeId(row as i64), &[]).unwrap();
+        writer.push_list(&if row < rows - 6 { Vec::new() } else { list_of(row) }).unwrap();
+    }
+    let mut ids = (0..).map(NodeId).filter(|&id| schema.shard_of(id) == PARTITION);
+    let handles = (0..400).flat_map(|it| [(1 << 32) - 200 + it, Handle::MAX.0 - it]).map(Handle);
+    let shard = Vec::from_iter(ids.by_ref().zip(handles));
+    writer.write_directory(&shard).unwrap();
+    writer.finish().unwrap().install(dir.path()).unwrap();
+
+    let view = Replica::open(dir.path()).unwrap().view(Epoch::IMPORT).unwrap();
+    assert!(handle(rows - 6).0 < 1 << 32 && handle(rows - 1).0 > 1 << 32);
+    for row in rows - 6..rows {
+        let (mut list, mut id) = (Vec::new(), Vec::new());
+        view.list(handle(row), 0, 9, &mut list).unwrap();
+        view.append_rows(&[handle(row)], &mut id).unwrap();
+        assert_eq!((list, id), (list_of(row), row.to_le_bytes().to_vec()));
+    }
+    let known = shard.into_iter().map(|(id, handle)| (id, Some(handle)));
+    let (ids, expected): (Vec<_>, Vec<_>) = known.chain(ids.take(99).map(|id| (id, None))).unzip();
+    let mut found = Vec::new();
+    view.locate(&ids, &mut found).unwrap();
+    assert_eq!(found, expected);
+}
+
+#[test]
 fn handles_are_taken_apart_exactly_up_to_the_last() {
     let mut random = Random(3);
     for partitions in 1..=Schema::MAX_PARTITIONS {
@@ -114,7 +148,8 @@ fn a_list_grows_past_four_billion_entries() {
     let (dir, schema) = (tempfile::tempdir().unwrap(), schema(1, Repeats::Keep));
     let mut writer = SegmentWriter::create(dir.path(), &schema, PARTITION).unwrap();
     // Pages of zeros take no memory.
-    writer.push_list(&vec![0; IMPORTED as usize]).unwrap();
+    let zeros = vec![0_u64; IMPORTED as usize];
+    writer.push_list(zerocopy::transmute_ref!(&zeros[..])).unwrap();
     writer.push_node(NodeId(5), &[0; 2]).unwrap();
     writer.finish().unwrap().install(dir.path()).unwrap();
 

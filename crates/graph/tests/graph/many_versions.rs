@@ -71,19 +71,19 @@ impl Daily {
 }
 
 #[test]
-fn opening_makes_each_array_once_and_takes_what_was_foretold() {
-    for (nodes, today, room) in [(3000, 32, 64), (3000, 63, 64), (1, 200_000, 1 << 18)] {
+fn opening_makes_each_page_once_and_takes_what_was_foretold() {
+    for (nodes, today, room) in [(3000, 32, 48), (3000, 63, 72), (1, 200_000, 228_600)] {
         let daily = Daily::new(nodes, today);
-        let array_bytes = daily.index_bytes() - u64::from(nodes) * 24;
-        assert_eq!(array_bytes, u64::from(nodes) * room * RECORD_BYTES);
+        let page_bytes = daily.index_bytes() - u64::from(nodes) * 24;
+        assert_eq!(page_bytes, u64::from(nodes) * room * RECORD_BYTES);
         [0, 1, today / 2, today].into_iter().for_each(|day| daily.check(&daily.view(), day));
 
         let manifest = Manifest::read(daily.dir.path()).unwrap();
         let footprint = manifest.footprint(daily.dir.path()).unwrap();
-        let spare_bytes = array_bytes - u64::from(nodes) * (today as u64 + 1) * RECORD_BYTES;
-        assert_eq!(footprint.fixed_bytes, manifest.fixed_bytes() + spare_bytes);
-        assert!(footprint.fixed_bytes.abs_diff(daily.replica.fixed_bytes()) < array_bytes / 20);
-        assert_eq!(footprint.owed_bytes, daily.replica.owed().memory);
+        let spare_bytes = page_bytes - u64::from(nodes) * (today as u64 + 1) * RECORD_BYTES;
+        assert_eq!(footprint, manifest.least_footprint() + spare_bytes);
+        assert!(footprint.abs_diff(daily.replica.fixed_bytes()) < page_bytes / 20);
+        assert_eq!(daily.replica.owed().memory, room * RECORD_BYTES);
     }
 }
 
@@ -132,7 +132,9 @@ fn a_restart_is_owed_the_pruned_versions_that_are_still_in_the_files() {
 fn a_very_long_history_is_owed_one_copy_and_lies_in_files_of_bounded_length() {
     for versions in [(1 << 21) + 100, 1 << 21] {
         let daily = Daily::new(1, versions - 1);
-        assert_eq!(daily.replica.owed().memory, versions as u64 * RECORD_BYTES);
+        let owed = daily.replica.owed().memory;
+        assert!(owed < versions as u64 * RECORD_BYTES * 7 / 6);
+        assert!(daily.index_bytes() - owed <= 8 * RECORD_BYTES);
         let files = Manifest::read(daily.dir.path()).unwrap().files;
         assert!(files.iter().all(|file| file.bytes <= (1 << 21) * 48));
     }
@@ -154,5 +156,5 @@ fn a_restart_takes_no_room_from_histories_that_were_pruned() {
     let reopened = Replica::open(daily.dir.path()).unwrap();
     let committed = reopened.row_memory().index_bytes + reopened.owed().memory;
     assert_eq!(reopened.row_versions(), 20_000 * 62);
-    assert!(committed <= 20_000 * 140 * RECORD_BYTES, "{committed}");
+    assert!(committed <= 20_000 * 74 * RECORD_BYTES, "{committed}");
 }

@@ -137,12 +137,11 @@ impl Model {
             SegmentWriter::with_stripes_of(stripe_bytes, dir, &schema, PARTITION).unwrap();
         writer.set_activity(activity.into());
         for node in model.nodes.values() {
-            let list = Vec::from_iter(node.list.iter().map(|entry| entry.1.0 as u32));
+            let list = Vec::from_iter(node.list.iter().map(|entry| entry.1));
             writer.push_list_with(&list, &node.edges).unwrap();
             writer.push_node(node.id, &node.rows[0].1).unwrap();
         }
-        let shard =
-            Vec::from_iter(model.nodes.iter().map(|(handle, node)| (node.id, handle.0 as u32)));
+        let shard = Vec::from_iter(model.nodes.iter().map(|(handle, node)| (node.id, *handle)));
         writer.write_directory(&shard).unwrap();
         writer.finish().unwrap().install(dir).unwrap();
         model

@@ -78,7 +78,7 @@ fn the_index_gives_back_the_memory_of_expired_versions() {
     for schema in [schema(1, Repeats::Keep), timed_schema(None, false)] {
         let mut pair = Pair::new(schema, &[0; 10_000], 3);
         let nodes = pair.model.handles.clone();
-        for _ in 0..70 {
+        for _ in 0..110 {
             rewrite(&mut pair, nodes.iter().copied());
             pair.keep_up();
         }
@@ -87,7 +87,7 @@ fn the_index_gives_back_the_memory_of_expired_versions() {
         pair.replica.evict(pair.replica.applied());
         assert!(pair.replica.row_memory().index_bytes > 16 * MIB);
 
-        // Readers may still be in the arrays that are moved, and every node keeps a pinned version.
+        // Readers may still be in the pages that are moved, and every node keeps a pinned version.
         let (newest, pin) = (pair.replica.applied(), Epoch(30));
         pair.replica.retain(newest, &[pin]);
         for _ in 0..10 {

@@ -12,7 +12,6 @@
 pub(crate) mod headroom;
 pub(crate) mod intake;
 mod merging;
-pub(crate) mod opening;
 pub(crate) mod small_jobs;
 pub(crate) mod turns;
 
@@ -30,7 +29,6 @@ use tokio::time::{Instant, sleep};
 
 use self::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
 use self::merging::Merges;
-use self::opening::Openings;
 use self::small_jobs::SmallJobs;
 use self::turns::Turns;
 use crate::allocator;
@@ -91,7 +89,6 @@ pub struct Budget {
     /// The most bytes of applied writes that one replica may hold in memory without having saved them.
     /// Beyond that it must write a checkpoint before it applies more.
     unsaved_bytes: AtomicU64,
-    pub(crate) openings: Openings,
     pub(crate) headroom: Arc<Headroom>,
     /// The estimated memory of the logs of all graphs.
     pub(crate) log_bytes: AtomicU64,
@@ -109,12 +106,11 @@ pub struct Budget {
 impl Default for Budget {
     fn default() -> Self {
         let (replicas, headroom, log_bytes, turns, measurements, measuring) = Default::default();
-        let (small_checkpoints, earlier_checkpoints, merges, openings) = Default::default();
+        let (small_checkpoints, earlier_checkpoints, merges) = Default::default();
         let unsaved_bytes = UNSAVED_BYTES.start.into();
         Self {
             replicas,
             unsaved_bytes,
-            openings,
             headroom,
             log_bytes,
             turns,

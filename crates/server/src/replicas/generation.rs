@@ -41,12 +41,7 @@ impl Generation {
 
     /// The memory that opening it takes, without the feature rows.
     pub fn opening_bytes(&self) -> u64 {
-        self.checkpoint.as_ref().map_or(0, |it| it.manifest().least_footprint().fixed_bytes)
-    }
-
-    /// The most that this can turn out to be.
-    pub fn most_opening_bytes(&self) -> u64 {
-        self.checkpoint.as_ref().map_or(0, |it| it.manifest().most_tight_bytes())
+        self.checkpoint.as_ref().map_or(0, |it| it.manifest().least_footprint())
     }
 
     /// Whether its manifest, now that it can be read, shows it to be of a lost history.

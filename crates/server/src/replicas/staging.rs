@@ -12,7 +12,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
-use shoal_graph::{FileEntry, Footprint, Manifest, StoreError};
+use shoal_graph::{FileEntry, Manifest, StoreError};
 use shoal_replication::durable::sync_parent;
 
 use crate::dirs;
@@ -103,7 +103,7 @@ impl Staging {
     }
 
     /// The memory that the replica will need. Its files must all be here.
-    pub fn footprint(&self) -> io::Result<Footprint> {
+    pub fn footprint(&self) -> io::Result<u64> {
         match self.manifest.footprint(&self.dir) {
             Ok(footprint) => Ok(footprint),
             Err(error) => {

@@ -15,7 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_catalog::{Command, Graph, ImportedPartition, Outcome, Receipt, Refusal};
-use shoal_graph::{Footprint, Manifest, StoreError};
+use shoal_graph::{Manifest, StoreError};
 use shoal_protocol::proto::{
     BeginImportReply, ImportTargets, OfferReply, OfferRequest, UploadChunk,
 };
@@ -41,10 +41,10 @@ type Uploads = BTreeMap<PartitionId, Vec<(Receipt, Upload)>>;
 
 /// The memory that each partition's upload will need, once its files have been here to tell.
 #[derive(Clone, Default)]
-pub(super) struct Footprints(Arc<Mutex<BTreeMap<PartitionId, (Manifest, Footprint)>>>);
+pub(super) struct Footprints(Arc<Mutex<BTreeMap<PartitionId, (Manifest, u64)>>>);
 
 impl Footprints {
-    fn get(&self, manifest: &Manifest) -> Option<Footprint> {
+    fn get(&self, manifest: &Manifest) -> Option<u64> {
         let known = self.0.lock();
         known.get(&manifest.partition).filter(|(of, _)| of == manifest).map(|known| known.1)
     }
@@ -53,7 +53,7 @@ impl Footprints {
     pub fn learn<E>(
         &self,
         manifest: &Manifest,
-        measure: impl FnOnce() -> Result<Footprint, E>,
+        measure: impl FnOnce() -> Result<u64, E>,
     ) -> Result<(), E> {
         if self.get(manifest).is_none() {
             let footprint = measure()?;
@@ -192,9 +192,9 @@ impl Replicas {
         if self.ports.state().newest() < Epoch::IMPORT {
             let footprint = self.upload_footprints.get(manifest);
             let footprint = footprint.unwrap_or_else(|| manifest.least_footprint());
-            let need = Need { disk: missing, memory: margin.memory_for(footprint) };
+            let need = Need { disk: missing, memory: footprint };
             if margin == Margin::Wide {
-                self.headroom.check_merge(footprint.fixed_bytes, manifest.largest_merge_bytes())?;
+                self.headroom.check_merge(footprint, manifest.largest_merge_bytes())?;
             }
             claims.insert(manifest.partition, self.headroom.claim(need, margin)?);
         }

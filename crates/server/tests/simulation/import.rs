@@ -67,9 +67,11 @@ impl World {
         let (nodes, owners) = (self.model.lock().at(Epoch::IMPORT), self.schema.owners());
         for (&id, node) in nodes.iter().filter(|(id, _)| owners.of(imported(**id)) == partition) {
             writer.push_node(NodeId(id), &node.row).unwrap();
-            writer.push_list(&node.list.iter().map(|&id| id as u32).collect::<Vec<_>>()).unwrap();
+            writer
+                .push_list(&node.list.iter().map(|&id| imported(id)).collect::<Vec<_>>())
+                .unwrap();
         }
-        let shard = nodes.keys().map(|&id| (NodeId(id), id as u32));
+        let shard = nodes.keys().map(|&id| (NodeId(id), imported(id)));
         let shard: Vec<_> = shard.filter(|&(id, _)| owners.shard_of(id) == partition).collect();
         writer.write_directory(&shard).unwrap();
     }

@@ -25,7 +25,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_graph::Footprint;
 use shoal_protocol::limits::NEARLY_FULL;
 use tokio::time::Instant;
 
@@ -136,14 +135,6 @@ pub(crate) enum Margin {
     Wide,
     /// Half the reserves, for a replica that the server cannot do without.
     Narrow,
-}
-
-impl Margin {
-    /// The memory that an arriving replica must find. What it will owe does not count as free either, so
-    /// without room for that the other replicas could take no more writes.
-    pub fn memory_for(self, footprint: Footprint) -> u64 {
-        footprint.fixed_bytes + if self == Self::Wide { footprint.owed_bytes } else { 0 }
-    }
 }
 
 impl Default for Headroom {

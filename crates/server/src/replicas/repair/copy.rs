@@ -22,7 +22,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use shoal_catalog::{Digest, State};
-use shoal_graph::{Checkpoint, FileEntry, Footprint, Manifest, Replica, StoreError};
+use shoal_graph::{Checkpoint, FileEntry, Manifest, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
 use tokio::time::{Instant, sleep};
@@ -32,7 +32,6 @@ use super::offers::Wanted;
 use super::tenancy::{Tenancy, Turn};
 use super::transfer::{Offer, Source, Transfer};
 use crate::budget::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
-use crate::budget::opening::Opening;
 use crate::dirs;
 use crate::replicas::Replicas;
 use crate::replicas::follow::Follower;
@@ -69,9 +68,7 @@ pub(in crate::replicas) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slo
         && let Ok(generations) = copier.generations().await
         && let Some(latest) = generations.into_iter().next().filter(|it| it.limit.is_none())
         && !matches!(latest.checkpoint, Err(StoreError::Io { .. }))
-        && let Err(error) = copier
-            .open(latest.dir.clone(), latest.opening_bytes(), latest.most_opening_bytes())
-            .await
+        && let Err(error) = copier.open(latest.dir.clone(), latest.opening_bytes()).await
     {
         slot.note(Some(format!("cannot open the replica: {error}")));
         if matches!(error, StoreError::Incompatible { .. }) {
@@ -164,9 +161,8 @@ impl Copier<'_> {
     }
 
     /// Opens the replica in `dir`, puts it into service, and deletes the partition's other folders. It
-    /// must hold every write that they hold. It is expected to take `memory` besides its rows, and
-    /// cannot need more than `most`.
-    async fn open(&self, dir: PathBuf, memory: u64, most: u64) -> Result<(), StoreError> {
+    /// must hold every write that they hold. It is expected to take `memory` besides its rows.
+    async fn open(&self, dir: PathBuf, memory: u64) -> Result<(), StoreError> {
         let (slot, ports) = (self.slot.clone(), &self.replicas.ports);
         let state = ports.state();
         let start_epoch = state.newest().max(self.replicas.start_epoch);
@@ -174,7 +170,6 @@ impl Copier<'_> {
         // Reserve the memory for this replica's neighbor lists, or the replicas that are open already
         // would fill it with their rows.
         let claim = self.replicas.headroom.claim_to_open(memory);
-        let opening = Opening::announce(&self.replicas.budget, most);
         self.replicas.upload_claims.lock().remove(&slot.partition);
         let (budget, disk) = (self.replicas.budget.clone(), ports.disk.clone());
         let job = move || {
@@ -183,20 +178,17 @@ impl Copier<'_> {
                 return Err(StoreError::Absent(dir));
             }
             let _claim = claim;
-            opening.begin();
             // A peer's checkpoint may hold epochs that have expired since, so tell the replica which to
             // keep.
-            let mut replica =
-                Replica::open_asking(&dir, |sizes| opening.may_be_roomy(sizes, || disk.memory()))?;
+            let mut replica = Replica::open(&dir)?;
             replica.ask_before_merging(move |room| budget.grant_merge(&*disk, room));
             replica.retain(horizon, &pinned);
-            Ok((Arc::new(replica), dir, opening))
+            Ok((Arc::new(replica), dir))
         };
         let warm_until = Instant::now() + WARM_UP;
-        let (replica, dir, opening) = ports.disk.run(self.turn.admit(job).await).await?;
+        let (replica, dir) = ports.disk.run(self.turn.admit(job).await).await?;
         self.tenancy.note_opened(&replica);
         self.replicas.budget.add(&replica);
-        drop(opening);
         self.replicas.budget.measure(&ports.disk).await;
         self.replicas.warm(&replica, warm_until).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
@@ -269,9 +261,7 @@ impl Copier<'_> {
         let mut staged = self.stage(dir.clone(), own.manifest().clone(), donors).await?;
         if staged.lacking.is_empty() {
             // The error has passed. The replica was here before, so like a start this asks for no room.
-            return self
-                .install(staged.staging, own.manifest().least_footprint().fixed_bytes)
-                .await;
+            return self.install(staged.staging, own.manifest().least_footprint()).await;
         }
         let are_enough =
             |offers: &[Offer]| self.failed.is_empty() && staged.unoffered(offers).count() == 0;
@@ -399,7 +389,7 @@ impl Copier<'_> {
         if footprint != staging.manifest.least_footprint() {
             self.claim_room(&staging.manifest, footprint, 0)?;
         }
-        self.install(staged.staging, footprint.fixed_bytes).await
+        self.install(staged.staging, footprint).await
     }
 
     /// Reserves disk and memory for the copy. The server normally keeps a reserve of each free. A
@@ -409,7 +399,7 @@ impl Copier<'_> {
     fn claim_room(
         &self,
         manifest: &Manifest,
-        footprint: Footprint,
+        footprint: u64,
         disk: u64,
     ) -> Result<Arc<Claim>, String> {
         self.replicas.upload_claims.lock().remove(&self.slot.partition);
@@ -421,7 +411,7 @@ impl Copier<'_> {
             self.slot.in_repair.lock().as_ref().is_some_and(|it| it.manifest() == manifest);
         let Replicas { ports, headroom, .. } = self.replicas;
         let claim = |margin: Margin| {
-            let more = if is_own { 0 } else { margin.memory_for(footprint).saturating_sub(freed) };
+            let more = if is_own { 0 } else { footprint.saturating_sub(freed) };
             // What the old copy owes has been kept for it, unless the server is full. Asking for a byte
             // shows which.
             let memory = more.saturating_sub(owed).max(more.min(1));
@@ -439,7 +429,7 @@ impl Copier<'_> {
     async fn install(&mut self, staging: Arc<Staging>, memory: u64) -> Result<(), String> {
         let count = self.replicas.copies_made.fetch_add(1, Ordering::Relaxed);
         let dir = self.slot.home.generation(self.replicas.ports.me.incarnation.0 << 32 | count);
-        let (bytes, most) = (staging.manifest.bytes(), staging.manifest.most_tight_bytes());
+        let bytes = staging.manifest.bytes();
         let job = move || {
             staging.install(&dir)?;
             io::Result::Ok(dir)
@@ -459,7 +449,7 @@ impl Copier<'_> {
         if self.tenancy.was_ever_opened() {
             self.make_way(memory).await;
         }
-        self.open(dir, memory, most).await.map_err(|error| self.disk_failed(error))?;
+        self.open(dir, memory).await.map_err(|error| self.disk_failed(error))?;
         self.unopened = None;
         Ok(())
     }

@@ -25,10 +25,10 @@ pub fn write_partition(graph: &Graph, partition: PartitionId, writer: &mut Segme
             attrs: node.list.iter().flat_map(|entry| entry.attrs.clone()).collect(),
             ids: node.list.iter().flat_map(|entry| entry.e_id).collect(),
         };
-        let neighbors = Vec::from_iter(node.list.iter().map(|entry| entry.neighbor as u32));
+        let neighbors = Vec::from_iter(node.list.iter().map(|entry| Handle(entry.neighbor as u64)));
         writer.push_list_with(&neighbors, &edges).unwrap();
     }
-    let ids = graph.nodes.keys().map(|&id| (NodeId(id), id as u32));
+    let ids = graph.nodes.keys().map(|&id| (NodeId(id), Handle(id as u64)));
     let shard = Vec::from_iter(ids.filter(|&(id, _)| owners.shard_of(id) == partition));
     writer.write_directory(&shard).unwrap();
 }
