@@ -119,7 +119,7 @@ def _flat(pa: Any, name: str, values: Any, nulls: Any) -> Any:
         return pa.array(objects, pa.string()) if is_empty_text else _objects(pa, name, objects)
     if values.dtype.kind == "M":  # Arrow would take a unit of ten seconds for one of a second.
         unit, _ = np.datetime_data(values.dtype)
-        given, values = values, values.astype(f"M8[{unit if unit in ('us', 'ns') else 'ms'}]")
+        given, values = values, values.astype(f"M8[{unit if unit in ('s', 'us', 'ns') else 'ms'}]")
         is_kept = (values.astype(given.dtype) == given) | np.isnat(given)
         if not np.all(is_kept if nulls is None else is_kept | nulls):
             raise InvalidArgument(f"{name} holds times that do not fit ms, us or ns: convert it")

@@ -116,7 +116,9 @@ def test_a_client_keeps_its_own_strings_through_a_swap(address):
 def test_csv_ingest_and_export_keep_the_strings(address, tmp_path):
     (tmp_path / "first.csv").write_text("src,dst\n7,007\n")
     (tmp_path / "more.csv").write_text("src,dst\n7,8\n")
-    shoal.import_graph(address, edges=tmp_path / "first.csv", name="files", directed=True)
+    shoal.import_graph(
+        address, edges=tmp_path / "first.csv", name="files", directed=True, string_ids=True
+    )
     where = ["--cluster", address, "--graph", "files"]
     ingest = [BIN / "shoal", "ingest", *where, "--name"]
     run(*ingest, "file", "--edges", tmp_path / "more.csv", "--create-missing")

@@ -96,6 +96,11 @@ fn times(times: Vec<Time>, unit: Option<TimeUnit>) -> ArrayRef {
     let times = Int64Array::from_iter(times.into_iter().map(|it| (it != Time::MIN).then_some(it)));
     match unit {
         None => Arc::new(times),
+        // Parquet has no seconds.
+        Some(TimeUnit::Seconds) => {
+            let millis = times.unary::<_, TimestampMillisecondType>(|it| it.saturating_mul(1000));
+            Arc::new(millis.with_timezone_utc())
+        }
         Some(TimeUnit::Millis) => {
             Arc::new(times.reinterpret_cast::<TimestampMillisecondType>().with_timezone_utc())
         }

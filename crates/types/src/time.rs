@@ -83,13 +83,17 @@ pub enum TimeUnit {
     /// Nanoseconds.
     #[serde(rename = "ns")]
     Nanos,
+    /// Seconds.
+    #[serde(rename = "s")]
+    Seconds,
 }
-shoal_wire::oneof! { TimeUnit { 1: Millis, 2: Micros, 3: Nanos } }
+shoal_wire::oneof! { TimeUnit { 1: Millis, 2: Micros, 3: Nanos, 4: Seconds } }
 
 impl TimeUnit {
     /// The length of one unit.
     pub fn nanos(self) -> i64 {
         match self {
+            Self::Seconds => 1_000_000_000,
             Self::Millis => 1_000_000,
             Self::Micros => 1_000,
             Self::Nanos => 1,
@@ -113,6 +117,7 @@ impl fmt::Display for TimeUnit {
     /// Writes the unit as NumPy names it.
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         f.write_str(match self {
+            Self::Seconds => "s",
             Self::Millis => "ms",
             Self::Micros => "us",
             Self::Nanos => "ns",
@@ -123,6 +128,7 @@ impl fmt::Display for TimeUnit {
 /// A time as an error message shows it: a date in UTC if the graph has timestamps, and otherwise the number.
 pub fn format_time(time: Time, unit: Option<TimeUnit>) -> String {
     let date = unit.and_then(|unit| match unit {
+        TimeUnit::Seconds => DateTime::from_timestamp(time, 0),
         TimeUnit::Millis => DateTime::from_timestamp_millis(time),
         TimeUnit::Micros => DateTime::from_timestamp_micros(time),
         TimeUnit::Nanos => Some(DateTime::from_timestamp_nanos(time)),

@@ -209,7 +209,7 @@ def test_timestamps_are_not_ingested_into_a_graph_whose_times_are_integers(serve
 def test_an_import_with_other_string_ids_replaces_an_unfinished_one(servers, tmp_path):
     cluster, path = servers(1).up(), tmp_path / "edges.csv"
     # Two shares with the same ids and other edges finish the table of ids, and not the graph.
-    for share, edge in {"1/2": "a,b", "2/2": "a,b\nb,a"}.items():
+    for share, edge in {"1/2": "a,b", "2/2": "a,b\na,b"}.items():
         path.write_text(f"src,dst\n{edge}\n")
         cluster.must("import", "--edges", path, "--partitions", 2, "--share", share)
     path.write_text("src,dst\nalice,bob\n")

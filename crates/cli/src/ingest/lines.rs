@@ -5,7 +5,7 @@ use std::slice::from_ref;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
-use serde_json::{Map, Value};
+use serde_json::{Map, Number, Value};
 use shoal_client::{Dtype, Schema};
 use shoal_import::source::{Casts, Columns};
 
@@ -24,7 +24,7 @@ struct Line {
     /// The node that a row belongs to. A line for an edge may have an `id` field too, of any type,
     /// which is ignored.
     id: Option<Value>,
-    x: Option<Vec<f64>>,
+    x: Option<Vec<Number>>,
     /// This field and the next two are ignored unless the graph stores them.
     time: Option<Value>,
     edge_attr: Option<Value>,
@@ -177,7 +177,7 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
         } => {
             ensure!(time.is_some() || schema.timed.is_none(), "the edge has no \"time\"");
             let values = match edge_attr.filter(|_| schema.attr_dim() > 0) {
-                Some(Value::Number(one)) => Vec::from_iter(one.as_f64()),
+                Some(Value::Number(one)) => vec![one],
                 Some(list) => {
                     serde_json::from_value(list).context("edge_attr is not a list of numbers")?
                 }
@@ -206,14 +206,27 @@ fn integer(name: &str, value: Option<&Value>) -> Result<i64> {
     value.as_i64().with_context(|| format!("the {name} {value} is not an integer"))
 }
 
-fn floats(name: &str, values: Vec<f64>, dim: u32, dtype: Dtype, casts: Casts) -> Result<Box<[u8]>> {
+fn floats(
+    name: &str,
+    values: Vec<Number>,
+    dim: u32,
+    dtype: Dtype,
+    casts: Casts,
+) -> Result<Box<[u8]>> {
     let given = values.len();
     ensure!(given == dim as usize, "{name} has {given} features, and the graph's rows {dim}");
     let mut bytes = Vec::with_capacity(given * dtype.bytes());
-    for value in values {
+    for number in values {
+        let value = number.as_f64().unwrap_or(f64::INFINITY);
+        let stored = casts.push_rounded(value, dtype, &mut bytes);
         ensure!(
-            casts.push_rounded(value, dtype, &mut bytes).is_finite(),
+            stored.is_finite(),
             "{value:e} is too large for the graph's {dtype:?} features: scale or clip it"
+        );
+        ensure!(
+            casts.round || number.as_i128().map_or(stored == value, |it| it == stored as i128),
+            "{name} has {number}, which {} cannot hold exactly: allow rounding with --round",
+            format!("{dtype:?}").to_lowercase()
         );
     }
     Ok(bytes.into())

@@ -33,6 +33,15 @@ struct TimeSettings {
 }
 
 impl Description {
+    /// The unit of a graph whose table has times in `unit`. Parquet has no seconds, so an export writes
+    /// those as milliseconds.
+    pub fn unit_for(&self, unit: Option<TimeUnit>) -> Option<TimeUnit> {
+        match (self.time.as_ref().and_then(|time| time.unit), unit) {
+            (own @ Some(TimeUnit::Seconds), Some(TimeUnit::Millis)) => own,
+            _ => unit,
+        }
+    }
+
     /// The clock in the unit of the graph that the export is loaded into, which may be another unit.
     pub fn clock_in(&self, unit: Option<TimeUnit>) -> Option<Time> {
         let clock = self.clock.filter(|&clock| clock != Time::MIN)?;

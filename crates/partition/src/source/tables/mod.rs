@@ -229,7 +229,7 @@ impl Tables {
         let mut tables = Self::open_columns(nodes, Some(edges), columns, Table::open_files)?;
         if let (Some(time), None) = (&tables.columns.time, tables.columns.time_unit) {
             let unit = time_unit(time, &tables.edges, &tables.nodes)?;
-            tables.columns.time_unit = unit;
+            tables.columns.time_unit = tables.description.unit_for(unit);
         }
         let Columns { id, src, dst, string_ids, name_bytes, .. } = &tables.columns;
         let (table, titles) = match nodes {

@@ -44,7 +44,9 @@ impl Header {
             let widest = first_lines.max_by_key(|line| line.names.len()).cloned();
             return widest.map_or_else(|| lines(b',').next().expect("the lines never end"), Ok);
         };
-        if let Some(row) = titles.iter().find(|it| it.names.len() == header.names.len()) {
+        // A first line such as `sep=;` tells Excel the delimiter.
+        let may_be_row = |it: &Record| it.len() == header.names.len() && it.field(0) != b"sep=";
+        if let Some(row) = titles.iter().find(|it| may_be_row(&it.names)) {
             return Err(Failure::Malformed(format!(
                 "its header is on line {}, and line {} above it may be a row: remove the lines above \
                  the header",
