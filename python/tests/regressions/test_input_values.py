@@ -270,7 +270,7 @@ def test_rounding_to_16_bits_finds_the_nearest_value(server, load, dtype, bits):
     graph = load({"id": [1, 2, 3], "x": x}, EDGE, name=dtype, dtype=dtype, round=True)
     records = [{"id": 4 + at, "x": row} for at, row in enumerate(x.tolist())]
     for count in (2, 3):
-        assert ingest(server, dtype, records[:count]).returncode == 0
+        assert ingest(server, dtype, records[:count], "--round").returncode == 0
     graph.bookmark("feed")
     got = graph.features([1, 2, 3, 4, 5, 6]).x
     got = got if dtype == "float16" else (got.astype("u4") << 16).view("f4")
@@ -285,7 +285,7 @@ def test_an_ingest_that_an_earlier_release_began_goes_on(server, load):
     graph.write(bookmark=("feed", written, b"\2" + written[1:]))
     records = [{"id": 1, "x": [1 + 2**-8 + 2**-40]}, {"id": 2, "x": [3]}]
     for _ in range(2):
-        assert "2 records" in ingest(server, "begun", records).stdout
+        assert "2 records" in ingest(server, "begun", records, "--round").stdout
 
 
 def test_an_ingest_of_lines_reads_the_fields_that_it_is_told_to(server, load):
