@@ -106,7 +106,7 @@ impl EntryFormat {
     }
 
     pub fn bytes(self) -> usize {
-        self.time_bytes + size_of::<u32>() + self.id_bytes + self.attr_bytes
+        self.known_bytes + self.time_bytes + size_of::<u32>() + self.id_bytes + self.attr_bytes
     }
 
     /// Appends the entry for one of the edges of `data`.
