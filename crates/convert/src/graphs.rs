@@ -7,11 +7,12 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::changes::Changes;
-use crate::{files, lineage};
+use crate::{files, lineage, parts};
 
 pub fn convert(graphs: &Path, changes: &mut Changes) -> io::Result<()> {
     for graph in folders(graphs)? {
         lineage::convert(&graph, changes)?;
+        parts::convert(&graph, changes)?;
     }
     Ok(())
 }

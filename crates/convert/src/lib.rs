@@ -20,5 +20,7 @@ mod folder;
 mod graphs;
 mod lineage;
 mod old;
+mod parts;
+pub mod records;
 
 pub use folder::convert;

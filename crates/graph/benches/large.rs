@@ -56,12 +56,14 @@ impl Random {
 
     fn part(&mut self, schema: &Schema, nodes: u64, entries: usize) -> Part {
         let entry = |_| (self.node(nodes), Handle(self.next() % (nodes * PARTITIONS)));
-        Part {
-            entries: (0..entries).map(entry).collect(),
+        let entries = (0..entries).map(entry).collect();
+        let mut part = Part::from(RowsPart {
             nodes: (0..EPOCH_ROWS).map(|_| self.node(nodes)).collect(),
             rows: vec![self.next() as u8; EPOCH_ROWS * schema.row_bytes()],
-            ..Part::default()
-        }
+            ..RowsPart::default()
+        });
+        part.lists[TableId::LISTS].entries = entries;
+        part
     }
 }
 

@@ -17,22 +17,25 @@ use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use imbl::Vector;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
 
-use crate::{EdgeData, Epoch, Handle, Schema, Time, packed};
+use crate::edge_data::EdgeData;
+use crate::packed::columns;
+use crate::{Epoch, Handle, Schema, Time};
 
 /// How many epochs keep their [`Waiting`] for further reads.
 const INDEXED_EPOCHS: usize = 8;
 
 /// Some entries, each with the slot of its list.
-#[derive(Default, Hash, Serialize, Deserialize)]
-pub(crate) struct NewEntries {
-    #[serde(with = "packed::numbers")]
+#[derive(Clone, Default, Hash)]
+pub struct NewEntries {
+    /// The slot of each entry's list.
     pub lists: Vec<u32>,
-    #[serde(with = "packed::handles")]
+    /// The neighbor in each entry.
     pub neighbors: Vec<Handle>,
+    /// The time, attributes and id of each.
     pub edges: EdgeData,
 }
+columns! { NewEntries { 1: lists, 2: neighbors; 3: edges } }
 
 impl NewEntries {
     /// The memory that they take.
@@ -157,8 +160,8 @@ impl Ahead {
     }
 
     /// Each epoch's entries, as [`Ahead::push`] took them.
-    pub fn runs(&self) -> impl Iterator<Item = (Epoch, &NewEntries)> {
-        self.runs.iter().map(|run| (run.epoch, &*run.entries))
+    pub fn runs(&self) -> impl Iterator<Item = (Epoch, Arc<NewEntries>)> {
+        self.runs.iter().map(|run| (run.epoch, run.entries.clone()))
     }
 
     /// Whether the entries are unchanged in memory. What was built from them is built anew.

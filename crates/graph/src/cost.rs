@@ -4,17 +4,11 @@
 //! table. The figures here err on the high side. Tables that grow by doubling are charged evenly for each
 //! item, and [`Replica::owed`](crate::Replica::owed) says how much of that they have yet to take.
 
-use std::fmt;
-use std::marker::PhantomData;
-
-use serde::de::{SeqAccess, Visitor};
-use serde::{Deserialize, Deserializer};
-
-use crate::envelope::Envelope;
 use crate::lists::stripe::{data_bytes, entry_bytes};
 use crate::lists::tails::Tails;
+use crate::part::{Outline, Part};
 use crate::row_times::RowTimes;
-use crate::{Handle, NodeId, Repeats, Schema, Time};
+use crate::{Repeats, Schema, Time};
 
 /// The bytes that it takes to apply a part, to save it and to load it again.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -31,19 +25,23 @@ impl Cost {
     /// The cost of an [encoded part](crate::Part::encode) for a replica that has this many `nodes`. A
     /// part that is malformed costs nothing, since it is never applied.
     pub fn of(part: &[u8], schema: &Schema, nodes: u64) -> Self {
-        let outline = Envelope::body(part).and_then(|body| postcard::from_bytes(body).ok());
-        let Some(outline): Option<Outline> = outline else { return Self::default() };
-        let (entries, rows) =
-            (outline.entries.0.len() as u64 / 8, outline.nodes.0.len() as u64 / 4);
-        let created = outline.created.len() as u64 / 8;
-        let active = outline.active_ids.0 + outline.active_sources.0;
+        let [mut entries, mut rows, mut created, mut named, mut active] = [0; 5];
+        for it in Part::outline(part) {
+            match it {
+                Outline::Lists(n) => entries += n,
+                Outline::Rows(n) => rows += n,
+                Outline::Nodes { created: a, named: b, active: c } => {
+                    (created, named, active) = (a, b, c)
+                }
+            }
+        }
         let items = [
             (entries, Self::of_entry(schema)),
             (entries.min(nodes.saturating_add(created)), Self::of_list(schema)),
             (rows, Self::of_row(schema)),
             (rows.saturating_sub(created), Self::of_replacement(schema)),
             (created, Self::of_node(schema)),
-            (outline.named.0, Self::OF_NAME),
+            (named, Self::OF_NAME),
             (active + if schema.drops_idle() { rows } else { 0 }, Self::OF_ACTIVITY),
         ];
         let sum =
@@ -105,77 +103,5 @@ impl Cost {
         let life = if schema.drops_idle() { 64 } else { 0 };
         let lasting_memory = 32 + 2 * 16 + 32 + life;
         Self { lasting_memory, passing_memory: 16, disk: 16 + 32 + 8 }
-    }
-}
-
-/// The fields of a [`Part`](crate::Part) in their order, read without copying any of them.
-#[derive(Deserialize)]
-struct Outline<'a> {
-    #[serde(borrow)]
-    entries: (&'a [u8], &'a [u8]),
-    nodes: (&'a [u8], &'a [u8]),
-    _rows: &'a [u8],
-    _edges: [&'a [u8]; 4],
-    _row_times: &'a [u8],
-    created: &'a [u8],
-    named: Count<(NodeId, Handle)>,
-    active_ids: Count<(NodeId, Time)>,
-    active_sources: Count<(Handle, Time)>,
-}
-
-/// The length of a sequence of `T`.
-struct Count<T>(u64, PhantomData<T>);
-
-impl<'a, T: Deserialize<'a>> Deserialize<'a> for Count<T> {
-    fn deserialize<D: Deserializer<'a>>(from: D) -> Result<Self, D::Error> {
-        from.deserialize_seq(Self(0, PhantomData))
-    }
-}
-
-impl<'a, T: Deserialize<'a>> Visitor<'a> for Count<T> {
-    type Value = Self;
-
-    fn expecting(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        f.write_str("a sequence")
-    }
-
-    fn visit_seq<S: SeqAccess<'a>>(mut self, mut items: S) -> Result<Self, S::Error> {
-        while items.next_element::<T>()?.is_some() {
-            self.0 += 1;
-        }
-        Ok(self)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::{Contingent, EdgeData, Part};
-
-    #[test]
-    fn an_outline_has_the_counts_of_its_part() {
-        let (node, id) = (Handle::MAX, NodeId(1 << 40));
-        let part = Part {
-            entries: vec![(node, Handle(1)); 2],
-            nodes: vec![node; 3],
-            rows: vec![7; 12],
-            edges: EdgeData {
-                times: vec![1; 2],
-                attrs: vec![2; 8],
-                ids: vec![3; 2],
-                known_at: vec![5; 2],
-            },
-            row_times: vec![4; 3],
-            created: vec![id; 4],
-            named: vec![(id, node); 5],
-            active_ids: vec![(id, -1); 6],
-            active_sources: vec![(node, 9); 7],
-            contingent: Contingent { rows: vec![(node, None)], ..Contingent::default() },
-            ..Part::default()
-        };
-        let bytes = part.encode();
-        let it: Outline = postcard::from_bytes(Envelope::body(&bytes).unwrap()).unwrap();
-        assert_eq!([it.entries.0.len() / 8, it.nodes.0.len() / 4, it.created.len() / 8], [2, 3, 4]);
-        assert_eq!([it.named.0, it.active_ids.0, it.active_sources.0], [5, 6, 7]);
     }
 }

@@ -1,27 +1,23 @@
 //! The times, attributes and ids that go with the entries of neighbor lists.
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Schema, Time, packed};
+use crate::packed::columns;
+use crate::{Schema, Time};
 
 /// The times, attributes and ids of some entries, as columns. A column that the graph lacks is
 /// empty.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct EdgeData {
     /// Each edge's time, as it was written.
-    #[serde(with = "packed::numbers")]
     pub times: Vec<Time>,
     /// Each edge's attributes, [`Schema::attr_bytes`] wide, end to end.
-    #[serde(with = "serde_bytes")]
     pub attrs: Vec<u8>,
     /// The user's id of each edge.
-    #[serde(with = "packed::numbers")]
     pub ids: Vec<i64>,
     /// When each edge became known, which is never before its time. It may be empty if no edge is
     /// *late*, which is to say that each became known at its own time.
-    #[serde(with = "packed::numbers")]
     pub known_at: Vec<Time>,
 }
+columns! { EdgeData { 1: times, 2: attrs, 3: ids, 4: known_at; } }
 
 impl EdgeData {
     /// When each edge became known. That orders the lists, and decides which reads see an edge.

@@ -15,15 +15,18 @@ pub(crate) struct Envelope {
 
 impl Envelope {
     pub fn seal(&self, body: &impl Serialize) -> Vec<u8> {
-        let head = [&self.magic[..], &[self.version]].concat();
-        let mut bytes = postcard::to_extend(body, head).expect("plain data always serializes");
-        bytes.extend(xxh3_64(&bytes).to_le_bytes());
-        bytes
+        self.seal_with(|out| {
+            *out = postcard::to_extend(body, std::mem::take(out))
+                .expect("plain data always serializes");
+        })
     }
 
-    /// Whether the bytes begin as a message of this kind and version does.
-    pub fn heads(&self, bytes: &[u8]) -> bool {
-        bytes.strip_prefix(&self.magic).is_some_and(|rest| rest.first() == Some(&self.version))
+    /// Seals the body that `append` adds to its argument.
+    pub fn seal_with(&self, append: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
+        let mut bytes = [&self.magic[..], &[self.version]].concat();
+        append(&mut bytes);
+        bytes.extend(xxh3_64(&bytes).to_le_bytes());
+        bytes
     }
 
     /// What follows the kind and the version of any message. Nothing is checked.
@@ -32,6 +35,14 @@ impl Envelope {
     }
 
     pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, DecodeError> {
+        match postcard::take_from_bytes(self.unseal(bytes)?) {
+            Ok((body, [])) => Ok(body),
+            _ => Err(DecodeError::Malformed),
+        }
+    }
+
+    /// The body of an intact message of this kind and version.
+    pub fn unseal<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], DecodeError> {
         let (sealed, checksum) = bytes.split_last_chunk().ok_or(DecodeError::Malformed)?;
         if xxh3_64(sealed) != u64::from_le_bytes(*checksum) {
             return Err(DecodeError::Malformed);
@@ -43,9 +54,6 @@ impl Envelope {
         if found != self.version {
             return Err(DecodeError::Version { found, expected: self.version });
         }
-        match postcard::take_from_bytes(body) {
-            Ok((body, [])) => Ok(body),
-            _ => Err(DecodeError::Malformed),
-        }
+        Ok(body)
     }
 }

@@ -39,14 +39,17 @@ mod nodes;
 mod packed;
 mod part;
 mod pile;
+mod record;
 mod replica;
 mod retention;
 mod row_times;
 mod rows;
+mod sections;
 mod segment;
 mod state;
 mod view;
 
+pub use ahead::NewEntries;
 pub use cost::Cost;
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, Span};
 pub use edge_data::EdgeData;
@@ -54,9 +57,11 @@ pub use error::{
     ApplyError, BrokenInvariant, Damage, DecodeError, ReadError, StoreError, ViewError,
 };
 pub use machine::Memory;
-pub use part::{Contingent, Part};
+pub use part::{ListsPart, NodesPart, Part, RowsPart};
+pub use record::{ListChanges, NodeChanges, Record};
 pub use replica::{Checkpoint, MergeRoom, Owed, Replica, Stats};
 pub use rows::{Permit, RowMemory};
+pub use sections::Sections;
 pub use segment::SegmentWriter;
 pub use shoal_types::*;
 pub use view::{Draw, Rows, Subgraphs, View};

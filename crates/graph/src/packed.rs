@@ -1,78 +1,184 @@
-//! Serializes long arrays of numbers as raw bytes, for `#[serde(with)]`.
+//! Encodes long arrays of numbers as raw bytes, inside protobuf messages.
 //!
-//! Serde encodes an array number by number, with variable widths. That costs an unpredictable
+//! Protobuf encodes an array number by number, with variable widths. That costs an unpredictable
 //! branch and a small copy for each, and saves little when the numbers are close to random. Here an
-//! array is a little-endian byte string, and is copied whole.
+//! array is a little-endian byte string, so it is copied whole, and can be counted without reading it.
 
-use serde::de::Error;
-use serde::{Deserialize, Deserializer, Serialize, Serializer};
-use serde_bytes::Bytes;
-use zerocopy::{FromBytes, Immutable, IntoBytes};
+use shoal_wire::{Fields, Malformed, Wire, put_nested};
+use zerocopy::{FromBytes, IntoBytes};
 
-use crate::Handle;
+use crate::{Handle, NodeId, Time};
 
-/// Serializes an array of plain numbers.
-pub(crate) mod numbers {
-    use super::*;
-
-    pub fn serialize<T: IntoBytes + Immutable, S: Serializer>(
-        numbers: &[T],
-        to: S,
-    ) -> Result<S::Ok, S::Error> {
-        to.serialize_bytes(numbers.as_bytes())
-    }
-
-    pub fn deserialize<'a, T: FromBytes, D: Deserializer<'a>>(from: D) -> Result<Vec<T>, D::Error> {
-        Ok(numbers_in(<&[u8]>::deserialize(from)?)?.collect())
-    }
+/// An array that is one field of `bytes`.
+pub(crate) trait Packed: Sized {
+    fn pack(&self, out: &mut Vec<u8>);
+    fn unpack(bytes: &[u8]) -> Result<Self, Malformed>;
+    /// How many items [`Packed::unpack`] would give.
+    fn count(bytes: &[u8]) -> u64;
 }
 
-/// Serializes handles as 32 bits each, followed in full by those that do not fit.
-pub(crate) mod handles {
-    use super::*;
+/// As [`shoal_wire::message`], for a struct whose fields before the semicolon are [`Packed`].
+macro_rules! columns {
+    ($name:ident { $($tag:literal: $column:ident),* ; $($other_tag:literal: $other:ident),* }) => {
+        impl shoal_wire::Wire for $name {
+            fn put(&self, out: &mut Vec<u8>) {
+                $(if !self.$column.is_empty() {
+                    shoal_wire::put_nested($tag, out, |out| $crate::packed::Packed::pack(&self.$column, out));
+                })*
+                $(shoal_wire::Wire::put_field(&self.$other, $other_tag, out);)*
+            }
 
-    const WIDE: u32 = Handle::MAX_INDEX + 1;
-
-    pub fn serialize<S: Serializer>(handles: &[Handle], to: S) -> Result<S::Ok, S::Error> {
-        let narrow: Vec<_> = handles.iter().map(|it| it.index().unwrap_or(WIDE)).collect();
-        let wide: Vec<_> = handles.iter().copied().filter(|it| it.index().is_none()).collect();
-        (Bytes::new(narrow.as_bytes()), Bytes::new(wide.as_bytes())).serialize(to)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(from: D) -> Result<Vec<Handle>, D::Error> {
-        let (narrow, wide) = <(&[u8], &[u8])>::deserialize(from)?;
-        let mut handles: Vec<_> = numbers_in(narrow)?.map(Handle::imported).collect();
-        let mut wide = numbers_in(wide)?;
-        for handle in handles.iter_mut().filter(|it| it.index().is_none()) {
-            *handle = wide.next().ok_or_else(|| Error::custom("a handle is missing"))?;
+            fn take(bytes: &[u8]) -> Result<Self, shoal_wire::Malformed> {
+                Ok(Self {
+                    $($column: $crate::packed::Packed::unpack($crate::packed::field(bytes, $tag)?)?,)*
+                    $($other: shoal_wire::Fields(bytes).only($other_tag)?,)*
+                })
+            }
         }
-        wide.next().map_or(Ok(handles), |_| Err(Error::custom("a handle is left over")))
-    }
+    };
 }
+pub(crate) use columns;
 
-/// Pairs of handles, end to end.
-pub(crate) mod pairs {
-    use super::*;
-
-    pub fn serialize<S: Serializer>(pairs: &[(Handle, Handle)], to: S) -> Result<S::Ok, S::Error> {
-        let pairs: Vec<[Handle; 2]> = pairs.iter().map(|&pair| pair.into()).collect();
-        handles::serialize(pairs.as_flattened(), to)
-    }
-
-    pub fn deserialize<'a, D: Deserializer<'a>>(
-        from: D,
-    ) -> Result<Vec<(Handle, Handle)>, D::Error> {
-        match handles::deserialize(from)?.as_chunks::<2>() {
-            (pairs, []) => Ok(pairs.iter().map(|&pair| pair.into()).collect()),
-            _ => Err(Error::custom("half a pair is left over")),
+/// The bytes of a message's field, which are none if it is absent.
+pub(crate) fn field(message: &[u8], tag: u32) -> Result<&[u8], Malformed> {
+    let mut fields = Fields(message);
+    while let Some(field) = fields.read()? {
+        if field.tag == tag {
+            return field.require(shoal_wire::WireType::LengthDelimited).map(|()| field.bytes);
         }
     }
+    Ok(&[])
 }
 
-fn numbers_in<T: FromBytes, E: Error>(bytes: &[u8]) -> Result<impl Iterator<Item = T>, E> {
-    let numbers = bytes.chunks_exact(size_of::<T>());
-    if !numbers.remainder().is_empty() {
-        return Err(Error::custom("part of a number is left over"));
+/// The number of items in a message's column. A malformed message has none.
+pub(crate) fn count<T: Packed>(message: &[u8], tag: u32) -> u64 {
+    field(message, tag).map_or(0, T::count)
+}
+
+/// An item of a file that is a sequence of them. The file is a message with one repeated field.
+pub(crate) fn framed(item: &impl Wire) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    put_nested(1, &mut bytes, |out| item.put(out));
+    bytes
+}
+
+/// The bytes of each item of such a file. Do not go on after an error.
+pub(crate) fn frames(file: &[u8]) -> impl Iterator<Item = Result<&[u8], Malformed>> {
+    let mut fields = Fields(file);
+    std::iter::from_fn(move || Some(fields.read().transpose()?.map(|field| field.bytes)))
+}
+
+macro_rules! numbers {
+    ($($number:ty),*) => {$(
+        impl Packed for Vec<$number> {
+            fn pack(&self, out: &mut Vec<u8>) {
+                out.extend_from_slice(self.as_bytes());
+            }
+
+            fn unpack(bytes: &[u8]) -> Result<Self, Malformed> {
+                Ok(items::<{ size_of::<$number>() }>(bytes)?.iter().map(|it| read(it)).collect())
+            }
+
+            fn count(bytes: &[u8]) -> u64 {
+                (bytes.len() / size_of::<$number>()) as u64
+            }
+        }
+    )*};
+}
+numbers!(u8, u32, i64, NodeId);
+
+macro_rules! pairs {
+    ($(($first:ty, $second:ty)),*) => {$(
+        impl Packed for Vec<($first, $second)> {
+            fn pack(&self, out: &mut Vec<u8>) {
+                out.reserve(size_of_val(&self[..]));
+                for (first, second) in self {
+                    out.extend_from_slice(first.as_bytes());
+                    out.extend_from_slice(second.as_bytes());
+                }
+            }
+
+            fn unpack(bytes: &[u8]) -> Result<Self, Malformed> {
+                let pairs = items::<{ size_of::<$first>() + size_of::<$second>() }>(bytes)?.iter();
+                let halves = pairs.map(|pair| pair.split_at(size_of::<$first>()));
+                Ok(halves.map(|(first, second)| (read(first), read(second))).collect())
+            }
+
+            fn count(bytes: &[u8]) -> u64 {
+                (bytes.len() / (size_of::<$first>() + size_of::<$second>())) as u64
+            }
+        }
+    )*};
+}
+pairs!((NodeId, Handle), (NodeId, Time), (Handle, Time), (u32, NodeId), (u32, Time));
+
+/// Their number, then 32 bits for each, and then in full those that do not fit.
+impl Packed for Vec<Handle> {
+    fn pack(&self, out: &mut Vec<u8>) {
+        pack_handles(self.len(), self.iter().copied(), out);
     }
-    Ok(numbers.map(|bytes| T::read_from_bytes(bytes).expect("it has a number's size")))
+
+    fn unpack(bytes: &[u8]) -> Result<Self, Malformed> {
+        unpack_handles(bytes, |[handle]| handle)
+    }
+
+    fn count(bytes: &[u8]) -> u64 {
+        let Some((count, rest)) = bytes.split_first_chunk() else { return 0 };
+        u64::from(u32::from_le_bytes(*count)).min(rest.len() as u64 / 4)
+    }
+}
+
+impl Packed for Vec<(Handle, Handle)> {
+    fn pack(&self, out: &mut Vec<u8>) {
+        pack_handles(2 * self.len(), self.iter().flat_map(|&(first, second)| [first, second]), out);
+    }
+
+    fn unpack(bytes: &[u8]) -> Result<Self, Malformed> {
+        unpack_handles(bytes, |[first, second]| (first, second))
+    }
+
+    fn count(bytes: &[u8]) -> u64 {
+        Vec::<Handle>::count(bytes) / 2
+    }
+}
+
+const WIDE: u32 = Handle::MAX_INDEX + 1;
+
+fn pack_handles(count: usize, handles: impl Iterator<Item = Handle> + Clone, out: &mut Vec<u8>) {
+    out.reserve(4 + 4 * count);
+    out.extend(u32::try_from(count).expect("no epoch has that many").to_le_bytes());
+    handles.clone().for_each(|it| out.extend(it.index().unwrap_or(WIDE).to_le_bytes()));
+    handles.filter(|it| it.index().is_none()).for_each(|it| out.extend(it.0.to_le_bytes()));
+}
+
+fn unpack_handles<T, const N: usize>(
+    bytes: &[u8],
+    item: impl Fn([Handle; N]) -> T,
+) -> Result<Vec<T>, Malformed> {
+    let Some((&count, words)) = items::<4>(bytes)?.split_first() else { return Ok(Vec::new()) };
+    let wrong = || Malformed::new("handles that do not add up");
+    let split = words.split_at_checked(u32::from_le_bytes(count) as usize);
+    let (narrow, wide) = split.filter(|it| it.0.len().is_multiple_of(N)).ok_or_else(wrong)?;
+    let (mut wide, mut is_whole) = (items::<8>(wide.as_flattened())?.iter(), true);
+    let mut widen = |narrow| match u32::from_le_bytes(narrow) {
+        WIDE => {
+            is_whole &= wide.len() > 0;
+            wide.next().map(|it| read(it)).unwrap_or_default()
+        }
+        index => Handle::imported(index),
+    };
+    let all = Vec::from_iter(narrow.as_chunks().0.iter().map(|it| item(it.map(&mut widen))));
+    if is_whole && wide.len() == 0 { Ok(all) } else { Err(wrong()) }
+}
+
+fn items<const BYTES: usize>(bytes: &[u8]) -> Result<&[[u8; BYTES]], Malformed> {
+    match bytes.as_chunks() {
+        (items, []) => Ok(items),
+        _ => Err(Malformed::new("part of a number left over")),
+    }
+}
+
+#[inline(always)]
+fn read<T: FromBytes>(bytes: &[u8]) -> T {
+    T::read_from_bytes(bytes).unwrap_or_else(|_| unreachable!("it has a number's size"))
 }

@@ -1,37 +1,41 @@
 //! What one write changes in one partition.
 
-use serde::{Deserialize, Serialize};
 use shoal_types::{Position, Settlement};
+use shoal_wire::{Fields, Wire};
 
+use crate::edge_data::EdgeData;
 use crate::envelope::Envelope;
-use crate::{DecodeError, EdgeData, Handle, NodeId, PartitionId, Schema, Time, packed};
+use crate::error::DecodeError;
+use crate::packed::{columns, count};
+use crate::sections::{Sections, sections};
+use crate::{Group, Handle, NodeId, PartitionId, Schema, TableId, Time};
 
-const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: Part::VERSION };
-/// The envelope of a part that is followed by its [`Contingent`]. Servers of the cluster's format
-/// version 8 know only parts without one.
-const CONTINGENT: Envelope = Envelope { version: Part::VERSION + 1, ..ENVELOPE };
+const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 4 };
 
-/// What one write changes in one partition. Its rows take effect before its entries.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// What one write changes in one partition, with a section for each table that it touches. Its nodes take
+/// effect first, then its rows, and then its entries.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Part {
-    /// The new entries, in the order of the write's edges. Each is a node of this partition, and the
-    /// neighbor to append to its list.
-    #[serde(with = "packed::pairs")]
-    pub entries: Vec<(Handle, Handle)>,
-    /// The nodes that get a row, among which are all that are `created`.
-    #[serde(with = "packed::handles")]
-    pub nodes: Vec<Handle>,
-    /// A row for each of `nodes`, end to end.
-    #[serde(with = "serde_bytes")]
-    pub rows: Vec<u8>,
-    /// The time, attributes and id of each of `entries`.
-    pub edges: EdgeData,
-    /// When each row became known, if the graph has times.
-    #[serde(with = "packed::numbers")]
-    pub row_times: Vec<Time>,
+    /// For each type of node.
+    pub nodes: Sections<NodesPart>,
+    /// For each group of features.
+    pub rows: Sections<RowsPart>,
+    /// For each relation.
+    pub lists: Sections<ListsPart>,
+    /// The write's place in the order of all writes, which is known only after its commit.
+    pub position: Position,
+}
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists; position } }
+sections!(NodesPart, RowsPart, ListsPart);
+
+/// What a write changes among the nodes of one type.
+///
+/// At its commit it may find that another write has created one of its new nodes first. The last two fields
+/// say what depends on that, until [`Part::place`] has settled it.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct NodesPart {
     /// The ids of the nodes that the write creates in this partition. They get its next row numbers, in
     /// this order.
-    #[serde(with = "packed::numbers")]
     pub created: Vec<NodeId>,
     /// The new nodes whose ids are in this partition's share of the directory. The nodes themselves may
     /// be in any partition.
@@ -42,55 +46,86 @@ pub struct Part {
     /// If such a graph is directed: this partition's nodes that are an edge's source, each with the
     /// edge's time.
     pub active_sources: Vec<(Handle, Time)>,
-    /// The `row_time` that the writer gave each row, or [`Time::MIN`] if it gave none. It may be empty if
-    /// no row was given one.
-    #[serde(with = "packed::numbers")]
-    pub given_row_times: Vec<Time>,
-    /// The write's place in the order of all writes, which is known only after its commit.
-    #[serde(skip)]
-    pub position: Position,
-    /// What depends on whether the nodes that the write is to create exist already.
-    #[serde(skip)]
-    pub contingent: Contingent,
-}
-
-/// A write that creates a node may find at its commit that another write has created it first. This
-/// says what the part must then do differently, besides not creating the node. [`Part::place`] applies
-/// it to the rest of the part.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Contingent {
-    /// For each node that may turn out to exist, the time that its row then gets instead, or `None` if
-    /// the row is then left out. They are in the order of [`Part::nodes`], and each concerns the first
-    /// row of its node.
-    pub rows: Vec<(Handle, Option<Time>)>,
-    /// More [`Part::active_ids`], each of which counts only if the node with that handle is new.
+    /// More `active_ids`, each of which counts only if the node with that handle is new.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
-    /// More [`Part::active_ids`], each of which counts only if the node turns out to exist already.
+    /// More `active_ids`, each of which counts only if the node turns out to exist already.
     pub active_if_existing: Vec<(Handle, NodeId, Time)>,
 }
+columns! {
+    NodesPart {
+        1: created, 2: named, 3: active_ids, 4: active_sources; 5: active_if_new, 6: active_if_existing
+    }
+}
+
+/// The rows that a write gives to one group of features.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RowsPart {
+    /// The nodes that get a row.
+    pub nodes: Vec<Handle>,
+    /// A row for each of `nodes`, end to end.
+    pub rows: Vec<u8>,
+    /// When each row became known, if the graph has times.
+    pub row_times: Vec<Time>,
+    /// The `row_time` that the writer gave each row, or [`Time::MIN`] if it gave none. It may be empty if
+    /// no row was given one.
+    pub given_row_times: Vec<Time>,
+    /// For each new node that may turn out to exist, the time that its row then gets instead, or `None` if
+    /// the row is then left out. They are in the order of `nodes`, and each concerns its node's first row.
+    pub if_existing: Vec<(Handle, Option<Time>)>,
+}
+columns! { RowsPart { 1: nodes, 2: rows, 3: row_times, 4: given_row_times; 5: if_existing } }
+
+/// The entries that a write appends to the lists of one relation.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct ListsPart {
+    /// The new entries, in the order of the write's edges. Each is a node of this partition, and the
+    /// neighbor to append to its list.
+    pub entries: Vec<(Handle, Handle)>,
+    /// The time, attributes and id of each of `entries`. One whose time is [`Time::MIN`] has none of its
+    /// own, and gets its `known_at`.
+    pub edges: EdgeData,
+}
+columns! { ListsPart { 1: entries; 2: edges } }
+
+/// How many items one section of an encoded part has.
+#[derive(Debug, PartialEq, Eq)]
+pub(crate) enum Outline {
+    Nodes { created: u64, named: u64, active: u64 },
+    Rows(u64),
+    Lists(u64),
+}
+
+macro_rules! plain_parts {
+    ($($section:ident: $field:ident[$table:ident]),*) => {$(
+        /// The part for a graph without types that has only this section.
+        impl From<$section> for Part {
+            fn from(section: $section) -> Self {
+                let mut part = Self::default();
+                part.$field[TableId::$table] = section;
+                part
+            }
+        }
+    )*};
+}
+plain_parts!(NodesPart: nodes[NODES], RowsPart: rows[ROWS], ListsPart: lists[LISTS]);
 
 impl Part {
-    /// The version of the encoding of a part that has no [`Contingent`].
-    pub(crate) const VERSION: u8 = 2;
-
-    /// Whether it changes nothing.
+    /// Whether it has no section.
     pub fn is_empty(&self) -> bool {
-        self.entries.is_empty()
-            && self.nodes.is_empty()
-            && self.named.is_empty()
-            && self.active_ids.is_empty()
-            && self.active_sources.is_empty()
+        self.nodes.iter().count() + self.rows.iter().count() + self.lists.iter().count() == 0
     }
 
-    /// Whether its columns are those of the schema, and agree with each other.
+    /// Whether its tables and columns are those of the schema, and agree with each other.
     pub(crate) fn fits(&self, schema: &Schema) -> bool {
-        let ids = self.created.iter().chain(self.named.iter().map(|(id, _)| id));
-        self.edges.fits(self.entries.len(), schema)
-            && Some(self.rows.len()) == self.nodes.len().checked_mul(schema.row_bytes())
-            && self.row_times.len() == if schema.timed.is_some() { self.nodes.len() } else { 0 }
-            && [0, self.row_times.len()].contains(&self.given_row_times.len())
-            && ids.into_iter().all(|id| id.0 >= 0)
-            && self.named.iter().all(|&(_, handle)| handle <= Handle::MAX)
+        let is_type = |table| schema.node_types.iter().any(|it| it.table == table);
+        let is_relation = |table| schema.relations.iter().any(|it| it.table == table);
+        let fits_lists = |it: &ListsPart| it.edges.fits(it.entries.len(), schema);
+        let fits_rows = |(table, it): (_, &RowsPart)| {
+            schema.group_of(table).is_some_and(|group| it.fits(group, schema.timed.is_some()))
+        };
+        self.nodes.iter().all(|(table, it)| is_type(table) && it.is_sound())
+            && self.rows.iter().all(fits_rows)
+            && self.lists.iter().all(|(table, it)| is_relation(table) && fits_lists(it))
     }
 
     /// Until the commit, the write's new nodes have placeholders for handles. This replaces those by
@@ -102,61 +137,116 @@ impl Part {
         }
         let owners = schema.owners();
         let existed = |node| settlement.existed(node, owners);
-        let Contingent { rows, active_if_new, active_if_existing } =
-            std::mem::take(&mut self.contingent);
-        let if_new = active_if_new.into_iter().filter(|it| !existed(it.0));
-        let active = if_new.chain(active_if_existing.into_iter().filter(|it| existed(it.0)));
-        self.active_ids.extend(active.map(|(_, id, time)| (id, time)));
-        let mut places = 0..;
-        self.created
-            .retain(|_| places.next().is_some_and(|it| !existed(Handle::unborn(partition, it))));
-        self.named.retain(|&(_, node)| !existed(node));
-        self.change_rows(rows.into_iter().filter(|it| existed(it.0)), schema);
-
-        let ends = self.entries.iter_mut().flat_map(|(list, neighbor)| [list, neighbor]);
-        let named = self.named.iter_mut().map(|(_, node)| node);
-        let sources = self.active_sources.iter_mut().map(|(node, _)| node);
-        for node in ends.chain(&mut self.nodes).chain(named).chain(sources) {
-            *node = settlement.handle(*node, owners);
+        let settle = |node: &mut Handle| *node = settlement.handle(*node, owners);
+        for (_, nodes) in self.nodes.iter_mut() {
+            nodes.leave_out(partition, existed);
+            nodes.named.iter_mut().for_each(|(_, node)| settle(node));
+            nodes.active_sources.iter_mut().for_each(|(node, _)| settle(node));
         }
-    }
-
-    /// Gives some rows another time, and removes those that have `None`.
-    fn change_rows(
-        &mut self,
-        changes: impl Iterator<Item = (Handle, Option<Time>)>,
-        schema: &Schema,
-    ) {
-        let mut changes = changes.peekable();
-        if changes.peek().is_none() {
-            return;
+        for (table, rows) in self.rows.iter_mut() {
+            rows.change_first_rows(schema.group_of(table).map_or(0, Group::row_bytes), existed);
+            rows.nodes.iter_mut().for_each(settle);
         }
-        let (nodes, rows) = (std::mem::take(&mut self.nodes), std::mem::take(&mut self.rows));
-        let (times, width) = (std::mem::take(&mut self.row_times), schema.row_bytes());
-        let given = std::mem::take(&mut self.given_row_times);
-        for (at, node) in nodes.into_iter().enumerate() {
-            let time = match changes.next_if(|change| change.0 == node) {
-                Some((_, None)) => continue,
-                Some((_, time)) => time,
-                None => times.get(at).copied(),
-            };
-            self.nodes.push(node);
-            self.row_times.extend(time);
-            self.given_row_times.extend(given.get(at));
-            // A part that does not fit the schema is left for the replica to refuse.
-            self.rows.extend_from_slice(rows.get(at * width..(at + 1) * width).unwrap_or_default());
+        for (_, lists) in self.lists.iter_mut() {
+            lists.entries.iter_mut().flat_map(|(list, neighbor)| [list, neighbor]).for_each(settle);
         }
     }
 
     /// Makes every edge and row known no earlier than `clock`, the clock just before this write. Then
     /// sorts the entries by when they became known, with ties in the write's order.
     pub fn stamp(&mut self, clock: Time, schema: &Schema) {
-        let of_ids = self.active_ids.iter_mut().map(|(_, time)| time);
-        let active = of_ids.chain(self.active_sources.iter_mut().map(|(_, time)| time));
-        for time in self.row_times.iter_mut().chain(active) {
-            *time = clock.max(*time);
+        let delay = |time: &mut Time| *time = clock.max(*time);
+        for (_, nodes) in self.nodes.iter_mut() {
+            nodes.active_ids.iter_mut().for_each(|(_, time)| delay(time));
+            nodes.active_sources.iter_mut().for_each(|(_, time)| delay(time));
         }
+        self.rows.iter_mut().flat_map(|(_, rows)| &mut rows.row_times).for_each(delay);
+        self.lists.iter_mut().for_each(|(_, lists)| lists.stamp(clock, schema));
+    }
+
+    /// The bytes that are sent and stored, with a version and a checksum.
+    pub fn encode(&self) -> Vec<u8> {
+        ENVELOPE.seal_with(|out| self.put(out))
+    }
+
+    /// The inverse of [`Part::encode`]. It allocates no more than a small multiple of `bytes`.
+    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
+        Self::take(ENVELOPE.unseal(bytes)?).map_err(|_| DecodeError::Malformed)
+    }
+
+    /// Counts the items of an encoded part, without checking or copying any.
+    pub(crate) fn outline(bytes: &[u8]) -> impl Iterator<Item = Outline> {
+        let body = Envelope::body(bytes).and_then(<[u8]>::split_last_chunk::<8>);
+        let mut fields = Fields(body.map_or(&[], |(body, _checksum)| body));
+        std::iter::from_fn(move || fields.read().ok()?).filter_map(|section| match section.tag {
+            1 => Some(Outline::Nodes {
+                created: count::<Vec<NodeId>>(section.bytes, 1),
+                named: count::<Vec<(NodeId, Handle)>>(section.bytes, 2),
+                active: count::<Vec<(NodeId, Time)>>(section.bytes, 3)
+                    + count::<Vec<(Handle, Time)>>(section.bytes, 4),
+            }),
+            2 => Some(Outline::Rows(count::<Vec<Handle>>(section.bytes, 1))),
+            3 => Some(Outline::Lists(count::<Vec<(Handle, Handle)>>(section.bytes, 1))),
+            _ => None,
+        })
+    }
+}
+
+impl NodesPart {
+    fn is_sound(&self) -> bool {
+        self.created.iter().all(|id| id.0 >= 0)
+            && self.named.iter().all(|&(id, handle)| id.0 >= 0 && handle <= Handle::MAX)
+    }
+
+    /// Leaves out the new nodes that `existed`.
+    fn leave_out(&mut self, partition: PartitionId, existed: impl Fn(Handle) -> bool) {
+        let if_new = self.active_if_new.drain(..).filter(|it| !existed(it.0));
+        let active = if_new.chain(self.active_if_existing.drain(..).filter(|it| existed(it.0)));
+        self.active_ids.extend(active.map(|(_, id, time)| (id, time)));
+        let mut places = 0..;
+        self.created
+            .retain(|_| places.next().is_some_and(|it| !existed(Handle::unborn(partition, it))));
+        self.named.retain(|&(_, node)| !existed(node));
+    }
+}
+
+impl RowsPart {
+    fn fits(&self, group: &Group, is_timed: bool) -> bool {
+        Some(self.rows.len()) == self.nodes.len().checked_mul(group.row_bytes())
+            && self.row_times.len() == if is_timed { self.nodes.len() } else { 0 }
+            && [0, self.row_times.len()].contains(&self.given_row_times.len())
+    }
+
+    /// Does what `if_existing` says for the new nodes that `existed`.
+    fn change_first_rows(&mut self, width: usize, existed: impl Fn(Handle) -> bool) {
+        let changes = std::mem::take(&mut self.if_existing).into_iter();
+        let mut changes = changes.filter(|it| existed(it.0)).peekable();
+        if changes.peek().is_none() {
+            return;
+        }
+        let Self { nodes, rows, row_times, given_row_times, .. } = std::mem::take(self);
+        for (at, node) in nodes.into_iter().enumerate() {
+            let time = match changes.next_if(|change| change.0 == node) {
+                Some((_, None)) => continue,
+                Some((_, time)) => time,
+                None => row_times.get(at).copied(),
+            };
+            self.nodes.push(node);
+            self.row_times.extend(time);
+            self.given_row_times.extend(given_row_times.get(at));
+            // A part that does not fit the schema is left for the replica to refuse.
+            self.rows.extend_from_slice(rows.get(at * width..(at + 1) * width).unwrap_or_default());
+        }
+    }
+}
+
+impl ListsPart {
+    fn stamp(&mut self, clock: Time, schema: &Schema) {
         self.edges.delay_until(clock);
+        let edges = self.edges.times.iter_mut().zip(&self.edges.known_at);
+        edges
+            .filter(|(time, _)| **time == Time::MIN)
+            .for_each(|(time, known_at)| *time = *known_at);
         // A part that does not fit the schema is left for the replica to refuse.
         if self.edges.known().is_sorted() || !self.edges.fits(self.entries.len(), schema) {
             return;
@@ -167,21 +257,39 @@ impl Part {
         order.iter().for_each(|&entry| self.edges.push_from(&unsorted, entry, schema));
         self.entries = order.iter().map(|&entry| self.entries[entry]).collect();
     }
+}
 
-    /// The bytes that are sent and stored, with a version and a checksum.
-    pub fn encode(&self) -> Vec<u8> {
-        if self.contingent == Contingent::default() {
-            ENVELOPE.seal(self)
-        } else {
-            CONTINGENT.seal(&(self, &self.contingent))
-        }
-    }
+#[cfg(test)]
+mod tests {
+    use super::*;
 
-    /// The inverse of [`Part::encode`]. It allocates no more than a small multiple of `bytes`.
-    pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        if ENVELOPE.heads(bytes) {
-            return ENVELOPE.open(bytes);
+    #[test]
+    fn the_sections_of_several_tables_come_back_and_are_counted_without_decoding() {
+        let (node, id, mut part) = (Handle::MAX, NodeId(1 << 40), Part::default());
+        for (table, count) in [(TableId(7), 3), (TableId(0), 2)] {
+            part.nodes[table] = NodesPart {
+                created: vec![id; count],
+                named: vec![(id, node); 5],
+                active_ids: vec![(id, -1); 6],
+                active_sources: vec![(node, 9); 7],
+                active_if_new: vec![(node, id, 3)],
+                active_if_existing: vec![(node, id, -3)],
+            };
+            part.rows[table] = RowsPart {
+                nodes: vec![node; count],
+                rows: vec![7; 400],
+                row_times: vec![4; count],
+                given_row_times: vec![Time::MIN; count],
+                if_existing: vec![(node, None), (node, Some(0))],
+            };
+            part.lists[table].entries = vec![(node, Handle(1)); count];
+            part.lists[table].edges =
+                EdgeData { times: vec![1], attrs: vec![2; 8], ids: vec![3], known_at: vec![5] };
         }
-        CONTINGENT.open(bytes).map(|(part, contingent)| Self { contingent, ..part })
+        let bytes = part.encode();
+        assert_eq!(Part::decode(&bytes), Ok(part));
+        let nodes = [2, 3].map(|created| Outline::Nodes { created, named: 5, active: 13 });
+        let expected = [nodes, [2, 3].map(Outline::Rows), [2, 3].map(Outline::Lists)];
+        assert_eq!(Vec::from_iter(Part::outline(&bytes)), expected.as_flattened());
     }
 }

@@ -10,7 +10,6 @@ use std::hash::{BuildHasher, Hash};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
 use imbl::OrdMap;
-use serde::{Deserialize, Serialize};
 use shoal_types::Position;
 
 use crate::Time;
@@ -31,13 +30,14 @@ pub(crate) struct Claim {
 }
 
 /// What one epoch changed.
-#[derive(Default, Hash, Serialize, Deserialize)]
+#[derive(Default, Hash)]
 pub(crate) struct Changes {
     /// Each slot's new bar, or `None` if that is the time of its newest version again.
     bars: Vec<(u32, Option<Time>)>,
     /// The writes that had superseded rows, and how many.
     superseded: Vec<(Position, u64)>,
 }
+shoal_wire::message! { Changes { 1: bars, 2: superseded } }
 
 impl Changes {
     pub fn count(&self) -> usize {

@@ -1,8 +1,6 @@
 //! Whether a node is alive, and what became of the nodes that a write might have created.
 
-use serde::{Deserialize, Serialize};
-
-use crate::{Handle, Owners, PartitionId, Schema, Time};
+use crate::{Handle, Owners, PartitionId, Time};
 
 /// Whether a node whose latest row or edge has the time `active` is alive in a window that begins at
 /// `horizon`. The node's owner, the directory and the catalog all decide it with this function.
@@ -18,8 +16,7 @@ pub fn is_alive(active: Time, horizon: Time) -> bool {
 ///
 /// Nodes that turned out to exist already keep their handles. The others get the next row numbers of
 /// their partitions, in the order of their placeholders.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(from = "Pairs", into = "Pairs")]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settlement {
     /// The first row that the write got in each partition where it created nodes, by ascending partition.
     pub first_rows: Vec<(PartitionId, u64)>,
@@ -57,32 +54,5 @@ impl Settlement {
 
     fn search(&self, unborn: (PartitionId, u32), owners: Owners) -> Result<usize, usize> {
         self.existing.binary_search_by_key(&unborn, |&(node, place)| (owners.of(node), place))
-    }
-}
-
-/// The encoded form of a [`Settlement`], as one list of pairs. The first rows come first. Then come the
-/// existing nodes, with [`Schema::MAX_PARTITIONS`] added to their places to tell them apart. A
-/// settlement without existing nodes thus has the same bytes as in format version 8.
-#[derive(Serialize, Deserialize)]
-struct Pairs(Vec<(u32, u64)>);
-
-impl From<Settlement> for Pairs {
-    fn from(Settlement { first_rows, existing }: Settlement) -> Self {
-        let rows = first_rows.into_iter().map(|(partition, row)| (partition.0, row));
-        let node = |(node, place): (Handle, u32)| (Schema::MAX_PARTITIONS + place, node.0);
-        Self(rows.chain(existing.into_iter().map(node)).collect())
-    }
-}
-
-impl From<Pairs> for Settlement {
-    fn from(Pairs(pairs): Pairs) -> Self {
-        let mut settlement = Self::default();
-        for (first, second) in pairs {
-            match first.checked_sub(Schema::MAX_PARTITIONS) {
-                None => settlement.first_rows.push((PartitionId(first), second)),
-                Some(place) => settlement.existing.push((Handle(second), place)),
-            }
-        }
-        settlement
     }
 }

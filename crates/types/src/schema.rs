@@ -120,6 +120,11 @@ impl Schema {
         self.node_types.iter().flat_map(|nodes| nodes.groups.iter().map(move |it| (nodes, it)))
     }
 
+    /// The group of features whose rows are in a table.
+    pub fn group_of(&self, table: TableId) -> Option<&Group> {
+        self.groups().map(|(_, group)| group).find(|group| group.table == table)
+    }
+
     /// The earliest time that an edge can have in an epoch with this clock. Without a window, there
     /// is no such limit.
     pub fn horizon(&self, clock: Time) -> Time {

@@ -50,14 +50,11 @@ pub fn replica(dir: &Path, schema: &Schema) -> Replica {
     let id = (100..).map(NodeId).find(is_ours).unwrap();
     let new = schema.owners().handle(PARTITION, NODES.into());
     let old = Handle::imported(2);
-    let part = Part {
-        entries: vec![(new, old), (old, new)],
-        nodes: vec![new, old],
-        rows: vec![7; 8],
-        created: vec![id],
-        named: vec![(id, new)],
-        ..Part::default()
-    };
+    let mut part =
+        Part::from(RowsPart { nodes: vec![new, old], rows: vec![7; 8], ..RowsPart::default() });
+    part.lists[TableId::LISTS].entries = vec![(new, old), (old, new)];
+    part.nodes[TableId::NODES] =
+        NodesPart { created: vec![id], named: vec![(id, new)], ..NodesPart::default() };
     replica.apply(Epoch(2), [&part]).unwrap();
     replica.compact(&mut |_| ()).unwrap();
     replica
@@ -78,10 +75,10 @@ pub fn table_of_names(dir: &Path) -> Replica {
         let mut part = Part::default();
         for row in rows {
             let (id, node) = (NodeId(row as i64), Handle(row));
-            part.created.push(id);
-            part.named.push((id, node));
-            part.nodes.push(node);
-            table.push_row(&format!("{row:040}"), &mut part.rows);
+            part.nodes[TableId::NODES].created.push(id);
+            part.nodes[TableId::NODES].named.push((id, node));
+            part.rows[TableId::ROWS].nodes.push(node);
+            table.push_row(&format!("{row:040}"), &mut part.rows[TableId::ROWS].rows);
         }
         replica.apply(replica.applied().next(), [&part]).unwrap();
         replica.compact(&mut |_| ()).unwrap();

@@ -4,6 +4,7 @@
 //! here may change.
 
 pub mod catalog;
+pub mod changes;
 pub mod history;
 pub mod limits;
 pub mod raft;

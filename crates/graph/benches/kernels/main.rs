@@ -60,12 +60,10 @@ impl Random {
     fn part(&mut self, partition: u32) -> Part {
         let entries = (0..EPOCH_ENTRIES).map(|_| (self.node(partition), self.node(0))).collect();
         let nodes = (0..EPOCH_ROWS).map(|_| self.node(partition)).collect();
-        Part {
-            entries,
-            nodes,
-            rows: vec![self.next() as u8; EPOCH_ROWS * ROW_BYTES],
-            ..Part::default()
-        }
+        let rows = vec![self.next() as u8; EPOCH_ROWS * ROW_BYTES];
+        let mut part = Part::from(RowsPart { nodes, rows, ..RowsPart::default() });
+        part.lists[TableId::LISTS].entries = entries;
+        part
     }
 
     fn distinct(&mut self, partition: u32, count: usize) -> Vec<Handle> {

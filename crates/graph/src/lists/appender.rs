@@ -11,8 +11,9 @@ use foldhash::fast::RandomState;
 
 use super::tails::{Filled, Tails};
 use super::{Lists, LiveStripe};
-use crate::disk::log::Record;
+use crate::ahead::NewEntries;
 use crate::machine::prefetch_all;
+use crate::record::Record;
 use crate::{Epoch, Handle, Repeats, Schema, mix};
 
 /// Entries are appended in groups of this size, and the memory for a whole group is prefetched first.
@@ -102,24 +103,25 @@ impl Appender {
     /// Whether the tails that a record appends to can take entries of its epoch. One stripe's tails can
     /// span only a limited number of epochs.
     pub fn has_room(&self, record: &Record) -> bool {
+        let new = &record.lists[self.schema.relation().table].appended;
         let is_full =
             |live: &LiveStripe| live.tails.stamp(record.epoch) >= super::tails::MOST_EPOCHS;
         !self.lists.stripes.iter().any(is_full)
-            || !record
+            || !new
                 .lists
                 .iter()
                 .any(|&slot| self.lacks(slot, record.epoch) && is_full(self.lists.find(slot).0))
     }
 
-    /// Removes a record's entries that are in their lists already, or earlier in the record. Those that
+    /// Removes the entries that are in their lists already, or earlier among the `new`. Those that
     /// are left must then be appended.
-    pub fn drop_repeats(&mut self, record: &mut Record) {
-        let (is_old, all) = (self.in_stripes(record), record.replace_entries(Default::default()));
+    pub fn drop_repeats(&mut self, new: &mut NewEntries) {
+        let (is_old, all) = (self.in_stripes(new), std::mem::take(new));
         for (index, (&slot, &neighbor)) in all.lists.iter().zip(&all.neighbors).enumerate() {
             if !is_old[index] && self.see(slot, neighbor) {
-                record.lists.push(slot);
-                record.neighbors.push(neighbor);
-                record.edges.push_from(&all.edges, index, &self.schema);
+                new.lists.push(slot);
+                new.neighbors.push(neighbor);
+                new.edges.push_from(&all.edges, index, &self.schema);
             }
         }
     }
@@ -128,8 +130,9 @@ impl Appender {
     /// is opened and when compaction has written new stripes. Entries that a stripe's files already
     /// include are skipped.
     pub fn replay(&mut self, record: &Record) {
+        let new = &record.lists[self.schema.relation().table].appended;
         if self.schema.repeats() == Repeats::Merge {
-            for (&slot, &neighbor) in record.lists.iter().zip(&record.neighbors) {
+            for (&slot, &neighbor) in new.lists.iter().zip(&new.neighbors) {
                 if self.lacks(slot, record.epoch) {
                     self.see(slot, neighbor);
                 }
@@ -139,7 +142,8 @@ impl Appender {
     }
 
     pub fn append(&mut self, record: &Record) {
-        let slots = record.lists.iter().copied().enumerate();
+        let new = &record.lists[self.schema.relation().table].appended;
+        let slots = new.lists.iter().copied().enumerate();
         let (mut slots, lists) = (slots.peekable(), &*self.lists);
         let mut group = Vec::with_capacity(APPENDED_TOGETHER);
         while slots.peek().is_some() {
@@ -157,8 +161,8 @@ impl Appender {
                 live.tails.push(
                     &mut self.written[lists.index_of(slot)].filled,
                     (node, live.place(node).bounds),
-                    (record.epoch, record.neighbors[index]),
-                    (&record.edges, index, &self.schema),
+                    (record.epoch, new.neighbors[index]),
+                    (&new.edges, index, &self.schema),
                 );
             }
         }
@@ -179,11 +183,11 @@ impl Appender {
         self.written[self.lists.index_of(slot)].seen[shard].insert((slot, neighbor))
     }
 
-    /// For each of a record's entries, whether the list's part in the stripe already has that neighbor.
+    /// For each new entry, whether the list's part in the stripe already has that neighbor.
     /// A group of binary searches take their steps in turn, so that their cache misses overlap.
-    fn in_stripes(&self, record: &Record) -> Vec<bool> {
-        let (mut held, mut searches) = (vec![false; record.lists.len()], Vec::new());
-        for (group, slots) in record.lists.chunks(SEARCHES).enumerate() {
+    fn in_stripes(&self, new: &NewEntries) -> Vec<bool> {
+        let (mut held, mut searches) = (vec![false; new.lists.len()], Vec::new());
+        for (group, slots) in new.lists.chunks(SEARCHES).enumerate() {
             let places = slots.iter().map(|&slot| self.lists.find(slot));
             places.clone().for_each(|(live, node)| live.stripe.prefetch_positions(node));
             for (index, (live, node)) in (group * SEARCHES..).zip(places) {
@@ -194,7 +198,7 @@ impl Appender {
             let mut is_first = true;
             while !searches.is_empty() {
                 searches.retain_mut(|(index, stripe, positions)| {
-                    held[*index] = stripe.seek(positions, is_first, record.neighbors[*index]);
+                    held[*index] = stripe.seek(positions, is_first, new.neighbors[*index]);
                     stripe.prefetch_seek(positions, false);
                     positions.start < positions.end
                 });

@@ -7,8 +7,8 @@
 
 use super::Lists;
 use super::merge::EntryCount;
-use crate::disk::log::Record;
 use crate::nodes::Nodes;
+use crate::record::Record;
 use crate::{Schema, Time};
 
 const BLOCK_SLOTS: usize = u64::BITS as usize;
@@ -76,7 +76,8 @@ impl Expiry {
         schema: &Schema,
     ) {
         self.held += added;
-        record.lists.iter().zip(record.edges.known()).for_each(|(&slot, &at)| self.note(slot, at));
+        let new = &record.lists[schema.relation().table].appended;
+        new.lists.iter().zip(new.edges.known()).for_each(|(&slot, &at)| self.note(slot, at));
         let horizon = schema.horizon(record.clock);
         let before = std::mem::replace(&mut self.horizon, horizon);
         if before == horizon {

@@ -15,8 +15,7 @@
 use std::path::Path;
 use std::sync::Arc;
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
+use shoal_wire::Wire;
 use zerocopy::IntoBytes;
 
 use super::Nodes;
@@ -28,6 +27,7 @@ use super::timeline::{Moment, Timeline};
 use crate::ahead::{Ahead, NewEntries};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::disk::loaded::Loaded;
+use crate::packed::{framed, frames};
 use crate::row_times::RowTimes;
 use crate::{Damage, Manifest, NodeId, StoreError, Time};
 
@@ -151,27 +151,22 @@ impl Nodes {
 }
 
 fn save_items(
-    items: impl Iterator<Item = impl Serialize>,
+    items: impl Iterator<Item = impl Wire>,
     mut file: FileWriter,
     files: &mut Vec<FileEntry>,
     pace: &mut dyn FnMut(usize),
 ) -> Result<(), StoreError> {
     for item in items {
-        let bytes = postcard::to_stdvec(&item).expect("plain data always serializes");
+        let bytes = framed(&item);
         file.write(&bytes)?;
         pace(bytes.len());
     }
     file.finish(files)
 }
 
-/// What [`save_items`] wrote. If an item is malformed, the last is `None`.
-fn items<T: DeserializeOwned>(mut bytes: &[u8]) -> impl Iterator<Item = Option<T>> {
-    std::iter::from_fn(move || {
-        let (item, rest) =
-            (!bytes.is_empty()).then(|| postcard::take_from_bytes(bytes))?.ok().unzip();
-        bytes = rest.unwrap_or_default();
-        Some(item)
-    })
+/// What [`save_items`] wrote, with `None` for an item that is malformed.
+fn items<T: Wire>(file: &[u8]) -> impl Iterator<Item = Option<T>> {
+    frames(file).map(|item| item.and_then(T::take).ok())
 }
 
 pub(crate) fn save_timeline(

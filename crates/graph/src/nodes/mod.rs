@@ -34,10 +34,10 @@ use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
 use crate::ahead::Ahead;
-use crate::disk::log::Record;
+use crate::record::Record;
 use crate::retention::Retention;
 use crate::row_times::RowTimes;
-use crate::{Epoch, Handle, Owners, PartitionId, Schema, Time};
+use crate::{Epoch, Handle, Owners, PartitionId, Schema, TableId, Time};
 
 /// How many handles ahead the tables are prefetched.
 const AHEAD: usize = 16;
@@ -179,27 +179,32 @@ impl Nodes {
     /// Adds what an epoch changed. Only one thread may call this, and only on the newest clone.
     pub fn apply(&mut self, record: &Record) {
         let (born, mut rows) = (record.epoch, self.timeline.last().nodes);
+        let changes = &record.nodes[TableId::NODES];
         let active = if self.drops_idle { Time::MIN } else { Time::MAX };
-        for &(slot, id) in &record.created {
+        for &(slot, id) in &changes.created {
             self.put(slot, Life { id, handle: self.handle_of_row(rows), born, active });
             rows += 1;
         }
-        for &(id, handle) in &record.named {
+        for &(id, handle) in &changes.named {
             self.directory.insert(Life { id, handle, born, active });
         }
         if self.drops_idle {
-            self.directory.note_active(&record.active_ids);
-            record.lists.iter().take(AHEAD).for_each(|&slot| self.slots.prefetch_life(slot));
-            for (at, (&slot, &time)) in record.lists.iter().zip(record.edges.known()).enumerate() {
-                self.slots.prefetch_life(*record.lists.get(at + AHEAD).unwrap_or(&slot));
-                self.slots.note_active(slot, time);
+            self.directory.note_active(&changes.active_ids);
+            for entries in record.lists.values().flat_map(|it| [&it.appended, &it.ahead]) {
+                let slots = &entries.lists;
+                slots.iter().take(AHEAD).for_each(|&slot| self.slots.prefetch_life(slot));
+                for (at, (&slot, &time)) in slots.iter().zip(entries.edges.known()).enumerate() {
+                    self.slots.prefetch_life(*slots.get(at + AHEAD).unwrap_or(&slot));
+                    self.slots.note_active(slot, time);
+                }
             }
-            let ahead = record.ahead.lists.iter().zip(record.ahead.edges.known());
-            ahead.for_each(|(&slot, &time)| self.slots.note_active(slot, time));
-            record.active_slots.iter().for_each(|&(slot, time)| self.slots.note_active(slot, time));
+            changes
+                .active_slots
+                .iter()
+                .for_each(|&(slot, time)| self.slots.note_active(slot, time));
         }
-        self.ahead.push(record.epoch, record.ahead.clone());
-        self.row_times.apply(&record.row_times);
+        self.ahead.push(record.epoch, record.lists[TableId::LISTS].ahead.clone());
+        self.row_times.apply(&record.rows[TableId::ROWS]);
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
     }
 

@@ -11,14 +11,17 @@ use shoal_types::Position;
 
 use super::compact::Pacer;
 use super::{Applier, Replica};
-use crate::ahead::NewEntries;
-use crate::disk::log::Record;
 use crate::lists::merge::EntryCount;
 use crate::nodes::When;
+use crate::part::{ListsPart, NodesPart, RowsPart};
+use crate::record::Record;
 use crate::row_times::Claim;
 use crate::rows::{NewRow, RowStore};
 use crate::state::State;
-use crate::{ApplyError, BrokenInvariant, Epoch, Handle, Part, Repeats, Schema, StoreError, Time};
+use crate::{
+    ApplyError, BrokenInvariant, Epoch, Handle, NodeId, Part, Repeats, Schema, StoreError, TableId,
+    Time,
+};
 
 /// For [`View::changed_since`](crate::View::changed_since), a replica remembers as many recent row
 /// updates as it has nodes, within these bounds. A client's cache that has missed more updates than
@@ -61,25 +64,27 @@ impl Replica {
         let (archive, archived) = self.archive(&state, epoch, &mut parts)?;
         parts.try_for_each(|part| draft.add(part))?;
         draft.drop_superseded(&self.rows);
-        let mut committed = draft.record.lists.len();
+        let mut committed = draft.record.lists[TableId::LISTS].appended.lists.len();
         draft.hold_back();
         draft.require(RowStore::can_number(epoch, &draft.rows), || {
             "its rows cannot be numbered".into()
         })?;
         let Draft { mut record, rows, recent, mut self_loops, slot_count, .. } = draft;
 
-        let reused = record.created.len() - (slot_count - state.totals.slots) as usize;
+        let created = &record.nodes[TableId::NODES].created;
+        let reused = created.len() - (slot_count - state.totals.slots) as usize;
         let vacant = applier.vacant.len() - reused;
         applier.vacant.truncate(vacant);
         let rows_digest = self.rows.append(epoch, &rows);
         let (mut nodes, mut totals) = (state.nodes.clone(), state.totals);
         let is_logged = !record.is_empty() || record.clock > nodes.timeline.last().clock;
         nodes.apply(&record);
-        nodes.recount(record.created.iter().map(|&(slot, _)| slot), &self.schema);
+        nodes.recount(created.iter().map(|&(slot, _)| slot), &self.schema);
         if self.schema.repeats() == Repeats::Merge {
-            applier.appender.drop_repeats(&mut record);
-            committed = record.lists.len();
-            let entries = record.lists.iter().zip(&record.neighbors);
+            let new = &mut record.lists[TableId::LISTS].appended;
+            applier.appender.drop_repeats(new);
+            committed = new.lists.len();
+            let entries = new.lists.iter().zip(&new.neighbors);
             self_loops = entries.filter(|&(&slot, &it)| nodes.handle(slot) == it).count() as u64;
         }
         applier.appender.append(&record);
@@ -163,7 +168,7 @@ impl<'a, 'p> Draft<'a, 'p> {
             vacant,
             slot_count: state.totals.slots,
             before,
-            record: Record { epoch, clock: clock.max(before.clock), ..Record::default() },
+            record: Record::new(epoch, clock.max(before.clock)),
             rows: Vec::new(),
             claims: Vec::new(),
             recent: Vec::new(),
@@ -173,36 +178,50 @@ impl<'a, 'p> Draft<'a, 'p> {
 
     fn add(&mut self, part: &'p Part) -> Result<(), BrokenInvariant> {
         self.require(part.fits(&self.state.schema), || "a part does not fit the schema".into())?;
-        let first_new = self.before.rows + self.record.created.len() as u64;
+        let first_new = self.before.rows + self.created().len() as u64;
+        part.nodes.iter().try_for_each(|(table, nodes)| self.add_nodes(table, nodes))?;
+        self.add_rows(&part.rows[TableId::ROWS], part.position, first_new)?;
+        part.lists.iter().try_for_each(|(table, lists)| self.add_entries(table, lists))
+    }
+
+    /// The slot and the id of each node that the epoch has created so far.
+    fn created(&self) -> &[(u32, NodeId)] {
+        &self.record.nodes[TableId::NODES].created
+    }
+
+    fn add_nodes(&mut self, table: TableId, part: &NodesPart) -> Result<(), BrokenInvariant> {
         for &id in &part.created {
             let slot = self.vacant.split_off_last().copied().unwrap_or(self.slot_count);
             self.require(slot < Schema::MAX_PARTITION_NODES, || "the partition is full".into())?;
             self.slot_count = self.slot_count.max(slot + 1);
-            self.record.created.push((slot, id));
+            self.record.nodes[table].created.push((slot, id));
         }
-        self.add_rows(part, first_new)?;
-        self.add_entries(part)?;
-        self.record.named.extend(&part.named);
-        self.record.active_ids.extend(&part.active_ids);
-        let sources = Vec::from_iter(part.active_sources.iter().map(|&(node, _)| node));
-        let times = part.active_sources.iter().map(|&(_, time)| time);
-        let slots = self.slots_of(&sources)?;
-        self.record.active_slots.extend(slots.into_iter().zip(times));
+        let (sources, times): (Vec<_>, Vec<_>) = part.active_sources.iter().copied().unzip();
+        let (slots, changes) = (self.slots_of(&sources)?, &mut self.record.nodes[table]);
+        changes.named.extend(&part.named);
+        changes.active_ids.extend(&part.active_ids);
+        changes.active_slots.extend(slots.into_iter().zip(times));
         Ok(())
     }
 
-    /// Adds a part's rows. The nodes with row numbers from `first_new` on are those that the part
+    /// Adds the rows of a `write`. The nodes with row numbers from `first_new` on are those that it
     /// creates.
-    fn add_rows(&mut self, part: &'p Part, first_new: u64) -> Result<(), BrokenInvariant> {
+    fn add_rows(
+        &mut self,
+        part: &'p RowsPart,
+        write: Position,
+        first_new: u64,
+    ) -> Result<(), BrokenInvariant> {
         let State { schema, nodes, .. } = self.state;
         let (width, owners) = (schema.row_bytes(), schema.owners());
-        let mut has_row = vec![false; part.created.len()];
+        let mut has_row =
+            vec![false; self.created().len() - (first_new - self.before.rows) as usize];
         let slots = self.slots_of(&part.nodes)?;
         slots.iter().for_each(|&slot| nodes.slots.prefetch_id(slot));
         for (at, (&node, slot)) in part.nodes.iter().zip(slots).enumerate() {
             let row = owners.place(node).1;
             let id = match row.checked_sub(self.before.rows) {
-                Some(new) => self.record.created[new as usize].1,
+                Some(new) => self.created()[new as usize].1,
                 None => nodes.slots.id(slot),
             };
             let creates = row
@@ -215,15 +234,17 @@ impl<'a, 'p> Draft<'a, 'p> {
             let known_at =
                 if creates && given.is_none() { time.min(self.record.clock) } else { time };
             self.rows.push(NewRow { slot, id, creates, time: known_at, bytes });
-            let claim = Claim { slot, creates, known_at, given, write: part.position };
+            let claim = Claim { slot, creates, known_at, given, write };
             self.claims.extend(schema.timed.map(|_| claim));
             self.recent.push((node, self.record.epoch));
-            self.record.active_slots.extend(nodes.drops_idle.then_some((slot, time)));
+            if nodes.drops_idle {
+                self.record.nodes[TableId::NODES].active_slots.push((slot, time));
+            }
         }
         self.require(!has_row.contains(&false), || "a new node has no row".into())
     }
 
-    fn add_entries(&mut self, part: &Part) -> Result<(), BrokenInvariant> {
+    fn add_entries(&mut self, table: TableId, part: &ListsPart) -> Result<(), BrokenInvariant> {
         let (lists, neighbors): (Vec<_>, Vec<_>) = part.entries.iter().copied().unzip();
         let are_handles = neighbors.iter().all(|&neighbor| neighbor <= Handle::MAX);
         self.require(are_handles, || "a neighbor is not a handle".into())?;
@@ -232,9 +253,10 @@ impl<'a, 'p> Draft<'a, 'p> {
         })?;
         self.self_loops += part.entries.iter().filter(|(list, it)| list == it).count() as u64;
         let slots = self.slots_of(&lists)?;
-        self.record.lists.extend(slots);
-        self.record.neighbors.extend(neighbors);
-        self.record.edges.append(&part.edges);
+        let new = &mut self.record.lists[table].appended;
+        new.lists.extend(slots);
+        new.neighbors.extend(neighbors);
+        new.edges.append(&part.edges);
         Ok(())
     }
 
@@ -245,26 +267,28 @@ impl<'a, 'p> Draft<'a, 'p> {
         let (mut rows, mut recent) = (are_kept.iter(), are_kept.iter());
         self.rows.retain(|_| rows.next() != Some(&false));
         self.recent.retain(|_| recent.next() != Some(&false));
-        self.record.row_times = changes;
+        if changes.count() > 0 {
+            self.record.rows[TableId::ROWS] = changes;
+        }
     }
 
     /// Sets aside the entries that are ahead of the clock, and adds the earlier ones that it has reached.
     fn hold_back(&mut self) {
         let State { nodes, schema, .. } = self.state;
-        let new = self.record.replace_entries(NewEntries::default());
-        let [due, ahead] = nodes.ahead.sort_out(new, self.before.clock..=self.record.clock, schema);
-        self.record.replace_entries(due);
-        self.record.ahead = ahead.into();
+        let (clock, changes) = (self.record.clock, &mut self.record.lists[TableId::LISTS]);
+        let new = std::mem::take(&mut changes.appended);
+        let [due, ahead] = nodes.ahead.sort_out(new, self.before.clock..=clock, schema);
+        (changes.appended, changes.ahead) = (due, ahead.into());
     }
 
     /// The slot of each node, which must exist or have been created by this epoch so far.
     fn slots_of(&self, mut handles: &[Handle]) -> Result<Vec<u32>, BrokenInvariant> {
         let (nodes, mut slots) = (&self.state.nodes, Vec::with_capacity(handles.len()));
-        let owners = self.state.schema.owners();
+        let (owners, created) = (self.state.schema.owners(), self.created());
         let new_slot = |node: Handle| {
             let row = owners.place(node).1;
             let new = usize::try_from(row.checked_sub(self.before.rows)?).ok()?;
-            self.record.created.get(new).filter(|_| nodes.handle_of_row(row) == node).map(|it| it.0)
+            created.get(new).filter(|_| nodes.handle_of_row(row) == node).map(|it| it.0)
         };
         while !handles.is_empty() {
             let old = handles.iter().take_while(|&&node| new_slot(node).is_none()).count();

@@ -6,7 +6,7 @@ use super::Replica;
 use super::compact::{Pacer, Saver};
 use crate::archive::{Added, Archive};
 use crate::state::State;
-use crate::{BrokenInvariant, Epoch, Manifest, Part, StoreError};
+use crate::{BrokenInvariant, Epoch, Manifest, Part, StoreError, TableId};
 
 impl Replica {
     /// From now on, keeps the nodes that are written on disk, and not in memory. The replica must be of a
@@ -41,19 +41,24 @@ impl Replica {
             if !part.fits(&self.schema) {
                 return Err(broken("a part does not fit the schema"));
             }
-            let places = foldhash::HashMap::from_iter(part.nodes.iter().copied().zip(0..));
-            for &id in &part.created {
+            let places = foldhash::HashMap::from_iter(
+                part.rows[TableId::ROWS].nodes.iter().copied().zip(0..),
+            );
+            for &id in &part.nodes[TableId::NODES].created {
                 let row = u64::from(state.totals.slots) + archive.nodes;
                 let place = places.get(&state.nodes.handle_of_row(row));
                 let place: usize = *place.ok_or_else(|| broken("a new node has no row"))?;
                 archive.add_node(
                     row,
-                    (id, &part.rows[place * width..][..width]),
+                    (id, &part.rows[TableId::ROWS].rows[place * width..][..width]),
                     epoch,
                     &mut added,
                 );
             }
-            part.named.iter().for_each(|&(id, node)| archive.add_id(id, node, epoch, &mut added));
+            part.nodes[TableId::NODES]
+                .named
+                .iter()
+                .for_each(|&(id, node)| archive.add_id(id, node, epoch, &mut added));
         }
         Ok((archive, added))
     }

@@ -11,8 +11,8 @@ use super::Replica;
 use super::compact::{Pacer, Saver};
 use super::scrub::changed_in_memory;
 use crate::disk::folder::{FileSet, Kind};
-use crate::disk::log::Record;
 use crate::nodes::life::Readable;
+use crate::record::Record;
 use crate::retention::Retention;
 use crate::{Epoch, FileEntry, Manifest, StoreError};
 

@@ -11,10 +11,11 @@ use parking_lot::Mutex;
 
 use super::parallel;
 use crate::disk::folder::Kind;
-use crate::disk::log::{LogFile, Record};
+use crate::disk::log::LogFile;
 use crate::lists::appender::Appender;
 use crate::lists::stripe::Stripe;
 use crate::nodes::Nodes;
+use crate::record::Record;
 use crate::{Damage, Epoch, Manifest, StoreError};
 
 /// The most threads that load stripes. Each of them reads the whole log, so more would gain little.

@@ -50,10 +50,10 @@ impl Table {
                 _ => format!("zoë\0-{row}"),
             };
             let id = NodeId(candidate(&name, (self.random.below(50) == 0).into()));
-            part.created.push(id);
-            part.named.push((id, Handle(row as u64)));
-            part.nodes.push(Handle(row as u64));
-            part.rows.extend(row_of(&name, table));
+            part.nodes[TableId::NODES].created.push(id);
+            part.nodes[TableId::NODES].named.push((id, Handle(row as u64)));
+            part.rows[TableId::ROWS].nodes.push(Handle(row as u64));
+            part.rows[TableId::ROWS].rows.extend(row_of(&name, table));
             self.names.push((name, id, epoch));
         }
         self.replica.apply(epoch, [&part]).unwrap();

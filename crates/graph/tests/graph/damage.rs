@@ -151,7 +151,9 @@ fn a_file_of_rows_from_another_history_is_damage() {
         let mut nodes = Vec::new();
         pair.replica.view(Epoch::IMPORT).unwrap().scan(0, 1, &mut nodes).unwrap();
         let rows = vec![byte; import.schema.row_bytes()];
-        pair.replica.apply(Epoch(2), [&Part { nodes, rows, ..Part::default() }]).unwrap();
+        pair.replica
+            .apply(Epoch(2), [&Part::from(RowsPart { nodes, rows, ..Default::default() })])
+            .unwrap();
         pair.replica.compact(&mut |_| ()).unwrap();
         pair
     });

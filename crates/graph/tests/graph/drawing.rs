@@ -76,10 +76,10 @@ fn a_list_that_is_imported_folded_and_written_is_drawn_from_uniformly() {
     let hub = pair.model.handles[0];
     for range in [1000..1100, 2000..2200] {
         pair.replica.compact_fully(&mut |_| ()).unwrap();
-        pair.apply(&Part {
+        pair.apply(&Part::from(ListsPart {
             entries: range.map(|index| (hub, Handle::imported(index))).collect(),
-            ..Part::default()
-        });
+            ..Default::default()
+        }));
     }
     let (view, mut drawn) = (pair.replica.view(Epoch(3)).unwrap(), Vec::new());
     for seed in 0..40_000 {

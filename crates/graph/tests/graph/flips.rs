@@ -23,7 +23,7 @@ fn marked(seed: u64) -> i64 {
 fn with_marked_edge(seed: u64) -> Pair {
     let mut pair = Pair::new(timed_schema(Some(1000), false), &[3; 100], seed);
     let mut part = pair.model.part(&mut pair.random, 0, 0, 50);
-    part.edges.ids[7] = marked(seed);
+    part.lists[TableId::LISTS].edges.ids[7] = marked(seed);
     pair.apply(&part);
     pair
 }
@@ -122,13 +122,15 @@ fn assert_a_flip_in_the_nodes_is_found(
 
 #[test]
 fn a_flip_in_the_id_of_a_node_is_found_and_is_not_saved() {
-    assert_a_flip_in_the_nodes_is_found(4, false, |part, _, id| part.created[2] = NodeId(id));
+    assert_a_flip_in_the_nodes_is_found(4, false, |part, _, id| {
+        part.nodes[TableId::NODES].created[2] = NodeId(id)
+    });
 }
 
 #[test]
 fn a_flip_in_the_directory_is_found_and_is_not_saved() {
     assert_a_flip_in_the_nodes_is_found(5, false, |part, _, id| {
-        part.named.push((NodeId(id), Handle(7)));
+        part.nodes[TableId::NODES].named.push((NodeId(id), Handle(7)));
     });
 }
 
@@ -136,7 +138,7 @@ fn a_flip_in_the_directory_is_found_and_is_not_saved() {
 fn a_flip_in_the_time_that_a_node_was_active_is_found_and_is_not_saved() {
     assert_a_flip_in_the_nodes_is_found(6, true, |part, clock, time| {
         *clock = time + 100;
-        part.active_sources.push((part.nodes[0], time));
+        part.nodes[TableId::NODES].active_sources.push((part.rows[TableId::ROWS].nodes[0], time));
     });
 }
 

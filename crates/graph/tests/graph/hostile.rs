@@ -37,8 +37,8 @@ fn a_part_that_is_changed_cut_or_of_another_version_is_refused() {
         assert_eq!(Part::decode(&changed), Err(DecodeError::Malformed));
         assert_eq!(Part::decode(&bytes[..at]), Err(DecodeError::Malformed));
     }
-    let newer = forged(bytes.clone(), |bytes| bytes[4] = 4);
-    assert_eq!(Part::decode(&newer), Err(DecodeError::Version { found: 4, expected: 3 }));
+    let newer = forged(bytes.clone(), |bytes| bytes[4] = 5);
+    assert_eq!(Part::decode(&newer), Err(DecodeError::Version { found: 5, expected: 4 }));
     let claims_much =
         forged(bytes, |bytes| drop(bytes.splice(5.., [0xff, 0xff, 0xff, 0xff, 0xff, 0x7f])));
     assert_eq!(Part::decode(&claims_much), Err(DecodeError::Malformed));
@@ -47,11 +47,16 @@ fn a_part_that_is_changed_cut_or_of_another_version_is_refused() {
 #[test]
 fn a_part_whose_arrays_do_not_add_up_is_refused() {
     let part = |narrow: &[u8], wide: &[u8]| {
-        let body = [&[narrow.len() as u8], narrow, &[wide.len() as u8], wide, &[0; 11]].concat();
+        let field =
+            |tag: u8, bytes: Vec<u8>| [vec![tag << 3 | 2, bytes.len() as u8], bytes].concat();
+        let body = field(3, field(1, [&[narrow.len() as u8 / 4, 0, 0, 0], narrow, wide].concat()));
         Part::decode(&forged(Part::default().encode(), |bytes| drop(bytes.splice(5.., body))))
     };
-    let entries =
-        part(&[7, 0, 0, 0, 255, 255, 255, 255], &[9, 0, 0, 0, 0, 0, 0, 128]).unwrap().entries;
+    let entries = part(&[7, 0, 0, 0, 255, 255, 255, 255], &[9, 0, 0, 0, 0, 0, 0, 128])
+        .unwrap()
+        .lists[TableId(0)]
+    .entries
+    .clone();
     assert_eq!(entries, [(Handle::imported(7), Handle::unlocated(NodeId(9)))]);
     for bad in
         [part(&[0; 9], &[]), part(&[0; 4], &[]), part(&[255; 8], &[1; 8]), part(&[0; 8], &[1; 8])]
@@ -113,9 +118,15 @@ fn a_part_that_does_not_fit_is_refused_whole() {
     let (own, schema) = (pair.model.handles[0], pair.model.schema.clone());
     let unwritten = schema.owners().handle(PARTITION, 4);
     let foreign = schema.owners().handle(PartitionId(0), 2);
-    let entry = |list, neighbor| Part { entries: vec![(list, neighbor)], ..Part::default() };
-    let row = |node, bytes| Part { nodes: vec![node], rows: vec![0; bytes], ..Part::default() };
+    let entry = |list, neighbor| {
+        Part::from(ListsPart { entries: vec![(list, neighbor)], ..Default::default() })
+    };
+    let row = |node, bytes| {
+        Part::from(RowsPart { nodes: vec![node], rows: vec![0; bytes], ..Default::default() })
+    };
     let good = pair.model.part(&mut pair.random, 2, 2, 20);
+    let mut other_table = Part::default();
+    other_table.lists[TableId(9)].entries.push((own, own));
     let misfits = [
         entry(unwritten, own),
         entry(Handle(0), own),
@@ -123,8 +134,9 @@ fn a_part_that_does_not_fit_is_refused_whole() {
         row(foreign, 4),
         row(Handle(0), 4),
         row(own, 5),
-        Part { created: vec![NodeId(5)], ..Part::default() },
-        Part { row_times: vec![0], ..row(own, 4) },
+        Part::from(NodesPart { created: vec![NodeId(5)], ..Default::default() }),
+        Part::from(RowsPart { row_times: vec![0], ..row(own, 4).rows[TableId::ROWS].clone() }),
+        other_table,
     ];
     for misfit in misfits {
         assert!(matches!(pair.replica.apply(Epoch(2), [&good, &misfit]), Err(ApplyError::Bug(_))));

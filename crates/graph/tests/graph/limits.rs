@@ -31,7 +31,7 @@ fn a_written_neighbor_takes_four_bytes_and_at_most_five() {
     let bytes_an_entry = |neighbor: Handle| {
         let mut pair = Pair::new(schema(1, Repeats::Keep), &[0], 2);
         let entries = vec![(pair.model.handles[0], neighbor); 1000];
-        pair.apply(&Part { entries, ..Part::default() });
+        pair.apply(&Part::from(ListsPart { entries, ..Default::default() }));
         pair.replica.compact_fully(&mut |_| ()).unwrap();
         pair.check_all();
         let files = pair.replica.checkpoint().manifest().files.clone();
@@ -96,7 +96,7 @@ fn handles_are_taken_apart_exactly_up_to_the_last() {
 fn applying_takes_steps_of_compaction_itself_when_they_are_overdue() {
     let pair = Pair::new(schema(1, Repeats::Keep), &[0; 100], 4);
     let entries = (0..100_000).map(|at| (pair.model.handles[at % 100], Handle(7))).collect();
-    let part = Part { entries, ..Part::default() };
+    let part = Part::from(ListsPart { entries, ..Default::default() });
     for epoch in (2..60).map(Epoch) {
         pair.replica.apply(epoch, [&part]).unwrap();
         pair.replica.retain(epoch, &[]);
@@ -113,7 +113,10 @@ fn compaction_goes_in_small_steps_and_checkpoints_do_not_wait_for_it() {
     let (mut most_work, mut checkpoints) = (0, 0);
     for _ in 0..24 {
         let nodes = (0..50_000).map(|_| pair.model.handles[pair.random.below(2000)]);
-        let part = Part { entries: nodes.map(|node| (node, node)).collect(), ..Part::default() };
+        let part = Part::from(ListsPart {
+            entries: nodes.map(|node| (node, node)).collect(),
+            ..Default::default()
+        });
         pair.apply(&part);
         pair.replica.retain(pair.replica.applied(), &[Epoch(5)]);
         pair.replica.compact(&mut |_| ()).unwrap();
@@ -156,7 +159,9 @@ fn a_list_grows_past_four_billion_entries() {
     let (mut replica, hub) = (Replica::open(dir.path()).unwrap(), Handle(1));
     for epoch in 2..5 {
         let entries = (0..1000).map(|at| (hub, Handle(epoch * 1000 + at))).collect();
-        replica.apply(Epoch(epoch), [&Part { entries, ..Part::default() }]).unwrap();
+        replica
+            .apply(Epoch(epoch), [&Part::from(ListsPart { entries, ..Default::default() })])
+            .unwrap();
     }
     replica.retain(Epoch(4), &[Epoch(3)]);
     let check = |replica: &Replica| {
@@ -198,7 +203,7 @@ fn no_stripe_is_merged_without_its_memory() {
     let is_merged =
         || replica.checkpoint().manifest().files.iter().any(|it| it.name.starts_with("neighbors"));
     let entries = vec![(pair.model.handles[0], Handle(7)); 100_000];
-    let part = Part { entries, ..Part::default() };
+    let part = Part::from(ListsPart { entries, ..Default::default() });
 
     // Applying goes on although a merge is overdue, and a full compaction takes the other steps.
     (2..20).for_each(|epoch| replica.apply(Epoch(epoch), [&part]).unwrap());

@@ -146,7 +146,12 @@ fn a_restart_takes_no_room_from_histories_that_were_pruned() {
     for day in 61..=200 {
         let rows = (0..daily.nodes.len()).flat_map(|node| row(node, day)).collect();
         let times = vec![day; daily.nodes.len()];
-        let part = Part { nodes: daily.nodes.clone(), rows, row_times: times, ..Part::default() };
+        let part = Part::from(RowsPart {
+            nodes: daily.nodes.clone(),
+            rows,
+            row_times: times,
+            ..Default::default()
+        });
         daily.replica.apply_at(daily.replica.applied().next(), day, [&part]).unwrap();
         if day % 20 == 0 {
             daily.move_clock(day);

@@ -164,15 +164,16 @@ impl Model {
             let handle = schema.owners().handle(PARTITION, row as u64);
             ids.insert(handle, id);
             known.push(handle);
-            part.created.push(id);
-            part.named.push((id, handle));
-            part.nodes.push(handle);
+            part.nodes[TableId::NODES].created.push(id);
+            part.nodes[TableId::NODES].named.push((id, handle));
+            part.rows[TableId::ROWS].nodes.push(handle);
         }
         if known.is_empty() {
             return part;
         }
-        part.nodes.extend((0..rows).map(|_| known[random.skewed(known.len())]));
-        part.rows = random.bytes(part.nodes.len() * schema.row_bytes());
+        part.rows[TableId::ROWS].nodes.extend((0..rows).map(|_| known[random.skewed(known.len())]));
+        part.rows[TableId::ROWS].rows =
+            random.bytes(part.rows[TableId::ROWS].nodes.len() * schema.row_bytes());
         let mut entry = |_| {
             let neighbor = match random.below(40) {
                 0..5 => known[random.below(known.len())],
@@ -182,45 +183,63 @@ impl Model {
             };
             (known[random.skewed(known.len())], neighbor)
         };
-        part.entries = (0..entries).map(&mut entry).collect();
+        part.lists[TableId::LISTS].entries = (0..entries).map(&mut entry).collect();
         let mut times = |count| {
             Vec::from_iter(
                 (0..count)
                     .map(|_| self.clock(now) + random.skewed(12 + 2 * self.lead as usize) as Time),
             )
         };
-        part.row_times = times(if schema.timed.is_some() { part.nodes.len() } else { 0 });
-        part.edges = edge_data(schema, times(entries), random);
+        part.rows[TableId::ROWS].row_times =
+            times(if schema.timed.is_some() { part.rows[TableId::ROWS].nodes.len() } else { 0 });
+        part.lists[TableId::LISTS].edges = edge_data(schema, times(entries), random);
         if schema.drops_idle() {
-            let nodes = part.entries.iter().map(|(list, _)| list).chain(&part.nodes);
-            let times = part.edges.known().iter().chain(&part.row_times);
-            part.active_ids = nodes.map(|node| ids[node]).zip(times.copied()).collect();
+            let nodes = part.lists[TableId::LISTS]
+                .entries
+                .iter()
+                .map(|(list, _)| list)
+                .chain(&part.rows[TableId::ROWS].nodes);
+            let times = part.lists[TableId::LISTS]
+                .edges
+                .known()
+                .iter()
+                .chain(&part.rows[TableId::ROWS].row_times);
+            part.nodes[TableId::NODES].active_ids =
+                nodes.map(|node| ids[node]).zip(times.copied()).collect();
         }
         part
     }
 
     pub fn apply(&mut self, epoch: Epoch, part: &Part) {
         let width = self.schema.row_bytes();
-        for &id in &part.created {
+        for &id in &part.nodes[TableId::NODES].created {
             let handle = self.schema.owners().handle(PARTITION, self.handles.len() as u64);
             self.handles.push(handle);
             self.nodes.insert(handle, Node { id, ..Node::default() });
         }
-        for (at, &handle) in part.nodes.iter().enumerate() {
+        for (at, &handle) in part.rows[TableId::ROWS].nodes.iter().enumerate() {
             let node = self.nodes.get_mut(&handle).unwrap();
-            node.rows.push((epoch, part.rows[at * width..][..width].to_vec()));
-            node.activity.extend(part.row_times.get(at).map(|&time| (epoch, time)));
+            node.rows.push((epoch, part.rows[TableId::ROWS].rows[at * width..][..width].to_vec()));
+            node.activity
+                .extend(part.rows[TableId::ROWS].row_times.get(at).map(|&time| (epoch, time)));
             self.writings.push((handle, epoch));
         }
-        for (at, &(list, neighbor)) in part.entries.iter().enumerate() {
+        for (at, &(list, neighbor)) in part.lists[TableId::LISTS].entries.iter().enumerate() {
             let node = self.nodes.get_mut(&list).unwrap();
             if node.members.insert(neighbor) || self.schema.repeats() == Repeats::Keep {
                 node.list.push((epoch, neighbor));
-                node.edges.push_from(&part.edges, at, &self.schema);
-                node.activity.extend(part.edges.known().get(at).map(|&time| (epoch, time)));
+                node.edges.push_from(&part.lists[TableId::LISTS].edges, at, &self.schema);
+                node.activity.extend(
+                    part.lists[TableId::LISTS].edges.known().get(at).map(|&time| (epoch, time)),
+                );
             }
         }
-        let latest = part.edges.known().iter().chain(&part.row_times).max();
+        let latest = part.lists[TableId::LISTS]
+            .edges
+            .known()
+            .iter()
+            .chain(&part.rows[TableId::ROWS].row_times)
+            .max();
         self.move_clock(epoch, latest.map_or(Time::MIN, |latest| latest - self.lead));
     }
 

@@ -18,7 +18,7 @@ fn rewrite(pair: &mut Pair, nodes: impl IntoIterator<Item = Handle>) {
     let (nodes, schema) = (Vec::from_iter(nodes), pair.replica.schema().clone());
     let rows = pair.random.bytes(nodes.len() * schema.row_bytes());
     let row_times = vec![Time::MIN; if schema.timed.is_some() { nodes.len() } else { 0 }];
-    pair.apply(&Part { nodes, rows, row_times, ..Part::default() });
+    pair.apply(&Part::from(RowsPart { nodes, rows, row_times, ..Default::default() }));
 }
 
 #[test]
@@ -27,7 +27,7 @@ fn freeing_rows_takes_little_room_however_many_stay() {
     for (replaced, is_thorough) in [(3, true), (8, false)] {
         let step = if is_thorough { Replica::compact_fully } else { Replica::compact };
         let mut pair = Pair::new(schema(4096, Repeats::Keep), &[], 1);
-        let nodes = pair.write(10_000, 0, 0).nodes;
+        let nodes = pair.write(10_000, 0, 0).rows[TableId::ROWS].nodes.clone();
         pair.replica.compact(&mut |_| ()).unwrap();
         rewrite(&mut pair, nodes.chunks(12).flat_map(|it| it.iter().take(replaced)).copied());
         pair.replica.compact(&mut |_| ()).unwrap();

@@ -46,7 +46,7 @@ fn replaced_rows_leave_memory_unless_a_pin_reads_them() {
     let nodes = pair.model.handles.clone();
     for epoch in 2..=20 {
         let rows = pair.random.bytes(100 * 32);
-        pair.apply(&Part { nodes: nodes.clone(), rows, ..Part::default() });
+        pair.apply(&Part::from(RowsPart { nodes: nodes.clone(), rows, ..Default::default() }));
         pair.replica.retain(Epoch(epoch.min(5)), &[Epoch(2)]);
         pair.replica.compact(&mut |_| ()).unwrap();
         pair.replica.evict(Epoch(epoch));
@@ -66,7 +66,11 @@ fn the_memory_of_a_past_peak_is_given_back_while_readers_go_on() {
     // A backlog: every row is replaced five times, so the rows that last are in the highest frames.
     for _ in 0..5 {
         let rows = pair.random.bytes(2000 * ROW_BYTES as usize);
-        pair.apply(&Part { nodes: pair.model.handles.clone(), rows, ..Part::default() });
+        pair.apply(&Part::from(RowsPart {
+            nodes: pair.model.handles.clone(),
+            rows,
+            ..Default::default()
+        }));
     }
     pair.replica.retain(Epoch(6), &[]);
     pair.replica.compact(&mut |_| ()).unwrap();
@@ -193,7 +197,7 @@ fn damage_on_disk_is_not_made_good_by_loading_or_rewriting() {
 #[cfg(target_os = "linux")]
 fn damage_in_memory_is_found_by_a_scrub_and_is_never_saved() {
     let mut pair = Pair::new(schema(16, Repeats::Keep), &[3; 100], 6);
-    let node = pair.write(1, 0, 0).nodes;
+    let node = pair.write(1, 0, 0).rows[TableId::ROWS].nodes.clone();
     pair.replica.scrub_memory(&mut |_| ()).unwrap();
     let (view, mut byte) = (pair.replica.view(Epoch(2)).unwrap(), (0, 0));
     view.rows(&node).for_each(1, |_, row| byte = (row.as_ptr().addr() as u64, row[0])).unwrap();
@@ -304,7 +308,12 @@ fn a_row_that_is_written_during_eviction_and_compaction_is_read_back() {
             let slots = if epoch.0 == 2 { 0..64 } else { first..first + 16 };
             rows[slots.clone()].fill(epoch.0.to_le_bytes());
             let (written, new) = (nodes[slots.clone()].to_vec(), rows[slots].concat());
-            replica.apply(epoch, [&Part { nodes: written, rows: new, ..Part::default() }]).unwrap();
+            replica
+                .apply(
+                    epoch,
+                    [&Part::from(RowsPart { nodes: written, rows: new, ..Default::default() })],
+                )
+                .unwrap();
             let mut read = Vec::new();
             replica.view(epoch).unwrap().append_rows(nodes, &mut read).unwrap();
             assert!(read.chunks(16).map(|cell| &cell[8..]).eq(&rows), "epoch {epoch}");

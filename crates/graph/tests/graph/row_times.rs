@@ -48,7 +48,7 @@ impl Timeline {
         let (epoch, mut part) = (self.replica.applied().next(), Part::default());
         if self.random.below(2) == 0 {
             let schema = self.replica.schema();
-            part.created.push(self.random.id(schema));
+            part.nodes[TableId::NODES].created.push(self.random.id(schema));
             self.nodes
                 .push((schema.owners().handle(PARTITION, self.nodes.len() as u64), Vec::new()));
         }
@@ -57,9 +57,9 @@ impl Timeline {
             self.clock += self.random.skewed(12) as i64;
             let row = self.random.next().to_le_bytes();
             self.nodes[at].1.push((epoch, self.clock, row));
-            part.nodes.push(self.nodes[at].0);
-            part.row_times.push(self.clock);
-            part.rows.extend(row);
+            part.rows[TableId::ROWS].nodes.push(self.nodes[at].0);
+            part.rows[TableId::ROWS].row_times.push(self.clock);
+            part.rows[TableId::ROWS].rows.extend(row);
         }
         self.replica.apply_at(epoch, self.clock, [&part]).unwrap();
     }
@@ -136,7 +136,9 @@ fn rewrites_within_one_step_take_the_room_of_one_version() {
     let before = replica.stats().disk_bytes;
     for epoch in (2..6).map(Epoch) {
         let (nodes, rows, row_times) = (vec![node; 1000], vec![7; 8000], vec![3; 1000]);
-        replica.apply(epoch, [&Part { nodes, rows, row_times, ..Part::default() }]).unwrap();
+        replica
+            .apply(epoch, [&Part::from(RowsPart { nodes, rows, row_times, ..Default::default() })])
+            .unwrap();
     }
     replica.retain(Epoch(5), &[]);
     replica.compact_fully(&mut |_| ()).unwrap();
@@ -149,8 +151,12 @@ fn versions_that_have_left_the_window_give_their_space_back() {
     let (replica, node, mut wanted) = (&timeline.replica, timeline.nodes[0].0, 0);
     for epoch in (2..200).map(Epoch) {
         let time = epoch.0 as Time * STEP;
-        let part =
-            Part { nodes: vec![node], rows: vec![7; 8], row_times: vec![time], ..Part::default() };
+        let part = Part::from(RowsPart {
+            nodes: vec![node],
+            rows: vec![7; 8],
+            row_times: vec![time],
+            ..Default::default()
+        });
         replica.apply_at(epoch, time, [&part]).unwrap();
         replica.retain(epoch, &[]);
         if epoch.0 % 10 == 0 {

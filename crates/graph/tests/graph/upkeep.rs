@@ -124,14 +124,18 @@ fn a_fold_leaves_files_of_living_rows_where_they_are() {
 #[test]
 fn a_file_of_rows_is_rewritten_once_most_of_it_has_expired() {
     let mut pair = Pair::new(schema(4096, Repeats::Keep), &[], 11);
-    let nodes = pair.write(1100, 0, 0).nodes;
+    let nodes = pair.write(1100, 0, 0).rows[TableId::ROWS].nodes.clone();
     pair.replica.compact(&mut |_| ()).unwrap();
     let first = pair.replica.checkpoint().manifest().files.last().cloned().unwrap();
     for (rewritten, horizon, stays) in
         [(0..400, 3, true), (400..800, 3, true), (800..810, 5, false)]
     {
         let rows = pair.random.bytes(rewritten.len() * 8192);
-        pair.apply(&Part { nodes: nodes[rewritten].to_vec(), rows, ..Part::default() });
+        pair.apply(&Part::from(RowsPart {
+            nodes: nodes[rewritten].to_vec(),
+            rows,
+            ..Default::default()
+        }));
         pair.replica.retain(Epoch(horizon), &[]);
         pair.replica.compact(&mut |_| ()).unwrap();
         assert_eq!(pair.replica.checkpoint().manifest().files.contains(&first), stays);
@@ -145,14 +149,14 @@ fn a_file_of_rows_is_rewritten_once_most_of_it_has_expired() {
 fn a_hub_made_by_writes_is_exact_at_every_stage_of_its_growth() {
     for repeats in [Repeats::Keep, Repeats::Merge] {
         let mut pair = Pair::new(schema(1, repeats), &[], 5);
-        let hub = pair.write(1, 0, 0).nodes[0];
+        let hub = pair.write(1, 0, 0).rows[TableId::ROWS].nodes.clone()[0];
         for _ in 0..12 {
             let mut neighbor = || match pair.random.below(1 << 20) {
                 number if number % 3 == 0 => Handle(Handle::MAX.0 - number as u64),
                 number => Handle::imported(number as u32),
             };
             let entries = (0..80_000).map(|_| (hub, neighbor())).collect();
-            pair.apply(&Part { entries, ..Part::default() });
+            pair.apply(&Part::from(ListsPart { entries, ..Default::default() }));
             pair.keep_up();
         }
         assert!(

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 
 use shoal_catalog::Unsettled;
 use shoal_graph::Part;
-use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
+use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, TableId, Time};
 
 use super::request::Write;
 use super::resolved::Resolved;
@@ -42,9 +42,12 @@ impl Split {
         let mut parts = vec![Part::default(); schema.partitions as usize];
         let mut unborn = HashMap::with_capacity(created.len());
         for (&id, &home) in created.iter().zip(homes) {
-            let handle = Handle::unborn(home, parts[home.index()].created.len() as u32);
-            parts[home.index()].created.push(id);
-            parts[owners.shard_of(id).index()].named.push((id, handle));
+            let handle = Handle::unborn(
+                home,
+                parts[home.index()].nodes[TableId::NODES].created.len() as u32,
+            );
+            parts[home.index()].nodes[TableId::NODES].created.push(id);
+            parts[owners.shard_of(id).index()].nodes[TableId::NODES].named.push((id, handle));
             unborn.insert(id, handle);
         }
         let handle = |(found, id): (Option<Handle>, &NodeId)| found.unwrap_or_else(|| unborn[id]);
@@ -56,7 +59,7 @@ impl Split {
             handles[write.src()].iter().zip(&handles[write.dst()]).enumerate()
         {
             let mut list = |node: Handle, neighbor: Handle| {
-                let part = &mut parts[owners.of(node).index()];
+                let part = &mut parts[owners.of(node).index()].lists[TableId::LISTS];
                 part.entries.push((node, neighbor));
                 if schema.has_edge_data() {
                     part.edges.push_from(&write.times.edges, edge, schema);
@@ -78,11 +81,11 @@ impl Split {
             }
         }
         for (id, first_edge) in zeroed.iter().zip(first_edges) {
-            let part = &mut parts[owners.of(unborn[id]).index()];
+            let part = &mut parts[owners.of(unborn[id]).index()].rows[TableId::ROWS];
             part.nodes.push(unborn[id]);
             part.row_times.extend(schema.timed.map(|_| first_edge));
             part.rows.resize(part.rows.len() + schema.row_bytes(), 0);
-            part.contingent.rows.push((unborn[id], None));
+            part.if_existing.push((unborn[id], None));
         }
         add_rows(schema, write, handles, &mut parts);
 
@@ -145,20 +148,19 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
             write.times.of_existing_row(place, last_edge).filter(|_| !write.keeps_rows);
         let is_contingent = is_unborn && (write.keeps_rows || if_existing != time);
 
-        let owner = &mut parts[owners.of(node).index()];
+        let owner = &mut parts[owners.of(node).index()].rows[TableId::ROWS];
         owner.nodes.push(node);
         owner.row_times.extend(time);
         owner.rows.extend_from_slice(&write.x[place * width..][..width]);
-        owner.contingent.rows.extend(is_contingent.then_some((node, if_existing)));
+        owner.if_existing.extend(is_contingent.then_some((node, if_existing)));
 
-        let shard = &mut parts[owners.shard_of(id).index()];
-        match time.filter(|_| schema.drops_idle()) {
-            Some(time) if is_contingent => {
-                shard.contingent.active_if_new.push((node, id, time));
-                shard.contingent.active_if_existing.extend(if_existing.map(|it| (node, id, it)));
-            }
-            Some(time) => shard.active_ids.push((id, time)),
-            None => {}
+        let Some(time) = time.filter(|_| schema.drops_idle()) else { continue };
+        let shard = &mut parts[owners.shard_of(id).index()].nodes[TableId::NODES];
+        if is_contingent {
+            shard.active_if_new.push((node, id, time));
+            shard.active_if_existing.extend(if_existing.map(|it| (node, id, it)));
+        } else {
+            shard.active_ids.push((id, time));
         }
     }
 }
@@ -170,9 +172,9 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
 fn note_edges(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
     let (owners, edge_times) = (schema.owners(), &write.times.edges.times);
     for (&id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {
-        parts[owners.shard_of(id).index()].active_ids.push((id, time));
+        parts[owners.shard_of(id).index()].nodes[TableId::NODES].active_ids.push((id, time));
     }
     for (&src, &time) in handles[write.src()].iter().zip(edge_times).filter(|_| schema.directed()) {
-        parts[owners.of(src).index()].active_sources.push((src, time));
+        parts[owners.of(src).index()].nodes[TableId::NODES].active_sources.push((src, time));
     }
 }

@@ -278,7 +278,10 @@ impl Replicas {
 /// Refuses a part with rows if its partition holds as many versions of rows as it may. The write then
 /// gets no receipt, and so cannot be committed.
 fn admit_rows(versions: u64, partition: PartitionId, part: &SealedPart) -> Result<(), String> {
-    let has_rows = || Part::decode(part.bytes()).is_ok_and(|part| !part.nodes.is_empty());
+    let has_rows = || {
+        Part::decode(part.bytes())
+            .is_ok_and(|part| part.rows.values().any(|it| !it.nodes.is_empty()))
+    };
     if versions >= Replica::MAX_ROW_VERSIONS && has_rows() {
         return Err(format!(
             "partition {partition} holds {versions} versions of rows, and takes no more: remove \
@@ -311,8 +314,12 @@ mod tests {
 
     #[test]
     fn a_partition_that_is_full_of_row_versions_takes_edges_and_no_rows() {
-        let edge = Part { entries: vec![(Handle(0), Handle(1))], ..Part::default() };
-        let row = Part { nodes: vec![Handle(0)], ..edge.clone() };
+        let edge = Part::from(shoal_graph::ListsPart {
+            entries: vec![(Handle(0), Handle(1))],
+            ..Default::default()
+        });
+        let mut row = edge.clone();
+        row.rows[shoal_types::TableId::ROWS].nodes.push(Handle(0));
         let admits = |versions, part: &Part| {
             admit_rows(versions, PartitionId(0), &SealedPart::new(part.encode())).is_ok()
         };

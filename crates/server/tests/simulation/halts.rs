@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::Command;
-use shoal_graph::Part;
+use shoal_graph::{Part, RowsPart, TableId};
 use shoal_protocol::Error;
 use shoal_protocol::status::halt_pin;
 use shoal_types::{Epoch, Handle, NodeId, PartitionId};
@@ -75,12 +75,12 @@ fn a_replica_that_halts_alone_is_replaced_by_a_copy_of_one_that_went_on() {
         let (write, replica) =
             (world.compose(&[(0, 100)], &[100]), world.serving(2, FIRST).unwrap());
         // A node appears in this replica alone, and takes the row that the next one is given.
-        let stray = Part {
-            created: vec![NodeId(99)],
+        let mut stray = Part::from(RowsPart {
             nodes: vec![Handle(IMPORTED as u64)],
             rows: vec![0; world.schema.row_bytes()],
-            ..Part::default()
-        };
+            ..RowsPart::default()
+        });
+        stray.nodes[TableId::NODES].created.push(NodeId(99));
         world.isolate(2);
         let first = world.write(0, &world.compose(&[(0, 1)], &[])).await.unwrap();
         replica.apply(first.epoch, [&stray]).unwrap();

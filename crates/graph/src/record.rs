@@ -1,0 +1,125 @@
+//! What one epoch changed in a partition's tables, as the replica's own [log](crate::disk::log) keeps it.
+//!
+//! Unlike a part, it has been checked, names nodes by their slots, and has no repeated edge that the graph
+//! merges. The rows themselves are not in it, since a checkpoint writes them straight to their files.
+
+use std::hash::BuildHasher;
+use std::sync::Arc;
+
+use foldhash::quality::FixedState;
+
+use crate::ahead::NewEntries;
+use crate::packed::{columns, framed};
+use crate::sections::{Sections, sections};
+use crate::{Epoch, Handle, NodeId, Schema, TableId, Time, row_times};
+
+/// What one epoch changed, with a section for each table that it touched.
+#[derive(Default)]
+pub struct Record {
+    /// The epoch.
+    pub epoch: Epoch,
+    /// The clock at that epoch.
+    pub clock: Time,
+    /// For each type of node.
+    pub nodes: Sections<NodeChanges>,
+    pub(crate) rows: Sections<row_times::Changes>,
+    /// For each relation.
+    pub lists: Sections<ListChanges>,
+    /// The checksum of the other fields, once it has been [sealed](Record::seal).
+    checksum: u64,
+}
+shoal_wire::message! { Record { 1: epoch, 2: clock, 3: nodes, 4: rows, 5: lists; checksum } }
+sections!(NodeChanges, row_times::Changes, ListChanges);
+
+/// What an epoch changed among the nodes of one type.
+#[derive(Default, Hash)]
+pub struct NodeChanges {
+    /// The slot and the id of each node that was created here, in order of row.
+    pub created: Vec<(u32, NodeId)>,
+    /// The new nodes whose ids are in this partition's share of the directory. The nodes themselves may
+    /// be in any partition.
+    pub named: Vec<(NodeId, Handle)>,
+    /// In a graph that drops idle nodes, the ids in this share of the directory whose nodes got a row
+    /// or an edge, each with its time.
+    pub active_ids: Vec<(NodeId, Time)>,
+    /// In such a graph, the slots that got a row or were an edge's source, and when.
+    pub active_slots: Vec<(u32, Time)>,
+}
+columns! { NodeChanges { 1: created, 2: named, 3: active_ids, 4: active_slots; } }
+
+/// What an epoch changed in the lists of one relation.
+#[derive(Default, Hash)]
+pub struct ListChanges {
+    /// The entries that were appended, including any that have ended their wait for the clock.
+    pub appended: NewEntries,
+    /// The entries that must [wait](crate::ahead) for the clock.
+    pub(crate) ahead: Arc<NewEntries>,
+}
+shoal_wire::message! { ListChanges { 1: appended, 2: ahead } }
+
+impl Record {
+    /// An epoch that has changed nothing so far.
+    pub fn new(epoch: Epoch, clock: Time) -> Self {
+        Self { epoch, clock, ..Self::default() }
+    }
+
+    /// What it adds to a file of the log.
+    pub fn encode(&self) -> Vec<u8> {
+        framed(self)
+    }
+
+    /// Notes its checksum. It is then kept in memory, unchanged, until a checkpoint has saved it.
+    pub(crate) fn seal(&mut self) {
+        self.checksum = self.digest();
+    }
+
+    /// Whether it is as it was when it was sealed.
+    pub(crate) fn is_intact(&self) -> bool {
+        self.checksum == self.digest()
+    }
+
+    fn digest(&self) -> u64 {
+        let Self { epoch, clock, nodes, rows, lists, .. } = self;
+        FixedState::default().hash_one((epoch, clock, nodes, rows, lists))
+    }
+
+    /// What it costs to replay, in units of one entry.
+    pub(crate) fn weight(&self) -> u64 {
+        let of_nodes = self.nodes.values().map(|it| {
+            4 * (it.created.len() + it.named.len()) + it.active_ids.len() + it.active_slots.len()
+        });
+        let of_rows = self.rows.values().map(row_times::Changes::count);
+        let of_lists = self.lists.values().map(|it| it.appended.lists.len() + it.ahead.lists.len());
+        16 + of_nodes.chain(of_rows).chain(of_lists).sum::<usize>() as u64
+    }
+
+    /// Whether it changes no table.
+    pub(crate) fn is_empty(&self) -> bool {
+        self.weight() == Self::default().weight()
+    }
+
+    /// The memory that it takes.
+    pub(crate) fn bytes(&self) -> u64 {
+        let of_nodes = self.nodes.values().map(|it| {
+            let pairs =
+                it.created.len() + it.named.len() + it.active_ids.len() + it.active_slots.len();
+            (size_of_val(it) + 16 * pairs) as u64
+        });
+        let of_rows = self.rows.values().map(|it| (size_of_val(it) + 24 * it.count()) as u64);
+        let of_lists = self.lists.values().map(|it| it.appended.bytes() + it.ahead.bytes());
+        size_of::<Self>() as u64 + of_nodes.chain(of_rows).chain(of_lists).sum::<u64>()
+    }
+
+    /// Whether it can be replayed in a partition that has this many slots.
+    pub(crate) fn fits(&self, slots: u32, schema: &Schema) -> bool {
+        let has_slots = |it: &NodeChanges| {
+            let created = it.created.iter().map(|&(slot, _)| slot);
+            created.chain(it.active_slots.iter().map(|&(slot, _)| slot)).all(|slot| slot < slots)
+        };
+        let fits =
+            |it: &ListChanges| it.appended.fits(slots, schema) && it.ahead.fits(slots, schema);
+        self.nodes.iter().all(|(table, it)| table == TableId::NODES && has_slots(it))
+            && self.rows.iter().all(|(table, _)| schema.group_of(table).is_some())
+            && self.lists.iter().all(|(table, it)| table == TableId::LISTS && fits(it))
+    }
+}
