@@ -144,6 +144,14 @@ pub enum Command {
         /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
         nonce: u64,
     },
+    /// Orders the replicas of some partitions to [save](crate::Saves) the newest epoch. A save whose number has
+    /// been used is passed over.
+    Save {
+        /// A server that holds the partitions.
+        by: Receipt,
+        /// At most one for each partition.
+        saves: Vec<crate::Save>,
+    },
     /// Reports the epochs that a server's replicas have saved to disk, so that the log before them can
     /// be dropped.
     Checkpointed {
@@ -250,6 +258,7 @@ shoal_wire::oneof! {
         12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
         15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce },
         17: Unpin { 1: name, 2: nonce }, 18: Checkpointed { 1: by, 2: checkpoints },
+        40: Save { 1: by, 2: saves },
         19: BeginMove { 1: partition, 2: from, 3: to }, 20: CancelMove { 1: partition, 2: moving },
         21: FinishMove { 1: by, 2: partition, 3: durable }, 22: Settle(1: a, 2: b),
         23: List { 1: write, 2: piece, 3: nodes }, 24: Claim { 1: key, 2: homes, 3: looked },

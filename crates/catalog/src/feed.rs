@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use shoal_types::{Epoch, PartitionId};
 
-use crate::{EpochRecord, Layout, State, Time};
+use crate::{EpochRecord, Layout, SaveRecord, State, Time};
 
 /// No further epoch is added to an update that already has this many writes.
 const MAX_WRITES: usize = 5_000;
@@ -46,11 +46,12 @@ pub struct Update {
     last_cut: Option<Arc<BTreeMap<PartitionId, Epoch>>>,
     records: Vec<Arc<EpochRecord>>,
     newest: Epoch,
+    saves: (u64, Vec<Arc<SaveRecord>>),
 }
 shoal_wire::message! {
     Update {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: base,
-        9: last_cut, 10: records, 11: newest
+        9: last_cut, 10: records, 11: newest, 15: saves
     }
 }
 
@@ -110,6 +111,7 @@ impl State {
             base: self.log.base,
             last_cut: may_be_cut.then(|| self.log.last_cut.clone()),
             records: self.log.after(cursor.newest).take_while(fits).cloned().collect(),
+            saves: self.saves.update_for(cursor.revision),
             newest: self.newest(),
         })
     }
@@ -132,7 +134,9 @@ impl State {
             last_cut,
             records,
             newest,
+            saves,
         } = update;
+        self.saves.absorb(saves);
         (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
         (self.nodes, self.edges) = (nodes, edges);
         if let Some(layout) = layout {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use shoal_protocol::history::Mark;
 use shoal_types::{Epoch, PartitionId, Schema, mix};
 
-use crate::{Layout, Log, Placement, Time};
+use crate::{Layout, Log, Placement, Saves, Time};
 
 /// The catalog as of one Raft entry. All its fields are from the same moment, and a clone is cheap.
 ///
@@ -31,9 +31,11 @@ pub struct State {
     pub layout: Arc<Layout>,
     /// The writes of recent epochs.
     pub log: Log,
+    /// The saves that the replicas have been ordered to make between those epochs.
+    pub saves: Saves,
 }
 shoal_wire::message! {
-    State { 1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: log }
+    State { 1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: log, 15: saves }
 }
 
 impl State {

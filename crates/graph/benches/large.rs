@@ -159,7 +159,7 @@ fn age(replica: &Replica, nodes: u64, entries: usize, random: &mut Random) {
         replica.apply(epoch, [&random.part(replica.schema(), nodes, FAST_ENTRIES)]).unwrap();
         replica
             .retain(Epoch(epoch.0.saturating_sub((RETAINED_ENTRIES / FAST_ENTRIES) as u64)), &[]);
-        let (saves, merges) = (replica.wants_compaction(), replica.wants_merge());
+        let (saves, merges) = (replica.wants_compaction(), replica.due_merge(false).is_some());
         if saves {
             replica.compact(&mut |_| ()).unwrap();
             replica.evict(epoch);

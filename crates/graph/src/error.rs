@@ -60,6 +60,9 @@ pub enum StoreError {
     /// A merge was [refused](crate::Replica::ask_before_merging) its memory. The call can be tried again.
     #[error("a neighbor list cannot be compacted for lack of memory: {0}")]
     NoMemory(String),
+    /// A reader still uses an epoch that has expired. The call can be tried again.
+    #[error("a slow read still uses what compaction is to remove")]
+    InUse,
     /// The disk is full or failing. The call can be tried again.
     #[error("{}: {source}: check the disk's space and health", .path.display())]
     Io {

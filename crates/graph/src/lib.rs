@@ -51,7 +51,7 @@ mod view;
 
 pub use ahead::NewEntries;
 pub use cost::Cost;
-pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, Span};
+pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
 pub use edge_data::EdgeData;
 pub use error::{
     ApplyError, BrokenInvariant, Damage, DecodeError, ReadError, StoreError, ViewError,
@@ -59,7 +59,9 @@ pub use error::{
 pub use machine::Memory;
 pub use part::{ListsPart, NodesPart, Part, RowsPart};
 pub use record::{ListChanges, NodeChanges, Record};
-pub use replica::{Checkpoint, MergeRoom, Owed, Replica, Stats};
+pub use replica::{
+    Checkpoint, MergeRoom, NextStep, Order, Owed, Replica, Round, Stats, Work,
+};
 pub use rows::{Permit, RowMemory};
 pub use sections::Sections;
 pub use segment::SegmentWriter;

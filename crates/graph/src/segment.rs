@@ -71,8 +71,9 @@ impl SegmentWriter {
         partition: PartitionId,
     ) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
-        let folder = Folder::new(dir, schema, partition);
-        let set = FileSet { folder, epoch: Epoch::IMPORT, serial: 0, durable: false };
+        let (folder, seed) =
+            (Folder::new(dir), crate::mix(schema.graph.0) ^ u64::from(partition.0));
+        let set = FileSet { folder, epoch: Epoch::IMPORT, serial: 0, seed, durable: false };
         let kept = Retention::new(Epoch::IMPORT, []);
         let plan = Plan {
             schema: schema.clone(),
@@ -210,8 +211,8 @@ impl SegmentWriter {
             nodes: progress,
             dropped_before: Time::MIN,
         };
-        let rows_kept = lists.kept.clone();
-        let manifest = Manifest { schema, partition, epoch, files, lists, rows_kept, serial };
+        let save = crate::SaveMark::default();
+        let manifest = Manifest { schema, partition, epoch, files, lists, save, serial };
         require(
             manifest.is_sound(),
             "the schema is over a limit, or the directory was written twice",

@@ -42,8 +42,6 @@ pub(crate) struct State {
     pub vacant: u32,
     /// The memory taken by the records of what has changed since the last checkpoint.
     pub unsaved_bytes: u64,
-    /// The digests of the rows of each epoch since the last checkpoint, combined by exclusive or.
-    pub unsaved_rows_digest: u64,
     /// The node and the epoch of each row that was written after `recent_since`, oldest first.
     pub recent: Pile<(Handle, Epoch)>,
     pub recent_since: Epoch,

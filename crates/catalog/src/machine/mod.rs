@@ -14,6 +14,7 @@ mod inheriting;
 mod moves;
 mod pins;
 mod roster;
+mod saves;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -109,6 +110,7 @@ impl Catalog {
             self.state.log.records.push_back(Arc::new(record));
         }
         self.checkpoints.cut(&mut self.state, Epoch(0));
+        self.state.saves.expire(self.state.now, self.state.log.base);
         self.checkpoints.thin_if_due(&mut self.state, before);
         verdicts
     }
@@ -139,6 +141,7 @@ impl Catalog {
             Command::Pin { name, epoch, nonce } => self.once(*nonce, |this| this.pin(name, *epoch)),
             Command::Unpin { name, nonce } => self.once(*nonce, |this| this.unpin(name)),
             Command::Checkpointed { by, checkpoints } => self.checkpointed(*by, checkpoints),
+            Command::Save { by, saves } => self.order_saves(*by, saves),
             Command::CutLog { through } => {
                 self.checkpoints.cut(&mut self.state, *through);
                 self.checkpoints.thin(&mut self.state, *through);

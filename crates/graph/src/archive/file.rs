@@ -118,7 +118,7 @@ impl SortedFile {
         let of_blocks = &index[..blocks as usize];
         let is_sound = of_blocks.is_sorted_by(|a, b| a[0] < b[0] && a[1] < b[1])
             && of_blocks[of_blocks.len() - 1][1] == entry.bytes - FOOTER_BYTES - 16 * blocks;
-        let (descriptor, salt) = (Descriptor::new(file), folder.salt(&entry.name));
+        let (descriptor, salt) = (Descriptor::new(file), Salt(entry.salt));
         let file = Self { entry: entry.clone(), path, descriptor, salt, index, checksum };
         file.check_index()?;
         if is_sound { Ok(file) } else { Err(file.damage("its index makes no sense").into()) }

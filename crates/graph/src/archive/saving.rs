@@ -24,7 +24,7 @@ type Entries<'a> = Box<dyn Iterator<Item = Result<Entry<Vec<u8>>, Damage>> + 'a>
 const ALL_KEYS: RangeInclusive<u64> = 0..=u64::MAX;
 
 impl Archive {
-    /// Writes the unsaved entries as a run, and puts that in the manifest. It absorbs the runs before it
+    /// Writes the unsaved entries up to the set's epoch as a run, and puts that in the manifest. It absorbs the runs before it
     /// that are small and not much larger than itself, so that there are few.
     pub fn save(
         &self,
@@ -32,9 +32,10 @@ impl Archive {
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<(), StoreError> {
-        let unsaved = self.unsaved.iter().map(|(&key, unsaved)| self.checked(key, unsaved));
+        let due = || self.unsaved.iter().filter(|(_, unsaved)| unsaved.born <= set.epoch);
+        let unsaved = due().map(|(&key, unsaved)| self.checked(key, unsaved));
         let mut inputs: Vec<Entries> = vec![Box::new(unsaved)];
-        let mut bytes: u64 = self.unsaved.values().map(|it| 8 + it.value.len() as u64).sum();
+        let mut bytes: u64 = due().map(|(_, it)| 8 + it.value.len() as u64).sum();
         let small = self.due_bytes(manifest) / SMALL_RUN_SHARE;
         for run in self.files.runs.iter().rev() {
             if run.entry.bytes >= small.min(2 * bytes) {

@@ -21,6 +21,7 @@ pub(crate) enum Kind {
     Directory,
     Slots,
     Names,
+    Freed,
     Timeline,
     Ahead,
     RowTimes,
@@ -38,13 +39,14 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 21] = [
+const KINDS: [(Kind, &str); 22] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Ids, "ids"),
     (Kind::Directory, "directory"),
     (Kind::Slots, "slots"),
     (Kind::Names, "names"),
+    (Kind::Freed, "freed"),
     (Kind::Timeline, "timeline"),
     (Kind::Ahead, "ahead"),
     (Kind::RowTimes, "row-times"),
@@ -105,7 +107,7 @@ impl FileSetName {
     }
 }
 
-pub(super) fn parse(name: &str) -> Option<(Kind, FileSetName)> {
+fn parse(name: &str) -> Option<(Kind, FileSetName)> {
     let (word, numbers) = name.split_once('.')?;
     let (epoch, serial) = numbers.split_once('.')?;
     let number = |text: &str| text.parse().ok().filter(|_| text.len() <= 20);
@@ -122,8 +124,10 @@ pub struct FileEntry {
     pub bytes: u64,
     /// The XXH3-64 of all of it.
     pub checksum: u64,
+    /// It is mixed into any checksums inside the file, so that bytes of another file fail them.
+    pub salt: u32,
 }
-shoal_wire::message! { FileEntry { 1: name, 2: bytes, 3: checksum } }
+shoal_wire::message! { FileEntry { 1: name, 2: bytes, 3: checksum, 4: salt } }
 
 impl FileEntry {
     /// Reads the file in `dir` to see that it is whole.

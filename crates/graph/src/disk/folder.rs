@@ -1,11 +1,6 @@
-//! Naming, writing and verifying the files of one replica.
+//! Writing and deleting the files of one replica.
 //!
-//! A file is called `KIND.EPOCH.SERIAL`, is written once, and means nothing until a manifest names it.
-//! One that would be empty is left out.
-//!
-//! A file of rows is too large to be read whole at each start, so each row has a checksum of its own,
-//! which covers the file's name. Epoch numbers are used again after a restore, so the name must tell
-//! the files of two histories apart. [`next_serial`] sees to that.
+//! Any table may use a [`FileWriter`], and gets a file that is copied, scrubbed and repaired like all others.
 
 use std::fs::{self, File};
 use std::io::{self, Write};
@@ -14,12 +9,10 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use super::companions::main_name;
-use super::entry::parse;
 pub(crate) use super::entry::{FileEntry, FileSetName, Kind, drop_from_cache};
 use super::pages::PagesWriter;
 use super::parity::ParityWriter;
-use crate::mix;
-use crate::{Epoch, PartitionId, Schema, StoreError};
+use crate::{Epoch, StoreError};
 
 /// A file is written this much at a time, from a buffer that stays in the processor's cache.
 const PIECE_BYTES: usize = 256 << 10;
@@ -27,23 +20,10 @@ const PIECE_BYTES: usize = 256 << 10;
 /// A durable file is flushed this often, so that no other fsync on the disk waits behind all of it.
 const FLUSH_BYTES: u64 = 8 << 20;
 
-/// How many of a serial number's lowest bits are a hash. The others count.
-const SERIAL_HASH_BITS: u32 = 26;
-
-/// The serial number after `last`, for files of this epoch. `rows` is a digest of the rows that are
-/// saved for the first time in them.
-///
-/// Its hash covers the last one's, and so every row that the replica has saved. Replicas that save the
-/// same rows in the same steps still choose the same names, and can lend each other those files.
-pub(crate) fn next_serial(last: u64, epoch: Epoch, rows: u64) -> u64 {
-    let hash = mix(mix(last) ^ mix(epoch.0).wrapping_add(rows)) >> (64 - SERIAL_HASH_BITS);
-    ((last >> SERIAL_HASH_BITS) + 1) << SERIAL_HASH_BITS | hash
-}
-
 /// A value that is mixed into a file's checksums together with each one's position, so that intact
 /// bytes in the wrong file or place fail their check too.
 #[derive(Clone, Copy)]
-pub(crate) struct Salt(u32);
+pub(crate) struct Salt(pub u32);
 
 impl Salt {
     /// The seed for the `index`th checksum. It is odd, so that zeros are never valid.
@@ -57,26 +37,20 @@ impl Salt {
 #[derive(Clone)]
 pub(crate) struct Folder {
     pub dir: PathBuf,
-    /// A hash of the graph's id and the partition's number, which goes into every checksum.
-    identity: u64,
 }
 
 impl Folder {
-    pub fn new(dir: &Path, schema: &Schema, partition: PartitionId) -> Self {
-        Self { dir: dir.to_owned(), identity: mix(schema.graph.0) ^ u64::from(partition.0) }
-    }
-
-    pub fn salt(&self, name: &str) -> Salt {
-        Salt(xxh3_64_with_seed(name.as_bytes(), self.identity) as u32)
+    pub fn new(dir: &Path) -> Self {
+        Self { dir: dir.to_owned() }
     }
 
     /// Removes the files that are named like a replica's and are not `needed`, with their companions.
-    pub fn sweep(&self, needed: impl Fn(&str, FileSetName) -> bool) -> Result<(), StoreError> {
+    pub fn sweep(&self, needed: impl Fn(&str) -> bool) -> Result<(), StoreError> {
         for file in fs::read_dir(&self.dir).map_err(StoreError::at(&self.dir))? {
             let file = file.map_err(StoreError::at(&self.dir))?;
             let name = file.file_name();
             let name = main_name(&name);
-            if name.is_some_and(|name| parse(name).is_some_and(|(_, set)| !needed(name, set))) {
+            if name.is_some_and(|name| Kind::of(name).is_some() && !needed(name)) {
                 fs::remove_file(file.path()).map_err(StoreError::at(&file.path()))?;
             }
         }
@@ -89,8 +63,10 @@ impl Folder {
 pub(crate) struct FileSet {
     pub folder: Folder,
     pub epoch: Epoch,
-    /// A number that tells apart two sets of the same epoch, such as a failed attempt and the next.
+    /// It counts the replica's sets.
     pub serial: u64,
+    /// What the files' salts are made from. It differs wherever files of the same name may differ.
+    pub seed: u64,
     /// Whether each file is fsynced as it is finished, and gets its [companions](super::companions).
     pub durable: bool,
 }
@@ -102,13 +78,14 @@ impl FileSet {
 
     pub fn create(&self, kind: Kind) -> FileWriter {
         let name = self.name().of(kind);
+        let salt = xxh3_64_with_seed(name.as_bytes(), self.seed) as u32;
         FileWriter {
-            salt: self.folder.salt(&name),
+            salt: Salt(salt),
             path: self.folder.dir.join(&name),
             companions: self
                 .durable
                 .then(|| (PagesWriter::default(), ParityWriter::new(&self.folder.dir, &name))),
-            entry: FileEntry { name, bytes: 0, checksum: 0 },
+            entry: FileEntry { name, bytes: 0, checksum: 0, salt },
             file: None,
             buffer: Vec::new(),
             hasher: Box::default(),

@@ -43,7 +43,7 @@ pub(crate) struct ListsLayout {
     pub totals: Totals,
     /// The entries that compaction has found to have left the window.
     pub expired: EntryCount,
-    /// The epochs that the lists and the nodes can answer for.
+    /// The epochs that the files can answer for.
     pub kept: Retention,
     /// The size that stripes are meant to have.
     pub stripe_bytes: u64,

@@ -15,7 +15,6 @@ use super::folder::{FileEntry, Kind, drop_from_cache};
 use super::layout::ListsLayout;
 use crate::archive::BLOCK_BYTES;
 use crate::envelope::Envelope;
-use crate::retention::Retention;
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
 /// The kind and version at the start of a manifest. The version also covers the format of every file
@@ -27,6 +26,23 @@ const DRAFT_NAME: &str = "manifest.new";
 const MAX_BYTES: u64 = 16 << 20;
 const MAX_FILE_BYTES: u64 = 1 << 46;
 const MAX_ROW_BYTES: usize = 64 << 20;
+
+/// A place in the series of steps that a partition's [orders](crate::Order) call for. Replicas whose manifests
+/// have the same mark should have the same manifest.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaveMark {
+    pub(crate) number: u64,
+    /// Whether only the checkpoint of that order has been made.
+    pub(crate) has_work_left: bool,
+}
+shoal_wire::message! { SaveMark { 1: number, 2: has_work_left } }
+
+impl SaveMark {
+    /// The number of the last order that has been carried out in full.
+    pub fn last_done(self) -> u64 {
+        self.number.saturating_sub(self.has_work_left.into())
+    }
+}
 
 /// The files that make up one partition at one epoch.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,8 +56,8 @@ pub struct Manifest {
     /// Every file but the manifest itself.
     pub files: Vec<FileEntry>,
     pub(crate) lists: ListsLayout,
-    /// The epochs that the files of rows can answer for.
-    pub(crate) rows_kept: Retention,
+    /// How far the replica has carried out its orders.
+    pub save: SaveMark,
     /// The last serial number that was given to a set of files.
     pub(crate) serial: u64,
 }
@@ -50,6 +66,11 @@ impl Manifest {
     /// The bytes that are sent and stored, with a version and a checksum.
     pub fn encode(&self) -> Vec<u8> {
         ENVELOPE.seal(self)
+    }
+
+    /// A hash of the manifest, and so of every byte of the replica.
+    pub fn digest(&self) -> u64 {
+        xxhash_rust::xxh3::xxh3_64(&self.encode())
     }
 
     /// The inverse of [`Manifest::encode`]. The files' names are then safe to join to a folder.
@@ -155,8 +176,6 @@ impl Manifest {
             && self.files.iter().all(|file| is_plain(file) && names.insert(&file.name))
             && schema.attr_bytes() <= MAX_ROW_BYTES
             && self.lists.is_sound(self.epoch)
-            && self.rows_kept.is_sound()
-            && self.rows_kept.horizon() <= self.epoch
-            && self.serial < 1 << 60
+            && self.serial.max(self.save.number) < 1 << 60
     }
 }

@@ -14,6 +14,6 @@ mod parity;
 mod span;
 
 pub use entry::FileEntry;
-pub use manifest::Manifest;
+pub use manifest::{Manifest, SaveMark};
 pub use pages::PAGE_BYTES;
 pub use span::{Pages, Span};

@@ -20,8 +20,9 @@ use zerocopy::IntoBytes;
 
 use super::Nodes;
 use super::directory::{Directory, PIECES};
+use super::frozen::Frozen;
 use super::imported::ImportedDirectory;
-use super::life::Life;
+use super::life::{Life, Readable};
 use super::slots::{SlotTable, VACANT};
 use super::timeline::{Moment, Timeline};
 use crate::ahead::{Ahead, NewEntries};
@@ -90,18 +91,7 @@ impl Nodes {
     /// told each amount written, and may sleep.
     pub fn save(
         &self,
-        set: &FileSet,
-        files: &mut Vec<FileEntry>,
-        pace: &mut dyn FnMut(usize),
-    ) -> Result<(), StoreError> {
-        self.save_in_order((self.first_saved_slot()..self.slot_count).map(Some), set, files, pace)
-    }
-
-    /// As [`Nodes::save`], for a replica that has the nodes in other slots. For each of those in turn, `order`
-    /// gives the node's slot here, or `None` if it is vacant.
-    pub fn save_in_order(
-        &self,
-        order: impl Iterator<Item = Option<u32>>,
+        (readable, frozen): (&Readable, &Frozen),
         set: &FileSet,
         files: &mut Vec<FileEntry>,
         pace: &mut dyn FnMut(usize),
@@ -109,15 +99,15 @@ impl Nodes {
         let life_in = |slot| {
             let id = self.slots.id(slot);
             match self.drops_idle.then(|| self.slots.life(slot)) {
-                // The slot was vacant at that epoch, and has been used since.
+                // The slot was vacant at that epoch, and may have been used since.
                 Some(life) if life.born > set.epoch => VACANT,
-                Some(life) => Life { id, ..life },
+                Some(life) => Life { id, ..frozen.slots.then(life) },
                 None => Life { id, active: Time::MAX, ..VACANT },
             }
         };
         let mut slots = set.create(Kind::Slots);
-        for slot in order {
-            slots.write(slot.map_or(VACANT, life_in).as_bytes())?;
+        for slot in self.first_saved_slot()..self.slot_count {
+            slots.write(life_in(slot).as_bytes())?;
             pace(Life::BYTES);
         }
         slots.finish(files)?;
@@ -125,7 +115,9 @@ impl Nodes {
         let mut names = set.create(Kind::Names);
         for piece in 0..PIECES {
             let mut lives = self.directory.lives(piece);
-            lives.retain(|life| life.born <= set.epoch);
+            lives.iter_mut().for_each(|life| *life = frozen.directory.then(*life));
+            lives.retain(|life| life.born <= set.epoch && readable.needs(life));
+            lives.sort_unstable_by_key(|life| (life.id, life.born));
             names.write(lives.as_bytes())?;
             pace(lives.as_bytes().len());
         }

@@ -6,7 +6,7 @@
 //!
 //! | module | holds |
 //! | --- | --- |
-//! | `files` | saving the nodes, and loading them |
+//! | `files`, `frozen` | saving the nodes, and loading them |
 //! | `directory`, `imported` | from an id to a handle |
 //! | `slots` | from a handle to a slot, and from a slot to an id |
 //! | `life` | when a node exists |
@@ -18,6 +18,7 @@ mod census;
 mod checked;
 mod directory;
 pub(crate) mod files;
+pub(crate) mod frozen;
 pub(crate) mod imported;
 pub(crate) mod life;
 mod slots;

@@ -9,7 +9,6 @@ use std::sync::Arc;
 
 use shoal_types::Position;
 
-use super::compact::Pacer;
 use super::{Applier, Replica};
 use crate::lists::merge::EntryCount;
 use crate::nodes::When;
@@ -45,8 +44,6 @@ impl Replica {
     ///
     /// The epoch may be any after [`Replica::applied`]. Those between changed nothing in this
     /// partition, and did not move the clock.
-    ///
-    /// If compaction has fallen far behind, this first takes steps of it, so memory stays bounded.
     pub fn apply_at<'a>(
         &self,
         epoch: Epoch,
@@ -78,6 +75,7 @@ impl Replica {
         let rows_digest = self.rows.append(epoch, &rows);
         let (mut nodes, mut totals) = (state.nodes.clone(), state.totals);
         let is_logged = !record.is_empty() || record.clock > nodes.timeline.last().clock;
+        applier.frozen.upgrade().inspect(|frozen| frozen.note(&nodes, &record));
         nodes.apply(&record);
         nodes.recount(created.iter().map(|&(slot, _)| slot), &self.schema);
         if self.schema.repeats() == Repeats::Merge {
@@ -102,15 +100,15 @@ impl Replica {
             unsaved_bytes = record.bytes();
             record.seal();
             let record = Arc::new(record);
-            applier.since_step.iter_mut().for_each(|records| records.push(record.clone()));
             applier.unsaved.push(record);
         }
+        applier.unordered_bytes += unsaved_bytes + archived.bytes;
+        applier.unordered_rows_digest ^= rows_digest ^ archived.digest;
         self.publish(&mut applier, |state| {
             (state.applied, state.nodes, state.totals) = (epoch, nodes, totals);
             state.held = in_window.unwrap_or(totals.entries);
             state.archive = archive;
             state.unsaved_bytes += unsaved_bytes + archived.bytes;
-            state.unsaved_rows_digest ^= rows_digest ^ archived.digest;
             state.recent.push(&recent);
             let kept = (slot_count as usize).clamp(LEAST_RECENT_ROWS, MOST_RECENT_ROWS);
             if let Some(last_forgotten) = state.recent.len().checked_sub(kept + 1) {
@@ -126,19 +124,12 @@ impl Replica {
         self.state.load().nodes.row_times.superseded(write)
     }
 
-    /// Takes the steps of compaction that cannot wait until after `epoch`.
+    /// Merges any stripe whose tails cannot take `epoch`. Its merge has long been due by then.
     fn make_room(&self, epoch: Epoch) -> Result<(), StoreError> {
-        let mut unpaced = |_| ();
-        let pacer = &mut Pacer::new(&mut unpaced);
-        while self.schedule(|schedule| schedule.required(epoch)).is_some() {
-            self.merge_step(|schedule| schedule.required(epoch), pacer)?;
-        }
-        // If compaction fails, as on a full disk, applying goes on in memory. The background compaction
-        // will meet the same error and report it.
-        if self.schedule(|schedule| schedule.overdue()).is_some()
-            && !self.step_has_failed.load(std::sync::atomic::Ordering::Relaxed)
-        {
-            let _ = self.merge_step(|schedule| schedule.overdue(), pacer);
+        while let Some(work) = self.schedule(|schedule| schedule.required(epoch)) {
+            if !self.take_step(&mut |_| ())? {
+                self.save_alone(Some(work), &mut |_| ())?;
+            }
         }
         Ok(())
     }

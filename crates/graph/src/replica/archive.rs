@@ -4,9 +4,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use super::Replica;
 use super::compact::{Pacer, Saver};
+use super::orders::Pending;
+use super::schedule::Work;
 use crate::archive::{Added, Archive};
 use crate::state::State;
-use crate::{BrokenInvariant, Epoch, Manifest, Part, StoreError, TableId};
+use crate::{BrokenInvariant, Epoch, Part, StoreError, TableId};
 
 impl Replica {
     /// From now on, keeps the nodes that are written on disk, and not in memory. The replica must be of a
@@ -63,24 +65,22 @@ impl Replica {
         Ok((archive, added))
     }
 
-    pub(super) fn wants_archive_merge(&self) -> bool {
-        self.state.load().archive.wants_merge(&self.manifest.load())
+    pub(super) fn due_strings(&self) -> Option<Work> {
+        self.state.load().archive.wants_merge(&self.manifest.load()).then_some(Work::Strings)
     }
 
-    /// Writes one stripe of the archive again, if that is due.
+    /// Writes the oldest stripe of the archive again.
     pub(super) fn merge_archive(
         &self,
         saver: &mut Saver,
+        order: &Pending,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        if !self.wants_archive_merge() {
-            return Ok(());
-        }
-        let archive = self.state.load().archive.clone();
-        let mut manifest = Manifest::clone(&self.manifest.load());
-        let epoch = manifest.epoch;
-        let next_set = &mut || self.next_files(epoch);
-        archive.merge_stripe(next_set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
+        let (archive, epoch) = (self.state.load().archive.clone(), order.epoch);
+        let mut manifest = self.manifest_after(order);
+        archive.merge_stripe(&mut || saver.next_files(), &mut manifest, &mut |bytes| {
+            pacer.add(bytes)
+        })?;
         let files = archive.prepare(&self.folder, &manifest)?;
         self.commit(saver, manifest)?;
         self.publish(&mut self.applier.lock(), |state| state.archive.adopt(files, epoch));

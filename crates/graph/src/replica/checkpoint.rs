@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use super::Replica;
 use super::compact::{Pacer, Saver};
+use super::orders::Pending;
 use super::scrub::changed_in_memory;
 use crate::disk::folder::{FileSet, Kind};
 use crate::nodes::life::Readable;
@@ -24,41 +25,43 @@ const SMALL_FILE_BYTES: u64 = 4 << 20;
 const MOST_KEPT_EPOCHS: u64 = 1 << 31;
 
 impl Replica {
-    /// Checkpoints the last epoch applied.
-    pub(super) fn save(&self, saver: &mut Saver, pacer: &mut Pacer) -> Result<(), StoreError> {
-        let (state, unsaved) = {
-            let applier = self.applier.lock();
-            (self.state.load_full(), applier.unsaved.clone())
-        };
-        let (mut manifest, epoch) = (Manifest::clone(&self.manifest.load()), state.applied);
-        let kept = manifest.lists.kept.narrowed(&self.wanted.load(), epoch);
+    /// Checkpoints an order's epoch.
+    pub(super) fn save(
+        &self,
+        saver: &mut Saver,
+        order: &Pending,
+        pacer: &mut Pacer,
+    ) -> Result<(), StoreError> {
+        let (mut manifest, epoch) = (Manifest::clone(&self.manifest.load()), order.epoch);
+        let mut unsaved = self.applier.lock().unsaved.clone();
+        unsaved.retain(|record| record.epoch <= epoch);
+        let kept = manifest.lists.kept.narrowed(&order.wanted, epoch);
         let horizon = kept.horizon().max(Epoch(epoch.0.saturating_sub(MOST_KEPT_EPOCHS)));
         let kept = Retention::new(horizon, kept.pins().iter().copied());
-        if manifest.epoch == epoch && manifest.lists.kept == kept {
+        let mark = order.mark(manifest.save, order.work.is_none());
+        if (manifest.epoch, manifest.save, &manifest.lists.kept) == (epoch, mark, &kept) {
             return Ok(());
         }
-        let (saved_bytes, saved_rows) = (state.unsaved_bytes, state.unsaved_rows_digest);
-        let set = self.next_files_with_rows(epoch, saved_rows);
-        (manifest.epoch, manifest.lists.totals, manifest.lists.kept) =
-            (epoch, state.totals, kept.clone());
-        let readable = Arc::new(Readable::new(kept, &state.nodes.timeline, &self.schema));
-        let archive = state.archive.clone();
-        drop(state);
+        (manifest.epoch, manifest.save) = (epoch, mark);
+        (manifest.lists.totals, manifest.lists.kept) = (order.totals, kept.clone());
+        manifest.files.retain(|file| !file.is(Kind::Freed));
+        let readable = Arc::new(Readable::new(kept, &order.nodes.timeline, &self.schema));
+        let (set, archive) = (saver.next_files(), self.state.load().archive.clone());
         save_log(&unsaved, &set, &mut manifest.files, pacer)?;
         archive.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
         let archive_files = archive.prepare(&self.folder, &manifest)?;
         let mut first = Some(set);
-        let next_set = &mut || first.take().unwrap_or_else(|| self.next_files(epoch));
+        let next_set = &mut || first.take().unwrap_or_else(|| saver.next_files());
         let rows = self.rows.save(next_set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
         self.commit(saver, manifest)?;
         self.rows.adopt(rows);
+        self.rows.expire(&readable.epochs);
 
         self.leftovers.lock().readable.push(Arc::downgrade(&readable));
         let mut applier = self.applier.lock();
         applier.unsaved.drain(..unsaved.len());
         self.publish(&mut applier, |state| {
-            state.unsaved_bytes -= saved_bytes;
-            state.unsaved_rows_digest ^= saved_rows;
+            state.unsaved_bytes -= order.unsaved_bytes;
             state.nodes.keep_ahead(&readable.epochs);
             state.readable = readable;
             state.archive.adopt(archive_files, epoch);

@@ -1,35 +1,45 @@
-//! Runs checkpoints and the compaction of rows. It also has what those share with
-//! [merging](super::merge) tails into stripes: replacing the manifest, and freeing what was replaced.
-//!
-//! A checkpoint adds to the folder what was applied since the last one, at a cost proportional to what
-//! was written. It takes turns with other changes to the manifest, but never waits while a merge writes
-//! its files.
+//! What all steps of saving share: naming new files, replacing the manifest, and freeing what was replaced.
 
 use std::collections::HashSet;
-use std::sync::atomic::Ordering::SeqCst;
 use std::sync::{Arc, Weak};
-
-use parking_lot::MutexGuard;
+use std::time::Duration;
 
 use super::Replica;
-use super::schedule::Step;
-use crate::disk::folder::{FileSet, Kind, next_serial};
+use super::orders::Pending;
+use crate::disk::folder::{FileSet, Folder, Kind};
+use crate::disk::layout::ListsLayout;
 use crate::nodes::life::Readable;
-use crate::{Epoch, Manifest, StoreError};
+use crate::retention::Retention;
+use crate::{Epoch, Manifest, SaveMark, StoreError, mix};
 
-/// A checkpoint is wanted once this much is in memory only.
-const UNSAVED_BYTES: u64 = 16 << 20;
+/// Work that removes what expired epochs need waits about this long for their last readers.
+const READERS_PATIENCE_MS: u32 = 500;
+
+/// A replica remembers the digests of this many manifests, so that it has one in common with a peer.
+const REMEMBERED_SAVES: usize = 8;
 
 /// The caller's `pace` function, which may sleep to limit the rate of compaction, is called after about
 /// this many bytes of work.
 const PACE_BYTES: u64 = 1 << 20;
 
-/// The state of the thread that writes checkpoints. Only the holder of its lock may replace the
-/// manifest.
-#[derive(Default)]
+/// The state of the thread that saves. Only the holder of its lock may write files or replace the manifest.
 pub(super) struct Saver {
-    /// Manifests that a crash might bring back, because replacing the old one failed halfway.
-    in_doubt: Vec<Manifest>,
+    /// The last set of files that the present step has begun.
+    set: FileSet,
+    /// A manifest that a crash might bring back, because replacing the old one failed halfway.
+    in_doubt: Option<Manifest>,
+}
+
+impl Saver {
+    pub fn new(folder: Folder) -> Self {
+        let set = FileSet { folder, epoch: Epoch::IMPORT, serial: 0, seed: 0, durable: true };
+        Self { set, in_doubt: None }
+    }
+
+    pub fn next_files(&mut self) -> FileSet {
+        self.set.serial += 1;
+        self.set.clone()
+    }
 }
 
 /// What compaction has replaced and others may still be using.
@@ -71,92 +81,78 @@ impl Replica {
         self.state.load().unsaved_bytes + self.rows.memory().unsaved_bytes
     }
 
-    /// Whether [`Replica::compact`] would free a useful amount of memory or disk.
-    pub fn wants_compaction(&self) -> bool {
+    /// The marks and digests of its latest manifests, oldest first.
+    pub fn recent_saves(&self) -> Vec<(SaveMark, u64)> {
+        self.recent_saves.lock().clone()
+    }
+
+    /// Whether [`Replica::tidy`] would free a useful amount of memory or disk.
+    pub fn wants_tidying(&self) -> bool {
         let leftovers = self.leftovers.lock();
-        self.unsaved_bytes() >= UNSAVED_BYTES
-            || self.rows.wants_compaction(&self.manifest.load(), &|epoch| self.horizon_at(epoch))
-            || self.wants_archive_merge()
+        self.rows.wants_tidying(&|epoch| self.horizon_at(epoch))
             || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)
             || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
     }
 
-    /// Makes all that has been applied durable, and tidies the files of rows. Applying and reading go
-    /// on meanwhile. `pace` is told each amount of work done, in bytes, and may sleep.
-    ///
-    /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
-    pub fn compact(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        self.compact_with(false, &mut Pacer::new(pace))
+    /// Frees the memory and the files that nothing needs any more. That changes no manifest, so it needs no
+    /// order. `pace` is as in [`Replica::take_step`].
+    pub fn tidy(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
+        let saver = self.saver.lock();
+        self.free_unused_memory();
+        self.prune_rows(&saver, false, &mut Pacer::new(pace));
+        self.sweep(&saver)
     }
 
-    /// Only makes all that has been applied durable, which takes as long as there is to save.
-    pub fn write_checkpoint(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        let mut saver = self.saver.lock();
-        let saved = self.save(&mut saver, &mut Pacer::new(pace));
-        saved.and(self.sweep(&saver))
-    }
-
-    /// Takes every step of compaction, due or not. Afterwards the only data of expired epochs on disk
-    /// are rows in the imported file, which is never rewritten. It needs spare room for only one stripe,
-    /// or one file of rows, at a time. A stripe that is refused its memory is passed over, since the other
-    /// steps may free that.
-    pub fn compact_fully(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        let (pacer, mut next) = (&mut Pacer::new(pace), Some(0));
-        self.compact_rows_fully(pacer)?;
-        while let Some(slot) = next {
-            let choose = |schedule: &super::schedule::Schedule| {
-                let step;
-                (step, next) = schedule.of_slot(slot);
-                Some(step)
-            };
-            match self.merge_step(choose, pacer) {
-                Ok(_) | Err(StoreError::NoMemory(_)) => {}
-                Err(error) => return Err(error),
-            }
+    /// Prepares to name a step's files. A step that is tried again uses the same names, so the disk must first
+    /// be known not to have the manifest of the attempt that failed.
+    pub(super) fn begin_step(&self, saver: &mut Saver, order: &Pending) -> Result<(), StoreError> {
+        let manifest = self.manifest.load_full();
+        if saver.in_doubt.is_some() {
+            manifest.draft(&self.folder.dir)?;
+            Manifest::commit(&self.folder.dir)?;
+            saver.in_doubt = None;
         }
-        self.merge_step(|_| Some(Step::Nodes), pacer)?;
-        // Dropping idle nodes leaves more rows to be removed.
-        if self.schema.drops_idle() { self.compact_rows_fully(pacer) } else { Ok(()) }
-    }
-
-    /// Each step deletes the files that it has replaced before the next begins, and checkpoints may come
-    /// in between. The number of steps is bounded, so that it ends even while rows go on expiring.
-    fn compact_rows_fully(&self, pacer: &mut Pacer) -> Result<(), StoreError> {
-        self.compact_with(true, pacer)?;
-        let files = self.manifest.load().files_of(Kind::Versions).count();
-        for _ in 0..files {
-            let mut saver = self.saver.lock();
-            let rewritten = self.rewrite_rows(&mut saver, true, pacer);
-            let swept = self.sweep(&saver);
-            MutexGuard::unlock_fair(saver);
-            if !swept.and(rewritten)? {
-                break;
-            }
-        }
+        self.free_unused_memory();
+        (saver.set.epoch, saver.set.serial) = (order.epoch, manifest.serial);
+        // After a restore, the same name may be given to other rows.
+        let rows = if order.is_saved { 0 } else { order.unsaved_rows_digest };
+        saver.set.seed = mix(manifest.digest()) ^ rows;
         Ok(())
     }
 
-    fn compact_with(&self, is_thorough: bool, pacer: &mut Pacer) -> Result<(), StoreError> {
-        let mut saver = self.saver.lock();
-        self.free_unused_memory();
-        let saved = self.save(&mut saver, pacer);
-        let compacted = saved.and_then(|()| self.compact_rows(&mut saver, is_thorough, pacer));
-        let compacted = compacted.and_then(|()| self.merge_archive(&mut saver, pacer));
-        let swept = self.sweep(&saver);
-        compacted.and(swept)
+    /// The epochs that an order's work must leave readable, given those that readers may be using. Peers must get
+    /// the same answer, so unless the replica saves alone it waits until they are those of the checkpoint.
+    pub(super) fn epochs_in_use(
+        &self,
+        order: &Pending,
+        in_use: impl Fn() -> Retention,
+    ) -> Result<Retention, StoreError> {
+        for _ in 0..READERS_PATIENCE_MS {
+            let in_use = in_use();
+            if order.number.is_none() || in_use == self.manifest.load().lists.kept {
+                return Ok(in_use);
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Err(StoreError::InUse)
     }
 
-    pub(super) fn next_files(&self, epoch: Epoch) -> FileSet {
-        self.next_files_with_rows(epoch, 0)
+    /// The present manifest, marked as having had an order's work.
+    pub(super) fn manifest_after(&self, order: &Pending) -> Manifest {
+        let last = self.manifest.load();
+        Manifest { save: order.mark(last.save, true), ..Manifest::clone(&last) }
     }
 
-    /// Names the files in which new rows are saved, whose digest is `rows`.
-    pub(super) fn next_files_with_rows(&self, epoch: Epoch, rows: u64) -> FileSet {
-        let next = |last| next_serial(last, epoch, rows);
-        let (Ok(last) | Err(last)) =
-            self.serial.fetch_update(SeqCst, SeqCst, |last| Some(next(last)));
-        let serial = next(last);
-        FileSet { folder: self.folder.clone(), epoch, serial, durable: true }
+    /// Commits a manifest in which a stripe or the nodes have advanced. It drops the files of the replica's log
+    /// whose changes are now all in the stripes and the saved nodes.
+    pub(super) fn commit_layout(
+        &self,
+        saver: &mut Saver,
+        mut manifest: Manifest,
+    ) -> Result<Arc<ListsLayout>, StoreError> {
+        let (needless, layout) = (manifest.lists.oldest().epoch, Arc::new(manifest.lists.clone()));
+        manifest.files.retain(|file| !file.is(Kind::Log) || file.set().epoch > needless);
+        self.commit(saver, manifest).map(|()| layout)
     }
 
     /// The epochs that the oldest view still in use may read.
@@ -174,13 +170,19 @@ impl Replica {
         saver: &mut Saver,
         mut manifest: Manifest,
     ) -> Result<(), StoreError> {
-        manifest.serial = self.serial.load(SeqCst);
+        manifest.serial = saver.set.serial;
         manifest.draft(&self.folder.dir)?;
         if let Err(error) = Manifest::commit(&self.folder.dir) {
-            saver.in_doubt.push(manifest);
+            saver.in_doubt = Some(manifest);
             return Err(error);
         }
-        saver.in_doubt.clear();
+        let (save, mut recent) = ((manifest.save, manifest.digest()), self.recent_saves.lock());
+        recent.pop_if(|(mark, _)| *mark == save.0);
+        recent.push(save);
+        if recent.len() > REMEMBERED_SAVES {
+            recent.remove(0);
+        }
+        drop(recent);
         let replaced = self.manifest.swap(Arc::new(manifest));
         self.leftovers.lock().manifests.push(Arc::downgrade(&replaced));
         Ok(())
@@ -201,13 +203,7 @@ impl Replica {
         let manifests = held.iter().map(|manifest| &**manifest).chain(&saver.in_doubt);
         let needed: HashSet<&str> =
             manifests.flat_map(|it| &it.files).map(|file| &*file.name).collect();
-        // The files that a merge is writing are in no manifest yet, and must stay. They are those with
-        // serial numbers from `unswept_from` on. A merge may begin while the folder is being listed, so
-        // that is read again for each file. A merge writes no file of versions, whose names do not count up.
-        let swept = self.folder.sweep(|name, set| {
-            let is_new = set.serial >= self.unswept_from.load(SeqCst);
-            needed.contains(name) || (is_new && Kind::of(name) != Some(Kind::Versions))
-        });
+        let swept = self.folder.sweep(|name| needed.contains(name));
         self.leftovers.lock().readable.retain(|readable| readable.strong_count() > 0);
         self.free_unused_memory();
         swept

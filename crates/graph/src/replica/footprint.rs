@@ -15,7 +15,7 @@ impl Manifest {
 
     /// The same, once each node's row versions have been counted in the files, which must be in `dir`.
     pub fn footprint(&self, dir: &Path) -> Result<u64, StoreError> {
-        let pages = RowStore::measure_pages(&Folder::new(dir, &self.schema, self.partition), self)?;
+        let pages = RowStore::measure_pages(&Folder::new(dir), self)?;
         Ok(self.list_and_node_bytes() + self.interleaving_bytes() + pages)
     }
 }

@@ -1,21 +1,19 @@
-//! One step of compaction, which merges the tails of a stripe or two into new stripes, or saves the
-//! nodes.
+//! Merges the tails of a stripe or two into new stripes.
 //!
-//! A step reads one epoch as any reader would, and writes its files with no lock held. Meanwhile epochs
-//! are applied and checkpoints are made. It then adds the files to the manifest, and copies what has
+//! A merge reads its order's epoch as any reader would, and writes its files while later epochs
+//! are applied. It then adds the files to the manifest, and copies what has
 //! been written since into the new stripes' tails. Applying is paused only for the last of that
 //! copying, and to swap the new stripes in. The old and the new are in memory together, so it first asks
 //! for [room](super::room).
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 
 use parking_lot::MutexGuard;
 
 use super::Replica;
-use super::compact::Pacer;
-use super::schedule::{Schedule, Step};
+use super::compact::{Pacer, Saver};
+use super::orders::Pending;
 use crate::disk::folder::{FileSet, Kind};
 use crate::disk::layout::{ListsLayout, Progress};
 use crate::lists::appender::Appender;
@@ -25,17 +23,14 @@ use crate::lists::stripe::{LOADING_NODE_BYTES, Stripe, StripeLayout, entry_bytes
 use crate::lists::tails::Filled;
 use crate::lists::writer::{ListsWriter, Plan};
 use crate::lists::{Lists, LiveStripe};
+use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
-use crate::nodes::{self, Nodes};
 use crate::state::State;
-use crate::{Epoch, FileEntry, Handle, Schema, StoreError};
+use crate::{FileEntry, Handle, Schema, StoreError};
 
 /// The new tails catch up with recent writes at most this many times while applying goes on. Then
 /// applying is paused for the rest.
 const CATCH_UP_ROUNDS: usize = 8;
-
-/// Applying is paused while this many slots of idle nodes are freed.
-const VACATED_TOGETHER: usize = 4096;
 
 /// The lists and the nodes at the epoch that a step reads.
 struct Source {
@@ -81,15 +76,15 @@ impl Source {
 }
 
 /// Gives a merge of stripes the files, node handles and rate limit that it needs.
-struct Work<'a, 'p> {
-    replica: &'a Replica,
+struct Writing<'a, 'p> {
+    saver: &'a mut Saver,
     source: &'a Source,
     pacer: &'a mut Pacer<'p>,
 }
 
-impl Merger for Work<'_, '_> {
+impl Merger for Writing<'_, '_> {
     fn next_files(&mut self) -> FileSet {
-        self.replica.next_files(self.source.progress.epoch)
+        self.saver.next_files()
     }
 
     fn handle(&self, slot: u32) -> Handle {
@@ -102,99 +97,46 @@ impl Merger for Work<'_, '_> {
     }
 }
 
-impl Replica {
-    /// Whether [`Replica::merge`] has a step to take.
-    pub fn wants_merge(&self) -> bool {
-        self.schedule(|schedule| schedule.due()).is_some()
-    }
-
-    /// Takes the next step of compacting the lists and the nodes, if one is due. Reading, applying and
-    /// [`Replica::compact`] may go on meanwhile. `pace` is told each amount of work done, in bytes, and
-    /// may sleep.
-    ///
-    /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
-    pub fn merge(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        self.merge_step(|schedule| schedule.due(), &mut Pacer::new(pace)).map(drop)
-    }
-
-    /// Whether [`Replica::merge_early`] would free a useful amount of memory. An entry that has not been
-    /// merged takes several times its size, with what is [owed](Replica::owed) for it.
-    pub fn wants_early_merge(&self) -> bool {
-        self.schedule(|schedule| schedule.early()).is_some()
-    }
-
-    /// As [`Replica::merge`], but it also takes a step that is not yet due, if that frees memory.
-    pub fn merge_early(&self, pace: &mut dyn FnMut(u64)) -> Result<(), StoreError> {
-        let choose = |schedule: &Schedule| schedule.due().or_else(|| schedule.early());
-        self.merge_step(choose, &mut Pacer::new(pace)).map(drop)
-    }
-
-    pub(super) fn schedule<T>(&self, ask: impl FnOnce(&Schedule) -> T) -> T {
-        let state = self.state.load_full();
-        ask(&Schedule::new(&state, &self.wanted.load()))
-    }
-
-    /// Takes the step that `choose` gives, and says whether it gave one.
-    pub(super) fn merge_step(
-        &self,
-        choose: impl FnOnce(&Schedule) -> Option<Step>,
-        pacer: &mut Pacer,
-    ) -> Result<bool, StoreError> {
-        let _only_step = self.merger.lock();
-        let Some(step) = self.schedule(choose) else { return Ok(false) };
-        let source = self.begin_step();
-        let saved = self.save(&mut self.saver.lock(), pacer);
-        let merged = saved.and_then(|()| {
-            self.unswept_from.store(self.serial.load(SeqCst) + 1, SeqCst);
-            match step {
-                Step::Stripes(run) => self.merge_stripes(run, &source, pacer),
-                Step::Nodes => self.save_nodes(&source, pacer),
-            }
-        });
-        drop(source);
-        self.applier.lock().since_step = None;
-        self.unswept_from.store(u64::MAX, SeqCst);
-        self.step_has_failed.store(merged.is_err(), SeqCst);
-        let swept = self.sweep(&self.saver.lock());
-        merged.and(swept).map(|()| true)
-    }
-
-    fn begin_step(&self) -> Source {
-        let mut applier = self.applier.lock();
-        applier.since_step = Some(Vec::new());
-        let state = self.state.load();
-        let (epoch, clock) = (state.applied, state.nodes.timeline.last().clock);
-        Source {
-            progress: Progress { epoch, logged: state.totals.logged, clock },
-            filled: state.filled.to_vec(),
-            lists: state.lists.clone(),
-            nodes: state.nodes.clone(),
+impl Pending {
+    /// How much of the replica's log the files of this order include.
+    pub fn progress(&self) -> Progress {
+        Progress {
+            epoch: self.epoch,
+            logged: self.totals.logged,
+            clock: self.nodes.timeline.last().clock,
         }
     }
+}
 
-    fn merge_stripes(
+impl Replica {
+    /// Merges the stripe that has this slot, with those after it that are small enough to be joined to it.
+    pub(super) fn merge_stripes(
         &self,
-        run: Range<usize>,
-        source: &Source,
+        saver: &mut Saver,
+        order: &Pending,
+        slot: u32,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
+        let (run, lists) = (self.schedule(|it| it.run_from(slot)), self.state.load().lists.clone());
+        let (filled, nodes) = (order.filled.clone(), order.nodes.clone());
+        let source = &Source { progress: order.progress(), lists, filled, nodes };
+        let mut manifest = self.manifest_after(order);
         let (old, epoch) = (&source.lists.stripes[run.clone()], source.progress.epoch);
-        let kept = self.state.load().readable.epochs.up_to(epoch);
+        let kept = manifest.lists.kept.clone();
         let readable = Readable::new(kept, &source.nodes.timeline, &self.schema);
         if let [only] = old
             && source.filled[run.start].entries == 0
             && !only.stripe.has_needless(&readable)
         {
-            let layout = self.commit_step(&[], Vec::new(), |layout| {
-                layout.stripes[run.start].1 = source.progress;
-            })?;
+            manifest.lists.stripes[run.start].1 = source.progress;
+            let layout = self.commit_layout(saver, manifest)?;
             self.publish(&mut self.applier.lock(), |state| state.layout = layout);
             return Ok(());
         }
 
         let end = source.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
         let mut files = Vec::new();
-        let work = &mut Work { replica: self, source, pacer };
+        let work = &mut Writing { saver, source, pacer };
         // The first check keeps the merge from following damaged positions. The second finds what was
         // damaged while it ran.
         let slots = source.nodes.slot_count;
@@ -217,12 +159,13 @@ impl Replica {
 
         let names =
             |live: &LiveStripe| Kind::OF_STRIPE.map(|kind| live.stripe.layout.files.of(kind));
-        let layout =
-            self.commit_step(&Vec::from_iter(old.iter().flat_map(names)), files, |layout| {
-                let new = new_layouts.into_iter().map(|stripe| (stripe, source.progress));
-                layout.stripes.splice(run.clone(), new);
-                layout.expired += expired;
-            })?;
+        let names = Vec::from_iter(old.iter().flat_map(names));
+        manifest.files.retain(|file| !names.contains(&file.name));
+        manifest.files.extend(files);
+        let new = new_layouts.into_iter().map(|stripe| (stripe, source.progress));
+        manifest.lists.stripes.splice(run.clone(), new);
+        manifest.lists.expired += expired;
+        let layout = self.commit_layout(saver, manifest)?;
         self.switch_to(run, appender, layout);
         for live in old {
             live.stripe.successor.get_or_init(|| room.clone());
@@ -237,7 +180,7 @@ impl Replica {
         &self,
         run: Range<usize>,
         readable: &Readable,
-        work: &mut Work,
+        work: &mut Writing,
         files: &mut Vec<FileEntry>,
     ) -> Result<(Vec<StripeLayout>, EntryCount), StoreError> {
         let source @ Source { progress, lists, filled, .. } = work.source;
@@ -263,14 +206,20 @@ impl Replica {
         Ok((writer.finish(files)?, merge.expired))
     }
 
-    /// Brings the empty tails of new stripes up to the last epoch applied, and publishes them.
+    /// Brings the empty tails of new stripes up to the last epoch applied, and publishes them. The records
+    /// that they lack are exactly those that are unsaved.
     fn switch_to(&self, old: Range<usize>, mut new: Appender, layout: Arc<ListsLayout>) {
-        let mut applier = self.applier.lock();
+        let (mut applier, mut filled) = (self.applier.lock(), vec![new.filled()]);
         for round in 0..=CATCH_UP_ROUNDS {
-            let behind = applier.since_step.replace(Vec::new()).unwrap_or_default();
+            let behind = applier.unsaved[filled.len() - 1..].to_vec();
             let mut replay = || {
                 for record in &behind {
-                    if record.is_intact() { new.replay(record) } else { new.spoil() }
+                    if record.is_intact() {
+                        new.replay(record)
+                    } else {
+                        new.spoil()
+                    }
+                    filled.push(new.filled());
                 }
             };
             if behind.is_empty() || round == CATCH_UP_ROUNDS {
@@ -279,76 +228,14 @@ impl Replica {
             }
             MutexGuard::unlocked(&mut applier, replay);
         }
+        for later in self.orders.lock().iter_mut() {
+            let records = applier.unsaved.partition_point(|record| record.epoch <= later.epoch);
+            later.filled.splice(old.clone(), filled[records].iter().copied());
+        }
         let dropped = applier.appender.replace(old, new);
         self.publish(&mut applier, |state| state.layout = layout);
         drop(applier);
         drop(dropped);
-    }
-
-    /// Drops the nodes that no reader can see any more, and saves the others.
-    fn save_nodes(&self, source: &Source, pacer: &mut Pacer) -> Result<(), StoreError> {
-        let (epoch, in_use) = (source.progress.epoch, self.oldest_readable());
-        // A node may be dropped only if it is idle at every readable epoch, and this step knows that
-        // only up to the epoch that it reads.
-        let readable =
-            Readable::new(in_use.epochs.up_to(epoch), &source.nodes.timeline, &self.schema);
-        let idle = source.nodes.idle(&readable, epoch);
-        // A node that only seems idle must not be dropped, since its rows would go with it.
-        if !idle.is_empty() {
-            self.check_nodes(&source.nodes, &mut |_| ())?;
-        }
-        for slots in idle.chunks(VACATED_TOGETHER) {
-            let _applier = self.applier.lock();
-            source.nodes.vacate(slots);
-        }
-        source.nodes.forget_idle(&readable, epoch);
-        self.rows.forget(&idle);
-        let mut applier = self.applier.lock();
-        applier.vacant.extend(idle.iter().rev());
-        self.publish(&mut applier, |state| {
-            state.nodes.keep(&readable.epochs);
-        });
-        drop(applier);
-
-        let mut nodes = source.nodes.clone();
-        nodes.keep(&readable.epochs);
-        let mut files = Vec::new();
-        nodes.save(&self.next_files(epoch), &mut files, &mut |bytes| pacer.add(bytes))?;
-        self.check_nodes(&nodes, &mut |_| ())?;
-        if nodes.drops_idle {
-            // The files say when each node was last active, and epochs that were applied meanwhile have
-            // changed that. A checkpoint must hold nothing of a later epoch than its own, since a
-            // restore may lose that epoch. So the checkpoint is first brought up to them.
-            self.save(&mut self.saver.lock(), pacer)?;
-        }
-        let manifest = self.manifest.load_full();
-        let old = nodes::files::KINDS.into_iter().flat_map(|kind| manifest.files_of(kind));
-        let old = Vec::from_iter(old.map(|file| file.name.clone()));
-        drop(manifest);
-        let layout = self.commit_step(&old, files, |layout| {
-            (layout.nodes, layout.dropped_before) = (source.progress, readable.at_oldest);
-        })?;
-        self.publish(&mut self.applier.lock(), |state| state.layout = layout);
-        Ok(())
-    }
-
-    /// Replaces the `old` files by the `new` in the manifest. It also drops the files of the replica's
-    /// log whose changes are now all in the stripes and the saved nodes.
-    fn commit_step(
-        &self,
-        old: &[String],
-        new: Vec<FileEntry>,
-        edit: impl FnOnce(&mut ListsLayout),
-    ) -> Result<Arc<ListsLayout>, StoreError> {
-        let mut saver = self.saver.lock();
-        let mut manifest = crate::Manifest::clone(&self.manifest.load());
-        edit(&mut manifest.lists);
-        let needless: Epoch = manifest.lists.oldest().epoch;
-        let is_cut = |file: &FileEntry| file.is(Kind::Log) && file.set().epoch <= needless;
-        manifest.files.retain(|file| !old.contains(&file.name) && !is_cut(file));
-        manifest.files.extend(new);
-        let layout = Arc::new(manifest.lists.clone());
-        self.commit(&mut saver, manifest).map(|()| layout)
     }
 
     /// Gives readers a new state: the present one after `change`, with the lists that `applier` has
@@ -360,7 +247,7 @@ impl Replica {
         state.filled = applier.appender.filled();
         state.tail_bytes = applier.appender.bytes();
         state.expiry_bytes = applier.expiry.as_ref().map_or(0, |expiry| expiry.bytes());
-        state.vacant = applier.vacant.len() as u32;
+        state.vacant = (applier.vacant.len() + applier.freed.len()) as u32;
         self.state.store(Arc::new(state));
     }
 }

@@ -1,13 +1,13 @@
 //! One copy of one partition: a folder, and the epochs applied to it since.
 //!
-//! Four kinds of thread share a replica. Readers load the current state and never wait. The *applier*
-//! appends an epoch and publishes a new state. The *saver* makes checkpoints, and the *merger* rewrites
-//! one stripe of the lists at a time. Both write their files while the other threads go on, and block
-//! the applier only to swap in what they have finished.
+//! Three kinds of thread share a replica. Readers load the current state and never wait. The *applier*
+//! appends an epoch and publishes a new state. The *saver* carries out [orders]. It writes its files while the
+//! other threads go on, and blocks the applier only to swap in what it has finished.
 //!
 //! Nothing applied is durable here until a checkpoint. So whoever applies parts keeps them until
 //! [`Replica::checkpointed`] has passed them, and applies them again after a restart.
 
+mod alone;
 mod apply;
 mod archive;
 mod checkpoint;
@@ -15,35 +15,45 @@ mod compact;
 mod footprint;
 mod load;
 mod merge;
+mod nodes;
+mod orders;
 mod owed;
 mod parallel;
 mod room;
+mod round;
 mod rows;
 mod schedule;
 mod scrub;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::atomic::AtomicBool;
+use std::sync::{Arc, Weak};
 
 use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use self::compact::{Leftovers, Saver};
+use self::orders::Orders;
+pub use self::orders::{NextStep, Order};
 pub use self::owed::Owed;
 pub use self::room::MergeRoom;
+pub use self::round::Round;
+pub use self::schedule::Work;
 use crate::archive::Archive;
 use crate::disk::folder::Folder;
 use crate::lists::appender::Appender;
 use crate::lists::expiry::Expiry;
+use crate::nodes::frozen::Frozen;
 use crate::nodes::life::Readable;
 use crate::pile::Pile;
 use crate::record::Record;
 use crate::retention::Retention;
 use crate::rows::{Lease, RowStore};
 use crate::state::State;
-use crate::{Epoch, FileEntry, Manifest, PartitionId, Schema, StoreError, View, ViewError};
+use crate::{
+    Epoch, FileEntry, Manifest, PartitionId, SaveMark, Schema, StoreError, View, ViewError,
+};
 
 /// One copy of one partition. Share it between threads.
 pub struct Replica {
@@ -59,17 +69,12 @@ pub struct Replica {
     applier: Mutex<Applier>,
     /// A thread that needs both locks takes this one before `applier`.
     saver: Mutex<Saver>,
-    /// Held for a step of merging tails into stripes. A thread that needs both locks takes this one
-    /// before `saver`.
-    merger: Mutex<()>,
-    step_has_failed: AtomicBool,
+    /// A thread that needs both locks takes this one after `applier`.
+    orders: Mutex<Orders>,
+    recent_saves: Mutex<Vec<(SaveMark, u64)>>,
     grant: room::Grant,
     /// Whether [`Replica::archive_names`] has been called.
     archives: AtomicBool,
-    /// The last serial number that was used in a file's name.
-    serial: AtomicU64,
-    /// Files from this serial number on must not be deleted, because a merge may be writing them.
-    unswept_from: AtomicU64,
     leftovers: Mutex<Leftovers>,
     rows: Arc<RowStore>,
 }
@@ -80,8 +85,13 @@ struct Applier {
     expiry: Option<Expiry>,
     /// What the epochs after the checkpoint changed, in order.
     unsaved: Vec<Arc<Record>>,
-    /// While a merge is under way, the changes of the epochs after the one that it reads.
-    since_step: Option<Vec<Arc<Record>>>,
+    /// The memory of the records since the last order, and the digests of their rows, combined by XOR.
+    unordered_bytes: u64,
+    unordered_rows_digest: u64,
+    /// What a pending save of the nodes must be told before their times change.
+    frozen: Weak<Frozen>,
+    /// The slots that the last order has freed, ascending. They become vacant with the next.
+    freed: Vec<u32>,
     /// The slots that hold no node. The last is used first.
     vacant: Vec<u32>,
 }
@@ -157,7 +167,7 @@ impl Replica {
         File::open(dir).and_then(|dir| dir.sync_all()).map_err(StoreError::at(dir))?;
         let (schema, partition, epoch) =
             (manifest.schema.clone(), manifest.partition, manifest.epoch);
-        let folder = Folder::new(dir, &schema, partition);
+        let folder = Folder::new(dir);
         let layout = &manifest.lists;
         let (loaded, rows) = parallel::join(
             manifest.bytes(),
@@ -165,7 +175,9 @@ impl Replica {
             || RowStore::open(&folder, &manifest, layout.totals.slots),
         );
         let ((nodes, appender), rows) = (loaded?, rows?);
-        let vacant = nodes.vacant();
+        let (mut vacant, mut freed) = (nodes.vacant(), nodes::freed_slots(dir, &manifest)?);
+        freed = Vec::from_iter(vacant.extract_if(.., |slot| freed.binary_search(slot).is_ok()));
+        freed.reverse();
         rows.forget_earlier_nodes(nodes.births());
         let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes.timeline, &schema));
         let mut leftovers = Leftovers::default();
@@ -184,32 +196,32 @@ impl Replica {
             filled: appender.filled(),
             tail_bytes: appender.bytes(),
             expiry_bytes: expiry.as_ref().map_or(0, Expiry::bytes),
-            vacant: vacant.len() as u32,
+            vacant: (vacant.len() + freed.len()) as u32,
             unsaved_bytes: 0,
-            unsaved_rows_digest: 0,
             recent: Pile::default(),
             recent_since: epoch,
         };
         let replica = Self {
             schema,
             partition,
-            folder,
+            folder: folder.clone(),
             state: ArcSwap::from_pointee(state),
             wanted: ArcSwap::from_pointee(layout.kept.clone()),
             applier: Mutex::new(Applier {
                 appender,
                 expiry,
                 unsaved: Vec::new(),
-                since_step: None,
+                unordered_bytes: 0,
+                unordered_rows_digest: 0,
+                frozen: Weak::new(),
+                freed,
                 vacant,
             }),
-            saver: Mutex::default(),
-            merger: Mutex::default(),
-            step_has_failed: false.into(),
+            saver: Mutex::new(Saver::new(folder)),
+            orders: Mutex::default(),
+            recent_saves: Mutex::new(vec![(manifest.save, manifest.digest())]),
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
-            serial: manifest.serial.into(),
-            unswept_from: u64::MAX.into(),
             leftovers: Mutex::new(leftovers),
             rows: Arc::new(rows),
             manifest: ArcSwap::new(manifest),

@@ -2,8 +2,10 @@
 
 use super::Replica;
 use super::compact::{Pacer, Saver};
+use super::orders::Pending;
+use super::schedule::Work;
 use crate::rows::RowStore;
-use crate::{Damage, Epoch, Manifest, RowMemory, StoreError, Time};
+use crate::{Damage, Epoch, RowMemory, StoreError, Time};
 
 impl Replica {
     /// A partition that holds this many versions of rows must be sent no more. Writes that are already
@@ -41,9 +43,8 @@ impl Replica {
     /// And it gradually returns to the kernel what was needed only at a past peak. Call it about twice
     /// a second.
     pub fn evict(&self, in_use: Epoch) {
-        let wanted = self.wanted.load();
-        self.rows.expire(&wanted);
-        self.rows.evict(in_use, &wanted);
+        self.rows.expire(&self.state.load().readable.epochs);
+        self.rows.evict(in_use, &self.wanted.load());
         self.rows.pack();
     }
 
@@ -60,36 +61,34 @@ impl Replica {
         self.rows.warm(bytes)
     }
 
-    /// Drops the row versions that have expired, and takes one step of rewriting.
-    pub(super) fn compact_rows(
-        &self,
-        saver: &mut Saver,
-        is_thorough: bool,
-        pacer: &mut Pacer,
-    ) -> Result<(), StoreError> {
+    /// Drops from memory the row versions that had expired by the last checkpoint.
+    pub(super) fn prune_rows(&self, _: &Saver, is_thorough: bool, pacer: &mut Pacer) {
         let pace = &mut |bytes| pacer.add(bytes);
-        self.rows.expire(&self.wanted.load());
+        self.rows.expire(&self.manifest.load().lists.kept);
         self.rows.prune(is_thorough, &|epoch| self.horizon_at(epoch), pace);
         self.rows.pack_index(pace);
-        self.rewrite_rows(saver, is_thorough, pacer).map(drop)
     }
 
-    /// Rewrites some of the files in which few versions are left, and says whether there were any.
+    pub(super) fn rows_to_rewrite(&self, is_thorough: bool) -> Option<Work> {
+        let files = self.rows.files_to_rewrite(&self.manifest.load(), is_thorough);
+        (!files.is_empty()).then_some(Work::Rows { files })
+    }
+
     pub(super) fn rewrite_rows(
         &self,
         saver: &mut Saver,
-        is_thorough: bool,
+        order: &Pending,
+        names: &[String],
         pacer: &mut Pacer,
-    ) -> Result<bool, StoreError> {
-        let mut manifest = Manifest::clone(&self.manifest.load());
-        let next_set = &mut || self.next_files(self.checkpointed());
-        let pace = &mut |bytes| pacer.add(bytes);
-        let Some(files) = self.rows.rewrite(is_thorough, next_set, &mut manifest, pace)? else {
-            return Ok(false);
-        };
+    ) -> Result<(), StoreError> {
+        self.epochs_in_use(order, || self.rows.epochs_in_use())?;
+        let mut manifest = self.manifest_after(order);
+        let horizon_at = &|epoch| self.schema.horizon(order.nodes.timeline.clock_by(epoch));
+        let (next_set, pace) = (&mut || saver.next_files(), &mut |bytes| pacer.add(bytes));
+        let files = self.rows.rewrite((names, horizon_at), next_set, &mut manifest, pace)?;
         self.commit(saver, manifest)?;
         self.rows.adopt(files);
-        Ok(true)
+        Ok(())
     }
 
     /// A lower bound on the start of the graph's window at `epoch`.

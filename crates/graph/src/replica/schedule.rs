@@ -12,6 +12,7 @@
 
 use std::ops::Range;
 
+use super::Replica;
 use crate::disk::layout::Progress;
 use crate::lists::stripe::entry_bytes;
 use crate::lists::tails::{MOST_ENTRIES, MOST_EPOCHS};
@@ -43,12 +44,78 @@ const BUSY_SLACK: i64 = 3;
 /// The same divisor for a graph whose clock has not moved for the whole retention time.
 const QUIET_SLACK: i64 = 8;
 
-#[derive(Clone, Debug)]
-pub(super) enum Step {
-    /// Merging the tails of these stripes.
-    Stripes(Range<usize>),
-    /// Saving the nodes.
+/// A checkpoint is wanted once this much is in memory only.
+const UNSAVED_BYTES: u64 = 16 << 20;
+
+/// One piece of compaction. It is safe on any replica of the partition, even one that has other files.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Work {
+    /// Merging the tails of a stripe.
+    Stripes {
+        /// One of its slots.
+        slot: u32,
+    },
+    /// Saving the nodes, and dropping the idle ones.
     Nodes,
+    /// Copying the rows that are still needed out of some files.
+    Rows {
+        /// Their names.
+        files: Vec<String>,
+    },
+    /// Merging the oldest stripe of archived string ids.
+    Strings,
+}
+shoal_wire::oneof! { Work { 1: Stripes { 1: slot }, 2: Nodes, 3: Rows { 1: files }, 4: Strings } }
+
+impl Replica {
+    /// Whether a checkpoint would free a useful amount of memory or disk. Rows are pruned only once a
+    /// checkpoint has recorded that their epochs have expired.
+    pub fn wants_checkpoint(&self) -> bool {
+        let manifest = self.manifest.load();
+        let kept = manifest.lists.kept.narrowed(&self.wanted.load(), manifest.epoch);
+        self.unsaved_bytes() >= UNSAVED_BYTES
+            || (kept != manifest.lists.kept
+                && self.rows.awaits_expiry(&kept, &|it| self.horizon_at(it)))
+    }
+
+    /// The work on the lists or the nodes that is due. If memory is short, so is any that would free much of it.
+    pub fn due_merge(&self, is_memory_short: bool) -> Option<Work> {
+        self.schedule(|it| it.due().or_else(|| it.early().filter(|_| is_memory_short)))
+    }
+
+    /// The work on the rows or the archived strings that is due.
+    pub fn due_rewrite(&self) -> Option<Work> {
+        self.rows_to_rewrite(false).or_else(|| self.due_strings())
+    }
+
+    /// Whether merging is so late that the tails take too much memory, and applying should wait for it.
+    pub fn is_merge_overdue(&self) -> bool {
+        self.schedule(|it| it.since(it.oldest().progress) > MOST_ROUNDS * it.round())
+    }
+
+    /// About how much some work writes.
+    pub(super) fn bytes_of(&self, work: &Work) -> u64 {
+        let (state, manifest) = (self.state.load(), self.manifest.load());
+        match work {
+            Work::Stripes { slot } => {
+                let bytes = |at: usize| {
+                    state.lists.stripes[at].stripe.bytes
+                        + state.filled[at].entries * entry_bytes(&self.schema, 4)
+                };
+                Schedule::new(&state, &self.wanted.load()).run_from(*slot).map(bytes).sum()
+            }
+            Work::Nodes => state.nodes.saved_bytes(),
+            Work::Rows { files } => {
+                manifest.files.iter().filter(|it| files.contains(&it.name)).map(|it| it.bytes).sum()
+            }
+            Work::Strings => manifest.lists.stripe_bytes.min(manifest.bytes()),
+        }
+    }
+
+    pub(super) fn schedule<T>(&self, ask: impl FnOnce(&Schedule) -> T) -> T {
+        let state = self.state.load_full();
+        ask(&Schedule::new(&state, &self.wanted.load()))
+    }
 }
 
 pub(super) struct Schedule<'a> {
@@ -71,12 +138,12 @@ impl<'a> Schedule<'a> {
         Self { state, wanted }
     }
 
-    pub fn due(&self) -> Option<Step> {
+    pub fn due(&self) -> Option<Work> {
         self.full(self.state.applied, 4).or_else(|| self.in_turn()).or_else(|| self.expired())
     }
 
     /// A step that would free a useful amount of memory, although it may not be due.
-    pub fn early(&self) -> Option<Step> {
+    pub fn early(&self) -> Option<Work> {
         let (oldest, size) = (self.oldest(), self.turns().map(|turn| turn.size).sum::<u64>());
         let least = LEAST_EARLY_BYTES / entry_bytes(&self.state.schema, 4);
         (self.since(oldest.progress) >= least.max(size / EARLY_SHARE))
@@ -84,27 +151,18 @@ impl<'a> Schedule<'a> {
     }
 
     /// A step without which the entries of `epoch` cannot be applied.
-    pub fn required(&self, epoch: Epoch) -> Option<Step> {
+    pub fn required(&self, epoch: Epoch) -> Option<Work> {
         self.full(epoch, 1)
     }
 
-    /// A step that is so late that the tails are taking too much memory.
-    pub fn overdue(&self) -> Option<Step> {
-        let oldest = self.oldest();
-        (self.since(oldest.progress) > MOST_ROUNDS * self.round()).then(|| self.step(oldest.stripe))
-    }
-
-    /// The step that rewrites the stripe with this slot, and the first slot after that step's stripes,
-    /// if there is one.
-    pub fn of_slot(&self, slot: u32) -> (Step, Option<u32>) {
-        let run = self.run(self.state.lists.index_of(slot));
-        let next = self.state.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
-        (Step::Stripes(run), next)
+    /// The first slot after the stripes that are merged together with this slot, if there is one.
+    pub fn slot_after(&self, slot: u32) -> Option<u32> {
+        self.state.lists.stripes.get(self.run_from(slot).end).map(|next| next.stripe.layout.first)
     }
 
     /// Finds a stripe whose tails have used at least `1 / share` of the entries or epochs that they
     /// have room for.
-    fn full(&self, epoch: Epoch, share: u64) -> Option<Step> {
+    fn full(&self, epoch: Epoch, share: u64) -> Option<Work> {
         let mut stripes = self.state.lists.stripes.iter().zip(&*self.state.filled);
         let full = stripes.position(|(live, filled)| {
             live.tails.stamp(epoch) >= MOST_EPOCHS / share || filled.entries > MOST_ENTRIES / share
@@ -112,7 +170,7 @@ impl<'a> Schedule<'a> {
         full.map(|stripe| self.step(Some(stripe)))
     }
 
-    fn in_turn(&self) -> Option<Step> {
+    fn in_turn(&self) -> Option<Work> {
         let (oldest, round) = (self.oldest(), self.round());
         let since_last = self.turns().map(|turn| self.since(turn.progress)).min()?;
         let share = oldest.size as f64 / self.turns().map(|turn| turn.size).sum::<u64>() as f64;
@@ -123,7 +181,7 @@ impl<'a> Schedule<'a> {
         is_due.then(|| self.step(oldest.stripe))
     }
 
-    fn expired(&self) -> Option<Step> {
+    fn expired(&self) -> Option<Work> {
         let State { schema, layout, nodes, applied, filled, .. } = self.state;
         let window = schema.timed?.window?;
         let horizon = |epoch: Epoch| schema.horizon(nodes.timeline.clock_by(epoch));
@@ -171,13 +229,15 @@ impl<'a> Schedule<'a> {
         }])
     }
 
-    fn step(&self, stripe: Option<usize>) -> Step {
-        stripe.map_or(Step::Nodes, |first| Step::Stripes(self.run(first)))
+    fn step(&self, stripe: Option<usize>) -> Work {
+        stripe.map_or(Work::Nodes, |at| Work::Stripes {
+            slot: self.state.lists.stripes[at].stripe.layout.first,
+        })
     }
 
-    /// A stripe, with those after it that are small enough to be joined to it.
-    fn run(&self, first: usize) -> Range<usize> {
-        let mut bytes = 0;
+    /// The stripe of a slot, with those after it that are small enough to be joined to it.
+    pub fn run_from(&self, slot: u32) -> Range<usize> {
+        let (first, mut bytes) = (self.state.lists.index_of(slot), 0);
         let small = self.state.lists.stripes[first..].iter().take_while(|live| {
             bytes += live.stripe.bytes;
             bytes < self.state.layout.stripe_bytes

@@ -3,14 +3,14 @@
 //! A checkpoint appends the rows written since the last one, in new files. *Pruning* drops from the
 //! in-memory index of row versions the versions that no readable epoch needs. Once less than half of a
 //! file's versions are still needed, it is *rewritten*: those versions move to a new file. That copies
-//! fewer bytes than it frees, so the work is proportional to what was written. The imported file, which
-//! is most of the bytes, is never rewritten.
+//! fewer bytes than it frees, so the work is proportional to what was written. The imported rows of a graph
+//! without times have no keys and cost no memory in the index, so they are left where they are.
 //!
 //! A rewrite takes only about one [full file](super::output) of versions at a time. So it needs little
 //! room on the disk, however much there is to free.
 //!
 //! Pruning is not durable, and need not be: a version that comes back after a restart is pruned again.
-//! But a rewrite deletes versions, so its manifest records which epochs can still be read.
+//! But a rewrite deletes versions, so the manifest records which epochs can still be read.
 //!
 //! Only one thread at a time may save, prune or rewrite, from writing a new file until that file is in
 //! use.
@@ -28,7 +28,7 @@ use super::ledger::{FileUse, GROUP, Ledger, Pruning};
 use super::output::{Output, file_bytes};
 use super::store::RowStore;
 use super::version::{HorizonAt, Version, is_needed};
-use crate::disk::folder::{FileSet, Kind};
+use crate::disk::folder::FileSet;
 use crate::retention::Retention;
 use crate::{Epoch, Manifest, StoreError};
 
@@ -83,36 +83,48 @@ impl RowStore {
         self.finish(writer, keys, Vec::new(), manifest)
     }
 
-    /// Copies the versions that are still needed out of some of the files that are worth rewriting, and
-    /// changes `manifest` to match. With `is_thorough`, a file is worth it once more than about a
-    /// sixteenth of it has been pruned.
+    /// Copies the versions that are still needed out of the files with these names, and changes `manifest` to
+    /// match. Which are needed depends only on the [epochs in use](RowStore::epochs_in_use), and not on how
+    /// far pruning has got.
     pub fn rewrite(
         self: &Arc<Self>,
-        is_thorough: bool,
+        (names, horizon_at): (&[String], HorizonAt),
         next_set: &mut (dyn FnMut() -> FileSet + Send),
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
-    ) -> Result<Option<NewFiles>, StoreError> {
+    ) -> Result<NewFiles, StoreError> {
         let (sources, kept) = {
             let ledger = self.ledger.lock();
-            let sources = self.files_to_rewrite(&ledger, manifest, is_thorough);
-            (sources, ledger.garbage.readable().clone())
+            let named = |name| {
+                ledger.files.values().find(|it| it.file.has_keys() && it.file.entry.name == name)
+            };
+            let sources = names.iter().filter_map(|name| Some(named(name.as_str())?.file.clone()));
+            (Vec::from_iter(sources), ledger.garbage.readable().clone())
         };
-        if sources.is_empty() {
-            return Ok(None);
-        }
-        let (mut moved, mut buffer) = (Vec::new(), Vec::new());
+        let (mut moved, mut buffer, mut copied) = (Vec::new(), Vec::new(), 0);
         let mut writer = Output::new(self.shape, file_bytes(manifest), next_set);
         for (file, block) in sources.iter().flat_map(|it| it.blocks().map(move |block| (it, block)))
         {
             let (keys, lease) = (file.keys(block.clone())?, Lease::for_upkeep(self));
-            let is_live = |key: &Key| self.index.history(key.slot).find(key.stamp).is_some();
-            let mut live = Vec::with_capacity(keys.len());
+            let (mut live, mut unpruned) = (Vec::with_capacity(keys.len()), Vec::new());
             for keys in keys.chunks(GROUP) {
                 self.index.prefetch_histories(keys.iter().map(|key| key.slot));
-                live.extend(keys.iter().map(is_live));
+                for key in keys {
+                    let history = self.index.history(key.slot);
+                    let stays = history
+                        .find(key.stamp)
+                        .map(|(at, _)| self.stays(&history, at, &kept, horizon_at));
+                    live.push(stays == Some(true));
+                    unpruned.extend((stays == Some(false)).then_some(key.slot));
+                }
             }
             drop(lease);
+            unpruned.sort_unstable();
+            unpruned.dedup();
+            for slots in unpruned.chunks(GROUP) {
+                self.prune_nodes(slots, &kept, horizon_at, &mut copied)
+                    .map_err(|_| StoreError::InUse)?;
+            }
             if live.contains(&true) {
                 buffer.resize(block.len() * self.shape.cell_bytes, 0);
                 file.read(block.start, &mut buffer)?;
@@ -128,8 +140,7 @@ impl RowStore {
         }
         sources.iter().try_for_each(|file| file.keep_open())?;
         manifest.files.retain(|entry| !sources.iter().any(|file| file.entry == *entry));
-        manifest.rows_kept = kept;
-        self.finish(writer, moved, sources, manifest).map(Some)
+        self.finish(writer, moved, sources, manifest)
     }
 
     fn finish(
@@ -193,19 +204,32 @@ impl RowStore {
         kept.pins().iter().copied().zip(bytes).filter(|&(_, bytes)| bytes > 0).collect()
     }
 
-    /// Whether pruning, packing the index or rewriting would give back a useful amount of space.
-    pub fn wants_compaction(&self, manifest: &Manifest, horizon_at: HorizonAt) -> bool {
+    /// The epochs that any reader may be reading.
+    pub fn epochs_in_use(&self) -> Retention {
+        let ledger = &mut *self.ledger.lock();
+        self.recycle(ledger);
+        ledger.garbage.readable().clone()
+    }
+
+    /// Whether pruning or packing the index would give back a useful amount of space.
+    pub fn wants_tidying(&self, horizon_at: HorizonAt) -> bool {
         let ledger = self.ledger.lock();
-        self.is_pruning_due(&ledger, horizon_at)
+        self.is_pruning_due(&ledger, ledger.garbage.readable(), horizon_at)
             || ledger.heap.is_emptying_due()
-            || !self.files_to_rewrite(&ledger, manifest, false).is_empty()
+    }
+
+    /// Whether pruning would become due if only these epochs were kept.
+    pub fn awaits_expiry(&self, kept: &Retention, horizon_at: HorizonAt) -> bool {
+        let ledger = self.ledger.lock();
+        let is_due = |kept| self.is_pruning_due(&ledger, kept, horizon_at);
+        is_due(kept) && !is_due(ledger.garbage.readable())
     }
 
     /// Estimates whether pruning would drop enough versions to be worth its time. Once every epoch
     /// before a file's newest has expired, each version in that file may have made an older one
     /// needless.
-    fn is_pruning_due(&self, ledger: &Ledger, horizon_at: HorizonAt) -> bool {
-        let (kept, last) = (ledger.garbage.readable(), &ledger.last_pruning);
+    fn is_pruning_due(&self, ledger: &Ledger, kept: &Retention, horizon_at: HorizonAt) -> bool {
+        let last = &ledger.last_pruning;
         let old = ledger.versions.saturating_sub(ledger.nodes.into());
         let has_ripened = |it: &&FileUse| {
             it.newest > Epoch::IMPORT
@@ -238,13 +262,14 @@ impl RowStore {
         horizon_at: HorizonAt,
         pace: &mut dyn FnMut(usize),
     ) {
-        let (nodes, first, kept, most_copied) = {
+        let (nodes, first, kept) = {
             let ledger = self.ledger.lock();
-            if !is_thorough && !self.is_pruning_due(&ledger, horizon_at) {
+            if !is_thorough && !self.is_pruning_due(&ledger, ledger.garbage.readable(), horizon_at)
+            {
                 return;
             }
             let kept = ledger.garbage.readable().clone();
-            (ledger.nodes, ledger.pruning_hand, kept, ledger.heap.most_copied_records())
+            (ledger.nodes, ledger.pruning_hand, kept)
         };
         while self.evict_replaced(kept.horizon(), &kept) {}
         // Nearly every look-up of the window's start is for one of these few epochs, so they are worked
@@ -268,22 +293,14 @@ impl RowStore {
                     histories.filter(|it| (1..it.len()).contains(&it.count_at(pin))).count() as u64;
             }
             group.retain(|&slot| {
-                self.needs(self.index.history(slot), &kept, horizon_at).any(|stays| !stays)
+                let history = self.index.history(slot);
+                (0..history.len()).any(|at| !self.stays(&history, at, &kept, horizon_at))
             });
             drop(lease);
-            let mut ledger = self.ledger.lock();
-            for slot in group {
-                if !self.wait_for_readers(&mut ledger) {
-                    ledger.pruning_hand = slot;
-                    return;
-                }
-                self.prune_node(&mut ledger, slot, &kept, horizon_at);
-                copied += records_for(self.index.history(slot).len());
-                if copied > most_copied {
-                    (copied, ledger.pruning_awaits) = (0, ledger.garbage.added_records());
-                }
+            if let Err(slot) = self.prune_nodes(&group, &kept, horizon_at, &mut copied) {
+                self.ledger.lock().pruning_hand = slot;
+                return;
             }
-            drop(ledger);
             pace(GROUP * 16);
         }
         let longest = (0..nodes).map(|slot| self.index.length(slot)).max().unwrap_or(0);
@@ -335,40 +352,50 @@ impl RowStore {
         self.recycle(&mut self.ledger.lock());
     }
 
-    fn prune_node(&self, ledger: &mut Ledger, slot: u32, kept: &Retention, horizon_at: HorizonAt) {
-        let stays: Vec<_> = self.needs(self.index.history(slot), kept, horizon_at).collect();
-        ledger.keep_only(&self.index, slot, |at| stays[at]);
-    }
-
-    /// For each of a node's versions, whether it must be kept. A version whose successor is not on disk
-    /// yet is always kept, since after a crash it would be the newest again.
-    fn needs<'a>(
-        &'a self,
-        history: History<'a>,
-        kept: &'a Retention,
-        horizon_at: HorizonAt<'a>,
-    ) -> impl Iterator<Item = bool> {
-        (0..history.len()).map(move |at| {
-            let (version, next) =
-                (history.get(at), (at + 1 < history.len()).then(|| history.get(at + 1)));
-            let next = next.filter(|next| next.location.is_some());
-            next.is_none_or(|next| is_needed([&version, &next], kept, self.step, horizon_at))
-        })
-    }
-
-    /// The files that the next rewrite should take: those that are mostly pruned, and small ones if
-    /// there are several.
-    fn files_to_rewrite(
+    /// Prunes some nodes, or returns the one at which a slow reader has stopped it. `copied` counts the
+    /// records that have been copied since pruning last waited.
+    fn prune_nodes(
         &self,
-        ledger: &Ledger,
-        manifest: &Manifest,
-        is_thorough: bool,
-    ) -> Vec<Arc<RowFile>> {
+        slots: &[u32],
+        kept: &Retention,
+        horizon_at: HorizonAt,
+        copied: &mut u64,
+    ) -> Result<(), u32> {
+        let mut ledger = self.ledger.lock();
+        for &slot in slots {
+            if !self.wait_for_readers(&mut ledger) {
+                return Err(slot);
+            }
+            let history = self.index.history(slot);
+            let stays = Vec::from_iter(
+                (0..history.len()).map(|at| self.stays(&history, at, kept, horizon_at)),
+            );
+            ledger.keep_only(&self.index, slot, |at| stays[at]);
+            *copied += records_for(self.index.history(slot).len());
+            if *copied > ledger.heap.most_copied_records() {
+                (*copied, ledger.pruning_awaits) = (0, ledger.garbage.added_records());
+            }
+        }
+        Ok(())
+    }
+
+    /// Whether a node's `at`th version must be kept. One whose successor is not on disk yet always is, since
+    /// after a crash it would be the newest again.
+    fn stays(&self, history: &History, at: u32, kept: &Retention, horizon_at: HorizonAt) -> bool {
+        let next = (at + 1 < history.len()).then(|| history.get(at + 1));
+        let next = next.filter(|next| next.location.is_some());
+        next.is_none_or(|next| is_needed([&history.get(at), &next], kept, self.step, horizon_at))
+    }
+
+    /// The names of the files that the next rewrite should take: those that are mostly pruned, and small ones if
+    /// there are several. With `is_thorough`, it is enough that about a sixteenth of a file has been pruned.
+    pub fn files_to_rewrite(&self, manifest: &Manifest, is_thorough: bool) -> Vec<String> {
+        let ledger = self.ledger.lock();
         let full = file_bytes(manifest);
         let bytes = |cells: u32| u64::from(cells) * self.shape.version_bytes();
         let dead = |usage: &FileUse| usage.file.locations.len() as u32 - usage.live;
         let mut files: Vec<_> =
-            ledger.files.values().filter(|usage| usage.file.entry.is(Kind::Versions)).collect();
+            ledger.files.values().filter(|usage| usage.file.has_keys()).collect();
         files.sort_by_key(|usage| usage.live);
         let tier = |usage: &&FileUse| usage.live.max(1).ilog(JOINED_FILES as u32);
         let small = if files.len() > MANY_FILES { full / 4 } else { SMALL_FILE_BYTES };
@@ -382,7 +409,7 @@ impl RowStore {
         for (at, usage) in files.into_iter().enumerate() {
             let is_sparse = dead(usage) > if is_thorough { usage.live / 16 } else { usage.live };
             if joined.contains(&at) || (is_sparse && copied_bytes < full / 2) {
-                chosen.push(usage.file.clone());
+                chosen.push(usage.file.entry.name.clone());
                 copied_bytes += bytes(usage.live);
                 gained_bytes += bytes(dead(usage));
             }

@@ -2,8 +2,8 @@
 //!
 //! A file is a series of blocks of about 2 MiB. A block holds *cells*, and then a *key* for each of
 //! them. A cell is a node's id, one row and a checksum. A key says which version of which slot the cell
-//! is, so opening a replica reads only the keys. The imported file of a graph without times needs no
-//! keys, since its cells are in the order of their slots.
+//! is, so opening a replica reads only the keys. The imported files of a graph without times need no
+//! keys, since their cells are in the order of their slots.
 //!
 //! A cell's *location* is its number among the cells of all the replica's row files.
 //!
@@ -147,7 +147,7 @@ impl RowFile {
         if locations.len() as u64 * shape.version_bytes() != entry.bytes {
             return Err(Damage::new(&path, "its length does not fit the width of the rows").into());
         }
-        let (entry, salt) = (entry.clone(), folder.salt(&entry.name));
+        let (entry, salt) = (entry.clone(), Salt(entry.salt));
         Ok(Self {
             entry,
             locations,
@@ -165,6 +165,11 @@ impl RowFile {
         self.file.keep_open(&self.path).map_err(StoreError::at(&self.path))
     }
 
+    /// Whether it says which version each cell is.
+    pub fn has_keys(&self) -> bool {
+        self.shape.key_bytes > 0
+    }
+
     /// The locations in each block.
     pub fn blocks(&self) -> impl Iterator<Item = Range<Location>> + use<> {
         let (end, cells) = (self.locations.end, self.shape.block_cells);
@@ -177,7 +182,7 @@ impl RowFile {
         let indices = block.start - self.locations.start..block.end - self.locations.start;
         if self.shape.key_bytes == 0 {
             let stamp = Stamp::new(Epoch::IMPORT, 0);
-            return Ok(indices.map(|slot| Key { slot, stamp, time: i64::MIN }).collect());
+            return Ok(block.map(|slot| Key { slot, stamp, time: i64::MIN }).collect());
         }
         let mut bytes = vec![0; block.len() * self.shape.key_bytes];
         self.read_at(&mut bytes, self.offset(block.start) + self.cells_bytes(&block) as u64)?;
@@ -320,7 +325,7 @@ fn read_directly(_: &mut Vec<(&RowFile, Location, &mut [u8])>, _: usize) {}
 
 pub(super) struct RowFileWriter {
     file: FileWriter,
-    shape: Shape,
+    pub shape: Shape,
     count: u32,
     /// The keys of the block that is being written.
     keys: Vec<StoredKey>,

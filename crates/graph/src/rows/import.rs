@@ -1,7 +1,7 @@
 //! Writing the rows of an import.
 //!
-//! Each node's newest row goes into one file, in the order of the slots, which is never rewritten. Its
-//! older versions go into ordinary files of versions, which compaction rewrites once they have expired.
+//! Each node's newest row goes into files of `rows`, in the order of the slots, and its older versions into files
+//! of `versions`. None of them is large, so any one can be written again within the disk's reserve.
 
 use std::io;
 
@@ -11,8 +11,8 @@ use super::version::{Stamp, Step, Version};
 use crate::disk::folder::{FileEntry, FileSet, Kind};
 use crate::{Epoch, NodeId, Schema, StoreError};
 
-/// A file of older versions ends at about this size, so that rewriting one does not take long.
-const FILE_BYTES: u64 = 512 << 20;
+/// A file ends at about this size.
+const FILE_BYTES: u64 = 256 << 20;
 /// It also ends at this many versions, since a rewrite keeps their keys in memory.
 const FILE_VERSIONS: u64 = 1 << 21;
 
@@ -22,7 +22,7 @@ pub(crate) struct RowsWriter {
     slot: u32,
     newest: RowFileWriter,
     older: RowFileWriter,
-    /// The epoch and serial number in the name of the file that `older` writes.
+    /// The epoch and serial number of the last file that was begun.
     set: FileSet,
     files: Vec<FileEntry>,
 }
@@ -69,7 +69,7 @@ impl RowsWriter {
                     return invalid("a node's rows are out of order, or more than 16 million");
                 }
                 if self.step.is_some_and(|step| step.shows(&version, &next, i64::MIN)) {
-                    self.push_older(self.key(version), Cell::new(id, row))?;
+                    self.write(Kind::Versions, self.key(version), Cell::new(id, row))?;
                     place += 1;
                     next.stamp = Stamp::new(Epoch::IMPORT, place);
                 }
@@ -77,7 +77,7 @@ impl RowsWriter {
             last = Some((next, row));
         }
         let Some((version, row)) = last else { return invalid("a node has no row") };
-        self.newest.push(self.key(version), Cell::new(id, row))?;
+        self.write(Kind::Rows, self.key(version), Cell::new(id, row))?;
         self.slot += 1;
         Ok(())
     }
@@ -85,7 +85,7 @@ impl RowsWriter {
     /// Adds its files to `files`, and returns the greatest serial number in their names.
     pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<u64, StoreError> {
         files.extend(
-            self.newest.finish()?.into_iter().chain(self.files).chain(self.older.finish()?),
+            self.files.into_iter().chain(self.newest.finish()?).chain(self.older.finish()?),
         );
         Ok(self.set.serial)
     }
@@ -94,13 +94,13 @@ impl RowsWriter {
         Key { slot: self.slot, stamp, time }
     }
 
-    fn push_older(&mut self, key: Key, cell: Cell) -> Result<(), StoreError> {
-        let shape = Shape::new(self.row_bytes, true);
-        if self.older.bytes() >= FILE_BYTES.min(FILE_VERSIONS * shape.version_bytes()) {
+    fn write(&mut self, kind: Kind, key: Key, cell: Cell) -> Result<(), StoreError> {
+        let writer = if kind == Kind::Rows { &mut self.newest } else { &mut self.older };
+        if writer.bytes() >= FILE_BYTES.min(FILE_VERSIONS * writer.shape.version_bytes()) {
             self.set.serial += 1;
-            let next = RowFileWriter::new(self.set.create(Kind::Versions), shape);
-            self.files.extend(std::mem::replace(&mut self.older, next).finish()?);
+            let next = RowFileWriter::new(self.set.create(kind), writer.shape);
+            self.files.extend(std::mem::replace(writer, next).finish()?);
         }
-        self.older.push(key, cell)
+        writer.push(key, cell)
     }
 }

@@ -83,7 +83,7 @@ impl RowStore {
     /// Opens the rows of a replica that has this many nodes. It reads only which versions each file
     /// holds, and no row.
     pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
-        let (schema, kept) = (&manifest.schema, &manifest.rows_kept);
+        let (schema, kept) = (&manifest.schema, &manifest.lists.kept);
         let (row_bytes, step, imported) =
             (schema.row_bytes(), step_of(schema), manifest.lists.imported);
         let store = Self {

@@ -121,7 +121,7 @@ fn compaction_goes_in_small_steps_and_checkpoints_do_not_wait_for_it() {
         pair.replica.retain(pair.replica.applied(), &[Epoch(5)]);
         pair.replica.compact(&mut |_| ()).unwrap();
         let Pair { replica, model, .. } = &mut pair;
-        while replica.wants_merge() {
+        while replica.due_merge(false).is_some() {
             // This runs in the middle of the step, so it would hang if the step held what a checkpoint needs.
             let mut work = 0;
             let mut pause = |bytes| {

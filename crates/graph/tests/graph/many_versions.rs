@@ -53,7 +53,7 @@ impl Daily {
     fn move_clock(&self, day: i64) {
         let epoch = self.replica.applied().next();
         self.replica.apply_at(epoch, day, [&Part::default()]).unwrap();
-        self.replica.write_checkpoint(&mut |_| ()).unwrap();
+        self.replica.save_alone(None, &mut |_| ()).unwrap();
         self.replica.retain(epoch, &[]);
         self.replica.evict(epoch);
     }

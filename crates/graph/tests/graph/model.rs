@@ -500,7 +500,7 @@ impl Pair {
         }
         for step in 0.. {
             assert!(step < 1000, "steps of compaction never stop being due");
-            if !self.replica.wants_merge() {
+            if self.replica.due_merge(false).is_none() {
                 return;
             }
             self.replica.merge(&mut |_| ()).unwrap();

@@ -6,7 +6,7 @@
 
 use bytes::Bytes;
 use shoal_catalog::{Digest, Receipt, WriteId};
-use shoal_graph::FileEntry;
+use shoal_graph::{FileEntry, SaveMark};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId};
 use shoal_wire::Wire;
@@ -55,6 +55,7 @@ questions! {
     11: HoldLog on Repairs gives ();
     12: Turn on Writes gives bool;
     13: EndLoans on Repairs gives ();
+    20: Compare on Repairs gives Vec<Saved>;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -181,6 +182,23 @@ pub(crate) struct FoundPages {
 }
 shoal_wire::message! { ReadPages { 1: partition, 2: file, 3: span, 4: first, 5: end } }
 shoal_wire::message! { FoundPages { 1: bytes, 2: checksums } }
+
+/// Asks which files a server has saved of these partitions.
+pub(crate) struct Compare {
+    pub partitions: Vec<PartitionId>,
+}
+shoal_wire::message! { Compare { 1: partitions } }
+
+#[derive(Default)]
+pub(crate) struct Saved {
+    /// See [`shoal_graph::Replica::recent_saves`].
+    pub recent: Vec<(SaveMark, u64)>,
+    /// Whether the replica is nearly up to date, and is not about to be replaced.
+    pub is_keeping_up: bool,
+    /// Whether the server has disk and memory to spare for a copy.
+    pub has_room: bool,
+}
+shoal_wire::message! { Saved { 1: recent, 2: is_keeping_up, 3: has_room } }
 
 /// Asks which partitions of the import the server has installed, which means received, checked and
 /// synced.

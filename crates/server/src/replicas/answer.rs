@@ -19,8 +19,9 @@ use super::staging::distinct;
 use crate::budget::headroom::Promise;
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{
-    Activity, Addressed, EndLoans, Fetch, Fetched, FoundPages, HoldLog, Lend, Locate, LocateActive,
-    Located, Question, ReadPages, Request, Store, Stored, Surveyed, Upload, decode, encode,
+    Activity, Addressed, Compare, EndLoans, Fetch, Fetched, FoundPages, HoldLog, Lend, Locate,
+    LocateActive, Located, Question, ReadPages, Request, Store, Stored, Surveyed, Upload, decode,
+    encode,
 };
 
 /// A replica that has left an epoch unapplied for longer than this no longer counts towards a
@@ -131,6 +132,9 @@ impl Replicas {
                 self.reply(())
             }
             Request::ReadPages(question) => self.reply(self.read_pages(question).await?),
+            Request::Compare(Compare { partitions }) => {
+                self.reply(Vec::from_iter(partitions.into_iter().map(|it| self.saved(it))))
+            }
             Request::Survey(_) => self.reply(self.survey(graph).await),
         })
     }

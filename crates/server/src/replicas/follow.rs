@@ -5,6 +5,9 @@
 //! peer has the part, the follower waits for as long as that takes, since a late replica is safe
 //! and a wrong one is not. Each partition has its own follower, so one that waits delays no other.
 //!
+//! Between the epochs, the log has orders to [save](super::saving). The follower hands each to the replica just
+//! after its epoch, and carries it out itself if the replica's memory cannot wait.
+//!
 //! Only a bug can make a committed epoch impossible to apply. The follower then [halts](super::halt)
 //! the replica.
 
@@ -12,8 +15,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Log, State, WriteId, WriteRecord};
-use shoal_graph::{ApplyError, BrokenInvariant, Part, Replica, StoreError};
+use shoal_catalog::{Log, Save, SaveRecord, State, WriteId, WriteRecord};
+use shoal_graph::{ApplyError, BrokenInvariant, Order, Part, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_protocol::hedging::Hedged;
 use shoal_types::Epoch;
@@ -36,6 +39,8 @@ const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(100);
 /// The pause after a part did not fit in memory. Each attempt reads or fetches it again.
 const RETRY_FOR_ROOM: Duration = Duration::from_secs(1);
+/// A replica that has this much unsaved, and no order, saves alone.
+const MOST_UNSAVED_BYTES: u64 = 1 << 30;
 
 const NO_ROOM: &str = "it falls behind until the server has room";
 
@@ -73,18 +78,21 @@ impl<'a> Follower<'a> {
     }
 
     /// Follows the log until the replica can only be repaired by a copy, and returns the epoch that
-    /// the copy must reach.
-    pub async fn run(mut self) -> Epoch {
+    /// the copy must reach. It returns `None` if the replica is sound, but is to take a peer's files.
+    pub async fn run(mut self) -> Option<Epoch> {
         let mut retained = None;
         loop {
             if let Some(broken) = self.slot.halted() {
                 self.replicas.keep_readable(&broken).await;
-                return broken.epoch;
+                return Some(broken.epoch);
+            }
+            if self.slot.saving.lock().model.is_some() {
+                return None;
             }
             let state = self.replicas.ports.state();
             let applied = self.replica.applied();
             if !state.log.covers(self.slot.partition, applied) {
-                return applied.next();
+                return Some(applied.next());
             }
             // Take the oldest retained epoch (`state.horizon`) and the pins from the same state. The
             // catalog pins only retained epochs, so one that is pinned after this state is kept too.
@@ -93,17 +101,32 @@ impl<'a> Follower<'a> {
                 retained = retention;
                 self.replica.retain(state.horizon, &state.pinned());
             }
-            if applied >= state.newest() {
+            let save = state.saves.after(self.slot.partition, self.replica.last_order());
+            if let Some((record, save)) = save.filter(|(record, _)| record.epoch <= applied) {
+                self.hand_over(record, save).await;
+            } else if applied >= state.newest() {
                 self.replicas.ports.catalog.state_after(state.revision).await;
-            } else if let Some(epoch) = self.advance(&state).await {
-                return epoch;
+            } else if let Some(epoch) =
+                self.advance(&state, save.map_or(state.newest(), |it| it.0.epoch)).await
+            {
+                return Some(epoch);
             }
         }
     }
 
-    /// Applies what it can of the next step, or else fetches the parts that it lacks. If only a copy of
+    async fn hand_over(&self, record: &SaveRecord, save: &Save) {
+        // A replica that leaves work undone only ends up with other files, and then copies a peer's.
+        let work = shoal_wire::decode(&save.work).unwrap_or_default();
+        let order =
+            Order { number: save.number, horizon: record.horizon, pins: record.pins.clone(), work };
+        let replica = self.replica.clone();
+        self.replicas.ports.disk.run(move || replica.order(order)).await;
+        self.replicas.wakers.to_step.send_replace(());
+    }
+
+    /// Applies what it can of the next step, up to the epoch `last`, or else fetches the parts that it lacks. If only a copy of
     /// a peer's checkpoint can help, returns the epoch that the copy must reach.
-    async fn advance(&mut self, state: &State) -> Option<Epoch> {
+    async fn advance(&mut self, state: &State, last: Epoch) -> Option<Epoch> {
         if let Err(problem) = self.replicas.lineage.record(state, &*self.replicas.ports.disk).await
         {
             self.was_stuck = true;
@@ -111,7 +134,7 @@ impl<'a> Follower<'a> {
             sleep(RETRY).await;
             return None;
         }
-        let step = self.next_step(state);
+        let step = self.next_step(state, last);
         let (next, writes) = step.first()?;
         if !self.await_parts(writes).await {
             if self.is_overdrawn() {
@@ -133,7 +156,8 @@ impl<'a> Follower<'a> {
         let result;
         (result, self.unsaved) = self.replicas.ports.disk.run(job).await;
         match result {
-            Ok(Some(Shortage::Busy | Shortage::Rows)) => {}
+            Ok(Some(Shortage::Busy | Shortage::Rows))
+            | Err(ApplyError::Disk(StoreError::InUse)) => {}
             Ok(Some(_)) | Err(ApplyError::Disk(StoreError::NoMemory(_))) => {
                 self.was_stuck = true;
                 self.slot.note(Some(NO_ROOM.to_owned()));
@@ -157,9 +181,9 @@ impl<'a> Follower<'a> {
         None
     }
 
-    fn next_step(&self, state: &State) -> Step {
+    fn next_step(&self, state: &State, last: Epoch) -> Step {
         let (mut step, mut parts) = (Step::new(), 0);
-        for record in state.log.after(self.replica.applied()) {
+        for record in state.log.after(self.replica.applied()).take_while(|it| it.epoch <= last) {
             let writes: Vec<WriteId> = record.writes_to(self.slot.partition).collect();
             parts += writes.len();
             if record.changes(self.slot.partition) {
@@ -169,8 +193,8 @@ impl<'a> Follower<'a> {
                 return step;
             }
         }
-        if step.last().is_none_or(|(epoch, _)| *epoch < state.newest()) {
-            step.push((state.newest(), Vec::new()));
+        if step.last().is_none_or(|(epoch, _)| *epoch < last) {
+            step.push((last, Vec::new()));
         }
         step
     }
@@ -264,10 +288,6 @@ impl<'a> Follower<'a> {
 
 /// Applies a step, up to the first epoch that lacks a part, or for which there is a shortage of memory.
 /// Blocks.
-///
-/// Applying is much quicker than the background task that writes checkpoints at a limited rate. So once
-/// a replica holds too much that is only in memory, it writes a checkpoint here first. That bounds the
-/// memory of catching up.
 fn apply(
     replicas: &Replicas,
     slot: &Slot,
@@ -278,13 +298,18 @@ fn apply(
 ) -> Result<Option<Shortage>, ApplyError> {
     let name = |write| PartName { write, partition: slot.partition };
     for (epoch, writes) in step {
-        if !writes.is_empty() && replica.unsaved_bytes() >= replicas.budget.unsaved_bytes() {
-            replica.compact(&mut |_| ())?;
-            replica.evict(replica.checkpointed());
+        if !writes.is_empty() {
+            make_room(replicas, slot, replica)?;
         }
         let (sealed, room) = match read_parts(replicas, replica, unsaved, writes) {
             Ok(Some(read)) => read,
             Ok(None) => return Ok(None),
+            // The next order may be further on than this server's memory reaches.
+            Err(Shortage::Full(_))
+                if replica.unsaved_bytes() >= replicas.budget.unsaved_bytes() =>
+            {
+                return Ok(spill(replica).map(|()| None)?);
+            }
             Err(shortage) => return Ok(Some(shortage)),
         };
         let mut parts = Vec::with_capacity(writes.len());
@@ -310,6 +335,36 @@ fn apply(
         writes.iter().for_each(|&write| replicas.reserved.end(name(write)));
     }
     Ok(None)
+}
+
+/// Applying is much quicker than the tasks that save at a limited rate. So once a replica holds too much that is
+/// unsaved or unmerged, it carries out its orders here first. That bounds the memory of catching up. Blocks.
+fn make_room(replicas: &Replicas, slot: &Slot, replica: &Replica) -> Result<(), StoreError> {
+    let is_full = || replica.unsaved_bytes() >= replicas.budget.unsaved_bytes();
+    // If merges fail, as on a full disk, applying goes on in memory.
+    while is_full() || (replica.is_merge_overdue() && slot.saving.lock().failures == 0) {
+        replicas.wakers.to_propose.notify_one();
+        match replica.next_step().map_or(Ok(false), |_| replica.take_step(&mut |_| ())) {
+            Ok(true) => free_saved(replica)?,
+            Ok(false) if replica.unsaved_bytes() >= MOST_UNSAVED_BYTES => spill(replica)?,
+            Err(error) if is_full() => return Err(error),
+            _ => break,
+        }
+    }
+    Ok(())
+}
+
+/// Carries out a replica's next step, or saves it alone if it has no order. Blocks.
+fn spill(replica: &Replica) -> Result<(), StoreError> {
+    if !replica.take_step(&mut |_| ())? {
+        replica.save_alone(replica.due_merge(true), &mut |_| ())?;
+    }
+    free_saved(replica)
+}
+
+fn free_saved(replica: &Replica) -> Result<(), StoreError> {
+    replica.evict(replica.checkpointed());
+    if replica.wants_tidying() { replica.tidy(&mut |_| ()) } else { Ok(()) }
 }
 
 /// Reads the parts of an epoch, and promises the memory to apply them. `None` means that one is

@@ -11,7 +11,7 @@
 //! | subject | modules |
 //! | --- | --- |
 //! | following the log | [`follow`], [`halt`], [`reserved`], [`backlog`], [`chase`] |
-//! | saving, compacting and freeing | [`upkeep`], [`space`], [`memory`], [`strays`] |
+//! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`] |
 //! | getting a replica | [`repair`], [`upload`], [`staging`] |
 //! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers |
 //! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`inventory`] |
@@ -34,6 +34,7 @@ mod memory;
 mod repair;
 mod report;
 mod reserved;
+mod saving;
 mod slot;
 mod space;
 mod staging;
@@ -97,6 +98,7 @@ pub struct Replicas {
     upload_footprints: upload::Footprints,
     /// The room that is promised to stored parts, until they are applied.
     reserved: Reserved,
+    wakers: saving::Wakers,
     copies_made: AtomicU64,
     /// Held while an upload's folder is changed, since two importers may send the same partition.
     upload_locks: Mutex<BTreeMap<PartitionId, Arc<Mutex<()>>>>,
@@ -142,6 +144,7 @@ impl Replicas {
             upload_footprints: upload::Footprints::default(),
             reserved: Reserved::default(),
             budget,
+            wakers: saving::Wakers::default(),
             copies_made: AtomicU64::new(0),
             upload_locks: Mutex::default(),
         });
@@ -201,11 +204,8 @@ impl Replicas {
     async fn run(self: Arc<Self>, appender: Appender) {
         let mut tasks = JoinSet::new();
         tasks.spawn(appender.run(self.ports.disk.clone()));
-        tasks.spawn(self.clone().compact());
-        tasks.spawn(self.clone().write_small_checkpoints());
+        self.start_saving(&mut tasks);
         tasks.spawn(self.clone().keep_earlier());
-        tasks.spawn(self.clone().merge());
-        tasks.spawn(self.clone().reclaim());
         tasks.spawn(self.clone().scrub());
         tasks.spawn(self.clone().tend_space());
         tasks.spawn(self.clone().return_loans());

@@ -7,7 +7,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_graph::{BrokenInvariant, Checkpoint, FileEntry, Replica};
+use shoal_graph::{BrokenInvariant, Checkpoint, FileEntry, Replica, SaveMark};
+use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::sync::Notify;
 use tokio::time::{Instant, timeout_at};
@@ -40,6 +41,29 @@ impl Tenant {
     }
 }
 
+/// What the tasks that [save](super::saving) a partition remember of it.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Saving {
+    /// When the work that is next may begin, if it waits for its turn.
+    pub turn: Option<Instant>,
+    /// How often that work has failed.
+    pub failures: u32,
+    /// No work is proposed before this.
+    pub rests_until: Option<Instant>,
+    /// While this is set, only the full compaction proposes saves.
+    pub is_reclaiming: bool,
+    /// The number of the last order that any replica is known to have carried out. If the log no longer has
+    /// that order, this replica proposes another, so that all have a mark in common again.
+    pub of_peers: u64,
+    /// The mark and digest of the last manifest that all replicas are known to have had.
+    pub agreed: Option<(SaveMark, u64)>,
+    /// The peer whose files are to be copied, because this replica's differ.
+    pub model: Option<ServerId>,
+    /// When that was last decided, and how often in a row before.
+    pub copied_at: Option<Instant>,
+    pub copies: u32,
+}
+
 pub(super) struct Slot {
     pub graph: GraphId,
     pub partition: PartitionId,
@@ -64,6 +88,7 @@ pub(super) struct Slot {
     /// While this is set no checkpoint is offered, since it may be about to be given up.
     pub is_withdrawn: AtomicBool,
     pub chase: Mutex<Chase>,
+    pub saving: Mutex<Saving>,
     /// When a peer last asked this server to hold the log.
     log_held_at: Mutex<Option<Instant>>,
 }
@@ -87,6 +112,7 @@ impl Slot {
             given_up: Mutex::default(),
             is_withdrawn: AtomicBool::new(false),
             chase: Mutex::default(),
+            saving: Mutex::default(),
             log_held_at: Mutex::default(),
         }
     }

@@ -205,7 +205,11 @@ fn undo_commits(
                 let is_of_epochs = match &**command {
                     // The guard of swaps knows an export by its pin, even if that is now refused.
                     Pin { name, .. } | Unpin { name, .. } => !name.starts_with(EXPORT_PIN_PREFIX),
-                    Commit(_) | Settle(..) | MoveClock(_) | Checkpointed { .. } => true,
+                    Commit(_)
+                    | Settle(..)
+                    | MoveClock(_)
+                    | Checkpointed { .. }
+                    | Command::Save { .. } => true,
                     _ => false,
                 };
                 !(is_undone && is_of_epochs)

@@ -76,13 +76,23 @@ pub(in crate::replicas) async fn maintain(replicas: Arc<Replicas>, slot: Arc<Slo
         }
     }
     loop {
+        let model = slot.saving.lock().model.filter(|_| slot.replica().is_some());
+        if let Some(model) = model
+            && let Err(problem) = copier.adopt(model).await
+        {
+            tracing::warn!(partition = %slot.partition, "cannot copy a peer's files yet: {problem}");
+        }
+        slot.saving.lock().model = None;
         let vacated = slot.vacated.notified();
         let at_least = match slot.replica() {
             None => Epoch::IMPORT,
             Some(replica) => tokio::select! {
                 biased;
                 () = vacated => continue,
-                epoch = Follower::new(&replicas, &slot, replica).run() => epoch,
+                epoch = Follower::new(&replicas, &slot, replica).run() => match epoch {
+                    Some(epoch) => epoch,
+                    None => continue,
+                },
             },
         };
         let began = Instant::now();
@@ -240,6 +250,28 @@ impl Copier<'_> {
             }
         }
         Err(problems.join(", and "))
+    }
+
+    /// Replaces a sound replica by a peer's checkpoint, so that both have the same files. It fetches only those
+    /// that differ.
+    async fn adopt(&mut self, model: ServerId) -> Result<(), String> {
+        let generations = self.generations().await.map_err(|error| error.to_string())?;
+        let own = generations.first().map_or(Epoch(0), |it| it.epoch);
+        let donors = Vec::from_iter(generations.into_iter().map(|it| it.dir));
+        let (offers, state) =
+            (self.replicas.offers(self.slot, |_| false).await, self.replicas.ports.state());
+        let wanted = Wanted { at_least: Epoch::IMPORT, own };
+        let chosen =
+            offers.iter().find(|it| it.server == model && wanted.is_met_by(&it.manifest, &state));
+        let manifest = chosen.ok_or("its checkpoint is too old")?.manifest.clone();
+        let staged = self.stage(self.slot.home.copy(), manifest, &donors).await?;
+        let completed = self.complete(staged, &offers, &donors).await;
+        *self.slot.copied.lock() = None;
+        self.slot.has_finished_copy.store(true, Ordering::Relaxed);
+        // What a failure has left would keep the disk of files that compaction replaces.
+        let left = self.slot.home.copy();
+        self.replicas.ports.disk.run(self.turn.admit(move || dirs::remove(&left)).await).await;
+        completed
     }
 
     /// Puts an earlier checkpoint into service, unless a write would be lost, and returns whether it did.

@@ -1,0 +1,50 @@
+//! Remembers when nodes were last active as of one epoch, while later epochs are applied.
+//!
+//! The tables have only the newest such time. That serves readers of any epoch, but a saved file must not depend
+//! on how far its replica had got when it was written.
+
+use foldhash::HashMap;
+use parking_lot::Mutex;
+
+use super::Nodes;
+use super::life::Life;
+use crate::disk::log::Record;
+use crate::{Handle, Time};
+
+/// The times that later epochs have replaced. It is empty unless the graph drops idle nodes.
+#[derive(Default)]
+pub(crate) struct Frozen {
+    pub(super) slots: Times,
+    pub(super) directory: Times,
+}
+
+#[derive(Default)]
+pub(super) struct Times(Mutex<HashMap<Handle, Time>>);
+
+impl Frozen {
+    /// Notes the times that a record is about to replace.
+    pub fn note(&self, nodes: &Nodes, record: &Record) {
+        let slots = record.lists.iter().chain(&record.ahead.lists);
+        let mut times = self.slots.0.lock();
+        for &slot in slots.chain(record.active_slots.iter().map(|(slot, _)| slot)) {
+            if slot < nodes.slot_count {
+                let life = nodes.slots.life(slot);
+                times.entry(life.handle).or_insert(life.active);
+            }
+        }
+        let mut times = self.directory.0.lock();
+        let ids = Vec::from_iter(record.active_ids.iter().map(|&(id, _)| id));
+        nodes.directory.get_each(&ids, (record.epoch, Time::MIN), |life| {
+            if let Some(life) = life {
+                times.entry(life.handle).or_insert(life.active);
+            }
+        });
+    }
+}
+
+impl Times {
+    /// A life that has been read from its table before this call, as it was at the frozen epoch.
+    pub fn then(&self, life: Life) -> Life {
+        Life { active: self.0.lock().get(&life.handle).copied().unwrap_or(life.active), ..life }
+    }
+}

@@ -1,0 +1,190 @@
+//! Saves a replica as it is ordered to, so that all replicas of a partition write the same files.
+//!
+//! Every replica is given each [`Order`] just after the same epoch. It notes what it holds at that moment, and
+//! carries the order out later, at its own pace, while further epochs are applied. That takes one or two
+//! *steps*, each of which replaces the manifest: a checkpoint, and perhaps one piece of [`Work`].
+//!
+//! The bytes that a step writes depend only on the last manifest, on the epochs since, and on the order. They
+//! must not depend on timing, on memory, on readers, or on whether the replica has been opened again. Which work
+//! is [due](super::schedule) may depend on anything, since one replica decides that for all.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::compact::{Pacer, Saver};
+use super::schedule::Work;
+use super::{Applier, Replica};
+use crate::disk::layout::Totals;
+use crate::disk::manifest::SaveMark;
+use crate::lists::tails::Filled;
+use crate::nodes::Nodes;
+use crate::nodes::frozen::Frozen;
+use crate::retention::Retention;
+use crate::{Epoch, StoreError};
+
+/// What all replicas of a partition are to save, as of one epoch.
+#[derive(Clone, Debug)]
+pub struct Order {
+    /// Its place among the partition's orders, from one.
+    pub number: u64,
+    /// The files must answer for the epochs from this one on.
+    pub horizon: Epoch,
+    /// They must answer for these too.
+    pub pins: Vec<Epoch>,
+    /// What follows the checkpoint.
+    pub work: Option<Work>,
+}
+
+/// The step that [`Replica::take_step`] would take.
+#[derive(Clone, Copy, Debug)]
+pub struct NextStep {
+    /// Whether it is an order's work, and not its checkpoint.
+    pub is_work: bool,
+    /// About how much it writes.
+    pub bytes: u64,
+    /// Whether a later order waits for it.
+    pub is_awaited: bool,
+}
+
+/// An order that has yet to be carried out, with what the replica held at its epoch.
+#[derive(Clone)]
+pub(super) struct Pending {
+    /// A save that the replica makes [alone](super::alone) has none.
+    pub number: Option<u64>,
+    pub epoch: Epoch,
+    pub wanted: Retention,
+    pub work: Option<Work>,
+    /// Whether its checkpoint has been made.
+    pub is_saved: bool,
+    pub totals: Totals,
+    pub nodes: Nodes,
+    pub frozen: Arc<Frozen>,
+    /// How far the tails of the present stripes were filled. A merge keeps this up to date.
+    pub filled: Vec<Filled>,
+    /// The memory of the records since the order before, and a digest of their rows.
+    pub unsaved_bytes: u64,
+    pub unsaved_rows_digest: u64,
+}
+
+impl Pending {
+    fn frees_slots(&self) -> bool {
+        self.nodes.drops_idle && self.work == Some(Work::Nodes)
+    }
+
+    /// The mark of the manifest that follows one with the mark `last`.
+    pub fn mark(&self, last: SaveMark, is_done: bool) -> SaveMark {
+        self.number.map_or(last, |number| SaveMark { number, has_work_left: !is_done })
+    }
+}
+
+/// The orders that have yet to be carried out, oldest first.
+pub(super) type Orders = VecDeque<Pending>;
+
+impl Replica {
+    /// The number of the last order that it has been given, or that its files have had.
+    pub fn last_order(&self) -> u64 {
+        let pending = self.orders.lock().iter().rev().find_map(|order| order.number);
+        pending.unwrap_or_else(|| self.manifest.load().save.last_done())
+    }
+
+    /// Takes an order for the last epoch applied. Only the thread that applies may call this.
+    ///
+    /// The slots that one order frees are used again from the epoch of the next. So if such an order is still
+    /// pending, this blocks to carry it out.
+    pub fn order(&self, Order { number, horizon, pins, work }: Order) {
+        while self.orders.lock().iter().any(Pending::frees_slots) {
+            let mut saver = self.saver.lock();
+            if self.step(&mut saver, &mut Pacer::new(&mut |_| ())).is_err() {
+                // Applying goes on even if the disk is full. The next step meets the error again.
+                let mut orders = self.orders.lock();
+                orders.iter_mut().filter(|it| it.frees_slots()).for_each(|it| it.work = None);
+            }
+        }
+        self.enqueue(Some(number), Retention::new(horizon, pins), work);
+    }
+
+    pub(super) fn enqueue(&self, number: Option<u64>, wanted: Retention, work: Option<Work>) {
+        let mut applier = self.applier.lock();
+        applier.release_freed();
+        let state = self.state.load();
+        let order = Pending {
+            number,
+            epoch: state.applied,
+            wanted,
+            work,
+            is_saved: false,
+            totals: state.totals,
+            nodes: state.nodes.clone(),
+            frozen: Arc::default(),
+            filled: state.filled.to_vec(),
+            unsaved_bytes: std::mem::take(&mut applier.unordered_bytes),
+            unsaved_rows_digest: std::mem::take(&mut applier.unordered_rows_digest),
+        };
+        if order.frees_slots() {
+            applier.frozen = Arc::downgrade(&order.frozen);
+        }
+        self.orders.lock().push_back(order);
+    }
+
+    /// What it has to do next, if any order is pending.
+    pub fn next_step(&self) -> Option<NextStep> {
+        let orders = self.orders.lock();
+        let (next, is_awaited) = (orders.front()?, orders.len() > 1);
+        let (is_work, work) = (next.is_saved, next.work.clone());
+        drop(orders);
+        let bytes = match is_work {
+            true => work.map_or(0, |work| self.bytes_of(&work)),
+            false => self.unsaved_bytes(),
+        };
+        Some(NextStep { is_work, bytes, is_awaited })
+    }
+
+    /// Takes the next step of the oldest order, and returns whether there was one. Reading and applying go on
+    /// meanwhile. `pace` is told each amount of work done, in bytes, and may sleep.
+    ///
+    /// If it fails, as on a full disk, the replica goes on as before and it can be tried again.
+    pub fn take_step(&self, pace: &mut dyn FnMut(u64)) -> Result<bool, StoreError> {
+        self.step(&mut self.saver.lock(), &mut Pacer::new(pace))
+    }
+
+    /// Gives up the work that is next, so that later checkpoints need not wait for it. The replica's files then
+    /// differ from those of any peer that has done it.
+    pub fn forgo_work(&self) {
+        let _no_step = self.saver.lock();
+        if let Some(order) = self.orders.lock().front_mut().filter(|order| order.is_saved) {
+            order.work = None;
+        }
+    }
+
+    pub(super) fn step(&self, saver: &mut Saver, pacer: &mut Pacer) -> Result<bool, StoreError> {
+        let Some(order) = self.orders.lock().front().cloned() else { return Ok(false) };
+        let taken = self.begin_step(saver, &order).and_then(|()| match &order.work {
+            _ if !order.is_saved => self.save(saver, &order, pacer),
+            Some(Work::Stripes { slot }) => self.merge_stripes(saver, &order, *slot, pacer),
+            Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
+            Some(Work::Rows { files }) => self.rewrite_rows(saver, &order, files, pacer),
+            Some(Work::Strings) => self.merge_archive(saver, &order, pacer),
+            None => self.commit(saver, self.manifest_after(&order)),
+        });
+        if taken.is_ok() {
+            let mut orders = self.orders.lock();
+            orders[0].is_saved = true;
+            if order.is_saved || order.work.is_none() {
+                orders.pop_front();
+            }
+        }
+        drop(order);
+        taken.and(self.sweep(saver)).map(|()| true)
+    }
+}
+
+impl Applier {
+    /// Lets new nodes have the slots that were last freed. The lowest is always used first, as it is after
+    /// the replica has been opened again.
+    pub(super) fn release_freed(&mut self) {
+        if !self.freed.is_empty() {
+            self.vacant.extend(std::mem::take(&mut self.freed).into_iter().rev());
+            self.vacant.sort_by(|a, b| b.cmp(a));
+        }
+    }
+}

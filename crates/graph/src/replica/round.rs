@@ -1,0 +1,64 @@
+//! Lists every piece of work in turn, due or not, for a server that must free all that it can.
+
+use super::Replica;
+use super::compact::Pacer;
+use super::schedule::Work;
+
+/// A place in a full compaction. Afterwards the only data of expired epochs on disk are the imported rows of a
+/// graph without times. Each piece needs spare room for only one stripe, or one file of rows.
+#[derive(Clone, Copy, Default)]
+pub struct Round(Stage);
+
+#[derive(Clone, Copy, Default)]
+enum Stage {
+    #[default]
+    Begun,
+    /// The number of rewrites is bounded, so that the round ends even while rows go on expiring.
+    Rows {
+        left: usize,
+        is_last: bool,
+    },
+    Stripes {
+        slot: u32,
+    },
+    Nodes,
+    /// Dropping idle nodes leaves more rows to be removed.
+    DroppedNodes,
+    Done,
+}
+
+impl Round {
+    /// The next piece of work. Call it after a checkpoint, and then whenever the last piece is done. Blocks.
+    pub fn next(&mut self, replica: &Replica, pace: &mut dyn FnMut(u64)) -> Option<Work> {
+        loop {
+            let work;
+            (work, self.0) = match self.0 {
+                Stage::Begun | Stage::DroppedNodes => {
+                    replica.prune_rows(&replica.saver.lock(), true, &mut Pacer::new(pace));
+                    let left = replica.manifest.load().files.len();
+                    (None, Stage::Rows { left, is_last: matches!(self.0, Stage::DroppedNodes) })
+                }
+                Stage::Rows { left, is_last } => match replica.rows_to_rewrite(true) {
+                    Some(work) if left > 0 => (Some(work), Stage::Rows { left: left - 1, is_last }),
+                    _ if is_last => (None, Stage::Done),
+                    _ => (replica.due_strings(), Stage::Stripes { slot: 0 }),
+                },
+                Stage::Stripes { slot } => {
+                    let next = replica.schedule(|schedule| schedule.slot_after(slot));
+                    (
+                        Some(Work::Stripes { slot }),
+                        next.map_or(Stage::Nodes, |slot| Stage::Stripes { slot }),
+                    )
+                }
+                Stage::Nodes if replica.schema.drops_idle() => {
+                    (Some(Work::Nodes), Stage::DroppedNodes)
+                }
+                Stage::Nodes => (Some(Work::Nodes), Stage::Done),
+                Stage::Done => return None,
+            };
+            if work.is_some() {
+                return work;
+            }
+        }
+    }
+}

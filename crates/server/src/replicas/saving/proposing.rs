@@ -1,0 +1,111 @@
+//! Asks the catalog to order the saves that this server's replicas need.
+//!
+//! A replica proposes only once it has carried out every earlier order. So the quickest of them sets the pace,
+//! and one that is short of memory or disk makes all of them save early.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use shoal_catalog::{Command, Save, State};
+use shoal_graph::{Replica, Work};
+use shoal_types::Epoch;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::replicas::Replicas;
+use crate::replicas::slot::Slot;
+use crate::replicas::upkeep::CHECKPOINT_AGE;
+
+const TICK: Duration = Duration::from_millis(450);
+/// A server makes at most one proposal in this time, for all of a graph's replicas together.
+const REST: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_secs(5);
+/// A replica is checkpointed this soon after a write if the server has no room for the log. So is one that a peer
+/// wants to copy, since the peer accepts no checkpoint that is older than its own.
+const EARLY_CHECKPOINT_AGE: Duration = Duration::from_secs(2);
+
+/// The save that a replica may propose now, unless it has an order to carry out first.
+pub(super) fn next_save(
+    state: &State,
+    slot: &Slot,
+    replica: &Replica,
+    work: Option<Work>,
+) -> Option<Save> {
+    let (partition, last) = (slot.partition, replica.last_order());
+    // The import's manifest is checked against the digest that the catalog has, and so must not change.
+    let is_free = replica.applied() > Epoch::IMPORT
+        && state.saves.after(partition, last).is_none()
+        && state.log.covers(partition, replica.applied())
+        && replica.next_step().is_none();
+    let number = last.max(slot.saving.lock().of_peers).saturating_add(1);
+    is_free.then(|| Save { partition, number, work: shoal_wire::encode(&work) })
+}
+
+impl Replicas {
+    pub(super) async fn propose_saves(self: Arc<Self>) {
+        loop {
+            sleep(REST).await;
+            let _ = timeout(TICK, self.wakers.to_propose.notified()).await;
+            let state = self.ports.state();
+            let saves =
+                Vec::from_iter(self.slots().iter().filter_map(|it| self.due_save(&state, it)));
+            if !saves.is_empty() && !self.propose(saves).await {
+                self.spill().await;
+            }
+        }
+    }
+
+    /// Returns whether the catalog has heard the proposal. It may have preferred a peer's.
+    pub(super) async fn propose(&self, saves: Vec<Save>) -> bool {
+        let command = Command::Save { by: self.ports.me, saves };
+        self.ports.catalog.propose(command, Instant::now() + TIMEOUT).await.is_ok()
+    }
+
+    fn due_save(&self, state: &State, slot: &Slot) -> Option<Save> {
+        let replica = slot.compactable().filter(|_| !slot.saving.lock().is_reclaiming)?;
+        let (saving, number) =
+            (*slot.saving.lock(), next_save(state, slot, &replica, None)?.number);
+        // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
+        let mut due = [replica.due_merge(self.headroom.is_memory_short()), replica.due_rewrite()];
+        due.rotate_left(number as usize % 2);
+        let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
+        let work = due.into_iter().flatten().next().filter(|_| !is_resting);
+        let is_due = work.is_some()
+            || replica.wants_checkpoint()
+            || replica.unsaved_bytes() >= self.budget.unsaved_bytes()
+            || saving.of_peers > replica.last_order()
+            || self.holds_wanted_memory(&replica)
+            || self.has_old_writes(state, slot, &replica);
+        next_save(state, slot, &replica, work).filter(|save| is_due && save.number == number)
+    }
+
+    /// Rows that are not saved cannot be evicted, and nor can the memory below them be freed.
+    fn holds_wanted_memory(&self, replica: &Replica) -> bool {
+        self.headroom.wants_rows_gone() && replica.row_memory().unsaved_bytes > 0
+    }
+
+    fn has_old_writes(&self, state: &State, slot: &Slot, replica: &Replica) -> bool {
+        let (applied, checkpointed) = (replica.applied(), replica.checkpointed());
+        let is_urgent = self.must_shed_log() || slot.is_lending();
+        let age = if is_urgent { EARLY_CHECKPOINT_AGE } else { CHECKPOINT_AGE };
+        let is_old = |epoch, at| epoch < state.horizon || state.now.since(at) >= age;
+        let mut old = state
+            .log
+            .after(checkpointed)
+            .take_while(|r| r.epoch <= applied && is_old(r.epoch, r.at));
+        old.any(|record| record.changes(slot.partition))
+            || (applied > checkpointed && !state.log.covers(slot.partition, checkpointed))
+            || self.moving_since(state, slot).is_some_and(|e| checkpointed < e && e <= applied)
+    }
+
+    /// While the catalog has no majority, saves alone the replicas whose memory is needed for reads.
+    async fn spill(&self) {
+        for slot in self.slots() {
+            let is_large = |it: &Replica| it.unsaved_bytes() >= self.budget.unsaved_bytes();
+            if let Some(replica) =
+                slot.compactable().filter(|it| is_large(it) && self.holds_wanted_memory(it))
+            {
+                self.attempt(&slot, &replica, |replica, pace| replica.save_alone(None, pace)).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,150 @@
+//! Carries out the replicas' orders, at a limited rate so that reads keep most of the machine.
+//!
+//! All replicas of a partition get an order at the same moment. They take turns at large work, so that a client
+//! which finds one of them slow can ask another that is idle.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::{StreamExt, stream};
+use shoal_graph::{NextStep, Replica, StoreError};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use super::BYTES_PER_S;
+use crate::budget::small_jobs::SMALL_JOBS;
+use crate::replicas::Replicas;
+use crate::replicas::slot::Slot;
+
+const TICK: Duration = Duration::from_millis(500);
+/// The least time between two looks at all the replicas.
+const REST: Duration = Duration::from_millis(10);
+/// A step is small if it writes no more than this.
+const SMALL_BYTES: u64 = 1 << 20;
+/// A replica's turn lasts this many times as long as its work should take, up to [`LONGEST_TURN`].
+const TURN_SLACK: f64 = 1.5;
+const LONGEST_TURN: Duration = Duration::from_secs(3);
+const RETRY: Duration = Duration::from_secs(1);
+/// Work that has failed this often is given up, since later checkpoints wait for it. The replica then proposes
+/// no work for [`AFTER_GIVING_UP`].
+const MOST_FAILURES: u32 = 4;
+const AFTER_GIVING_UP: Duration = Duration::from_secs(5);
+
+type Job = fn(&Replica, &mut dyn FnMut(u64)) -> Result<(), StoreError>;
+
+/// Each kind of step has a loop of its own, so that one replica's checkpoint does not wait for another's merge.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Lane {
+    /// These spend their time waiting for the disk to sync, and are taken several at a time. One after
+    /// another, those of a thousand replicas would take longer than stored parts may stay.
+    Small,
+    /// It also tidies.
+    Checkpoints,
+    Work,
+}
+
+impl Lane {
+    fn of(step: NextStep) -> Self {
+        match step {
+            NextStep { bytes: ..=SMALL_BYTES, .. } => Self::Small,
+            NextStep { is_work: false, .. } => Self::Checkpoints,
+            _ => Self::Work,
+        }
+    }
+}
+
+impl Replicas {
+    pub(super) async fn take_steps(self: Arc<Self>, lane: Lane) {
+        let at_once = if lane == Lane::Small { SMALL_JOBS } else { 1 };
+        let (mut news, this) = (self.wakers.to_step.subscribe(), &self);
+        loop {
+            sleep(REST).await;
+            let turns = self.slots().into_iter().filter_map(|slot| slot.saving.lock().turn);
+            let until =
+                turns.filter(|_| lane == Lane::Work).fold(Instant::now() + TICK, Instant::min);
+            let _ = timeout_at(until, news.changed()).await;
+            let visit = |slot: Arc<Slot>| async move { this.visit(&slot, lane).await };
+            stream::iter(self.slots()).for_each_concurrent(at_once, visit).await;
+        }
+    }
+
+    async fn visit(&self, slot: &Slot, lane: Lane) {
+        let due = || slot.compactable()?.next_step().filter(|&step| Lane::of(step) == lane);
+        let place = match (lane, due()) {
+            (Lane::Small, None) => return,
+            (Lane::Small, Some(_)) => Some(self.budget.small_checkpoints.place().await),
+            (Lane::Work, step) if !self.is_its_turn(slot, step) => return,
+            _ => None,
+        };
+        let Some(replica) = slot.compactable() else { return };
+        let Some(step) = due() else {
+            if lane == Lane::Checkpoints && replica.next_step().is_none() && replica.wants_tidying()
+            {
+                self.attempt(slot, &replica, Replica::tidy).await;
+            }
+            return;
+        };
+        let job: Job = |replica, pace| {
+            replica.take_step(pace)?;
+            if replica.wants_tidying() { replica.tidy(pace) } else { Ok(()) }
+        };
+        let has_failed = !self.attempt(slot, &replica, job).await;
+        drop(place);
+        let failures = if has_failed && step.is_work { slot.saving.lock().failures + 1 } else { 0 };
+        slot.saving.lock().failures = failures;
+        if failures >= MOST_FAILURES {
+            slot.saving.lock().rests_until = Some(Instant::now() + AFTER_GIVING_UP);
+            self.ports.disk.run(move || replica.forgo_work()).await;
+        }
+        if has_failed {
+            sleep(RETRY).await;
+        } else {
+            self.wakers.to_step.send_replace(());
+            self.wakers.to_propose.notify_one();
+        }
+    }
+
+    /// Whether a replica may begin this work. It first leaves a turn to each peer before it in the placement,
+    /// unless it is in a hurry.
+    fn is_its_turn(&self, slot: &Slot, step: Option<NextStep>) -> bool {
+        let (state, now, mut saving) = (self.ports.state(), Instant::now(), slot.saving.lock());
+        let is_hurried = |step: &NextStep| step.is_awaited || self.headroom.is_memory_short();
+        let turn = step.filter(|step| !is_hurried(step)).map(|step| {
+            let holders = Vec::from_iter(
+                state.placement(slot.partition).into_iter().flat_map(|it| it.holders()),
+            );
+            let place = holders.iter().position(|&server| server == self.ports.me.server);
+            // Each partition begins with another of its servers.
+            let place = place.map_or(0, |place| (place + slot.partition.index()) % holders.len());
+            let length =
+                Duration::from_secs_f64(step.bytes as f64 / BYTES_PER_S as f64 * TURN_SLACK);
+            saving.turn.unwrap_or(now + length.min(LONGEST_TURN) * place as u32)
+        });
+        saving.turn = turn.filter(|&turn| turn > now);
+        saving.turn.is_none()
+    }
+
+    /// Runs a job on a replica, deals with its error, and returns whether there was none. The job's rate is
+    /// limited only until applying has to wait for it.
+    pub(super) async fn attempt(&self, slot: &Slot, replica: &Arc<Replica>, job: Job) -> bool {
+        let (own, budget) = (replica.clone(), self.budget.clone());
+        let job = move |pace: &mut dyn FnMut(u64)| {
+            let is_awaited = || own.next_step().is_some_and(|step| step.is_awaited);
+            let is_hurried = || is_awaited() && own.unsaved_bytes() >= budget.unsaved_bytes();
+            job(&own, &mut |bytes| pace(if is_hurried() { 0 } else { bytes }))
+        };
+        let outcome = self.ports.disk.paced(Some(BYTES_PER_S), job).await;
+        match &outcome {
+            Ok(()) => slot.note(None),
+            Err(StoreError::Damaged(damage)) => slot.condemn(replica, damage),
+            // Unless another merge has the room for a moment, the status says that memory is full.
+            Err(error @ (StoreError::NoMemory(_) | StoreError::InUse)) => {
+                tracing::warn!(partition = %slot.partition, %error, "cannot compact yet");
+            }
+            Err(error) => {
+                slot.note(Some(format!("cannot compact: {error}")));
+                self.decline_move(slot);
+            }
+        }
+        outcome.is_ok()
+    }
+}
