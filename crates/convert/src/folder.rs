@@ -38,6 +38,7 @@ pub fn convert(path: &Path) -> io::Result<()> {
         replace_file(&path.join(VERSION), sealed.as_bytes()).map_err(at(path))?;
     }
     changes.make()?;
+    graphs::finish(&path.join("graphs"));
     tracing::info!(folder = %path.display(), "the data folder has been converted");
     convert_kept(path)
 }

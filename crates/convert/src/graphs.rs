@@ -7,14 +7,20 @@ use std::io;
 use std::path::{Path, PathBuf};
 
 use crate::changes::Changes;
-use crate::{files, lineage, parts};
+use crate::{files, lineage, parts, replicas};
 
 pub fn convert(graphs: &Path, changes: &mut Changes) -> io::Result<()> {
     for graph in folders(graphs)? {
         lineage::convert(&graph, changes)?;
         parts::convert(&graph, changes)?;
+        replicas::convert(&graph, changes)?;
     }
     Ok(())
+}
+
+/// What follows once the changes have been made, and may be left undone.
+pub fn finish(graphs: &Path) {
+    folders(graphs).iter().flatten().for_each(|graph| replicas::add_companions(graph));
 }
 
 /// Whether some graph's files show that they are old. It is asked only if the folder's version is lost.

@@ -11,6 +11,7 @@
 //! | `changes` | replaces files atomically |
 //! | `catalog` | converts a member's Raft log and snapshot |
 //! | `graphs` | converts each graph's files |
+//! | `replicas` | converts the manifests of a graph's replicas |
 //! | `old` | has the types of the old formats, and the state machine that their logs were made for |
 
 mod catalog;
@@ -21,6 +22,7 @@ mod graphs;
 mod lineage;
 mod old;
 mod parts;
-pub mod records;
+mod records;
+mod replicas;
 
 pub use folder::convert;

@@ -1,8 +1,6 @@
 //! The envelope of small messages that are stored or sent: a kind, a version, a body and a
 //! checksum.
 
-use serde::Serialize;
-use serde::de::DeserializeOwned;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::DecodeError;
@@ -14,12 +12,6 @@ pub(crate) struct Envelope {
 }
 
 impl Envelope {
-    pub fn seal(&self, body: &impl Serialize) -> Vec<u8> {
-        self.seal_with(|out| {
-            *out = postcard::to_extend(body, std::mem::take(out))
-                .expect("plain data always serializes");
-        })
-    }
 
     /// Seals the body that `append` adds to its argument.
     pub fn seal_with(&self, append: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
@@ -34,12 +26,6 @@ impl Envelope {
         bytes.get(size_of::<Self>()..)
     }
 
-    pub fn open<T: DeserializeOwned>(&self, bytes: &[u8]) -> Result<T, DecodeError> {
-        match postcard::take_from_bytes(self.unseal(bytes)?) {
-            Ok((body, [])) => Ok(body),
-            _ => Err(DecodeError::Malformed),
-        }
-    }
 
     /// The body of an intact message of this kind and version.
     pub fn unseal<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], DecodeError> {

@@ -28,6 +28,9 @@ pub enum DecodeError {
     /// The bytes are truncated, damaged or of another kind.
     #[error("the bytes are cut short, changed, or of another kind")]
     Malformed,
+    /// They are intact, but have fields that a later release has added.
+    #[error("a later release wrote this: run that release")]
+    Unknown,
     /// They are intact, but another release wrote them.
     #[error(
         "format version {found} is not this release's {expected}: run the release that wrote it"

@@ -1,17 +1,16 @@
 //! Which epochs can be read.
 
-use serde::{Deserialize, Serialize};
-
 use crate::Epoch;
 
 /// A set of epochs: all from `horizon` on, and some pinned ones before it. Here `horizon` is the oldest
 /// retained epoch, and has nothing to do with a graph's window.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Retention {
     /// Ascending, distinct and before `horizon`.
     pins: Vec<Epoch>,
     horizon: Epoch,
 }
+shoal_wire::message! { Retention { 1: pins, 2: horizon } }
 
 impl Retention {
     pub fn new(horizon: Epoch, pins: impl IntoIterator<Item = Epoch>) -> Self {

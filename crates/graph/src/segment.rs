@@ -212,7 +212,9 @@ impl SegmentWriter {
             dropped_before: Time::MIN,
         };
         let save = crate::SaveMark::default();
-        let manifest = Manifest { schema, partition, epoch, files, lists, save, serial };
+        files.sort_by_key(FileEntry::table);
+        let manifest =
+            Manifest { schema, partition, epoch, files, lists, save, serial, uploaded_as: None };
         require(
             manifest.is_sound(),
             "the schema is over a limit, or the directory was written twice",

@@ -7,5 +7,6 @@ pub mod catalog;
 pub mod changes;
 pub mod history;
 pub mod limits;
+pub mod manifest;
 pub mod raft;
 pub mod schema;

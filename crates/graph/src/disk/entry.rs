@@ -7,7 +7,6 @@ use std::fs::File;
 use std::io::{self, Read};
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::Xxh3Default;
 
 use crate::{Damage, Epoch, StoreError};
@@ -86,7 +85,7 @@ impl Kind {
 }
 
 /// What the names of the files of one [`FileSet`] have in common.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct FileSetName {
     pub epoch: Epoch,
     pub serial: u64,
@@ -116,7 +115,7 @@ fn parse(name: &str) -> Option<(Kind, FileSetName)> {
 }
 
 /// One file of a replica.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct FileEntry {
     /// Its name in the replica's folder.
     pub name: String,

@@ -4,8 +4,6 @@
 //! changed in the lists and nodes. Each stripe, and the files that hold the nodes, include the log up
 //! to some epoch, and the later records are replayed when the replica is opened.
 
-use serde::{Deserialize, Serialize};
-
 use super::folder::FileSetName;
 use crate::lists::begins_bucket;
 use crate::lists::merge::EntryCount;
@@ -14,7 +12,7 @@ use crate::retention::Retention;
 use crate::{Epoch, Schema, Time};
 
 /// How much a partition has been given, up to some epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Totals {
     /// How many slots have ever been used.
     pub slots: u32,
@@ -26,7 +24,7 @@ pub(crate) struct Totals {
 }
 
 /// How much of the log a stripe, or the files of nodes, already include.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Progress {
     pub epoch: Epoch,
     /// [`Totals::logged`] at that epoch.
@@ -35,7 +33,7 @@ pub(crate) struct Progress {
     pub clock: Time,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ListsLayout {
     /// How many nodes the import gave the partition.
     pub imported: u32,

@@ -9,8 +9,6 @@ use std::fs::{self, File};
 use std::io::{self, Read, Write};
 use std::path::Path;
 
-use serde::{Deserialize, Serialize};
-
 use super::folder::{FileEntry, Kind, drop_from_cache};
 use super::layout::ListsLayout;
 use crate::archive::BLOCK_BYTES;
@@ -19,7 +17,7 @@ use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
 /// The kind and version at the start of a manifest. The version also covers the format of every file
 /// that the manifest names.
-const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 4 };
+const ENVELOPE: Envelope = Envelope { magic: *b"SHmf", version: 5 };
 
 const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
@@ -29,7 +27,7 @@ const MAX_ROW_BYTES: usize = 64 << 20;
 
 /// A place in the series of steps that a partition's [orders](crate::Order) call for. Replicas whose manifests
 /// have the same mark should have the same manifest.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct SaveMark {
     pub(crate) number: u64,
     /// Whether only the checkpoint of that order has been made.
@@ -45,7 +43,7 @@ impl SaveMark {
 }
 
 /// The files that make up one partition at one epoch.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Manifest {
     /// The graph's schema.
     pub schema: Schema,
@@ -60,12 +58,14 @@ pub struct Manifest {
     pub save: SaveMark,
     /// The last serial number that was given to a set of files.
     pub(crate) serial: u64,
+    /// If this is an import's manifest that has been encoded anew, the digest by which the catalog knows it.
+    pub uploaded_as: Option<[u8; 16]>,
 }
 
 impl Manifest {
     /// The bytes that are sent and stored, with a version and a checksum.
     pub fn encode(&self) -> Vec<u8> {
-        ENVELOPE.seal(self)
+        ENVELOPE.seal_with(|out| shoal_wire::encode_into(self, out))
     }
 
     /// A hash of the manifest, and so of every byte of the replica.
@@ -74,8 +74,14 @@ impl Manifest {
     }
 
     /// The inverse of [`Manifest::encode`]. The files' names are then safe to join to a folder.
+    ///
+    /// It refuses a manifest of which it would skip anything, since that would be lost from the next one.
     pub fn decode(bytes: &[u8]) -> Result<Self, DecodeError> {
-        let manifest: Self = ENVELOPE.open(bytes)?;
+        let body = ENVELOPE.unseal(bytes)?;
+        let manifest: Self = shoal_wire::decode(body).map_err(|_| DecodeError::Unknown)?;
+        if shoal_wire::encode(&manifest).len() < body.len() {
+            return Err(DecodeError::Unknown);
+        }
         if manifest.is_sound() { Ok(manifest) } else { Err(DecodeError::Malformed) }
     }
 
@@ -94,7 +100,9 @@ impl Manifest {
         };
         Self::decode(&bytes).map_err(|source| match source {
             DecodeError::Malformed => Damage::new(&path, source).into(),
-            DecodeError::Version { .. } => StoreError::Incompatible { path, source },
+            DecodeError::Unknown | DecodeError::Version { .. } => {
+                StoreError::Incompatible { path, source }
+            }
         })
     }
 

@@ -11,6 +11,7 @@ pub(crate) mod log;
 pub(crate) mod manifest;
 mod pages;
 mod parity;
+mod sections;
 mod span;
 
 pub use entry::FileEntry;

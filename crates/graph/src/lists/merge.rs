@@ -25,7 +25,7 @@ const PIECE_ENTRIES: u64 = 1 << 14;
 const AHEAD: u32 = 8;
 
 /// A number of entries, and how many of them are self-loops.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct EntryCount {
     pub entries: u64,
     pub self_loops: u64,

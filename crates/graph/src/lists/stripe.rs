@@ -7,8 +7,6 @@ use std::ops::Range;
 use std::path::Path;
 use std::sync::{Arc, OnceLock};
 
-use serde::{Deserialize, Serialize};
-
 use super::cuts::Ticks;
 use super::entries::Entries;
 use super::late::Late;
@@ -29,7 +27,7 @@ pub(super) const NARROW_BYTES: u8 = 4;
 const SCAN_ENTRIES: u64 = 16;
 
 /// What the manifest says of a stripe.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct StripeLayout {
     /// The epoch and serial number in the names of its files. They hold the lists as of that epoch.
     pub files: FileSetName,

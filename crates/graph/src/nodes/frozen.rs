@@ -8,8 +8,8 @@ use parking_lot::Mutex;
 
 use super::Nodes;
 use super::life::Life;
-use crate::disk::log::Record;
-use crate::{Handle, Time};
+use crate::record::Record;
+use crate::{Handle, TableId, Time};
 
 /// The times that later epochs have replaced. It is empty unless the graph drops idle nodes.
 #[derive(Default)]
@@ -24,16 +24,17 @@ pub(super) struct Times(Mutex<HashMap<Handle, Time>>);
 impl Frozen {
     /// Notes the times that a record is about to replace.
     pub fn note(&self, nodes: &Nodes, record: &Record) {
-        let slots = record.lists.iter().chain(&record.ahead.lists);
+        let changes = &record.nodes[TableId::NODES];
+let slots = record.lists.values().flat_map(|it| it.appended.lists.iter().chain(&it.ahead.lists));
         let mut times = self.slots.0.lock();
-        for &slot in slots.chain(record.active_slots.iter().map(|(slot, _)| slot)) {
+        for &slot in slots.chain(changes.active_slots.iter().map(|(slot, _)| slot)) {
             if slot < nodes.slot_count {
                 let life = nodes.slots.life(slot);
                 times.entry(life.handle).or_insert(life.active);
             }
         }
         let mut times = self.directory.0.lock();
-        let ids = Vec::from_iter(record.active_ids.iter().map(|&(id, _)| id));
+        let ids = Vec::from_iter(changes.active_ids.iter().map(|&(id, _)| id));
         nodes.directory.get_each(&ids, (record.epoch, Time::MIN), |life| {
             if let Some(life) = life {
                 times.entry(life.handle).or_insert(life.active);

@@ -25,7 +25,9 @@ impl Replica {
         self.enqueue(None, Retention::clone(&self.wanted.load()), work);
         let saved = finish();
         let mut applier = self.applier.lock();
-        if let Some(failed) = self.orders.lock().pop_front_if(|order| order.number.is_none())
+        let mut orders = self.orders.lock();
+        if orders.front().is_some_and(|order| order.number.is_none())
+            && let Some(failed) = orders.pop_front()
             && !failed.is_saved
         {
             applier.unordered_bytes += failed.unsaved_bytes;

@@ -10,7 +10,7 @@ use crate::disk::folder::{FileSet, Folder, Kind};
 use crate::disk::layout::ListsLayout;
 use crate::nodes::life::Readable;
 use crate::retention::Retention;
-use crate::{Epoch, Manifest, SaveMark, StoreError, mix};
+use crate::{Epoch, FileEntry, Manifest, SaveMark, StoreError, mix};
 
 /// Work that removes what expired epochs need waits about this long for their last readers.
 const READERS_PATIENCE_MS: u32 = 500;
@@ -170,7 +170,8 @@ impl Replica {
         saver: &mut Saver,
         mut manifest: Manifest,
     ) -> Result<(), StoreError> {
-        manifest.serial = saver.set.serial;
+        (manifest.serial, manifest.uploaded_as) = (saver.set.serial, None);
+        manifest.files.sort_by_key(FileEntry::table);
         manifest.draft(&self.folder.dir)?;
         if let Err(error) = Manifest::commit(&self.folder.dir) {
             saver.in_doubt = Some(manifest);

@@ -84,6 +84,27 @@ fn a_folder_of_another_release_is_refused_as_such() {
 }
 
 #[test]
+fn a_manifest_with_an_unknown_field_is_refused_and_its_files_are_left_alone() {
+    let pair = Pair::new(schema(3, Repeats::Keep), &[1], 1);
+    let [path, unknown] = ["manifest", "log.1.99"].map(|name| pair.dir.path().join(name));
+    fs::write(&unknown, "a file that only the new field names").unwrap();
+    let field_15 = [15 << 3, 1];
+    fs::write(&path, forged(fs::read(&path).unwrap(), |bytes| bytes.extend(field_15))).unwrap();
+    assert!(matches!(Replica::open(pair.dir.path()), Err(StoreError::Incompatible { .. })));
+    assert!(unknown.exists());
+}
+
+#[test]
+fn files_open_as_those_of_a_graph_with_another_id() {
+    let pair = with_every_file();
+    let (dir, mut manifest) =
+        (copy(&pair.replica.checkpoint()), pair.replica.checkpoint().manifest().clone());
+    manifest.schema.graph.0 += 1;
+    manifest.install(dir.path()).unwrap();
+    crate::model::check_all(&pair.model, &Replica::open(dir.path()).unwrap()).unwrap();
+}
+
+#[test]
 fn a_manifest_that_lies_makes_errors_and_no_panic() {
     let (pair, mut random) = (with_every_file(), Random(5));
     let (honest, mut opened) = (pair.replica.checkpoint().manifest().encode(), 0);

@@ -91,13 +91,16 @@ fn handles_are_taken_apart_exactly_up_to_the_last() {
     }
 }
 
-/// With no compactor at all, as when a replica catches up faster than it compacts.
+/// With no compactor but the applier, as when a replica catches up faster than it compacts.
 #[test]
-fn applying_takes_steps_of_compaction_itself_when_they_are_overdue() {
+fn merging_only_what_is_overdue_bounds_the_memory() {
     let pair = Pair::new(schema(1, Repeats::Keep), &[0; 100], 4);
     let entries = (0..100_000).map(|at| (pair.model.handles[at % 100], Handle(7))).collect();
     let part = Part::from(ListsPart { entries, ..Default::default() });
     for epoch in (2..60).map(Epoch) {
+        if pair.replica.is_merge_overdue() {
+            pair.replica.merge(&mut |_| ()).unwrap();
+        }
         pair.replica.apply(epoch, [&part]).unwrap();
         pair.replica.retain(epoch, &[]);
     }
@@ -107,7 +110,7 @@ fn applying_takes_steps_of_compaction_itself_when_they_are_overdue() {
 }
 
 #[test]
-fn compaction_goes_in_small_steps_and_checkpoints_do_not_wait_for_it() {
+fn compaction_goes_in_small_steps_and_orders_are_taken_meanwhile() {
     const STRIPE_BYTES: u64 = 1 << 20;
     let mut pair = Pair::with_stripes_of(STRIPE_BYTES, schema(1, Repeats::Keep), &[1000; 2000], 5);
     let (mut most_work, mut checkpoints) = (0, 0);
@@ -122,7 +125,7 @@ fn compaction_goes_in_small_steps_and_checkpoints_do_not_wait_for_it() {
         pair.replica.compact(&mut |_| ()).unwrap();
         let Pair { replica, model, .. } = &mut pair;
         while replica.due_merge(false).is_some() {
-            // This runs in the middle of the step, so it would hang if the step held what a checkpoint needs.
+            // This runs in the middle of the step, so it would hang if the step held what an order needs.
             let mut work = 0;
             let mut pause = |bytes| {
                 work += bytes;
@@ -130,11 +133,16 @@ fn compaction_goes_in_small_steps_and_checkpoints_do_not_wait_for_it() {
                 let part = model.part(&mut Random(epoch.0), 1, 1, 50);
                 replica.apply(epoch, [&part]).unwrap();
                 model.apply(epoch, &part);
-                replica.compact(&mut |_| ()).unwrap();
-                assert_eq!(replica.checkpointed(), epoch);
                 checkpoints += 1;
+                replica.order(Order {
+                    number: checkpoints,
+                    horizon: epoch,
+                    pins: vec![Epoch(5)],
+                    work: None,
+                });
             };
             replica.merge(&mut pause).unwrap();
+            assert_eq!(replica.checkpointed(), replica.applied());
             most_work = most_work.max(work);
         }
     }

@@ -8,6 +8,7 @@ mod drawing;
 #[cfg(target_os = "linux")]
 mod flips;
 mod hostile;
+mod identical;
 mod limits;
 mod many_versions;
 mod model;

@@ -160,6 +160,6 @@ fn a_restart_takes_no_room_from_histories_that_were_pruned() {
     }
     let reopened = Replica::open(daily.dir.path()).unwrap();
     let committed = reopened.row_memory().index_bytes + reopened.owed().memory;
-    assert_eq!(reopened.row_versions(), 20_000 * 62);
+    assert_eq!(reopened.row_versions(), 20_000 * 61);
     assert!(committed <= 20_000 * 74 * RECORD_BYTES, "{committed}");
 }

@@ -126,7 +126,15 @@ fn a_file_of_rows_is_rewritten_once_most_of_it_has_expired() {
     let mut pair = Pair::new(schema(4096, Repeats::Keep), &[], 11);
     let nodes = pair.write(1100, 0, 0).rows[TableId::ROWS].nodes.clone();
     pair.replica.compact(&mut |_| ()).unwrap();
-    let first = pair.replica.checkpoint().manifest().files.last().cloned().unwrap();
+    let first = pair
+        .replica
+        .checkpoint()
+        .manifest()
+        .files
+        .iter()
+        .find(|it| it.name.starts_with("versions."))
+        .cloned()
+        .unwrap();
     for (rewritten, horizon, stays) in
         [(0..400, 3, true), (400..800, 3, true), (800..810, 5, false)]
     {

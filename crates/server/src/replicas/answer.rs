@@ -4,7 +4,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use shoal_catalog::Digest;
 use shoal_graph::Epoch;
 use shoal_graph::{FileEntry, Manifest, Pages, Part, Replica, Span};
 use shoal_protocol::ServerId;
@@ -15,7 +14,7 @@ use tokio::time::Instant;
 
 use super::Replicas;
 use super::slot::Slot;
-use super::staging::distinct;
+use super::staging::{distinct, import_digest};
 use crate::budget::headroom::Promise;
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{
@@ -271,7 +270,7 @@ impl Replicas {
             // filled up since the upload. So report only the uploads that still fit.
             if self.claim_for_upload(&manifest, 0).is_ok() {
                 let ((nodes, edge_ends), manifest) =
-                    (manifest.base_size(), Digest::of(&manifest.encode()));
+                    (manifest.base_size(), import_digest(&manifest));
                 uploads.push(Upload { partition, manifest, nodes, edge_ends });
             }
         }

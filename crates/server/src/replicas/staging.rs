@@ -12,6 +12,7 @@ use std::io;
 use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
+use shoal_catalog::Digest;
 use shoal_graph::{FileEntry, Manifest, StoreError};
 use shoal_replication::durable::sync_parent;
 
@@ -22,6 +23,11 @@ pub(super) const PIECE_BYTES: u64 = 2 << 20;
 
 /// The file that holds the expected manifest, until all the other files match it.
 const EXPECTED: &str = ".expected";
+
+/// The digest by which the catalog knows an import's manifest.
+pub(super) fn import_digest(manifest: &Manifest) -> Digest {
+    manifest.uploaded_as.map_or_else(|| Digest::of(&manifest.encode()), Digest)
+}
 
 /// Leaves out each folder whose copy of `file` is only a link to that of an earlier one. Blocks.
 pub(super) fn distinct<'a>(

@@ -25,6 +25,7 @@ mod races;
 mod random;
 mod repairs;
 mod room;
+mod saves;
 mod seeds;
 mod sharing;
 mod space;

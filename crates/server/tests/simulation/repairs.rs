@@ -112,7 +112,7 @@ impl World {
     }
 
     /// Waits until every replica is up to date, and has only sound files.
-    async fn mended(&self) {
+    pub async fn mended(&self) {
         let is_sound = |id| self.serving(id, ONLY).is_some_and(|it| it.scrub(&mut |_| ()).is_ok());
         self.until("every replica is sound", || self.ids().all(is_sound)).await;
     }
@@ -302,7 +302,8 @@ fn replicas_whose_latest_files_are_all_damaged_go_back_and_apply_the_writes_agai
     }
 }
 
-/// Has each server save files that no other has, and waits until the parts of their writes are gone.
+/// Has each server save files that no other has, and waits until the parts of their writes are gone. By then the
+/// servers have taken the files of one of them.
 pub async fn save_scarce_files(world: &Arc<World>) {
     save_different_epochs(world).await;
     world.heal().await;
@@ -362,7 +363,7 @@ fn one_replicas_lists_are_joined_with_anothers_rows() {
     }
 }
 
-/// Has each server save six writes in steps that no other takes, and stops them.
+/// Has each server save six writes in steps that no other takes, lets them converge, and stops them.
 async fn save_in_different_steps(world: &Arc<World>) {
     for write in 0..6 {
         // Each write is much smaller than the last, so that a checkpoint does not absorb an earlier log.
@@ -387,7 +388,7 @@ async fn destroy_a_different_file_on_each(world: &Arc<World>, kinds: &[&str]) {
 }
 
 #[test]
-fn replicas_that_have_all_lost_rows_or_lists_are_salvaged() {
+fn replicas_that_have_all_lost_rows_or_lists_are_mended() {
     for kinds in [&["versions"][..], &["log"], &["versions", "log"]] {
         scenario(3, async |world| {
             destroy_a_different_file_on_each(world, kinds).await;
@@ -398,7 +399,7 @@ fn replicas_that_have_all_lost_rows_or_lists_are_salvaged() {
 }
 
 #[test]
-fn logs_that_are_divided_differently_and_all_damaged_in_one_epoch_are_mended_by_a_vote() {
+fn logs_that_are_all_damaged_in_one_page_are_mended_by_a_vote() {
     scenario(3, async |world| {
         save_in_different_steps(world).await;
         for id in world.ids() {
@@ -413,24 +414,7 @@ fn logs_that_are_divided_differently_and_all_damaged_in_one_epoch_are_mended_by_
 }
 
 #[test]
-fn a_salvage_of_the_log_takes_no_room_for_the_peers_stripes() {
-    scenario(3, async |world| {
-        save_scarce_files(world).await;
-        world.ids().for_each(|id| world.destroy(id, ["log", "log", "versions"][id]));
-        let is_of_peer = |path: &Path| {
-            let mut folders = path.iter().skip_while(|&name| name != "salvage").skip(1);
-            folders.next().is_some_and(|it| !["own", "draft", "whole"].iter().any(|own| it == *own))
-        };
-        for id in world.ids() {
-            world.fail(id, move |_, path| is_of_peer(path) && holds_kind(path, "neighbors"));
-        }
-        world.restart_all();
-        world.mended().await;
-    });
-}
-
-#[test]
-fn calls_may_fail_and_power_may_be_lost_during_a_salvage() {
+fn calls_may_fail_and_power_may_be_lost_while_all_replicas_are_mended() {
     for_each_seed(|seed| {
         simulate(seed, 3, schema(1), async |world| {
             world.import(None).await;

@@ -21,7 +21,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use shoal_catalog::{Digest, State};
+use shoal_catalog::State;
 use shoal_graph::{Checkpoint, FileEntry, Manifest, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
@@ -38,7 +38,7 @@ use crate::replicas::follow::Follower;
 use crate::replicas::generation::Generation;
 use crate::replicas::memory::WARM_UP;
 use crate::replicas::slot::Slot;
-use crate::replicas::staging::Staging;
+use crate::replicas::staging::{Staging, import_digest};
 
 /// After a failed attempt the server rests for half as long as the attempt took, within these bounds.
 const LEAST_REST: Duration = Duration::from_millis(250);
@@ -115,7 +115,7 @@ fn is_committed(manifest: &Manifest, slot: &Slot, state: &State) -> bool {
     let digests = state.layout.graph.as_ref().and_then(|graph| graph.manifests.as_ref());
     let imported = digests.and_then(|digests| digests.get(slot.partition.index()));
     (manifest.schema.graph, manifest.partition) == (slot.graph, slot.partition)
-        && (manifest.epoch > Epoch::IMPORT || Some(&Digest::of(&manifest.encode())) == imported)
+        && (manifest.epoch > Epoch::IMPORT || Some(&import_digest(manifest)) == imported)
 }
 
 /// A checkpoint that is being gathered.
