@@ -7,8 +7,8 @@
 //! Replicas of the old formats have different files. The servers notice that, and copy one replica's.
 
 use std::collections::HashMap;
-use std::{fs, io};
 use std::path::{Path, PathBuf};
+use std::{fs, io};
 
 use shoal_catalog::Digest;
 use shoal_graph::{FileEntry, Span};
@@ -17,8 +17,8 @@ use shoal_wire::{Wire, put_nested};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::changes::Changes;
-use crate::{files, records};
 use crate::old::manifest::{Manifest, Retention, Stripe};
+use crate::{files, records};
 
 /// The drafts of the files of the log that have been converted, by each old file's salt and checksum. Earlier
 /// checkpoints are links to the same files, and must not take room of their own now.
@@ -47,10 +47,11 @@ pub fn convert(graph: &Path, changes: &mut Changes) -> io::Result<()> {
         let Some(path) = manifests.last() else { continue };
         let bytes = files::read(path)?.unwrap_or_default();
         if let Some(old) = Manifest::decode(&bytes) {
-let entries = old.files.iter().map(|it| entry(&old, it)).map(|file| match kind(&file) {
- "log" => convert_log(&dir, file, &mut logs, changes),
- _ => Ok(file),
-});
+            let entries =
+                old.files.iter().map(|it| entry(&old, it)).map(|file| match kind(&file) {
+                    "log" => convert_log(&dir, file, &mut logs, changes),
+                    _ => Ok(file),
+                });
             let entries = entries.collect::<io::Result<Vec<_>>>()?;
             changes.replace(path, &encode(&old, &bytes, &entries))?;
         }
@@ -83,7 +84,12 @@ fn entry(old: &Manifest, &(ref name, bytes, checksum): &(String, u64, u64)) -> F
     FileEntry { name: name.clone(), bytes, checksum, salt: salt as u32 }
 }
 
-fn convert_log(dir: &Path, file: FileEntry, logs: &mut Logs, changes: &mut Changes) -> io::Result<FileEntry> {
+fn convert_log(
+    dir: &Path,
+    file: FileEntry,
+    logs: &mut Logs,
+    changes: &mut Changes,
+) -> io::Result<FileEntry> {
     let (path, key) = (dir.join(&file.name), (file.salt, file.checksum));
     if let Some((draft, _)) = logs.get(&key) {
         fs::hard_link(draft, changes.draft(&path)).map_err(files::at(&path))?;

@@ -12,7 +12,6 @@ pub(crate) struct Envelope {
 }
 
 impl Envelope {
-
     /// Seals the body that `append` adds to its argument.
     pub fn seal_with(&self, append: impl FnOnce(&mut Vec<u8>)) -> Vec<u8> {
         let mut bytes = [&self.magic[..], &[self.version]].concat();
@@ -25,7 +24,6 @@ impl Envelope {
     pub fn body(bytes: &[u8]) -> Option<&[u8]> {
         bytes.get(size_of::<Self>()..)
     }
-
 
     /// The body of an intact message of this kind and version.
     pub fn unseal<'a>(&self, bytes: &'a [u8]) -> Result<&'a [u8], DecodeError> {

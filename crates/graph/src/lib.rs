@@ -59,9 +59,7 @@ pub use error::{
 pub use machine::Memory;
 pub use part::{ListsPart, NodesPart, Part, RowsPart};
 pub use record::{ListChanges, NodeChanges, Record};
-pub use replica::{
-    Checkpoint, MergeRoom, NextStep, Order, Owed, Replica, Round, Stats, Work,
-};
+pub use replica::{Checkpoint, MergeRoom, NextStep, Order, Owed, Replica, Round, Stats, Work};
 pub use rows::{Permit, RowMemory};
 pub use sections::Sections;
 pub use segment::SegmentWriter;

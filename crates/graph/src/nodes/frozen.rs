@@ -25,7 +25,8 @@ impl Frozen {
     /// Notes the times that a record is about to replace.
     pub fn note(&self, nodes: &Nodes, record: &Record) {
         let changes = &record.nodes[TableId::NODES];
-let slots = record.lists.values().flat_map(|it| it.appended.lists.iter().chain(&it.ahead.lists));
+        let slots =
+            record.lists.values().flat_map(|it| it.appended.lists.iter().chain(&it.ahead.lists));
         let mut times = self.slots.0.lock();
         for &slot in slots.chain(changes.active_slots.iter().map(|(slot, _)| slot)) {
             if slot < nodes.slot_count {

@@ -158,6 +158,7 @@ impl Replica {
 
     pub(super) fn step(&self, saver: &mut Saver, pacer: &mut Pacer) -> Result<bool, StoreError> {
         let Some(order) = self.orders.lock().front().cloned() else { return Ok(false) };
+        let before = Arc::downgrade(&self.manifest.load());
         let taken = self.begin_step(saver, &order).and_then(|()| match &order.work {
             _ if !order.is_saved => self.save(saver, &order, pacer),
             Some(Work::Stripes { slot }) => self.merge_stripes(saver, &order, *slot, pacer),
@@ -169,8 +170,12 @@ impl Replica {
         if taken.is_ok() {
             let mut orders = self.orders.lock();
             orders[0].is_saved = true;
-            if order.is_saved || order.work.is_none() {
+            let is_done = order.is_saved || order.work.is_none();
+            if is_done {
                 orders.pop_front();
+            }
+            if !is_done || before.as_ptr() == Arc::as_ptr(&self.manifest.load()) {
+                return Ok(true);
             }
         }
         drop(order);

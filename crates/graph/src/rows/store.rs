@@ -40,7 +40,10 @@ pub(super) fn open_files(files: &Files, manifest: &Manifest) -> Result<(), Store
         manifest.files_of(kind).try_for_each(open)
     };
     open(Kind::Rows, imported_shape(schema))?;
-    if files.current().last().map_or(0, |file| file.locations.end) != imported {
+    // Rows that have keys may have been rewritten.
+    if schema.timed.is_none()
+        && files.current().last().map_or(0, |file| file.locations.end) != imported
+    {
         return Err(files.damage("its nodes and its rows do not agree").into());
     }
     open(Kind::Versions, Shape::new(schema.row_bytes(), true))

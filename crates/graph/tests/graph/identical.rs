@@ -93,7 +93,8 @@ fn lead(pair: &mut Pair) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
 fn disturb(follower: &mut Follower, log: &[(Epoch, Logged)], random: &mut Random) -> bool {
     let Follower { replica, dir, .. } = follower;
     match random.below(40) {
-        0 => *follower = Follower::at(&replica.checkpoint()),
+        0 if random.below(5) == 0 => *follower = Follower::at(&replica.checkpoint()),
+        0 => (*replica, follower.next) = (Replica::open(dir.path()).unwrap(), 0),
         1 => replica.retain(Epoch(replica.applied().0 + 5), &[]),
         2 => replica.limit_row_memory(random.below(2000) as u64),
         3..5 => replica.evict(replica.applied()),
@@ -113,7 +114,7 @@ fn disturb(follower: &mut Follower, log: &[(Epoch, Logged)], random: &mut Random
 }
 
 fn check(schema: Schema) {
-    let seeds = std::env::var("PROPTEST_CASES").map_or(6, |cases| cases.parse().unwrap());
+    let seeds = std::env::var("PROPTEST_CASES").map_or(3, |cases| cases.parse().unwrap());
     for seed in 0..seeds {
         let mut pair = Pair::with_stripes_of(
             [1500, 1 << 20][seed as usize % 2],

@@ -281,6 +281,9 @@ fn a_full_disk_fails_a_compaction_and_nothing_else() {
     let is_rewrite = |name: &&String| name.starts_with("versions.3.") && !checkpoint.contains(name);
     for name in checkpoint.iter().chain([rewritten.iter().find(is_rewrite).unwrap()]) {
         let mut pair = before_checkpoint();
+        if !checkpoint.contains(name) {
+            pair.replica.save_alone(None, &mut |_| ()).unwrap();
+        }
         std::os::unix::fs::symlink("/dev/full", pair.dir.path().join(name)).unwrap();
         match pair.replica.compact_fully(&mut |_| ()) {
             Err(StoreError::Io { source, .. }) => {

@@ -62,8 +62,8 @@ impl Replicas {
 
     fn due_save(&self, state: &State, slot: &Slot) -> Option<Save> {
         let replica = slot.compactable().filter(|_| !slot.saving.lock().is_reclaiming)?;
-        let (saving, number) =
-            (*slot.saving.lock(), next_save(state, slot, &replica, None)?.number);
+        let number = next_save(state, slot, &replica, None)?.number;
+        let saving = *slot.saving.lock();
         // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
         let mut due = [replica.due_merge(self.headroom.is_memory_short()), replica.due_rewrite()];
         due.rotate_left(number as usize % 2);
