@@ -31,6 +31,7 @@ use std::time::Duration;
 
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, Settlement, is_alive};
+use shoal_wire::{Malformed, Wire};
 
 use crate::{Digest, State, Time, WriteId};
 
@@ -57,7 +58,24 @@ pub struct Unsettled {
     /// Whether the write gives it a row or an edge even if it exists already.
     pub is_refreshed: bool,
 }
-shoal_wire::message! { Unsettled { 1: id, 2: unborn, 3: found, 4: is_refreshed } }
+
+/// Members hold millions of these in their logs, so lists of them are packed.
+impl Wire for Unsettled {
+    const IS_PACKED: bool = true;
+
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.id, self.unborn, self.found, self.is_refreshed).put_packed(out);
+    }
+
+    fn take(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::take_packed(&mut bytes)
+    }
+
+    fn take_packed(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        let (id, unborn, found, is_refreshed) = Wire::take_packed(bytes)?;
+        Ok(Self { id, unborn, found, is_refreshed })
+    }
+}
 
 /// The nodes of one write that are [`Unsettled`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]

@@ -27,7 +27,17 @@ macro_rules! occurrences {
 }
 
 impl<T: Wire> Wire for Option<T> {
+    const IS_PACKED: bool = T::IS_PACKED;
     occurrences!();
+
+    fn put_packed(&self, out: &mut Vec<u8>) {
+        self.is_some().put(out);
+        self.iter().for_each(|value| value.put_packed(out));
+    }
+
+    fn take_packed(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        bool::take_packed(bytes)?.then(|| T::take_packed(bytes)).transpose()
+    }
 
     fn put_field(&self, tag: u32, out: &mut Vec<u8>) {
         self.iter().for_each(|value| put_one(value, tag, out));
@@ -158,9 +168,20 @@ pointers! {
 macro_rules! tuples {
     ($(($($tag:literal: $name:ident $type:ident),*))*) => {$(
         impl<$($type: Wire),*> Wire for ($($type,)*) {
-            fn put(&self, _out: &mut Vec<u8>) {
+            const IS_PACKED: bool = $($type::IS_PACKED)&&*;
+
+            fn put_packed(&self, out: &mut Vec<u8>) {
                 let ($($name,)*) = self;
-                $($name.put_field($tag, _out);)*
+                $($name.put_packed(out);)*
+            }
+
+            fn take_packed(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+                Ok(($($type::take_packed(bytes)?,)*))
+            }
+
+            fn put(&self, out: &mut Vec<u8>) {
+                let ($($name,)*) = self;
+                $($name.put_field($tag, out);)*
             }
 
             fn take(bytes: &[u8]) -> Result<Self, Malformed> {
@@ -171,7 +192,16 @@ macro_rules! tuples {
     )*};
 }
 
-tuples! { () (1: a A, 2: b B) (1: a A, 2: b B, 3: c C) (1: a A, 2: b B, 3: c C, 4: d D) }
+impl Wire for () {
+    fn put(&self, _: &mut Vec<u8>) {}
+
+    fn take(bytes: &[u8]) -> Result<Self, Malformed> {
+        crate::take_fields!(bytes,);
+        Ok(())
+    }
+}
+
+tuples! { (1: a A, 2: b B) (1: a A, 2: b B, 3: c C) (1: a A, 2: b B, 3: c C, 4: d D) }
 
 crate::message! { Range<T> { 1: start, 2: end } }
 crate::oneof! { Result<T, E> { 1: Ok(1: value), 2: Err(1: error) } }

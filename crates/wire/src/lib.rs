@@ -22,8 +22,9 @@
 //! | `String`; `Bytes`, `Vec<u8>`, `[u8; N]` | `string`; `bytes` |
 //! | `Option`; lists and sets; maps | `optional`; `repeated`, with numbers packed; `map` |
 //! | a tuple | a message with the tags 1, 2 and so on |
+//! | a list of tuples or options of numbers | all their numbers, packed, with a 0 or 1 before an option |
 //! | an enum, `Result` | a message with a `oneof`, which has a message for each variant |
-//! | an `Option`, list or map inside another | a message that has it as field 1 |
+//! | any other `Option`, list or map inside another | a message that has it as field 1 |
 //!
 //! Equal values have equal bytes. Types must not be recursive, since nothing limits the depth of decoding.
 

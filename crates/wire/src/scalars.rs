@@ -43,7 +43,12 @@ macro_rules! varint {
 
             #[inline]
             fn take(mut bytes: &[u8]) -> Result<Self, Malformed> {
-                let $number = decode_varint(&mut bytes)?;
+                Self::take_packed(&mut bytes)
+            }
+
+            #[inline]
+            fn take_packed(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+                let $number = decode_varint(bytes)?;
                 $from
             }
 

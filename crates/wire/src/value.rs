@@ -38,6 +38,8 @@ impl From<Malformed> for io::Error {
 pub trait Wire: Sized {
     /// How a value is framed.
     const TYPE: WireType = WireType::LengthDelimited;
+    /// Whether it consists of numbers alone, and can never get another field. A list of such values is packed.
+    const IS_PACKED: bool = !matches!(Self::TYPE, WireType::LengthDelimited);
 
     /// Appends the value, without a tag or a length.
     fn put(&self, out: &mut Vec<u8>);
@@ -64,6 +66,18 @@ pub trait Wire: Sized {
     /// The value of a field that does not occur.
     fn absent() -> Result<Self, Malformed> {
         Self::take(&[])
+    }
+
+    /// Appends the value's numbers to a packed list.
+    #[inline]
+    fn put_packed(&self, out: &mut Vec<u8>) {
+        self.put(out);
+    }
+
+    /// Takes the first value off a packed list.
+    #[inline]
+    fn take_packed(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        Self::take(split_value(Self::TYPE, bytes)?)
     }
 
     /// Appends a list of such values as a field.
@@ -135,10 +149,10 @@ pub(crate) fn put_repeated<'a, T: Wire + 'a>(
     out: &mut Vec<u8>,
 ) {
     let mut items = items.into_iter().peekable();
-    if T::TYPE == WireType::LengthDelimited {
+    if !T::IS_PACKED {
         items.for_each(|item| put_one(item, tag, out));
     } else if items.peek().is_some() {
-        put_nested(tag, out, |out| items.for_each(|item| item.put(out)));
+        put_nested(tag, out, |out| items.for_each(|item| item.put_packed(out)));
     }
 }
 
@@ -171,12 +185,11 @@ impl Field<'_> {
 
     /// Decodes the values of a repeated field, packed or not.
     pub(crate) fn each<T: Wire>(mut self, mut add: impl FnMut(T)) -> Result<(), Malformed> {
-        if self.framing == T::TYPE {
+        if !T::IS_PACKED || self.framing != WireType::LengthDelimited {
             return self.value().map(add);
         }
-        self.require(WireType::LengthDelimited)?;
         while !self.bytes.is_empty() {
-            add(T::take(split_value(T::TYPE, &mut self.bytes)?)?);
+            add(T::take_packed(&mut self.bytes)?);
         }
         Ok(())
     }

@@ -103,3 +103,11 @@ fn an_unknown_or_missing_variant_and_a_number_too_large_are_errors() {
     assert!(decode::<(u8, Kind)>(&encode(&1u8)).is_err());
     assert!(decode::<u32>(&encode(&u64::MAX)).is_err());
 }
+
+#[test]
+fn a_list_of_pairs_has_only_their_numbers() {
+    let pairs = vec![(0_u32, Some(-1_i64)), (5, None)];
+    assert_eq!(encode(&pairs), [0x0a, 5, 0, 1, 1, 5, 0]);
+    assert_eq!(decode(&encode(&pairs)), Ok(pairs));
+    assert!(decode::<Vec<(u32, u32)>>(&[0x0a, 3, 1, 2, 3]).is_err());
+}
