@@ -18,9 +18,10 @@ use openraft::raft::AppendEntriesRequest;
 use tokio::time::{Instant, sleep};
 
 use crate::member::Member;
+use crate::room::{Abstention, Shortfall, copy_bytes, shortfall};
 use crate::types::{LogId, Types};
 use crate::wire::{MemberState, Request, Response};
-use crate::{Role, handover, trimming};
+use crate::{Role, handover};
 
 const TICK: Duration = Duration::from_millis(250);
 /// The member is needed once the others' logs have not grown for this long, or nothing was committed.
@@ -31,30 +32,6 @@ const WATCHFUL: Duration = Duration::from_secs(10);
 const HAND_OVER_EVERY: Duration = Duration::from_secs(60);
 /// The pause after no other member took the lead.
 const HAND_OVER_RETRY: Duration = Duration::from_secs(5);
-
-/// The memory that must stay free besides the copies.
-const SPARE_BYTES: u64 = 32 << 20;
-/// Copies of up to this size are too small to be the cause of a shortage.
-const HARMLESS_BYTES: u64 = 4 << 20;
-
-#[derive(Default)]
-pub struct Abstention {
-    last_short: Option<Instant>,
-    is_needed: bool,
-    /// Since when the members that have room have been too few to commit what this one holds.
-    relied_on_since: Option<Instant>,
-    /// The last entry that a leader has called committed, and when this member first heard of that.
-    committed: Option<(Option<LogId>, Instant)>,
-}
-
-/// The memory of a member that is short of it, in bytes.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shortfall {
-    /// What is free.
-    pub free_bytes: u64,
-    /// What must be free for the member to hold a longer log.
-    pub needed_bytes: u64,
-}
 
 /// Notes how far the leader has committed. The others' logs do not always show that it is stuck, since it
 /// may not count their answers yet (see `token`).
@@ -70,18 +47,9 @@ pub fn note_commit(member: &Member, request: &AppendEntriesRequest<Types>) {
     }
 }
 
-/// The memory that a member takes for a moment, besides what it holds. Its next snapshot may be as large as
-/// the last one and the log together, and is copied to be written.
-pub fn copy_bytes(member: &Member) -> u64 {
-    let contents = member.store.contents();
-    let log: usize = contents.entries.values().map(trimming::bytes).sum();
-    let first_part = contents.snapshot.as_ref().and_then(|it| it.state.first());
-    2 * (log + first_part.map_or(0, |it| it.len())) as u64
-}
-
 /// Fails if the member is to take no more entries for now.
 pub fn check_entries(member: &Member) -> Result<(), String> {
-    check(member, copy_bytes(member))
+    check(member, copy_bytes(&member.store))
 }
 
 /// Fails if the member is to take no snapshot whose first part has this size. That is decoded, and copied
@@ -97,25 +65,14 @@ fn check(member: &Member, copy_bytes: u64) -> Result<(), String> {
     Ok(())
 }
 
-/// Whether the member has the memory for more entries.
-pub fn has_room(member: &Member) -> bool {
-    shortfall(member, copy_bytes(member)).is_none()
-}
-
 /// If the member is overburdened, what it lacks and for how long the group has relied on it.
 pub fn burden(member: &Member) -> Option<(Shortfall, Duration)> {
     let since = member.memory.lock().abstention.relied_on_since?;
-    Some((shortfall(member, copy_bytes(member))?, since.elapsed()))
-}
-
-fn shortfall(member: &Member, copy_bytes: u64) -> Option<Shortfall> {
-    let measure = member.config.free_memory.filter(|_| copy_bytes > HARMLESS_BYTES)?;
-    let (free_bytes, needed_bytes) = (measure(), copy_bytes + SPARE_BYTES);
-    (free_bytes < needed_bytes).then_some(Shortfall { free_bytes, needed_bytes })
+    Some((shortfall(&member.config, copy_bytes(&member.store))?, since.elapsed()))
 }
 
 fn is_short(member: &Member, copy_bytes: u64) -> bool {
-    let is_short = shortfall(member, copy_bytes).is_some();
+    let is_short = shortfall(&member.config, copy_bytes).is_some();
     if is_short {
         let last = member.memory.lock().abstention.last_short.replace(Instant::now());
         if last.is_none_or(|last| last.elapsed() > WATCHFUL) {
@@ -135,7 +92,10 @@ pub async fn watch(member: &Member) {
     let leads = || member.status.borrow().role == Role::Leader;
     loop {
         sleep(TICK).await;
-        if leads() && is_short(member, copy_bytes(member)) && Instant::now() >= next_hand_over {
+        if leads()
+            && is_short(member, copy_bytes(&member.store))
+            && Instant::now() >= next_hand_over
+        {
             handover::give(member).await;
             next_hand_over =
                 Instant::now() + if leads() { HAND_OVER_RETRY } else { HAND_OVER_EVERY };

@@ -113,7 +113,7 @@ impl Group {
 
     /// The memory that this member takes now and then for copies of its log and its snapshot.
     pub fn copy_bytes(&self) -> u64 {
-        abstaining::copy_bytes(&self.member)
+        crate::room::copy_bytes(&self.member.store)
     }
 
     /// What this member lacks, if it is short of memory and the members that have room could not commit

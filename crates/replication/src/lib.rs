@@ -16,7 +16,7 @@
 //! | `seats`, `handover` | add and remove members, and pass on the lead before a planned stop |
 //! | `rival` | repeats an election at once if its winner is deposed in vain |
 //! | `trimming` | shortens a log whose entries are few but large |
-//! | `abstaining` | lets a member that is short of memory fall behind |
+//! | `abstaining`, `room` | let a member that is short of memory fall behind |
 //! | `salvage` | completes a member's damaged files from those of the others |
 //! | `restore` | goes on after a majority of the disks has been lost |
 //! | `network`, `handler`, `wire` | send Raft's messages, answer them, and encode them |
@@ -49,6 +49,7 @@ mod rejoin;
 mod report;
 mod restore;
 mod rival;
+mod room;
 mod salvage;
 mod seats;
 mod status;
@@ -60,7 +61,6 @@ mod types;
 mod voters;
 mod wire;
 
-pub use abstaining::Shortfall;
 pub use config::Config;
 pub use copies::birthmark;
 pub use disk::{Disk, Folder};
@@ -69,6 +69,7 @@ pub use group::{Applied, Group};
 pub use ports::{LogIndex, MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, StateMachine, Transport};
 pub use quorum::needed_for_a_start;
 pub use restore::SavedLog;
+pub use room::Shortfall;
 pub use status::{Role, Seat, Status, Waiting};
 pub use store::mend;
 pub use voters::Voters;

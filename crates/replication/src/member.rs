@@ -11,7 +11,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
-use crate::abstaining::{self, Abstention};
+use crate::room::{Abstention, copy_bytes, shortfall};
 use crate::store::{Applier, Machine, Store};
 use crate::timing::QUESTION_CALL;
 use crate::token::{FirstSeen, Token};
@@ -126,7 +126,7 @@ impl Member {
 
     /// What this server tells a starting member about its own vote and log, if it is a member itself.
     pub fn state(&self) -> Option<MemberState> {
-        let lacks_memory = !abstaining::has_room(self);
+        let lacks_memory = shortfall(&self.config, copy_bytes(&self.store)).is_some();
         let contents = self.store.contents();
         let identity = contents.identity.as_ref()?;
         Some(MemberState {

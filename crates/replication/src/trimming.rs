@@ -8,13 +8,13 @@
 
 use std::time::Duration;
 
+use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::time::sleep;
 
 use crate::abstaining;
 use crate::member::{Member, Raft};
-use crate::types::Entry;
+use crate::room::bytes;
 
 const TICK: Duration = Duration::from_millis(500);
 
@@ -57,8 +57,4 @@ pub async fn trim(member: &Member, raft: &Raft) {
             raft.trigger().purge_log(index).await.ok();
         }
     }
-}
-
-pub fn bytes(entry: &Entry) -> usize {
-    if let EntryPayload::Normal(command) = &entry.payload { command.0.len() } else { 0 }
 }

@@ -6,8 +6,9 @@ use shoal_protocol::{Error, reads};
 use shoal_types::{Fanout, Handle, Owners};
 
 use super::edge_values::EdgeCollector;
+use super::hubs::run_or_page;
 use super::session::{Session, Stop};
-use super::task::{Chunk, Task};
+use super::task::{Chunk, Sink, Task};
 
 /// The sampled neighbors of one hop, for each partition, in the order in which its nodes were sent.
 #[derive(Default)]
@@ -37,7 +38,7 @@ impl Draws {
         }
         let room = MAX_BATCH_EDGES.min(EdgeCollector::max_edges(schema)) - earlier;
         let mut total = 0;
-        session.round(task, &mut |Chunk { partition, nodes, body, .. }| {
+        let sink: &mut Sink = &mut |Chunk { partition, nodes, body, .. }| {
             // Once the batch is over its limit of edges, further answers are thrown away as they come.
             if total > room {
                 return Ok(());
@@ -52,7 +53,8 @@ impl Draws {
                 })?;
             total += neighbors.len() - before;
             Ok(())
-        })?;
+        };
+        session.in_slices(task, sink, run_or_page)?;
         if total > room { Err(Error::too_large().into()) } else { Ok(()) }
     }
 

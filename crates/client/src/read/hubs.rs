@@ -9,7 +9,7 @@ use shoal_protocol::{Error, edge_data};
 use shoal_types::{Fanout, PartitionId, Time};
 
 use super::edge_values::EdgeCollector;
-use super::listing::{Entries, entries};
+use super::entries::{Entries, entries};
 use super::session::{Session, Stop};
 use super::task::{Chunk, Sink, Task};
 
@@ -17,18 +17,16 @@ use super::task::{Chunk, Sink, Task};
 const PAGE_ENTRIES: usize = 1 << 16;
 
 /// Whether a task is certain to want all of a node's neighbors, however many they are.
-pub fn takes_whole_lists(task: &Task) -> bool {
+fn takes_whole_lists(task: &Task) -> bool {
     matches!(task.work, Work::Draw { fanout, .. } if fanout.0 as usize >= MAX_BATCH_EDGES)
 }
 
-/// Has `run` do a task. If that samples at most one node of each partition, and the servers lack the memory
+/// Runs a round for a task. If that samples at most one node of each partition, and the servers lack the memory
 /// for it, the answers that are missing are made from the nodes' lists.
-pub fn run_or_page(
-    session: &mut Session,
-    task: &Task,
-    sink: &mut Sink,
-    run: impl FnOnce(&mut Session, &mut Sink) -> Result<(), Stop>,
-) -> Result<(), Stop> {
+pub fn run_or_page(session: &mut Session, task: &Task, sink: &mut Sink) -> Result<(), Stop> {
+    let run = |session: &mut Session, sink: &mut Sink| {
+        session.one_round(task, takes_whole_lists(task), sink)
+    };
     let is_narrow = task.pieces.iter().all(|piece| piece.len() <= 1);
     let (Work::Draw { fanout, .. }, true) = (task.work, is_narrow) else {
         return run(session, sink);

@@ -21,6 +21,7 @@
 mod draws;
 mod edge_values;
 mod edges;
+mod entries;
 mod fetch;
 mod hubs;
 mod invalidations;

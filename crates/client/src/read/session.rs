@@ -20,7 +20,6 @@ pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
 
-use super::hubs::{run_or_page, takes_whole_lists};
 use super::task::{Chunk, Sink, Task};
 use crate::batch::Stats;
 use crate::caching::Caching;
@@ -171,16 +170,27 @@ impl<'a> Session<'a> {
     /// Has the servers do a task, and passes their answers to `sink`. That takes one round, unless they
     /// lack the memory for so many nodes at a time.
     pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
+        self.in_slices(task, sink, |session, slice, sink| session.one_round(slice, false, sink))
+    }
+
+    /// As [`Session::round`], with `run` for each round.
+    pub fn in_slices(
+        &mut self,
+        task: Task,
+        sink: &mut Sink,
+        run: impl Fn(&mut Self, &Task, &mut Sink) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
         self.taken_bytes = 0;
-        task.in_slices(sink, |slice, sink| {
-            run_or_page(self, slice, sink, |session, sink| {
-                session.read.begin(slice.step(&session.schema), Instant::now());
-                if takes_whole_lists(slice) {
-                    session.read.round().allow_paging();
-                }
-                session.run(slice, sink)
-            })
-        })
+        task.in_slices(sink, |slice, sink| run(self, slice, sink))
+    }
+
+    /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
+    pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
+        self.read.begin(task.step(&self.schema), Instant::now());
+        if can_page {
+            self.read.round().allow_paging();
+        }
+        self.run(task, sink)
     }
 
     /// Runs a round that has work for one partition alone.
