@@ -60,7 +60,7 @@ test-old-releases: build .venv/.test ## Build the earlier releases from git, and
 		(cd target/old/$$commit && cargo build --target-dir target && cp target/debug/shoal bin && \
 			cp target/debug/libshoal_python.so python/shoal/_native.abi3.so) || exit 1; \
 	done
-	SHOAL_OLD_RELEASES=target/old $(BIN)/pytest --numprocesses 3 python/tests/test_old_folders.py
+	SHOAL_OLD_RELEASES=target/old $(BIN)/pytest --numprocesses 3 python/tests/test_old_folders.py python/tests/test_old_programs.py
 
 test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
 	promtool test rules deploy/alerts.test.yml

@@ -98,7 +98,7 @@ macro_rules! maps {
             }
 
             fn merge_field(so_far: &mut Option<Self>, field: Field<'_>) -> Result<(), Malformed> {
-                field.each(|(key, value)| _ = so_far.get_or_insert_default().insert(key, value))
+                field.value().map(|(key, value)| _ = so_far.get_or_insert_default().insert(key, value))
             }
         }
     )*};

@@ -24,8 +24,8 @@ struct Outer {
     bytes: Vec<u8>,
     #[prost(message, repeated, tag = "5")]
     inner: Vec<Inner>,
-    #[prost(btree_map = "string, bool", tag = "300")]
-    map: BTreeMap<String, bool>,
+    #[prost(btree_map = "uint64, bool", tag = "300")]
+    map: BTreeMap<u64, bool>,
 }
 
 #[derive(Debug, PartialEq)]
@@ -55,7 +55,7 @@ oneof! {
 }
 
 fn outer() -> impl Strategy<Value = Outer> {
-    any::<(u32, Option<i64>, Vec<u64>, Vec<u8>, Vec<String>, BTreeMap<String, bool>)>().prop_map(
+    any::<(u32, Option<i64>, Vec<u64>, Vec<u8>, Vec<String>, BTreeMap<u64, bool>)>().prop_map(
         |(count, time, numbers, bytes, texts, map)| {
             let inner = texts.into_iter().map(|text| Inner { text }).collect();
             Outer { count, time, numbers, bytes, inner, map }

@@ -1,0 +1,139 @@
+"""Upgrades of clusters that earlier releases are running. `make test-old-releases` runs these."""
+
+import json
+import os
+import subprocess
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import shoal
+from cluster import BIN, PATIENCE, eventually, free_ports, run
+from test_old_folders import RELEASES
+
+OLD = os.environ.get("SHOAL_OLD_RELEASES", "")
+pytestmark = pytest.mark.skipif(not OLD, reason="SHOAL_OLD_RELEASES is not set")
+
+NEW, FIRST_ID = BIN / "shoal", 10**15
+# Eight threads create nodes without a pause, and print each write that is acknowledged.
+WRITERS = f"""
+import itertools, json, os, sys, threading, shoal
+graph, numbers = shoal.connect(sys.argv[1], timeout=60), itertools.count({FIRST_ID}, 2)
+def write():
+    for it in numbers:
+        ack = graph.write(src=[it], dst=[it + 1], create_missing=True, key=str(it))
+        os.write(1, (json.dumps([it, ack.epoch]) + "\\n").encode())
+for _ in range(8):
+    threading.Thread(target=write).start()
+"""
+
+
+class Upgrade:
+    """Three servers, each of which runs the old release or this one."""
+
+    def __init__(self, release: Path, folder: Path) -> None:
+        first = free_ports(3)
+        self.addresses = [f"127.0.0.1:{first + server}" for server in range(3)]
+        self.cluster, self.old, self.folder = (
+            ",".join(self.addresses),
+            release / "bin/shoal",
+            folder,
+        )
+        self.old_python = os.environ | {"PYTHONPATH": str(release / "python")}
+        self.processes: dict[Any, subprocess.Popen[bytes]] = {}
+
+    def spawn(self, name: Any, *argv: Any, **options: Any) -> None:
+        with (self.folder / f"{name}.log").open("w") as log:
+            self.processes[name] = subprocess.Popen(
+                argv, **{"stdout": log, "stderr": log} | options
+            )
+
+    def start(self, program: Path, *servers: int) -> None:
+        for server in servers:
+            place = ["--listen", self.addresses[server], "--data", self.folder / str(server)]
+            self.spawn(server, program, "serve", *place, "--cluster", self.cluster)
+
+    def kill(self, *names: Any) -> None:
+        for name in names:
+            self.processes[name].kill()
+        for name in names:
+            self.processes.pop(name).wait()
+
+    def log(self, name: Any) -> str:
+        return (self.folder / f"{name}.log").read_text()
+
+    def await_health(self, program: Path) -> None:
+        status = [program, "status", "--cluster", self.cluster]
+        eventually(lambda: subprocess.run(status, capture_output=True).returncode == 0)
+
+    def await_writes(self, more: int) -> None:
+        wanted = self.log("writers").count("\n") + more
+        eventually(lambda: self.log("writers").count("\n") >= wanted)
+
+
+@pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
+def upgrade(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]:
+    it = Upgrade(Path(OLD, RELEASES[request.param]).resolve(), tmp_path)
+    try:
+        it.start(it.old, 0, 1, 2)
+        it.await_health(it.old)
+        graph = ["--generate", "payments", "--nodes", 100, "--edges", 500, "--dim", 4]
+        run(it.old, "import", "--cluster", it.cluster, *graph)
+        yield it
+    finally:
+        it.kill(*it.processes)
+
+
+def test_servers_that_were_killed_under_load_lose_no_write(upgrade: Upgrade) -> None:
+    """Server 2 stops first, and is converted only after the others have taken new writes."""
+    writers = [sys.executable, "-c", WRITERS, upgrade.cluster]
+    upgrade.spawn("writers", *writers, env=upgrade.old_python, stderr=subprocess.DEVNULL)
+    upgrade.await_writes(200)
+    upgrade.kill(2)
+    upgrade.await_writes(200)
+    upgrade.kill(0, 1, "writers")
+    acknowledged = dict(json.loads(line) for line in upgrade.log("writers").splitlines())
+
+    def check(new_id: int) -> None:
+        graph = shoal.connect(upgrade.cluster, timeout=PATIENCE)
+
+        def write(it: int) -> int:
+            return graph.write(src=[it], dst=[it + 1], create_missing=True, key=str(it)).epoch
+
+        acknowledged[new_id] = write(new_id)
+        assert {it: write(it) for it in acknowledged} == acknowledged
+        assert set(graph.degree(list(acknowledged))) == {1}
+
+    upgrade.start(NEW, 0, 1)
+    check(FIRST_ID - 2)
+    upgrade.start(NEW, 2)
+    upgrade.await_health(NEW)
+    upgrade.kill(0)
+    check(FIRST_ID - 4)
+
+
+def test_old_and_new_programs_refuse_each_other_and_say_why(upgrade: Upgrade) -> None:
+    def old_client() -> Any:
+        connect = f"import shoal; print(shoal.connect({upgrade.cluster!r}).history)"
+        words = [sys.executable, "-c", connect]
+        return subprocess.run(words, env=upgrade.old_python, capture_output=True, text=True)
+
+    history = old_client().stdout[:16]
+    with pytest.raises(shoal.Unavailable, match="upgrade the older one"):
+        shoal.connect(upgrade.cluster)
+    upgrade.kill(0)
+    upgrade.start(NEW, 0)
+    eventually(lambda: "upgrade the older one" in upgrade.log(0))
+
+    upgrade.kill(0, 1, 2)
+    upgrade.start(upgrade.old, 0)
+    assert upgrade.processes.pop(0).wait(PATIENCE) == 1
+    assert "has format version 11" in upgrade.log(0)
+
+    upgrade.start(NEW, 0, 1, 2)
+    upgrade.await_health(NEW)
+    assert "upgrade the older one" in old_client().stderr
+    assert str(shoal.connect(upgrade.cluster).history)[:16] == history
