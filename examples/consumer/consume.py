@@ -33,15 +33,15 @@ def to_columns(records):
     """The arguments of one `graph.write` that stores these records in their order."""
     columns, payments, latest = defaultdict(list), 0, records[0]["time"]
     for record in records:
-        # Times must not fall within the write. A late record gets the time at which it arrived.
+        # A late record keeps its time, and is known from the time at which it arrived.
         latest = max(latest, record["time"])
         if "payment" in record:
             fields = {"src": record["payer"], "dst": record["payee"], "e_id": record["payment"]}
-            fields["time"] = latest
+            fields |= {"time": record["time"], "known_at": latest}
             payments += 1
         else:
-            fields = {"ids": record["account"], "x": record["features"], "row_time": latest}
-            fields["edges_before"] = payments
+            fields = {"ids": record["account"], "x": record["features"], "row_time": record["time"]}
+            fields |= {"row_known_at": latest, "edges_before": payments}
         for name, value in fields.items():
             columns[name].append(value)
     return columns

@@ -11,7 +11,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _seeds, _times
+from . import _checks, _seeds
 from ._checks import Ids
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
@@ -156,7 +156,7 @@ class Nodes:
         given = _checks.array("input_time", value)
         if self._mask_length is not None and given.shape == (self._mask_length,):
             given = given[self.seeds]
-        return _times.times("input_time", given, len(self.seeds), self.graph.time_unit).copy()
+        return self.graph._as_of("input_time", given, len(self.seeds)).copy()
 
 
 def digest(array: NDArray[Any]) -> str:

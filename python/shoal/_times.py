@@ -1,8 +1,8 @@
 """Turns the times and edge data that a caller passed into the graph's own units, or refuses them.
 
 `unit` is the NumPy name of what the graph's timestamps count, or None if its times are plain
-integers. An integer is always taken to be in the graph's unit. NumPy wraps around silently when it
-converts a time to a finer unit, so the conversions here are done on integers, and checked.
+integers. NumPy wraps around silently when it converts a time to a finer unit, so the conversions
+here are done on integers, and checked.
 """
 
 import datetime
@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _checks, _native
-from .errors import InvalidArgument, warn
+from .errors import InvalidArgument
 
 Times = NDArray[np.int64]
 
@@ -25,25 +25,26 @@ SECONDS |= {
     name: Fraction(1, 1000**power)
     for power, name in enumerate(["s", "ms", "us", "ns", "ps", "fs", "as"])
 }
+TEN_YEARS = 3653 * SECONDS["D"]
 
 
-def times(name: str, value: Any, count: int, unit: str | None, *, round_up: bool = False) -> Times:
+def times(name: str, value: Any, count: int, unit: str | None, *, exact: bool = False) -> Times:
     """`count` times, or one time that holds for all.
 
-    A timestamp finer than the graph's unit is rounded down for a read and up for a write, so that
-    rounding never lets a read see the future.
+    A timestamp finer than the graph's unit is rounded down, which changes nothing that a read
+    sees. A write's times must be `exact`.
     """
     given = _checks.array(name, value)
     if given.dtype == object and all(isinstance(one, DATES) for one in given.flat):
         # Each is converted by itself, because they may have different units.
-        counts = [_in_unit(name, np.asarray(_datetime64(it)), unit, round_up) for it in given.flat]
+        counts = [_in_unit(name, np.asarray(_datetime64(it)), unit, exact) for it in given.flat]
         given = np.array(counts, np.int64).reshape(given.shape)
     elif given.dtype.kind == "M":
-        given = _in_unit(name, given, unit, round_up)
+        given = _in_unit(name, given, unit, exact)
     return int64s(name, np.broadcast_to(given, count) if given.ndim == 0 else given, count)
 
 
-def _in_unit(name: str, given: NDArray[Any], unit: str | None, round_up: bool) -> Times:
+def _in_unit(name: str, given: NDArray[Any], unit: str | None, exact: bool) -> Times:
     """Timestamps as counts of `unit`."""
     if unit is None:
         raise InvalidArgument(f"{name} holds timestamps, but this graph's times are integers")
@@ -60,15 +61,62 @@ def _in_unit(name: str, given: NDArray[Any], unit: str | None, round_up: bool) -
             f" give times within {years} years of 1970"
         )
     whole, rest = np.divmod(counts * ratio.numerator, ratio.denominator)
-    return np.asarray(whole + (round_up & (rest != 0)), np.int64)
+    if exact and rest.any():
+        raise InvalidArgument(
+            f"{name} holds {given[rest != 0].flat[0]}, which is finer than this graph's unit"
+            f' ({unit}): round it first, as with `.astype("M8[{unit}]")`'
+        )
+    return np.asarray(whole, np.int64)
+
+
+def as_of(
+    name: str, value: Any, count: int, client: _native.Client, source: _native.Source
+) -> Times:
+    """The times as of which `count` nodes are read.
+
+    On a graph with timestamps, a plain integer counts the graph's unit. One in another unit would
+    read nothing or everything, so it must lie within ten years of the graph's own times.
+    """
+    schema, given = client.schema(), _checks.array(name, value)
+    unit, own = schema["time_unit"], list(schema["imported_times"] or ())
+    counts = times(name, given, count, unit)
+    if unit is None or given.dtype.kind not in "iu" or not count:
+        return counts
+    ends, slack = (int(counts.min()), int(counts.max())), TEN_YEARS // SECONDS[unit]
+
+    def strays() -> list[int]:
+        return [it for it in ends if not own or not min(own) - slack <= it <= max(own) + slack]
+
+    if strays() and (clock := source.clock()) > -MAX_INT64:
+        own.append(clock)
+    if own and strays():
+        raise InvalidArgument(
+            f"{name} holds {strays()[0]}, which in this graph's unit ({unit} since 1970) is over"
+            f" ten years from its own times, such as {max(own)}: pass datetimes"
+        )
+    return counts
+
+
+def real_seconds(name: str, value: Any) -> float:
+    """A length of real time, given as a text, a timedelta or a number of seconds."""
+    if isinstance(value, datetime.timedelta | np.timedelta64 | str):
+        seconds: Fraction | float | None = _seconds(value)
+    else:
+        seconds = _checks.seconds(name, value)
+    if seconds is None or seconds <= 0:
+        raise InvalidArgument(f'{name} must be a length of time such as "30s", not {value!r}')
+    return float(seconds)
 
 
 def span(name: str, value: Any, unit: str | None) -> int:
-    """A length of time: an integer or, if the graph has timestamps, a timedelta or a text."""
+    """A length of time: a timedelta or a text if the graph has timestamps, and else an integer."""
     if not isinstance(value, datetime.timedelta | np.timedelta64 | str):
         count = _checks.integer(name, value, 0, MAX_INT64)
         if unit is not None and count:
-            _question_bare_number(name, count, unit)
+            raise InvalidArgument(
+                f"{name}={count} would mean {count} {unit} on this graph: give it a unit, as in"
+                ' "30d", or pass a timedelta'
+            )
         return count
     if unit is None:
         raise InvalidArgument(f"{name} is {value!r}, but this graph's times are integers: give one")
@@ -78,22 +126,6 @@ def span(name: str, value: Any, unit: str | None) -> int:
     if (count := seconds // SECONDS[unit]) > MAX_INT64:
         raise InvalidArgument(f"{name} is {value!r}, which this graph's unit ({unit}) cannot hold")
     return count
-
-
-def _question_bare_number(name: str, count: int, unit: str) -> None:
-    """Warns of, or refuses, a length of time that has no unit in a graph with timestamps.
-
-    Such a number counts the graph's unit, such as milliseconds, but the user probably meant days or
-    seconds.
-    """
-    seconds = count * SECONDS[unit]
-    advice = 'give it a unit, as in "30d", or pass a timedelta'
-    if seconds < 1:
-        raise InvalidArgument(f"{name}={count} would mean {count} {unit} on this graph: {advice}")
-    meant = (
-        f"{float(seconds / SECONDS['D']):g} days" if seconds >= 3600 else f"{float(seconds):g} s"
-    )
-    warn(UserWarning(f"{name}={count} counts {unit} on this graph, which makes {meant}: {advice}"))
 
 
 def _seconds(length: Any) -> Fraction | None:

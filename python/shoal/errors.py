@@ -100,7 +100,7 @@ class ClampWarning(UserWarning):
 class LateWarning(UserWarning):
     """A write was committed, but some of its times were well before the graph's clock.
 
-    Those times were replaced by the clock's.
+    Reads as of a time before the clock do not see them. It is also given for superseded rows.
     """
 
 

@@ -5,7 +5,7 @@ is the Rust client's, which runs on the calling thread with the GIL released.
 """
 
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
@@ -24,9 +24,13 @@ REPR_SECONDS = 0.5
 # Python shows the same warning only once for each line of code. This message holds no numbers, so
 # that it stays the same and is not repeated for every write.
 LATE_MESSAGE = (
-    "the write is committed, but edges or rows in it were well before the graph's clock, and got"
-    " the clock's time: see `ack.late` and `ack.clock`. If your data is on time, an earlier write"
-    " or the import has taken the clock too far ahead"
+    "the write is committed, but edges or rows in it were well before the graph's clock, so reads"
+    " as of their own time do not see them: see `ack.late` and `ack.clock`. If several writers are"
+    " each in order of time, declare them with `set_feeds`"
+)
+SUPERSEDED_MESSAGE = (
+    "the write is committed, but rows in it were left out, because their nodes have rows with a"
+    " later row_time: see `ack.superseded`"
 )
 
 
@@ -153,6 +157,8 @@ class Graph(Reader):
         src_near: ArrayLike | None = None,
         dst_near: ArrayLike | None = None,
         edges_before: ArrayLike | None = None,
+        known_at: Any = None,
+        row_known_at: Any = None,
         key: str | None = None,
         bookmark: tuple[str, str | bytes, str | bytes] | None = None,
         timeout: float | None = None,
@@ -164,11 +170,12 @@ class Graph(Reader):
             ids, x: Nodes and their new rows, of the graph's `dtype`. A new id makes a node. An id
                 may appear more than once, if `row_time` gives each of its rows another time.
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
-                that is earlier than the graph's clock gets the clock as its time: see `Ack.late`.
+                keeps its time, even if that is before the graph's clock: see `Ack.late`.
                 An array of attributes must be float32.
             row_time: From when each row holds. By default a row gets the time of the write's last
                 edge, except that a new node's first row gets the time of that node's first edge.
-                In a write without edges it gets the graph's clock.
+                In a write without edges it gets the graph's clock. A row never replaces one that
+                was given a later time: see `Ack.superseded`.
             create_missing: Creates each end that does not exist, with a row of zeros. It never
                 replaces a row, not even one that another client is writing at the same moment.
             near: For each of `ids`, an existing node that it will mostly share neighbors with, or
@@ -180,6 +187,8 @@ class Graph(Reader):
             edges_before: For each of `ids`, how many of the edges come before its row. The write
                 then stores what its edges and rows would if each were written alone, in that order.
                 Their times must not decrease from one to the next.
+            known_at, row_known_at: When each edge became known, and with `edges_before` each row,
+                if that is later than its time. It stands for the time in every rule.
             key: Names the write, so that sending it again applies it once. After Ctrl-C it is not
                 known whether the write was committed, so it is safe to send again only if it was
                 given a key.
@@ -197,7 +206,7 @@ class Graph(Reader):
         given = [src, dst, ids]
 
         def times(name: str, value: Any, count: int) -> bytes:
-            return _times.times(name, value, count, self.time_unit, round_up=True).tobytes()
+            return _times.times(name, value, count, self.time_unit, exact=True).tobytes()
 
         try:
             ids = self._names.ids_to_create("ids", () if ids is None else ids, deadline)
@@ -229,6 +238,8 @@ class Graph(Reader):
             b"" if edge_attr is None else _times.edge_attr(edge_attr, len(src), self.edge_dim),
             b"" if e_id is None else _times.int64s("e_id", e_id, len(src)).tobytes(),
             b"" if row_time is None else times("row_time", row_time, len(ids)),
+            b"" if known_at is None else times("known_at", known_at, len(src)),
+            b"" if row_known_at is None else times("row_known_at", row_known_at, len(ids)),
         )
         options = {
             "key": None if key is None else _checks.text("key", key),
@@ -248,12 +259,34 @@ class Graph(Reader):
             hints("near", near, len(ids)),
         )
         arguments = edges, rows, columns, options, deadline.left()
-        ack, is_very_late = self._explaining(
+        fields, is_very_late = self._explaining(
             lambda: self._client.write(*arguments), given, deadline
         )
-        if is_very_late:
-            warn(LateWarning(LATE_MESSAGE))
-        return Ack(*ack, history=self.history)
+        ack = Ack(*fields, history=self.history)
+        if is_very_late or (ack.superseded and row_time is None):
+            warn(LateWarning(SUPERSEDED_MESSAGE if ack.superseded else LATE_MESSAGE))
+        return ack
+
+    def set_feeds(
+        self, names: Sequence[str], idle_after: Any = "30s", *, timeout: float | None = None
+    ) -> None:
+        """Declares writers that are each in order of time, so that none makes another late.
+
+        The graph's clock is then the least time that all of them have reached.
+
+        Args:
+            names: The bookmark under which each feed writes. They replace any earlier feeds.
+            idle_after: A feed that has written nothing for this long, counted from this call,
+                holds nothing back. It is a text such as `"30s"`, a timedelta, or seconds.
+            timeout: Seconds, in place of the connection's.
+        """
+        if isinstance(names, str | bytes) or not isinstance(names, Iterable):
+            raise InvalidArgument(f"names must be a list of the feeds' bookmarks, not {names!r}")
+        self._client.set_feeds(
+            [_checks.text("a feed's name", name) for name in names],
+            _times.real_seconds("idle_after", idle_after),
+            _checks.seconds("timeout", timeout),
+        )
 
     def bookmark(self, name: str, *, timeout: float | None = None) -> bytes:
         """What a bookmark holds, or `b""` if no write has set it.

@@ -162,7 +162,7 @@ class Reader:
 
     @property
     def clock(self) -> int | None:
-        """The latest time committed, or None in a graph without times. It asks the cluster."""
+        """The time before which nothing changes, or None without times. It asks the cluster."""
         return self._source.clock() if self._has_time else None
 
     @property
@@ -193,7 +193,10 @@ class Reader:
     def _input_time(self, value: Any, count: int) -> bytes | None:
         if value is None:
             return None
-        return _times.times("input_time", value, count, self.time_unit).tobytes()
+        return self._as_of("input_time", value, count).tobytes()
+
+    def _as_of(self, name: str, value: Any, count: int) -> _times.Times:
+        return _times.as_of(name, value, count, self._client, self._source)
 
     def _hand_over(self, fields: dict[str, Any], dtype: str) -> dict[str, Any]:
         """Wraps a result's buffers in NumPy arrays, without copying them."""

@@ -105,10 +105,12 @@ class Ack(Stamped):
     position: int
     """Its place in the order of all writes."""
     clock: int | None = None
-    """The graph's clock just before this write, if it has one. Any earlier time in the write was
-    replaced by this one.
+    """The graph's clock just before this write, if it has one. Reads as of an earlier time see
+    nothing of the write.
     """
     late: int = 0
-    """How many edges and rows got the clock's time in place of the earlier one that you gave."""
+    """How many of its edges and rows had a time before that clock."""
+    superseded: int = 0
+    """How many of its rows were left out, because their nodes had rows with a later `row_time`."""
     history: History = field(kw_only=True)
     """The history that `epoch` belongs to. `stamp` holds both, for saving."""

@@ -20,9 +20,12 @@ use crate::sampling::Sampling;
 /// clock. Being behind by up to this much gives no `LateWarning`.
 const JITTER: std::time::Duration = std::time::Duration::from_secs(60);
 
-/// The fields of `shoal.Ack`: the epoch, the position, the clock, and the number of times that were
-/// behind the clock.
-type AckFields = (u64, u64, Option<i64>, u64);
+/// The fields of `shoal.Ack`: the epoch, the position, the clock, and the numbers of late times and of
+/// superseded rows.
+type AckFields = (u64, u64, Option<i64>, u64, u64);
+
+/// A write's `time`, `edge_attr`, `e_id`, `row_time`, `known_at` and `row_known_at`.
+type Columns<'a> = (&'a [u8], &'a [u8], &'a [u8], &'a [u8], &'a [u8], &'a [u8]);
 
 from_dictionary! {
     struct Settings {
@@ -115,6 +118,10 @@ impl Client {
         fields
             .set_item("time_unit", schema.timed.and_then(|timed| Some(timed.unit?.to_string())))?;
         fields.set_item("window", schema.timed.and_then(|timed| timed.window))?;
+        fields.set_item(
+            "imported_times",
+            schema.timed.and_then(|it| it.first_time.zip(it.last_time)),
+        )?;
         Ok(fields)
     }
 
@@ -150,12 +157,13 @@ impl Client {
         py: Python,
         edges: (&[u8], &[u8], &[u8], &[u8]),
         rows: (&[u8], &[u8], &[u8]),
-        columns: (&[u8], &[u8], &[u8], &[u8]),
+        columns: Columns,
         options: WriteOptions,
         timeout: Option<f64>,
     ) -> PyResult<(AckFields, bool)> {
-        let (time, edge_attr, e_id, row_time) = columns;
-        let [time, e_id, row_time] = &[time, e_id, row_time].map(call::ids);
+        let (time, edge_attr, e_id, row_time, known_at, row_known_at) = columns;
+        let [time, e_id, row_time, known_at, row_known_at] =
+            &[time, e_id, row_time, known_at, row_known_at].map(call::ids);
         let ack = call(py, timeout, |call| {
             let [src, dst, ids, near] = &[edges.0, edges.1, rows.0, rows.2].map(call::ids);
             let [src_near, dst_near] = &[edges.2, edges.3].map(call::ids);
@@ -168,6 +176,8 @@ impl Client {
                 edge_attr,
                 e_id,
                 row_time,
+                known_at,
+                row_known_at,
                 create_missing: options.create_missing,
                 near,
                 src_near,
@@ -188,7 +198,18 @@ impl Client {
         let times = time.iter().chain(row_time.iter()).min().zip(ack.clock);
         let is_very_late = (self.0.schema().timed.zip(times))
             .is_some_and(|(timed, (&earliest, clock))| timed.is_gap_over(JITTER, earliest, clock));
-        Ok(((ack.epoch.0, ack.position.0, ack.clock, ack.late), is_very_late))
+        Ok(((ack.epoch.0, ack.position.0, ack.clock, ack.late, ack.superseded), is_very_late))
+    }
+
+    fn set_feeds(
+        &self,
+        py: Python,
+        names: Vec<String>,
+        idle_after: f64,
+        timeout: Option<f64>,
+    ) -> PyResult<()> {
+        let idle_after = duration(idle_after)?;
+        call(py, timeout, |call| self.0.set_feeds(&names, idle_after, call))
     }
 
     /// Gives the times of a write whose new string ids have met this refusal.

@@ -107,6 +107,8 @@ def test_time():
     first_example, late_labels = (program for _, program in code_blocks("docs/time.md"))
     run(sys.executable, "-c", first_example)
     run(sys.executable, "-W", "error::UserWarning", "-c", late_labels)
+    ((_, feeds),) = code_blocks("docs/clock.md")
+    run(sys.executable, "-W", "error::UserWarning", "-c", feeds)
 
 
 @pytest.mark.parametrize("has_cell_ids", [True, False])

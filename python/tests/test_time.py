@@ -102,11 +102,12 @@ def test_the_past_replays_without_a_pin_after_a_million_writes_on_other_partitio
     assert arrays(graph.sample(**asked)) == before
 
 
-def test_what_is_late_gets_the_time_at_which_it_arrived(load):
+def test_what_is_late_keeps_its_time_and_is_listed_where_it_arrived(load):
     graph = load()
     ack = write_edges(graph, [1] * 4, [2] * 4, [SPAN + 5, 7, 3, SPAN + 2], key="late")
     batch = graph.sample([1], [4], input_time=SPAN + 5, temporal_strategy="last")
-    assert batch.time.tolist() == [SPAN, SPAN, SPAN + 2, SPAN + 5]
+    assert batch.time.tolist() == [7, 3, SPAN + 2, SPAN + 5]
+    assert 10_001 not in graph.sample([1], [-1], input_time=SPAN - 1).e_id
     assert batch.e_id.tolist() == [10_001, 10_002, 10_003, 10_000]
     assert (ack.clock, graph.clock) == (SPAN, SPAN + 5)
     assert write_edges(graph, [1] * 4, [2] * 4, [SPAN + 5, 7, 3, SPAN + 2], key="late") == ack
@@ -186,7 +187,7 @@ def test_an_idle_node_is_dropped_skipped_and_created_anew(start_cluster):
     nodes = {"id": [1, 2, 3, 4], "time": [0] * 4, "x": np.ones((4, 2), np.float32)}
     edges = {"src": [1, 3], "dst": [2, 4], "time": [5, 10]}
     graph = shoal.import_graph(
-        cluster.address, nodes, edges, time="time", window=10, drop_idle=True
+        cluster.address, nodes, edges, time="time", window=10, drop_idle=True, max_jump=10
     )
     graph.features([1, 2, 3, 4])
     graph.write(src=[3], dst=[3], time=[16])
@@ -324,8 +325,8 @@ def test_a_window_over_timestamps_has_a_unit(nanoseconds):
     assert (neighbors("1year"), neighbors(0)) == ([1, 2], [])
     with pytest.raises(shoal.InvalidArgument, match=r'30 ns.*"30d"'):
         neighbors(30)
-    with pytest.warns(UserWarning, match="30 days"):
-        assert neighbors(30 * 86_400 * 10**9) == [2]
+    with pytest.raises(shoal.InvalidArgument, match="give it a unit"):
+        neighbors(30 * 86_400 * 10**9)
     for wrong in "30", "soon", np.timedelta64("NaT"), np.timedelta64(1, "M"), pd.Timedelta(-1):
         with pytest.raises(shoal.InvalidArgument, match="time_window"):
             neighbors(wrong)

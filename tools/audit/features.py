@@ -149,7 +149,7 @@ class Features(Probes):
         first = graph.write(**edge, time=[90], key="late")
         graph.write(**edge, time=[150])
         self.expect(
-            "a late edge gets the clock", graph.sample([1], [-1]).time.tolist() == [100, 100, 150]
+            "a late edge keeps its time", graph.sample([1], [-1]).time.tolist() == [100, 90, 150]
         )
         pinned = graph.snapshot().pin("before")
         self.command("clock", "--graph", "clock", "--move-to", 650)
@@ -160,7 +160,7 @@ class Features(Probes):
         graph.write(**edge, time=[650])
         self.expect("the window is inclusive", graph.sample([1], [-1]).time.tolist() == [150, 650])
         self.expect(
-            "a pin keeps its window", pinned.sample([1], [-1]).time.tolist() == [100, 100, 150]
+            "a pin keeps its window", pinned.sample([1], [-1]).time.tolist() == [100, 90, 150]
         )
         self.raises("no time_window", INVALID, lambda: graph.sample([1], [1], input_time=[650]))
         for what, at, width in ("one too old", 650, 501), ("the widest", -5, 2**63 - 1):

@@ -51,6 +51,8 @@ class Spec:
     step: int = 0
     window: int = 0
     idle: bool = False
+    # How many feeds are declared. None is ever idle.
+    feeds: int = 0
 
     def ids(self):
         ids = np.random.default_rng(self.seed).integers(2**40, 2**63 - 1, self.nodes)

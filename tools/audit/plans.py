@@ -190,6 +190,13 @@ LAST = {
         "faults": "kill:leader cut:servers wipe restart_all trap:image pause:leader two_gone:cut "
         "flip:running rolling storm",
     },
+    "feeds": {
+        "kind": "timed",
+        "partitions": 3,
+        "spec": {"step": 1, "window": 600, "idle": True, "dim": 16, "feeds": 6},
+        "cast": TIMED,
+        "faults": "kill:leader wipe restart_all pause:leader rolling",
+    },
     "window": {
         "kind": "timed",
         "partitions": 3,

@@ -279,7 +279,8 @@ class RaceChecker(timed.TimedChecker):
 
     def copy(self, model, event):
         ids = sorted(filter(model.exists, model.rows))
-        edges = sorted((node, *entry) for node in ids for entry in model.between(node))
+        entries = ((node, *entry) for node in ids for entry in model.between(node))
+        edges = sorted((node, time, neighbor, e_id) for node, _, neighbor, e_id, time in entries)
         rows = {}
         for at in moments(model.horizon if self.spec.window else None, model.clock):
             if some := [node for node in ids if model.exists(node, at)]:

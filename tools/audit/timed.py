@@ -2,12 +2,16 @@
 
 from bisect import bisect_right
 from collections import defaultdict
+from contextlib import suppress
 from functools import cached_property
+from typing import Any
 
 from checker import Checker, Highest
 from clients import Client
 from model import digest
 from timed_model import FIELDS, NEVER, PAST, TimedModel, attributes, row_digest
+
+import shoal
 
 # Nodes that are written so seldom that they are dropped as idle, and then created again.
 RARE = range(2**35, 2**35 + 600)
@@ -17,6 +21,13 @@ class TimedClient(Client):
     # The latest value of the graph's clock that this client has seen.
     clock = PAST
     types = ("float16", "bfloat16")
+
+    def __init__(self, *arguments: Any, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        names = [f"feed {feed}" for feed in range(self.spec.feeds)]
+        while names:
+            with suppress(shoal.Error):
+                return self.graph.set_feeds(names, idle_after="1000d")
 
     def compose(self, ids, src=(), dst=(), **more):
         return self.intend(ids, src, dst, **self.draft(ids, src, dst, **more))
@@ -40,6 +51,8 @@ class TimedClient(Client):
             more["row_time"] = list(map(min, wishes, [soonest.get(node, NEVER) for node in ids]))
         if self.spec.idle and not more.get("doomed"):
             more["create_missing"] = rng.random() < 0.9 or self.name == "auditor"
+        if self.spec.feeds and rng.random() < 0.9:
+            more["feed"] = rng.randrange(self.spec.feeds)
         return more
 
     def parts(self, write, altered):
@@ -47,13 +60,16 @@ class TimedClient(Client):
         if write["src"]:
             parts.update(time=write["time"], e_id=write["e_id"])
             parts.update(edge_attr=attributes(write["e_id"]))
+        if "feed" in write:
+            parts.update(bookmark=(f"feed {write['feed']}", "", ""))
         return parts | {
             name: write[name] for name in ("row_time", "create_missing") if name in write
         }
 
     def acked(self, ack):
         self.clock = max(self.clock, ack.clock)
-        return {**super().acked(ack), "clock": ack.clock, "late": ack.late}
+        counts = {"late": ack.late, "superseded": ack.superseded}
+        return {**super().acked(ack), "clock": ack.clock, **counts}
 
     def describe(self, result, options=None):
         options = options or {}
@@ -187,7 +203,7 @@ class TimedChecker(Checker):
             for node in {*intent["ids"], *intent["src"], *intent["dst"]}:
                 if not model.exists(node):
                     births[node].append(write["epoch"])
-            model.apply(intent)
+            model.apply(intent, write["epoch"])
         return births
 
     @cached_property
@@ -315,8 +331,13 @@ class TimedChecker(Checker):
                         self.counts["races to create a node"] += 1
                 back = [n for n in {*intent["src"], *intent["dst"]} if n in model.rows]
                 self.counts["idle nodes created anew"] += sum(not model.exists(n) for n in back)
-                if missing := model.apply(intent):
+                if missing := model.apply(intent, write["epoch"]):
                     self.note(self.wrong, "6 an edge was committed without its end", write, missing)
+                self.counts["superseded rows"] += model.superseded
+                self.counts["edges ahead"] += sum(time > model.clock for time in intent["time"])
+                if write["superseded"] != model.superseded:
+                    what = "10 an ack counts the superseded wrongly"
+                    self.note(self.wrong, what, write, model.superseded)
         self.counts["windows turned over"] += (
             self.spec.window and model.clock // self.spec.window - 1
         )

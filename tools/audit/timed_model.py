@@ -1,6 +1,7 @@
-"""A graph with times, edge data and a window, from docs/time.md and docs/draw.md alone."""
+"""A graph with times, from docs/time.md, docs/clock.md and docs/draw.md alone."""
 
-from bisect import bisect_left, bisect_right
+from bisect import bisect_left, bisect_right, insort
+from itertools import accumulate
 from operator import itemgetter
 
 import numpy as np
@@ -90,14 +91,19 @@ class TimedModel:
 
     def __init__(self, spec):
         self.spec, self.lists, self.rows, self.active = spec, {}, {}, {}
+        # Each node's latest `row_time`, and the time that each feed has reached.
+        self.given, self.reached = {}, [-NEVER] * spec.feeds
+        # The nodes that this epoch has created without a `row_time`, with the times of their rows.
+        self.epoch, self.undated, self.superseded = None, {}, 0
         versions, edges = imported(spec)
         for (node, time), row in zip(versions, spec.rows(0, len(versions)), strict=True):
             self.version(node, time, row.tobytes())
+            self.given[node] = time
         for edge in edges:
-            self.edge(*edge)
+            self.edge(*edge, edge[2])
         for entries in self.lists.values():
             entries.sort()
-        self.clock = max(self.active.values())
+        self.clock = max(edge[2] for edge in edges)
 
     @property
     def horizon(self):
@@ -109,43 +115,67 @@ class TimedModel:
         return not self.spec.idle or self.active[node] >= self.horizon
 
     def version(self, node, time, row):
-        self.rows.setdefault(node, []).append((time, row))
+        versions = self.rows.setdefault(node, [])
+        versions.append((max(time, versions[-1][0]) if versions else time, row))
+        self.undated.get(node, []).append(time)
         self.lists.setdefault(node, [])
         self.active[node] = max(self.active.get(node, time), time)
 
-    def edge(self, src, dst, time, e_id):
-        self.lists.setdefault(dst, []).append((time, src, e_id))
+    def edge(self, src, dst, time, e_id, own_time):
+        """Adds an edge that became known at `time`."""
+        insort(self.lists.setdefault(dst, []), (time, src, e_id, own_time), key=TIME)
         if not self.spec.directed and src != dst:
-            self.lists.setdefault(src, []).append((time, dst, e_id))
+            insort(self.lists.setdefault(src, []), (time, dst, e_id, own_time), key=TIME)
         for node in src, dst:
             self.active[node] = max(self.active.get(node, time), time)
 
-    def apply(self, write):
+    def apply(self, write, epoch=None):
         """Applies a write, and returns any missing nodes for which it should have been refused."""
+        if epoch != self.epoch:
+            self.epoch, self.undated = epoch, {}
+        self.superseded = 0
         times = [max(time, self.clock) for time in write["time"]]
-        edges = zip(write["src"], write["dst"], times, write["e_id"], strict=True)
+        edges = zip(write["src"], write["dst"], times, write["e_id"], write["time"], strict=True)
         edges, first = sorted(edges, key=itemgetter(2)), {}
-        for src, dst, time, _ in reversed(edges):
+        for src, dst, time, *_ in reversed(edges):
             first[src] = first[dst] = time
         last, rows = max(times, default=self.clock), self.spec.rows(write["tag"], len(write["ids"]))
         absent = {node for node in [*first, *write["ids"]] if not self.exists(node)}
+        given = write.get("row_time")
         for node in absent:
             self.rows.pop(node, None)
-        given = write.get("row_time")
+            self.given[node] = -NEVER
+            if self.spec.feeds and not (given and node in write["ids"]):
+                self.undated[node] = []
         for at, node in sorted(
             enumerate(write["ids"]), key=lambda row: given[row[0]] if given else 0
         ):
             if write.get("keep_rows") and node not in absent:
                 continue
             default = first.get(node, last) if node in absent else last
-            self.version(node, max(given[at], self.clock) if given else default, rows[at].tobytes())
+            time = max(given[at], self.clock) if given else default
+            if (given[at] if given else time) < self.given[node]:
+                self.superseded += 1
+                self.active[node] = max(self.active[node], time)
+                continue
+            self.given[node] = given[at] if given else self.given[node]
+            self.version(node, time, rows[at].tobytes())
         missing = absent - set(write["ids"])
         for node in missing:
             self.version(node, first[node], bytes(self.spec.dim * 4))
         for edge in edges:
             self.edge(*edge)
-        self.clock = max([last, *(given or [])])
+        self.move_clock(write.get("feed"), max([last, *(given or [])]))
         return set() if write.get("create_missing") else missing
+
+    def move_clock(self, feed: int | None, latest: int) -> None:
+        """Moves the clock after a write. A new node without a `row_time` is no later than that."""
+        if feed is not None:
+            self.reached[feed] = max(self.reached[feed], latest)
+        self.clock = max(self.clock, min(self.reached, default=latest))
+        for node, (first, *rest) in self.undated.items():
+            times = accumulate([min(first, self.clock), *rest], max)
+            self.rows[node] = [(t, row) for t, (_, row) in zip(times, self.rows[node], strict=True)]
 
     def x(self, ids, times=None, dtype=None):
         found = []
@@ -177,7 +207,7 @@ class TimedModel:
                 picks = positions(own, node, len(entries), fanout)
                 if options.get("temporal_strategy") == "last":
                     picks = range(len(entries) - len(picks), len(entries))
-                for time, neighbor, e_id in map(entries.__getitem__, picks):
+                for _, neighbor, e_id, time in map(entries.__getitem__, picks):
                     columns.append((place.setdefault((root, neighbor), len(place)), at, time, e_id))
             start += len(frontier)
             nodes.append(len(place) - start)

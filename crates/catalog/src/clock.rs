@@ -1,12 +1,33 @@
-//! A graph's clock: the latest time that any committed edge or row has.
+//! A graph's clock: the time before which nothing changes any more.
 //!
-//! An edge or row whose time is earlier than the clock gets the clock's time instead. So commit order
-//! is time order, and nothing before the clock ever changes. These times are the user's own, and have
-//! nothing to do with [catalog time](crate::Time).
+//! An edge or a row becomes known at its own time or at the clock, whichever is later. Ordinarily the clock
+//! is the latest time that has been written, so writers that overtake each other make each other late. Writers
+//! that are each in order of time can be declared as *feeds*. The clock then stays at the least time that all
+//! of them have reached, and what is written beyond it is *ahead*.
+//!
+//! Replicas pay for edges that are ahead, so their number is limited. At the limit, only a feed that holds the
+//! clock back may add to them. That feed never waits, so no two can wait for each other.
+//!
+//! These times are the user's own. Only idleness is measured in [catalog time](crate::Time), which stands still
+//! while there is no leader.
 
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use shoal_protocol::status::{ClockStatus, FeedState, FeedStatus};
 use shoal_types::{Time, Timed, format_span, format_time};
 
 use crate::Refusal;
+
+/// How many edges may be ahead: so many for each partition, and at least the second number.
+const AHEAD_EDGES_PER_PARTITION: u64 = 1 << 16;
+const LEAST_AHEAD_EDGES: u64 = 1 << 20;
+/// How many writes may be ahead. The catalog remembers each.
+const MOST_AHEAD_WRITES: usize = 1 << 16;
+/// A feed that has been held up counts as waiting for this long, in which it is expected to try again.
+const WAITING: Duration = Duration::from_secs(2);
+/// The worst lateness is remembered for between one and two such periods.
+const LATELY: Duration = Duration::from_secs(60);
 
 /// What the catalog needs to know of a write's times.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -17,41 +38,198 @@ pub struct WriteTimes {
     pub latest: Time,
     /// Set if the write creates a node and gives it an edge that is earlier than its first row. It is
     /// the latest time of such a row. A node must not have an edge before it has a row, so the write is
-    /// valid only if the clock has reached that time. The row and the edge then both get the clock's
-    /// time.
+    /// valid only if the clock has reached that time, so that both become known together.
     pub first_row_after_edge: Option<Time>,
 }
 shoal_wire::message! { WriteTimes { 1: earliest, 2: latest, 3: first_row_after_edge } }
 
-impl WriteTimes {
-    /// Refuses a write that cannot be committed while the clock is at `clock`.
-    pub(crate) fn check(&self, clock: Time, rules: &Timed) -> Result<(), Refusal> {
-        let Self { earliest, latest, first_row_after_edge } = *self;
+#[derive(Clone, Copy)]
+struct Feed {
+    /// The latest time that it has written.
+    reached: Option<Time>,
+    /// When it was last declared or wrote a time. While it waits, this is in the future.
+    active: crate::Time,
+}
+shoal_wire::message! { Feed { 1: reached, 2: active } }
+
+#[derive(Clone, Default)]
+pub(crate) struct Clock {
+    now: Time,
+    /// The latest time that has been written, or that the clock was moved to.
+    latest: Time,
+    feeds: BTreeMap<String, Feed>,
+    idle_after: Duration,
+    /// Whether feeds have ever been declared.
+    has_had_feeds: bool,
+    /// The edges of the writes that end after `now`, by the time at which they end, and their sum.
+    ahead: BTreeMap<Time, u64>,
+    ahead_edges: u64,
+    late_writes: u64,
+    /// The worst lateness since `period`, and that in the period before.
+    lateness: u64,
+    earlier_lateness: u64,
+    period: crate::Time,
+}
+shoal_wire::message! {
+    Clock {
+        1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
+        8: late_writes, 9: lateness, 10: earlier_lateness, 11: period
+    }
+}
+
+impl Clock {
+    pub fn at(now: Time) -> Self {
+        Self { now, latest: now, ..Self::default() }
+    }
+
+    pub fn now(&self) -> Time {
+        self.now
+    }
+
+    pub fn has_had_feeds(&self) -> bool {
+        self.has_had_feeds
+    }
+
+    /// Refuses a write whose times break the graph's rules.
+    pub fn check(&self, times: WriteTimes, rules: &Timed) -> Result<(), Refusal> {
+        let WriteTimes { earliest, latest, first_row_after_edge } = times;
         let exceeds = |from: Time, to: Time, limit: i64| to.saturating_sub(from) > limit;
         let (date, span) = (|it| format_time(it, rules.unit), |it| format_span(it, rules.unit));
-        let problem = if let Some(row) = first_row_after_edge.filter(|&row| row > clock) {
+        let problem = if let Some(row) = first_row_after_edge.filter(|&row| row > self.now) {
             format!(
                 "a new node's first row has the time {}, which is later than one of its edges: \
                  give the row the time of the node's first edge, or an earlier one",
                 date(row)
             )
-        } else if let Some(limit) = rules.max_late.filter(|&it| exceeds(earliest, clock, it)) {
-            let (earliest, limit, clock) = (date(earliest), span(limit), date(clock));
+        } else if let Some(limit) = rules.max_late.filter(|&it| exceeds(earliest, self.now, it)) {
+            let (earliest, limit, clock) = (date(earliest), span(limit), date(self.now));
             format!(
                 "the time {earliest} is more than --max-late ({limit}) before the graph's clock \
                  ({clock}): check its unit, or give it the time at which it became known"
             )
         } else if let Some(limit) =
-            rules.max_jump.filter(|&it| clock > Time::MIN && exceeds(clock, latest, it))
+            rules.max_jump.filter(|&it| self.latest > Time::MIN && exceeds(self.latest, latest, it))
         {
-            let (latest, limit, clock) = (date(latest), span(limit), date(clock));
+            let what = if self.latest == self.now { "clock" } else { "latest time" };
+            let (latest, limit, from) = (date(latest), span(limit), date(self.latest));
             format!(
-                "the time {latest} is more than --max-jump ({limit}) after the graph's clock \
-                 ({clock}): check its unit, or after a real gap run `shoal clock --move-to`"
+                "the time {latest} is more than --max-jump ({limit}) after the graph's {what} \
+                 ({from}): check its unit, or after a real gap run `shoal clock --move-to`"
             )
         } else {
             return Ok(());
         };
         Err(Refusal::Time(format!("nothing was written: {problem}")))
+    }
+
+    /// Refuses, for now, a write that would be too far ahead. It ends at `latest`, and has the bookmark `name`.
+    pub fn admit(
+        &mut self,
+        name: Option<&str>,
+        latest: Time,
+        partitions: u32,
+        at: crate::Time,
+    ) -> Result<(), Refusal> {
+        let most_edges = LEAST_AHEAD_EDGES.max(AHEAD_EDGES_PER_PARTITION * u64::from(partitions));
+        let has_room = self.ahead_edges < most_edges && self.ahead.len() < MOST_AHEAD_WRITES;
+        let own = name.and_then(|name| self.feeds.get(name));
+        if has_room || latest <= self.now || own.is_some_and(|it| it.reached <= Some(self.now)) {
+            return Ok(());
+        }
+        let Some((slowest, _)) = self.slowest(at) else { return Ok(()) };
+        let refusal = Refusal::Ahead(slowest.clone());
+        self.note_waiting(name, at);
+        Err(refusal)
+    }
+
+    /// Notes that the writer with this bookmark is trying to write, and so is not idle.
+    pub fn note_waiting(&mut self, name: Option<&str>, at: crate::Time) {
+        if let Some(feed) = name.and_then(|name| self.feeds.get_mut(name)) {
+            feed.active = at.after(WAITING);
+        }
+    }
+
+    /// Notes a committed write, and moves on as far as that allows.
+    pub fn note_write(
+        &mut self,
+        name: Option<&str>,
+        times: WriteTimes,
+        edges: u64,
+        at: crate::Time,
+    ) {
+        if times.earliest < self.now {
+            self.late_writes += 1;
+            self.lateness = self.lateness.max(self.now.abs_diff(times.earliest));
+        }
+        if let Some(feed) = name.and_then(|name| self.feeds.get_mut(name)) {
+            *feed = Feed { reached: feed.reached.max(Some(times.latest)), active: at };
+        }
+        self.latest = self.latest.max(times.latest);
+        *self.ahead.entry(times.latest).or_default() += edges;
+        self.ahead_edges += edges;
+        self.follow(at);
+    }
+
+    /// Replaces the feeds. One that was declared before keeps the time that it has reached.
+    pub fn set_feeds(&mut self, names: &[String], idle_after: Duration, at: crate::Time) {
+        let feed =
+            |name| Feed { reached: self.feeds.get(name).and_then(|it| it.reached), active: at };
+        self.feeds = names.iter().map(|name| (name.clone(), feed(name))).collect();
+        self.idle_after = idle_after;
+        self.has_had_feeds |= !names.is_empty();
+    }
+
+    /// Lets catalog time pass, in which feeds may go idle.
+    pub fn tick(&mut self, at: crate::Time) {
+        if at.since(self.period) >= LATELY {
+            (self.period, self.earlier_lateness) = (at, std::mem::take(&mut self.lateness));
+        }
+        self.follow(at);
+    }
+
+    /// Moves forward to a time, whatever the feeds have reached.
+    pub fn move_to(&mut self, to: Time) {
+        (self.now, self.latest) = (self.now.max(to), self.latest.max(to));
+        while let Some(passed) = self.ahead.first_entry().filter(|it| *it.key() <= self.now) {
+            self.ahead_edges -= passed.remove();
+        }
+    }
+
+    pub fn status(&self, at: crate::Time) -> ClockStatus {
+        let feed = |(name, feed): (&String, &Feed)| FeedStatus {
+            name: name.clone(),
+            reached: feed.reached,
+            state: self.state_of(feed, at),
+        };
+        ClockStatus {
+            time: Some(self.now).filter(|&it| Timed::is_valid(it)),
+            latest: Some(self.latest).filter(|&it| Timed::is_valid(it)),
+            feeds: self.feeds.iter().map(feed).collect(),
+            idle_after_ms: self.idle_after.as_millis() as u64,
+            ahead_edges: self.ahead_edges,
+            late_writes: self.late_writes,
+            lateness: self.lateness.max(self.earlier_lateness),
+        }
+    }
+
+    fn follow(&mut self, at: crate::Time) {
+        let reached = self.slowest(at).map(|(_, feed)| feed.reached.unwrap_or(Time::MIN));
+        self.move_to(reached.unwrap_or(self.latest));
+    }
+
+    /// The feed that holds the clock back.
+    fn slowest(&self, at: crate::Time) -> Option<(&String, &Feed)> {
+        let busy = self.feeds.iter().filter(|(_, feed)| self.state_of(feed, at) != FeedState::Idle);
+        busy.min_by_key(|(_, feed)| feed.reached)
+    }
+
+    fn state_of(&self, feed: &Feed, at: crate::Time) -> FeedState {
+        if feed.active > at {
+            FeedState::Waiting
+        } else if at.since(feed.active) < self.idle_after {
+            FeedState::Active
+        } else {
+            FeedState::Idle
+        }
     }
 }

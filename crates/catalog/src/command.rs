@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
+use shoal_protocol::status::ClockStatus;
 use shoal_protocol::version::Versions;
 use shoal_types::{Epoch, GraphId, PartitionId, Position, Schema};
 
@@ -247,6 +248,25 @@ pub enum Command {
     /// Gives bookmarks these values in a graph whose import is not committed yet, so that they appear
     /// together with the graph.
     ImportBookmarks(Vec<(String, Vec<u8>)>),
+    /// Declares the writers whose times the graph's clock follows, in place of any earlier ones.
+    SetFeeds {
+        /// The bookmark under which each writes.
+        names: Vec<String>,
+        /// A feed that writes nothing for this long holds nothing back.
+        idle_after: Duration,
+        /// Chosen at random for the call and kept in its retries, so that it takes effect only once.
+        nonce: u64,
+    },
+    /// Says that a writer which has been held up is trying again. It gets the [`Refusal::Ahead`] that
+    /// its commit would get.
+    Retry {
+        /// The name of the write's bookmark.
+        bookmark: Option<String>,
+        /// As [`WriteTimes::latest`].
+        latest: shoal_types::Time,
+    },
+    /// Changes nothing. Gives [`Outcome::ClockStatus`].
+    ReadClock,
 }
 shoal_wire::oneof! {
     Command {
@@ -265,6 +285,8 @@ shoal_wire::oneof! {
         25: ListBookmarks, 26: Withdraw { 1: key, 2: call },
         27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
         30: ImportBookmarks(1: it),
+        50: SetFeeds { 1: names, 2: idle_after, 3: nonce }, 51: Retry { 1: bookmark, 2: latest },
+        52: ReadClock,
     }
 }
 
@@ -339,11 +361,13 @@ pub struct Ack {
     pub position: Position,
     /// Identifies the history that the epoch belongs to, since a restore can use its number again.
     pub mark: Mark,
-    /// The graph's clock just before this write, if the graph has times. Any earlier time in the write
-    /// was replaced by this one.
+    /// The graph's clock just before this write, if the graph has times. Nothing in the write became known
+    /// earlier than this.
     pub clock: Option<shoal_types::Time>,
+    /// Whether the graph has had feeds, so that earlier writes may have had later times than `clock`.
+    pub has_feeds: bool,
 }
-shoal_wire::message! { Ack { 1: epoch, 2: position, 3: mark, 4: clock } }
+shoal_wire::message! { Ack { 1: epoch, 2: position, 3: mark, 4: clock, 5: has_feeds } }
 
 /// The catalog's answer to one command.
 pub type Verdict = Result<Outcome, Refusal>;
@@ -375,11 +399,13 @@ pub enum Outcome {
     Homes(Homes),
     /// Every bookmark, as the writes up to this epoch left it.
     Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),
+    /// The graph's clock and its feeds.
+    ClockStatus(ClockStatus),
 }
 shoal_wire::oneof! {
     Outcome {
         1: Done, 2: Added(1: it), 3: Started { 1: incarnation, 2: epoch }, 4: Placed(1: it),
         5: Committed(1: it), 6: Clock(1: it), 7: Bookmark(1: it), 8: Homes(1: it),
-        9: Bookmarks(1: a, 2: b),
+        9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it),
     }
 }

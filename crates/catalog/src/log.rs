@@ -55,8 +55,8 @@ pub struct WriteRecord {
     pub position: Position,
     /// The partitions that have a part.
     pub partitions: PartitionSet,
-    /// The graph's clock just before this write, if the graph has times. Any earlier time in the write
-    /// is replaced by this one.
+    /// The graph's clock just before this write, if the graph has times. Nothing in the write
+    /// became known earlier than this.
     pub clock: Option<shoal_types::Time>,
     /// The row numbers of the write's new nodes, and the handles of those that it was ready to create
     /// but that existed already.

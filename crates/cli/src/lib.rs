@@ -28,6 +28,7 @@ mod plan;
 mod restore;
 mod serve;
 mod server;
+mod sort;
 mod status;
 mod tables;
 mod text;

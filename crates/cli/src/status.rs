@@ -7,6 +7,7 @@ use bytesize::ByteSize;
 use indicatif::HumanCount;
 use shoal_client::admin::{Admin, ClusterStatus, ServerState, ServerStatus, Standing};
 use shoal_protocol::Dialer;
+use shoal_types::format_time;
 
 use crate::cluster::{Cluster, GraphName};
 use crate::text::{hanging, labelled, table};
@@ -67,6 +68,13 @@ fn describe(status: &ClusterStatus) -> String {
     };
     let mut text = labelled("health", health);
     text += &describe_graph(status);
+    if let Some(clock) = &status.clock {
+        let unit = status.schema.as_ref().and_then(|schema| schema.timed?.unit);
+        text.extend(clock.time.map(|time| labelled("clock", &format_time(time, unit))));
+        text.extend(
+            crate::clock::details(clock, unit).iter().map(|(label, it)| labelled(label, it)),
+        );
+    }
     let names = crate::graphs::listed(status).map(|graph| graph.name.as_str());
     let others = Vec::from_iter(names.filter(|&name| Some(name) != status.graph.as_deref()));
     if let Some(shown) = status.graph.as_ref().filter(|_| !others.is_empty()) {

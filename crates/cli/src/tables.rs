@@ -192,6 +192,7 @@ pub fn import_flags(schema: &Schema) -> String {
             number("row-step", Some(timed.row_step).filter(|&step| step != 1)),
             number("max-late", timed.max_late),
             number("max-jump", timed.max_jump),
+            number("max-future", timed.max_future),
         ]
     });
     flags.into_iter().chain(time_flags).flatten().map(|flag| format!(" --{flag}")).collect()

@@ -14,7 +14,7 @@ use futures::stream::FuturesUnordered;
 use shoal_protocol::hedging::Attempts;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, GRAPH_HEADER, MARK_HEADER, PATIENCE_HEADER, ServerId, proto};
-use shoal_types::{Epoch, Time};
+use shoal_types::Epoch;
 use tonic::{Request, Response, Status};
 
 use crate::cluster::Cluster;
@@ -103,17 +103,19 @@ impl Cluster {
         }
     }
 
-    /// Moves the graph's clock. If the outcome is not known, the error is [`Error::ChangeInDoubt`].
-    pub(crate) fn move_clock(&self, to: Time, deadline: Deadline) -> Result<Time, Error> {
-        let (plan, request) =
-            (Plan::small_call(Kind::Change, deadline), proto::MoveClockRequest { to });
-        match self.call(deadline, plan, request, async |mut graph, it| graph.move_clock(it).await) {
-            Ok((_, reply)) => Ok(reply.into_inner().clock),
+    /// Changes the graph's clock or its feeds. If the outcome is not known, the error is
+    /// [`Error::ChangeInDoubt`], with this `remedy`.
+    pub(crate) fn change<Q: Clone, R>(
+        &self,
+        deadline: Deadline,
+        request: Q,
+        remedy: &str,
+        send: impl AsyncFn(GraphClient<Channel>, Request<Q>) -> Result<Response<R>, Status>,
+    ) -> Result<R, Error> {
+        match self.call(deadline, Plan::small_call(Kind::Change, deadline), request, send) {
+            Ok((_, reply)) => Ok(reply.into_inner()),
             Err(Failed { error: error @ Error::Unavailable { .. }, in_doubt: true }) => {
-                Err(Error::change_in_doubt(
-                    error,
-                    "It is safe to move the clock to the same time again",
-                ))
+                Err(Error::change_in_doubt(error, remedy))
             }
             Err(failed) => Err(failed.error),
         }

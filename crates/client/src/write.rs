@@ -51,6 +51,10 @@ pub struct Write<'a> {
     pub e_id: &'a [i64],
     /// The time from which each row is valid. It may be left out even if the graph has times.
     pub row_time: &'a [Time],
+    /// Optionally, when each edge became known, if that is later than its time, as it may be in an export.
+    pub known_at: &'a [Time],
+    /// The same for each row, with `edges_before`. [`Time::MIN`] in `row_time` then stands for no time.
+    pub row_known_at: &'a [Time],
     /// Creates each end of an edge that does not exist and is not among `ids`, with a row of zeros.
     pub create_missing: bool,
     /// Optional placement hints, one for each of `ids`. If the write creates that id, the new node
@@ -95,11 +99,13 @@ pub struct Ack {
     pub epoch: Epoch,
     /// Its place in the order of all writes.
     pub position: Position,
-    /// The graph's clock just before this write, if it has one. Any earlier time in the write was
-    /// replaced by this one.
+    /// The graph's clock just before this write, if it has one. Nothing in the write became known
+    /// earlier than this.
     pub clock: Option<Time>,
-    /// How many of its `time` and `row_time` were replaced in that way.
+    /// How many of its `time` and `row_time` were earlier than that.
     pub late: u64,
+    /// How many of its rows were left out, because their nodes had rows with a later `row_time`.
+    pub superseded: u64,
 }
 
 impl Client {
@@ -144,8 +150,32 @@ impl Client {
 
     /// Moves the graph's clock forward to `to`, and says where it is. It needs an operator's rights.
     pub fn move_clock(&self, to: Time, call: &Call) -> Result<Time, Error> {
-        let clock = self.cluster.move_clock(to, self.deadline(call))?;
-        self.catch_up(call).map(|()| clock)
+        let (request, remedy) =
+            (proto::MoveClockRequest { to }, "It is safe to move the clock to the same time again");
+        let send = async |mut graph: GraphClient<Channel>, request| graph.move_clock(request).await;
+        let reply = self.cluster.change(self.deadline(call), request, remedy, send)?;
+        self.catch_up(call).map(|()| reply.clock)
+    }
+
+    /// Declares the writers that are each in order of time, by the bookmarks under which they write. They
+    /// replace any earlier ones. The graph's clock is then the least time that all have reached, leaving out
+    /// those that have written nothing for `idle_after`.
+    pub fn set_feeds(
+        &self,
+        names: &[impl AsRef<str>],
+        idle_after: Duration,
+        call: &Call,
+    ) -> Result<(), Error> {
+        let names = names.iter().map(|name| checked_name("a feed's name", name.as_ref()));
+        let request = proto::SetFeedsRequest {
+            names: names.collect::<Result<_, _>>()?,
+            idle_after_ms: Some(idle_after.as_millis().try_into().unwrap_or(u64::MAX)),
+            nonce: Some(random()? as u64),
+        };
+        let remedy = "It is safe to set the same feeds again";
+        let send = async |mut graph: GraphClient<Channel>, request| graph.set_feeds(request).await;
+        self.cluster.change(self.deadline(call), request, remedy, send)?;
+        self.catch_up(call)
     }
 
     /// Tells a server the `times` of a write that has met this `refusal`, if that was for lack of room and
@@ -208,6 +238,8 @@ impl Client {
             edge_attr: Bytes::copy_from_slice(write.edge_attr),
             e_id: write.e_id.to_vec(),
             row_time: write.row_time.to_vec(),
+            known_at: write.known_at.to_vec(),
+            row_known_at: write.row_known_at.to_vec(),
             create_missing: write.create_missing,
             near: write.near.to_vec(),
             src_near: write.src_near.to_vec(),
@@ -289,6 +321,7 @@ impl Client {
             position: Position(reply.position),
             clock: reply.clock,
             late: reply.late,
+            superseded: reply.superseded,
         })
     }
 }

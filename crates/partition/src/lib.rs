@@ -42,6 +42,6 @@ pub use error::{Error, Result};
 pub use options::{Balanced, Options, Partitioner};
 pub use plan::Plan;
 pub use progress::{Progress, Silent, Step};
-pub use report::{Hub, PartitionReport, Report, RowsAhead};
+pub use report::{Hub, PartitionReport, Report};
 pub use segments::Built;
 pub use time_options::{Span, TimeOptions};

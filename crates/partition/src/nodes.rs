@@ -87,6 +87,15 @@ impl Nodes {
         self.first_times.get(rank as usize).copied().unwrap_or(Time::MIN)
     }
 
+    /// The earliest time of a node's first row, or `Time::MAX` if none has one.
+    pub fn earliest_time(&self) -> Time {
+        self.first_times
+            .iter()
+            .copied()
+            .filter(|&time| time != Time::MIN)
+            .fold(Time::MAX, Time::min)
+    }
+
     pub fn save(&self, scratch: &Scratch) -> Result<()> {
         scratch.save("ids", &self.ids)?;
         scratch.save("first-times", &self.first_times)?;

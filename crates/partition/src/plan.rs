@@ -13,7 +13,7 @@ use crate::layout::Layout;
 use crate::nodes::Nodes;
 use crate::scratch::Scratch;
 use crate::source::{Shape, Source};
-use crate::{Error, Options, Partitioner, Progress, Report, Result, RowsAhead};
+use crate::{Error, Options, Partitioner, Progress, Report, Result, time_options};
 
 /// Everything that an import has computed before it builds the partitions' files.
 pub struct Plan<'a> {
@@ -65,12 +65,10 @@ impl<'a> Plan<'a> {
         let report = Report::new(&graph, &nodes.ids, &assignment.labels, &weights, partitions)?;
         let layout = Layout::new(&graph, &assignment, partitions)?;
 
-        let first_clock = nodes.latest_time.max(graph.edge_data.latest_time);
-        let rows_ahead = rules.and_then(|rules| {
-            RowsAhead::of(&Timed { first_clock, ..rules }, graph.edge_data.latest_time)
-        });
-        let first_clock = source.clock().map_or(first_clock, |clock| clock.max(first_clock));
-        let timed = rules.map(|rules| Timed { first_clock, ..rules });
+        let earliest = [graph.edge_data.earliest_time, nodes.earliest_time()];
+        let latest = [graph.edge_data.latest_time, nodes.latest_time];
+        let timed =
+            rules.map(|it| time_options::complete(it, source, earliest, latest)).transpose()?;
         let mut plan = Self {
             source,
             options,
@@ -80,7 +78,7 @@ impl<'a> Plan<'a> {
             layout,
             scratch,
             timed,
-            report: Report { rows_ahead, ..report },
+            report,
             fingerprint: 0,
         };
         let mut digest = Xxh3::with_seed(plan.nodes.digest);

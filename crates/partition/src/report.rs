@@ -1,12 +1,10 @@
 //! What an import found out about the graph and its partitions.
 
 use std::cmp::Reverse;
-use std::fmt;
-use std::time::Duration;
 
 use rayon::prelude::*;
 use serde::Serialize;
-use shoal_types::{NodeId, Time, TimeUnit, Timed};
+use shoal_types::NodeId;
 
 use crate::Result;
 use crate::adjacency::Adjacency;
@@ -27,50 +25,6 @@ pub struct Report {
     pub partitions: Vec<PartitionReport>,
     /// The nodes with the longest lists, longest first.
     pub hubs: Vec<Hub>,
-    /// Set if the latest row is much later than the latest edge, which the user should be warned of.
-    pub rows_ahead: Option<RowsAhead>,
-}
-
-/// A warning that the import's latest row is much later than its latest edge. The graph's clock starts
-/// at that row's time. The edges that are written next are likely to be earlier, and so would all be
-/// given the clock's time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
-pub struct RowsAhead {
-    /// The time of the last edge.
-    pub last_edge: Time,
-    /// The time of the last row, at which the clock starts.
-    pub last_row: Time,
-    /// The unit of both, if they are timestamps.
-    pub unit: Option<TimeUnit>,
-}
-
-impl RowsAhead {
-    /// The largest gap that gets no warning. Tables of nodes and edges that were exported one after the
-    /// other may well be this far apart.
-    const USUAL: Duration = Duration::from_secs(60 * 60);
-
-    pub(crate) fn of(timed: &Timed, last_edge: Time) -> Option<Self> {
-        let last_row = timed.first_clock;
-        (last_edge > Time::MIN && timed.is_gap_over(Self::USUAL, last_edge, last_row))
-            .then_some(Self { last_edge, last_row, unit: timed.unit })
-    }
-}
-
-impl fmt::Display for RowsAhead {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let ticks = self.last_row.abs_diff(self.last_edge);
-        let gap = self.unit.map_or(ticks.to_string(), |unit| {
-            let seconds = ticks / (1_000_000_000 / unit.nanos().unsigned_abs());
-            humantime::format_duration(Duration::from_secs(seconds)).to_string()
-        });
-        write!(
-            f,
-            "the nodes' last row is {gap} after the last edge, and the graph's clock starts at that \
-             row. Every write with an earlier time will get the clock's time. If some rows are dated \
-             in the future, as a label may be, import again without them, and write each when its \
-             time has come"
-        )
-    }
 }
 
 /// One partition's loads.
@@ -116,14 +70,7 @@ impl Report {
         }
         let [ends, cut_ends] = count_ends(graph, labels)?;
         let nodes = labels.len() as u64;
-        Ok(Self {
-            nodes,
-            edges: ends / 2,
-            cut_edges: cut_ends / 2,
-            partitions: loads,
-            hubs,
-            rows_ahead: None,
-        })
+        Ok(Self { nodes, edges: ends / 2, cut_edges: cut_ends / 2, partitions: loads, hubs })
     }
 
     /// The fraction of the edges that join two partitions.

@@ -59,6 +59,9 @@ pub fn new_nodes_in(refusal: &str) -> Option<u32> {
     rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()
 }
 
+/// The most feeds that a graph may have.
+pub const MAX_FEEDS: usize = 4096;
+
 impl Error {
     /// [`Error::InvalidArgument`] for a read whose answer would be over the limits of a batch.
     pub fn too_large() -> Self {
@@ -82,7 +85,12 @@ impl crate::proto::WriteRequest {
     pub fn checked_size(&self) -> Result<usize, Error> {
         let numbers =
             [&self.src, &self.dst, &self.ids, &self.time, &self.e_id, &self.row_time, &self.near];
-        let numbers = numbers.into_iter().chain([&self.src_near, &self.dst_near]);
+        let numbers = numbers.into_iter().chain([
+            &self.src_near,
+            &self.dst_near,
+            &self.known_at,
+            &self.row_known_at,
+        ]);
         let bytes = numbers.map(|column| size_of_val(&column[..])).sum::<usize>()
             + self.sequence.as_ref().map_or(0, |it| size_of_val(&it.edges_before[..]))
             + self.x.len()

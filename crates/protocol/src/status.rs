@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 use shoal_types::names::NameTable;
-use shoal_types::{Dtype, Epoch, GraphId, PartitionId, Repeats, Schema, Timed};
+use shoal_types::{Dtype, Epoch, GraphId, PartitionId, Repeats, Schema, Time, Timed};
 
 use crate::ServerId;
 
@@ -36,6 +36,8 @@ pub struct ClusterStatus {
     pub pin_bytes: BTreeMap<String, u64>,
     /// The graph's shape, once it is imported.
     pub schema: Option<SchemaStatus>,
+    /// The graph's clock and feeds, if it has times and the catalog answers.
+    pub clock: Option<ClockStatus>,
     /// The version of the formats that the cluster uses, if the server that was asked knows it.
     pub format_version: Option<u8>,
     /// The catalog's members.
@@ -105,6 +107,55 @@ pub struct GraphStatus {
     /// Whether all its replicas are up and keeping up, and the catalog is too.
     pub healthy: bool,
 }
+
+/// The clock of a graph with times. Times and their differences are in the graph's unit.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockStatus {
+    /// Nothing before this time changes any more. None until the graph has had an edge or a write.
+    pub time: Option<Time>,
+    /// The latest time that has been written. It is later than the clock only if a feed holds that back.
+    pub latest: Option<Time>,
+    /// The declared feeds, in the order of their names.
+    pub feeds: Vec<FeedStatus>,
+    /// After how many milliseconds without a write a feed is idle.
+    pub idle_after_ms: u64,
+    /// The edges of the writes that end after the clock.
+    pub ahead_edges: u64,
+    /// How many writes have had a time before the clock.
+    pub late_writes: u64,
+    /// The most by which one was late in the last minute or two.
+    pub lateness: u64,
+}
+shoal_wire::message! {
+    ClockStatus {
+        1: time, 2: latest, 3: feeds, 4: idle_after_ms, 5: ahead_edges, 6: late_writes, 7: lateness
+    }
+}
+
+/// A writer that is in order of time.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FeedStatus {
+    /// The bookmark under which it writes.
+    pub name: String,
+    /// The latest time that it has written.
+    pub reached: Option<Time>,
+    /// Whether the clock waits for it.
+    pub state: FeedState,
+}
+shoal_wire::message! { FeedStatus { 1: name, 2: reached, 3: state } }
+
+/// What a feed is doing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub enum FeedState {
+    /// It has written, or was declared, lately.
+    Active,
+    /// It is trying to write, but is too far ahead or finds the cluster unavailable.
+    Waiting,
+    /// It has been silent for so long that it holds nothing back.
+    Idle,
+}
+shoal_wire::oneof! { FeedState { 1: Active, 2: Waiting, 3: Idle } }
 
 /// The catalog's Raft group.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -27,6 +27,7 @@ use crate::budget::headroom::Headroom;
 use crate::catalog::{Mirror, Proposer};
 use crate::gateway::{Gateway, choice};
 use crate::graph_folders::GraphFolders;
+use crate::meters::METERS;
 use crate::ports::live::Catalog;
 use crate::ports::live::Threads;
 use crate::ports::{Disk, Peers, Ports};
@@ -291,7 +292,12 @@ impl Hosted {
         // The reply counts the times that were earlier than the graph's clock. A write that is sent
         // again has the same times and is told the same clock, so it gets the same count.
         let times = [&write.time[..], &write.row_time].concat();
-        let ack = self.gateway.write(write, deadline).await?;
+        let edges = write.time.len();
+        let (ack, superseded) = self.gateway.write(write, deadline).await?;
+        if let Some(clock) = ack.clock {
+            let unit = self.mirror.state().schema().and_then(|schema| schema.timed?.unit);
+            METERS.wrote_times(&times[..edges], clock, unit, superseded);
+        }
         let (history, mark) = (ack.mark.history.to_string(), ack.mark.to_string());
         Ok(WriteReply {
             history,
@@ -300,6 +306,7 @@ impl Hosted {
             position: ack.position.0,
             clock: ack.clock,
             late: Timed::count_late(&times, ack.clock),
+            superseded,
         })
     }
 

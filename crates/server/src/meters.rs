@@ -9,6 +9,7 @@ use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
 use prometheus_client::registry::Registry;
 use shoal_protocol::Error;
 use shoal_protocol::reads::Refusal;
+use shoal_types::{Time, TimeUnit, Timed};
 
 /// The metrics are global, since a process is one server and none of its behavior depends on them.
 pub(crate) static METERS: LazyLock<Meters> = LazyLock::new(Meters::new);
@@ -25,6 +26,9 @@ pub(crate) struct Meters {
     write_seconds: Histogram,
     writes: Labelled,
     written_edges: Counter,
+    late_edges: Counter,
+    lateness_seconds: Histogram,
+    superseded_rows: Counter,
 }
 
 impl Meters {
@@ -46,6 +50,10 @@ impl Meters {
             write_seconds: seconds(),
             writes: labelled("outcome", &["acknowledged", "unavailable", "in_doubt", "invalid"]),
             written_edges: Counter::default(),
+            late_edges: Counter::default(),
+            // From a millisecond to twelve days.
+            lateness_seconds: Histogram::new(exponential_buckets(0.001, 4.0, 16)),
+            superseded_rows: Counter::default(),
         }
     }
 
@@ -81,6 +89,21 @@ impl Meters {
         self.writes.get_or_create(&[("outcome", outcome)]).inc();
     }
 
+    /// This server acknowledged a write with these times of edges, which found the graph's clock at `clock`.
+    pub fn wrote_times(
+        &self,
+        times: &[Time],
+        clock: Time,
+        unit: Option<TimeUnit>,
+        superseded: u64,
+    ) {
+        self.late_edges.inc_by(Timed::count_late(times, Some(clock)));
+        self.superseded_rows.inc_by(superseded);
+        if let Some(earliest) = times.iter().min().filter(|&&time| time < clock) {
+            self.lateness_seconds.observe(seconds(clock.abs_diff(*earliest) as f64, unit));
+        }
+    }
+
     pub(crate) fn register(&self, page: &mut Registry) {
         page.register("read_calls", "Readers' calls answered", self.read_calls.clone());
         page.register("read_seconds", "How long they took", self.read_seconds.clone());
@@ -89,6 +112,22 @@ impl Meters {
         page.register("writes", "Writes answered as their gateway", self.writes.clone());
         page.register("write_seconds", "Time to acknowledge", self.write_seconds.clone());
         page.register("written_edges", "Edges acknowledged", self.written_edges.clone());
+        page.register("late_edges", "Of those, earlier than the clock", self.late_edges.clone());
+        page.register(
+            "lateness_seconds",
+            "How late a write's earliest edge was",
+            self.lateness_seconds.clone(),
+        );
+        page.register(
+            "superseded_rows",
+            "Rows older than their node's",
+            self.superseded_rows.clone(),
+        );
         page.register("damaged_replicas", "Replicas found damaged", self.damaged_replicas.clone());
     }
+}
+
+/// A graph's time or length of time in seconds. Plain integers stay as they are.
+pub(crate) fn seconds(ticks: f64, unit: Option<TimeUnit>) -> f64 {
+    unit.map_or(ticks, |unit| ticks * unit.nanos() as f64 / 1e9)
 }

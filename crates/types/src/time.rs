@@ -22,13 +22,20 @@ pub struct Timed {
     pub unit: Option<TimeUnit>,
     /// A write with a time more than this far before the clock is refused.
     pub max_late: Option<i64>,
-    /// A write with a time more than this far after the clock is refused.
+    /// A write with a time more than this far after the latest one so far is refused.
     pub max_jump: Option<i64>,
-    /// The latest time in the import, where the clock starts. [`Time::MIN`] if it had none.
+    /// Where the clock starts: when the import's last edge became known. [`Time::MIN`] if it had none.
     pub first_clock: Time,
+    /// A timestamp more than this far after the real time is refused.
+    pub max_future: Option<i64>,
+    /// The earliest time of an imported edge or row.
+    pub first_time: Option<Time>,
+    /// The latest time of an imported edge or row.
+    pub last_time: Option<Time>,
 }
 shoal_wire::message! {
-    Timed { 1: window, 2: row_step, 3: drop_idle, 4: unit, 5: max_late, 6: max_jump, 7: first_clock }
+    Timed { 1: window, 2: row_step, 3: drop_idle, 4: unit, 5: max_late, 6: max_jump, 7: first_clock,
+        8: max_future, 9: first_time, 10: last_time }
 }
 
 impl Default for Timed {
@@ -41,17 +48,37 @@ impl Default for Timed {
             max_late: None,
             max_jump: None,
             first_clock: Time::MIN,
+            max_future: None,
+            first_time: None,
+            last_time: None,
         }
     }
 }
 
 impl Timed {
+    /// The default of `max_future`. It allows for writers whose clocks are a little fast.
+    pub const MAX_FUTURE: Duration = Duration::from_secs(5 * 60);
+
+    /// Says what is wrong with a timestamp that is too far ahead of `now`, the real time since 1970.
+    pub fn check_future(&self, time: Time, now: Duration) -> Result<(), String> {
+        let now = self.unit.and_then(|unit| unit.count(now));
+        match now.zip(self.max_future) {
+            Some((now, limit)) if time.saturating_sub(now) > limit => Err(format!(
+                "the time {} is in the future, by more than --max-future ({}), since it is {} now",
+                format_time(time, self.unit),
+                format_span(limit, self.unit),
+                format_time(now, self.unit),
+            )),
+            _ => Ok(()),
+        }
+    }
+
     /// Whether an edge or a row may have this time. The two extremes mean "no time" and "no bound".
     pub fn is_valid(time: Time) -> bool {
         time != Time::MIN && time != Time::MAX
     }
 
-    /// How many of a write's times are replaced by `clock`, the graph's clock just before the write.
+    /// How many of a write's times are earlier than `clock`, the graph's clock just before the write.
     pub fn count_late<'a>(times: impl IntoIterator<Item = &'a Time>, clock: Option<Time>) -> u64 {
         clock.map_or(0, |clock| times.into_iter().filter(|&&time| time < clock).count() as u64)
     }

@@ -20,7 +20,9 @@ def test_edges_that_left_the_window_are_not_counted(servers):
     src, dst = rng.integers(0, 50, (2, 2000))
     times = np.sort(rng.integers(0, 100, 2000))
     edges = {"src": src, "dst": dst, "t": times}
-    graph = shoal.import_graph(cluster.address, {"id": np.arange(50)}, edges, time="t", window=100)
+    graph = shoal.import_graph(
+        cluster.address, {"id": np.arange(50)}, edges, time="t", window=100, max_jump=100
+    )
     for written, clock in enumerate([130, 190], start=1):
         graph.write(src=[0], dst=[1], time=[clock])
         held = int((times >= clock - 100).sum()) + written

@@ -36,6 +36,16 @@ def bookmarks(cluster):
     return list(json.loads((out / "export.json").read_text())["bookmarks"])
 
 
+def pages_in_use(cluster) -> int:
+    """Follows the pages of the order from the progress of the ingest `daily`."""
+    graph, names, count = cluster.connect(), bookmarks(cluster), 0
+    page = graph.bookmark("daily")[17:]
+    while number := int.from_bytes(page[:8], "little"):
+        (name,) = (it for it in names if it.endswith(f"{number:016x}"))
+        page, count = graph.bookmark(name), count + 1
+    return count
+
+
 def test_a_copy_that_loses_the_race_with_other_files_does_not_jam_the_name(servers, tmp_path):
     cluster = servers(1).up().load(1000, 1, 1)
     graph, ends = cluster.connect(), np.arange(300_000) % 1000
@@ -67,7 +77,7 @@ def test_a_copy_that_loses_the_race_with_other_files_does_not_jam_the_name(serve
             first.wait()
     cluster.must(*ingest)
     assert (graph.num_nodes, graph.num_edges) == (1002, 1 + 6 * len(ends))
-    assert len(bookmarks(cluster)) == 2
+    assert len(bookmarks(cluster)) == 1 + pages_in_use(cluster)
 
 
 def test_files_whose_names_have_similar_hashes_are_told_apart(servers, tmp_path):
@@ -88,7 +98,7 @@ def test_no_page_of_an_order_is_left_behind(servers, tmp_path):
         cluster.must(*ingest)
     (tmp_path / "unknown.csv").write_text("src,dst\n1,1000\n")
     assert cluster.command(*ingest).returncode == 1
-    assert len(bookmarks(cluster)) == 3
+    assert len(bookmarks(cluster)) == 1 + pages_in_use(cluster)
     cluster.must("ingest", "--name", "daily", "--forget")
     assert bookmarks(cluster) == []
 

@@ -328,6 +328,7 @@ def test_no_date_wraps_around_in_a_list_of_several_units(load):
     with pytest.raises(shoal.InvalidArgument, match="holds 2600-01-01"):
         load(None, {"src": [1, 1], "dst": [2, 3], "t": moments}, time="t")
     graph = load(None, EDGE | {"t": [np.datetime64("2025-03-01")]}, time="t")
+    moments[0] = np.datetime64("2025-03-01T12:00:00.123000000")
     with pytest.raises(shoal.InvalidArgument, match="holds 2600-01-01"):
         graph.write(src=[1, 1], dst=[2, 2], time=moments)
     with pytest.raises(shoal.InvalidArgument, match="holds 2600-01-01"):

@@ -258,6 +258,9 @@ pub struct Ack {
     pub position: Position,
     /// In a graph with times, the graph's clock just before the write.
     pub clock: Option<i64>,
+    /// How many of its rows were superseded.
+    #[serde(default)]
+    pub superseded: u64,
 }
 
 /// An error.

@@ -12,6 +12,8 @@ pub const TIMELINE: Timeline = Timeline { day: 100, attr_dim: 2, edge_ids: true,
 const WINDOW: i64 = 2000;
 /// How much earlier and later than its write's own time an edge or a row may be.
 const SPREAD: i64 = 4;
+/// The bookmarks of the first writers, if those are feeds. The last writer never is one.
+pub const FEEDS: [&str; 3] = ["check:0", "check:1", "check:2"];
 
 /// How the graph treats time.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -20,13 +22,21 @@ pub struct TimeRules {
     pub window: Option<i64>,
     /// A read as of a time gets each row as it was at the last multiple of this.
     pub row_step: i64,
+    /// Whether the writers are declared as feeds.
+    #[serde(default)]
+    pub has_feeds: bool,
 }
 
 impl TimeRules {
     /// The rules that a seed chooses.
     pub fn of(seed: u64) -> Self {
         let row_step = [1, 7, TIMELINE.day][(seed / 2 % 3) as usize];
-        Self { window: (seed % 2 == 1).then_some(WINDOW), row_step }
+        Self { window: (seed % 2 == 1).then_some(WINDOW), row_step, has_feeds: seed % 4 < 2 }
+    }
+
+    /// The feed that a writer is, if any.
+    pub fn feed_of(self, writer: usize) -> Option<usize> {
+        (self.has_feeds && writer < FEEDS.len()).then_some(writer)
     }
 }
 

@@ -20,7 +20,7 @@ use shoal_workload::{Graph, Shape, Spec};
 use crate::faults::{self, PendingRestore, PlannedFault, Rig};
 use crate::load::{self, Earlier, Recorder};
 use crate::record::{Contents, Import, Service};
-use crate::timed::{TIMELINE, TimeRules};
+use crate::timed::{FEEDS, TIMELINE, TimeRules};
 use crate::{Fault, Record};
 
 /// The servers' retention time. It is short, so that epochs expire and logs are truncated many times in
@@ -188,9 +188,11 @@ fn import(address: &str, seed: u64, servers: usize, timed: bool) -> anyhow::Resu
     options.build.directed = import.directed;
     options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
     let imported = match import.time {
-        Some(TimeRules { window, row_step }) => {
+        Some(TimeRules { window, row_step, .. }) => {
             options.build.time.window = window.map(Span::Ticks);
             options.build.time.row_step = Some(Span::Ticks(row_step));
+            // The load's time goes on while its writes fail.
+            options.build.time.max_jump = Some(Span::Ticks(i64::MAX));
             let source = GeneratedWithTimes::new(Graph::new(import.graph)?, TIMELINE);
             shoal_import::import(address, &source, &options)
         }
@@ -198,7 +200,12 @@ fn import(address: &str, seed: u64, servers: usize, timed: bool) -> anyhow::Resu
     };
     imported.context("cannot import the graph")?;
     let ids = source.ids;
-    let owners = Client::connect(address, Options::default())?.owner(&ids, &Call::default())?;
+    let client = Client::connect(address, Options::default())?;
+    if import.time.is_some_and(|rules| rules.has_feeds) {
+        // No feed may go idle, since the oracle could not know when it did.
+        client.set_feeds(&FEEDS, Duration::MAX, &Call::default())?;
+    }
+    let owners = client.owner(&ids, &Call::default())?;
     import.owners = ids.into_iter().zip(owners).collect();
     Ok(import)
 }

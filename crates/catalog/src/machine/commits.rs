@@ -36,8 +36,12 @@ impl Catalog {
             return Err(Refusal::NodesChanged);
         };
         self.register.check_room(&ruling.counts, &schema)?;
-        if let (Some(times), Some(clock), Some(rules)) = (commit.times, self.clock, schema.timed) {
-            times.check(clock, &rules)?;
+        let feed = commit.bookmark.as_ref().map(|bookmark| bookmark.name.as_str());
+        if let (Some(times), Some(clock), Some(rules)) =
+            (commit.times, &mut self.clock, schema.timed)
+        {
+            clock.check(times, &rules)?;
+            clock.admit(feed, times.latest, schema.partitions, self.state.now)?;
         }
         self.require_durable(commit)?;
         if let Some(bookmark) = &commit.bookmark {
@@ -46,7 +50,8 @@ impl Catalog {
 
         self.position.0 += 1;
         self.extend_history(record.epoch);
-        let write = Remembered { epoch: record.epoch, position: self.position, clock: self.clock };
+        let write =
+            Remembered { epoch: record.epoch, position: self.position, clock: self.clock_time() };
         self.keys.remember(commit.key, commit.contents, write, self.state.now);
         let ack = self.acknowledge(write);
         let born = ruling.counts.iter().map(|&(_, count)| u64::from(count));
@@ -59,8 +64,8 @@ impl Catalog {
             clock: ack.clock,
             nodes: self.settle(commit, ruling, schema.owners(), record.epoch),
         });
-        if let Some(times) = commit.times {
-            self.advance_clock(times.latest, record);
+        if let (Some(times), Some(clock)) = (commit.times, &mut self.clock) {
+            clock.note_write(feed, times, commit.edges, self.state.now);
         }
         Ok(ack)
     }
@@ -82,7 +87,7 @@ impl Catalog {
         schema: &Schema,
         record: &EpochRecord,
     ) -> Option<Ruling> {
-        let clock = self.clock.unwrap_or(Time::MIN);
+        let clock = self.clock_time().unwrap_or(Time::MIN);
         let horizon = if schema.drops_idle() { schema.horizon(clock) } else { Time::MIN };
         // A large write sends most of its listed nodes in earlier commands, and a commit consumes
         // those. So they are missing here if this is a second copy of a commit that was refused.
@@ -112,7 +117,7 @@ impl Catalog {
         owners: Owners,
         epoch: Epoch,
     ) -> Settlement {
-        let (now, clock) = (self.state.now, self.clock.unwrap_or(Time::MIN));
+        let (now, clock) = (self.state.now, self.clock_time().unwrap_or(Time::MIN));
         self.arbiter.release(commit.key);
         let first_rows = self.register.give_rows(&ruling.counts);
         self.arbiter.settle(ruling, first_rows, owners, (epoch, now), clock, commit.active_since)

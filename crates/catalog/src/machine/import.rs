@@ -5,6 +5,7 @@ use shoal_types::{Epoch, GraphId, Schema};
 use super::{Catalog, invalid};
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
+use crate::clock::Clock;
 use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
 impl Catalog {
@@ -97,7 +98,8 @@ impl Catalog {
         self.state.edges = edges;
         self.begin_history(id);
         self.register = Register::new(partitions.iter().map(|it| it.nodes).collect());
-        self.clock = self.state.schema().and_then(|schema| Some(schema.timed?.first_clock));
+        self.clock =
+            self.state.schema().and_then(|schema| Some(Clock::at(schema.timed?.first_clock)));
         self.state.log.base = Epoch::IMPORT;
         self.state.horizon = Epoch::IMPORT;
         Ok(Outcome::Done)

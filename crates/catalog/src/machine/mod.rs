@@ -6,6 +6,7 @@
 //! form the next epoch. An entry that neither commits a write nor moves the graph's clock makes no
 //! epoch.
 
+mod clock;
 mod commits;
 pub(crate) mod graphs;
 mod history;
@@ -25,6 +26,7 @@ use shoal_types::{Epoch, Position};
 
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
+use crate::clock::Clock;
 use crate::keys::{Keys, Remembered};
 use crate::races::Arbiter;
 use crate::retention::{Ages, Checkpoints};
@@ -48,7 +50,7 @@ pub struct Catalog {
     /// The place of the last committed write in the order of all writes.
     position: Position,
     /// The graph's clock, once a graph with times has been imported.
-    clock: Option<shoal_types::Time>,
+    clock: Option<Clock>,
     keys: Keys,
     register: Register,
     bookmarks: Bookmarks,
@@ -85,6 +87,7 @@ impl Catalog {
 
         let mut verdicts: Vec<Verdict> =
             entry.commands.iter().map(|command| self.execute(command)).collect();
+        let old_clock = self.clock_time();
         let mut record = EpochRecord {
             epoch: self.state.newest().next(),
             at: self.state.now,
@@ -101,10 +104,12 @@ impl Catalog {
                 Command::Settle(commit, listing) => {
                     *verdict = self.commit(commit, listing, &mut record).map(Outcome::Committed);
                 }
-                Command::MoveClock(to) => *verdict = self.move_clock(*to, &mut record),
+                Command::MoveClock(to) => *verdict = self.move_clock(*to),
                 _ => {}
             }
         }
+        self.clock.iter_mut().for_each(|clock| clock.tick(self.state.now));
+        record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
         if !record.writes.is_empty() || record.new_clock.is_some() {
             self.extend_history(record.epoch);
             self.state.log.records.push_back(Arc::new(record));
@@ -164,6 +169,11 @@ impl Catalog {
                 .withdrawals
                 .admit(*key, *call, *write, self.state.fence)
                 .map(|()| Outcome::Done),
+            Command::SetFeeds { names, idle_after, nonce } => {
+                self.once(*nonce, |this| this.set_feeds(names, *idle_after))
+            }
+            Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
+            Command::ReadClock => self.read_clock(),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
             // This entry's writes are committed later, so they are in neither the epoch nor the bookmarks.
             Command::ListBookmarks => {
@@ -184,21 +194,6 @@ impl Catalog {
         }
     }
 
-    fn move_clock(&mut self, to: shoal_types::Time, record: &mut EpochRecord) -> Verdict {
-        self.require_graph()?;
-        self.advance_clock(to, record);
-        self.clock.map_or_else(
-            || invalid("this graph has no clock, since it was imported without --time"),
-            |clock| Ok(Outcome::Clock(clock)),
-        )
-    }
-
-    fn advance_clock(&mut self, to: shoal_types::Time, record: &mut EpochRecord) {
-        if self.clock.is_some_and(|clock| clock < to) {
-            (self.clock, record.new_clock) = (Some(to), Some(to));
-        }
-    }
-
     /// If a write with this key has been committed, returns its acknowledgement. That has the epoch of
     /// the first commit, but names the present history, which a restore may have changed since.
     fn recall(&self, key: Digest, contents: Digest) -> Result<Option<Ack>, Refusal> {
@@ -206,7 +201,8 @@ impl Catalog {
     }
 
     fn acknowledge(&self, Remembered { epoch, position, clock }: Remembered) -> Ack {
-        Ack { epoch, position, clock, mark: self.state.layout.lineage.mark(epoch) }
+        let has_feeds = self.clock.as_ref().is_some_and(Clock::has_had_feeds);
+        Ack { epoch, position, clock, has_feeds, mark: self.state.layout.lineage.mark(epoch) }
     }
 
     /// Gives the layout (the roster, the placement and the pins) for changing, and raises its version.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use shoal_catalog::*;
+use shoal_protocol::status::ClockStatus;
 use shoal_types::{Epoch, PartitionId, Schema, Timed};
 
 use crate::rig::{Rig, schema};
@@ -73,4 +74,78 @@ fn an_edge_before_its_nodes_first_row_stands_only_if_both_are_late() {
         write.times.as_mut().unwrap().first_row_after_edge = Some(first_row);
         assert_eq!(rig.commit(&write).is_ok(), is_accepted);
     }
+}
+
+const IDLE_AFTER: Duration = Duration::from_secs(5);
+const TOO_MANY_EDGES: u64 = 1 << 20;
+
+fn with_feeds() -> Rig {
+    let mut rig = timed(None, Some(100));
+    set_feeds(&mut rig, &["a", "b"]);
+    rig
+}
+
+fn set_feeds(rig: &mut Rig, names: &[&str]) {
+    let (names, nonce) = (names.iter().map(|&it| it.into()).collect(), rig.state().revision);
+    rig.must(Command::SetFeeds { names, idle_after: IDLE_AFTER, nonce });
+}
+
+fn feed(rig: &mut Rig, name: &str, times: [i64; 2], edges: u64) -> Result<Ack, Refusal> {
+    let bookmark = Some(BookmarkMove { name: name.into(), from: vec![], to: vec![] });
+    let commit = Commit { bookmark, edges, ..write(rig, times[0], times[1]) };
+    rig.commit(&commit)
+}
+
+fn status(rig: &mut Rig) -> ClockStatus {
+    let Outcome::ClockStatus(status) = rig.must(Command::ReadClock) else { panic!() };
+    status
+}
+
+#[test]
+fn the_clock_is_the_least_time_that_all_feeds_have_reached() {
+    let mut rig = with_feeds();
+    // The third write is further from the clock than `max_jump`, but not from the write before it.
+    let writes = [("a", 110, 150, 100), ("b", 100, 140, 140), ("a", 150, 245, 140)];
+    for (name, from, to, clock) in
+        writes.into_iter().chain([("x", 300, 300, 140), ("b", 140, 260, 245)])
+    {
+        assert!(feed(&mut rig, name, [from, to], 1).unwrap().clock <= Some(from));
+        assert_eq!(status(&mut rig).time, Some(clock));
+    }
+    set_feeds(&mut rig, &["b"]);
+    assert_eq!(status(&mut rig).time, Some(260));
+    set_feeds(&mut rig, &[]);
+    let ClockStatus { time, ahead_edges, late_writes, .. } = status(&mut rig);
+    assert_eq!((time, ahead_edges, late_writes), (Some(300), 0, 0));
+}
+
+#[test]
+fn a_feed_that_goes_idle_lets_the_clock_move_in_an_epoch_of_its_own() {
+    let mut rig = with_feeds();
+    let epoch = feed(&mut rig, "a", [110, 150], 1).unwrap().epoch;
+    for _ in 0..IDLE_AFTER.as_secs() {
+        assert_eq!(rig.state().newest(), epoch);
+        rig.entry(Duration::from_secs(1), Vec::new());
+    }
+    assert_eq!(rig.state().log.record(epoch.next()).unwrap().new_clock, Some(150));
+    assert_eq!(feed(&mut rig, "b", [120, 130], 1).unwrap().clock, Some(150));
+    let ClockStatus { late_writes, lateness, .. } = status(&mut rig);
+    assert_eq!((late_writes, lateness), (1, 30));
+}
+
+#[test]
+fn a_feed_that_is_far_ahead_waits_and_is_not_idle_and_the_slowest_never_waits() {
+    let mut rig = with_feeds();
+    feed(&mut rig, "a", [100, 150], TOO_MANY_EDGES).unwrap();
+    let held_up = Refusal::Ahead("b".into());
+    assert_eq!(feed(&mut rig, "a", [150, 160], 1), Err(held_up.clone()));
+    for time in 101..121 {
+        rig.entry(Duration::from_secs(1), Vec::new());
+        feed(&mut rig, "b", [time, time], 1).unwrap();
+        let retry = Command::Retry { bookmark: Some("a".into()), latest: 160 };
+        assert_eq!(rig.send(retry), Err(held_up.clone()));
+    }
+    feed(&mut rig, "b", [121, 200], TOO_MANY_EDGES).unwrap();
+    assert_eq!(feed(&mut rig, "b", [200, 201], 1), Err(Refusal::Ahead("a".into())));
+    assert_eq!(feed(&mut rig, "a", [150, 160], 1).unwrap().clock, Some(150));
 }

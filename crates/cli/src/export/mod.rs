@@ -2,7 +2,6 @@
 
 mod collisions;
 mod folder;
-mod sort;
 mod table;
 
 use std::collections::BTreeMap;

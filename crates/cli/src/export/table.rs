@@ -14,7 +14,7 @@ use rayon::prelude::*;
 use shoal_client::{EdgePage, Error, Names, NodePage, PartitionId, Schema, Time};
 
 use super::collisions::Collisions;
-use super::sort::{BUFFER_BYTES, Sorter};
+use crate::sort::{BUFFER_BYTES, Sorter};
 use crate::tables;
 
 /// A page of nodes or of edges. In a graph with times, it is turned into fixed-width records for

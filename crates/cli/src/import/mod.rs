@@ -294,9 +294,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             println!("{:#}", summary::json_of_error(error));
         }
     })?;
-    if let Some(rows_ahead) = imported.report.rows_ahead {
-        eprintln!("warning: {rows_ahead}");
-    }
     if args.json {
         println!("{:#}", summary::json(&imported, &timing)?);
     } else {

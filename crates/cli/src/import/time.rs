@@ -30,15 +30,20 @@ pub struct Args {
     /// timestamps, else no limit].
     #[arg(long, value_name = "N")]
     max_late: Option<Span>,
-    /// Refuse a write whose time is more than this far after the graph's clock [default: for
-    /// timestamps, the smaller of 7d and half the window, else no limit].
+    /// Refuse a write whose time is more than this far after the latest one so far [default: half the
+    /// window, and for timestamps at most 7d. For integers without a window, the span of the imported
+    /// times, and at least 1000].
     #[arg(long, value_name = "N")]
     max_jump: Option<Span>,
+    /// Refuse a timestamp that is more than this far after the real time, in this import and in every
+    /// write [default: 5m].
+    #[arg(long, value_name = "N")]
+    max_future: Option<Span>,
 }
 
 impl Args {
     pub fn options(&self) -> TimeOptions {
-        let Self { window, drop_idle, row_step, max_late, max_jump } = *self;
-        TimeOptions { window, row_step, max_late, max_jump, drop_idle }
+        let Self { window, drop_idle, row_step, max_late, max_jump, max_future } = *self;
+        TimeOptions { window, row_step, max_late, max_jump, max_future, drop_idle }
     }
 }

@@ -3,9 +3,9 @@
 //! How many records share a write depends on how fast the input arrives, and that must not change what
 //! is stored. Two rules see to this in a graph with times:
 //!
-//! A record that is written alone gets its own time or the graph's clock, whichever is later, and the
-//! records before it have moved that clock. So within a write, each record is given the latest time so
-//! far in that write. The catalog then raises any time that is before the clock, as it always does.
+//! A record that is written alone becomes known at its own time or at the graph's clock, whichever is later,
+//! and the records before it have moved that clock. So within a write, each record is known from the latest
+//! time so far in that write.
 //!
 //! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
 //! is put first in a new write, where it is judged as if it had come alone.
@@ -40,11 +40,13 @@ pub struct Batch {
     edge_attr: Vec<u8>,
     e_id: Vec<i64>,
     row_time: Vec<Time>,
+    known_at: Vec<Time>,
+    row_known_at: Vec<Time>,
     edges_before: Vec<u32>,
     /// The placement hints for `src`, `dst` and `ids`. A hint names an existing node to store a new
     /// node beside.
     near: [Vec<i64>; 3],
-    /// For each record that has a time of its own, that time and the one that it was given.
+    /// For each record that has a time of its own, that time and the one from which it is known.
     times: Vec<(Time, Time)>,
 }
 
@@ -52,7 +54,22 @@ impl Batch {
     pub fn new(rules: Rules) -> Self {
         let (src, dst, ids, x, time, edge_attr, e_id, row_time) = Default::default();
         let (edges_before, near, times) = Default::default();
-        Self { rules, src, dst, ids, x, time, edge_attr, e_id, row_time, edges_before, near, times }
+        Self {
+            known_at: Vec::new(),
+            row_known_at: Vec::new(),
+            rules,
+            src,
+            dst,
+            ids,
+            x,
+            time,
+            edge_attr,
+            e_id,
+            row_time,
+            edges_before,
+            near,
+            times,
+        }
     }
 
     pub fn records(&self) -> usize {
@@ -72,7 +89,7 @@ impl Batch {
         self.records() == 0
             || (self.records() < self.rules.most_records
                 && bytes < WRITE_BYTES
-                && record.time().is_none_or(|time| self.takes_time(time)))
+                && record.known_at().is_none_or(|time| self.takes_time(time)))
     }
 
     fn takes_time(&self, time: Time) -> bool {
@@ -90,14 +107,15 @@ impl Batch {
     }
 
     pub fn push(&mut self, record: &Record) {
-        let given = self.latest().max(record.time());
-        self.times.extend(record.time().zip(given));
+        let given = self.latest().max(record.known_at());
+        self.times.extend(record.known_at().zip(given));
         match record {
             Record::Edge { src, dst, attr, e_id, near, .. } => {
                 self.near.iter_mut().zip(near).for_each(|(hints, &hint)| hints.push(hint));
                 self.src.push(*src);
                 self.dst.push(*dst);
-                self.time.extend(given);
+                self.time.extend(record.time());
+                self.known_at.extend(given);
                 self.edge_attr.extend_from_slice(attr);
                 self.e_id.extend(e_id);
             }
@@ -105,7 +123,8 @@ impl Batch {
                 self.near[2].push(*near);
                 self.ids.push(*id);
                 self.x.extend_from_slice(x);
-                self.row_time.extend(given);
+                self.row_time.extend(given.map(|_| record.time().unwrap_or(Time::MIN)));
+                self.row_known_at.extend(given);
                 self.edges_before.push(self.src.len() as u32);
             }
         }
@@ -129,13 +148,15 @@ impl Batch {
             e_id,
             row_time,
             edges_before: Some(&self.edges_before),
+            known_at: if self.known_at == *time { &[] } else { &self.known_at },
+            row_known_at: if self.row_known_at == *row_time { &[] } else { &self.row_known_at },
             create_missing: rules.create_missing,
             ids_have_names: true,
             ..Write::default()
         }
     }
 
-    /// How many of this write's records got a later time than their own, given that the graph's clock
+    /// How many of this write's records became known later than their own time, given that the graph's clock
     /// was at `clock` when it committed.
     pub fn count_late(&self, clock: Time) -> usize {
         self.times.iter().filter(|&&(own, given)| own < given.max(clock)).count()

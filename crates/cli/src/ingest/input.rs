@@ -1,16 +1,11 @@
 //! An input as a sequence of records, the same every time that it is read.
 
-use std::sync::mpsc::sync_channel;
-
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use shoal_client::{Schema, Time};
 use shoal_import::source::{Source, Tables};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use super::order::{File, Group, Table};
-
-/// How many rows are read ahead of the edges that they are merged with.
-const ROWS_AHEAD: usize = 1024;
+use super::order::{PieceSource, Table};
 
 /// The value that stands for no placement hint.
 pub const NO_HINT: i64 = -1;
@@ -22,6 +17,8 @@ pub enum Record {
         src: i64,
         dst: i64,
         time: Option<Time>,
+        /// When it became known, if the input says so.
+        known_at: Option<Time>,
         attr: Box<[u8]>,
         e_id: Option<i64>,
         near: [i64; 2],
@@ -63,93 +60,55 @@ impl Record {
         let (Self::Edge { time, .. } | Self::Row { time, .. }) = self;
         *time
     }
-}
 
-/// Reads the records of one group of files after another (see `order.rs`). In a graph with times, a
-/// group's rows and edges are merged by time. If all the rows came first, the last of them would move
-/// the graph's clock past the edges, which would then lose their own times.
-pub fn read_files(
-    source: &Tables,
-    groups: &[Group],
-    schema: &Schema,
-    mut each: impl FnMut(Record),
-) -> Result<()> {
-    let shape = source.shape();
-    ensure!(
-        shape.nodes == 0 || shape.dim == schema.dim(),
-        "the rows have {} features, and the graph's {}: name the graph's columns with --features",
-        shape.dim,
-        schema.dim(),
-    );
-    ensure!(
-        shape.edges == 0 || shape.edge_data.attr_dim == schema.attr_dim(),
-        "the edges have {} attributes, and the graph's {}: name the graph's columns with --edge-attr",
-        shape.edge_data.attr_dim,
-        schema.attr_dim(),
-    );
-    for Group { nodes, edges } in groups {
-        if schema.timed.is_none() {
-            read_in_order(source, nodes, schema, &mut each)?;
-            read_in_order(source, edges, schema, &mut each)?;
-            continue;
+    /// When it became known, as far as the input says.
+    pub fn known_at(&self) -> Option<Time> {
+        match self {
+            Self::Edge { time, known_at, .. } => known_at.or(*time),
+            Self::Row { time, .. } => *time,
         }
-        std::thread::scope(|scope| {
-            // Errors go through the same channel as rows, so that no edge after a failed row is
-            // written.
-            let (send, rows) = sync_channel(ROWS_AHEAD);
-            scope.spawn(move || {
-                let outcome = read_in_order(source, nodes, schema, |row| drop(send.send(Ok(row))));
-                outcome.or_else(|error| send.send(Err(error))).ok()
-            });
-            let mut rows = rows.into_iter().peekable();
-            read_in_order(source, edges, schema, |edge| {
-                let is_due =
-                    |row: &Result<Record>| row.as_ref().is_ok_and(|row| row.time() <= edge.time());
-                while let Some(Ok(row)) = rows.next_if(is_due) {
-                    each(row);
-                }
-                if !matches!(rows.peek(), Some(Err(_))) {
-                    each(edge);
-                }
-            })?;
-            rows.try_for_each(|row| row.map(&mut each))
-        })?;
     }
-    Ok(())
 }
 
-fn read_in_order(
+/// Passes on the records of one piece of a file, in the file's order.
+pub fn read_piece(
     source: &Tables,
-    files: &[File],
+    piece: &PieceSource,
     schema: &Schema,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
+    let (Some(file), mut row) = (&piece.file, 0) else { return Ok(()) };
     let hint = |hints: &[i64], at: usize| hints.get(at).copied().unwrap_or(NO_HINT);
-    for file in files {
-        for chunk in file.chunks.clone() {
-            match file.table {
-                Table::Nodes => source.read_nodes(chunk, &mut |run| {
-                    for (at, &id) in run.ids.iter().enumerate() {
-                        let x = &run.x[at * schema.row_bytes()..][..schema.row_bytes()];
-                        let time = Some(run.time_of(at)).filter(|&time| time != Time::MIN);
-                        each(Record::Row { id, x: x.into(), time, near: hint(run.near, at) });
-                    }
-                    Ok(())
-                }),
-                Table::Edges => source.read_edges(chunk, &mut |run| {
-                    for (at, (&src, &dst)) in run.src.iter().zip(run.dst).enumerate() {
-                        let attr = run.data.attrs[at * schema.attr_bytes()..]
-                            [..schema.attr_bytes()]
-                            .into();
-                        let (time, e_id) =
-                            (run.data.times.get(at).copied(), run.data.ids.get(at).copied());
-                        let near = run.near.map(|hints| hint(hints, at));
-                        each(Record::Edge { src, dst, time, attr, e_id, near });
-                    }
-                    Ok(())
-                }),
-            }?;
+    let mut each = |record| {
+        if piece.rows.contains(&row) {
+            each(record);
         }
+        row += 1;
+    };
+    let read = file.chunks.clone().try_for_each(|chunk| match file.table {
+        Table::Nodes => source.read_nodes(chunk, &mut |run| {
+            for (at, &id) in run.ids.iter().enumerate() {
+                let x = &run.x[at * schema.row_bytes()..][..schema.row_bytes()];
+                let time = Some(run.time_of(at)).filter(|&time| time != Time::MIN);
+                each(Record::Row { id, x: x.into(), time, near: hint(run.near, at) });
+            }
+            Ok(())
+        }),
+        Table::Edges => source.read_edges(chunk, &mut |run| {
+            for (at, (&src, &dst)) in run.src.iter().zip(run.dst).enumerate() {
+                let attr = run.data.attrs[at * schema.attr_bytes()..][..schema.attr_bytes()].into();
+                let [time, known_at, e_id] = [&run.data.times, &run.data.known_at, &run.data.ids]
+                    .map(|it| it.get(at).copied());
+                let near = run.near.map(|hints| hint(hints, at));
+                each(Record::Edge { src, dst, time, known_at, attr, e_id, near });
+            }
+            Ok(())
+        }),
+    });
+    // A fault after the piece's last record belongs to a later piece.
+    if piece.rows.end <= row && (piece.ends_at_fault || piece.rows.end < file.records) {
+        Ok(())
+    } else {
+        Ok(read?)
     }
-    Ok(())
 }

@@ -144,7 +144,9 @@ pub fn read(
 /// holds their indexes there.
 fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) -> Result<Record> {
     let time = match (&line.time, schema.timed) {
-        (Some(Value::String(text)), Some(timed)) => Some(parse_time(text, timed.unit)?),
+        (Some(Value::String(text)), Some(timed)) => {
+            Some(parse_time(text, timed.unit, casts.round)?)
+        }
         (Some(number), Some(_)) => Some(integer("time", Some(number))?),
         (None, _) | (_, None) => None,
     };
@@ -189,7 +191,7 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
             let mut hint =
                 |field, value: Option<_>| value.map_or(Ok(NO_HINT), |it| node(field, it));
             let near = [hint("src_near", src_near)?, hint("dst_near", dst_near)?];
-            Ok(Record::Edge { src, dst, time, attr, e_id, near })
+            Ok(Record::Edge { src, dst, time, known_at: None, attr, e_id, near })
         }
         Line { id: Some(id), x: Some(values), src: None, dst: None, near, .. } => {
             let x = floats("x", values, schema.dim(), schema.dtype(), casts)?;

@@ -7,12 +7,14 @@
 //! therefore be written twice, whether by a write that timed out or by another copy of this command.
 
 mod batch;
+mod files;
 mod input;
 mod lines;
 mod names;
 mod order;
 mod progress;
 mod saved;
+mod sorted;
 
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -23,12 +25,13 @@ use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::{
     Ack, Bookmark, Call, Client, Dtype, Error, Options, Schema, Source, Time, Write,
 };
-use shoal_import::source::{Columns, Origin, Source as _, Tables};
+use shoal_import::source::{Columns, Origin, Source as _};
 use shoal_types::format_time;
 
 use self::batch::Rules;
+use self::files::Files;
 use self::names::Registrar;
-use self::progress::{Backlog, Progress};
+use self::progress::{Backlog, Progress, Start};
 use self::saved::Saved;
 use crate::bookmarks::Bookmarks;
 use crate::cluster::{Cluster, GraphName};
@@ -60,7 +63,7 @@ pub struct Args {
     /// The nodes, in Parquet or CSV: a file, a folder, or a URL such as s3://bucket/nodes.
     #[arg(long, value_name = "PATH")]
     nodes: Option<String>,
-    /// The edges, in the same way. They are written after the nodes.
+    /// The edges, in the same way. They are written after the nodes or, if they have times, sorted with them.
     #[arg(long, value_name = "PATH")]
     edges: Option<String>,
     /// The number of records, already ingested, that are missing from the start of standard input.
@@ -149,13 +152,16 @@ pub fn run(args: Args) -> Result<()> {
     let mut columns = for_graph(columns, ingest.client.schema())?;
     columns.casts.rounds_twice = before.records > 0 && !before.rounds_once;
     ingest.rounds_once = !columns.casts.rounds_twice && columns.dtype != Some(Dtype::Float32);
-    let files = match (nodes.as_deref(), edges.as_deref()) {
+    let mut files = match (nodes.as_deref(), edges.as_deref()) {
         (None, None) => None,
-        (nodes, edges) => Some(ingest.open(nodes, edges, columns.clone(), before, &saved)?),
+        (nodes, edges) => {
+            let (schema, written) = (ingest.client.schema().clone(), (before, &saved.order()?));
+            Some(Files::open([nodes, edges], columns.clone(), schema, written, registrar.clone())?)
+        }
     };
 
     // Rows need no times, so only a table of edges would otherwise show that the name is wrong.
-    if let (Some(time), Some((source, _)), None) = (named_time, &files, &edges) {
+    if let (Some(time), Some(Files { source, .. }), None) = (named_time, &files, &edges) {
         ensure!(
             source.rows_have_times(),
             "the nodes have no column {time}: check the name given to --time, or leave that out to \
@@ -176,11 +182,16 @@ pub fn run(args: Args) -> Result<()> {
     );
     // The bookmarks are set with the export's edges, so its nodes must not be left for later.
     let create_missing = create_missing && !is_early;
-    ingest.is_export = files.as_ref().is_some_and(|(source, _)| source.is_timed_export());
+    ingest.is_export = files.as_ref().is_some_and(|files| files.source.is_timed_export());
     // The graph of an export may have had a later clock than any of its records.
     let is_whole = nodes.is_some() && edges.is_some() && ingest.client.schema().timed.is_some();
-    let last_clock = files.as_ref().filter(|_| is_whole).and_then(|(source, _)| source.clock());
-    let order = files.as_ref().map(|(_, groups)| order::encode(groups));
+    let last_clock = files.as_ref().filter(|_| is_whole).and_then(|files| files.source.clock());
+    if let Some(files) = files.as_mut().filter(|_| ingest.client.schema().timed.is_some()) {
+        files.sort(ingest.clock()?)?;
+    }
+    let order = files.as_ref().map(Files::order);
+    let start =
+        files.as_ref().map_or(Start { records: after, digest: None, latest: None }, Files::start);
 
     let schema = ingest.client.schema().clone();
     let rules =
@@ -191,10 +202,10 @@ pub fn run(args: Args) -> Result<()> {
         let each = |record| drop(records.send(record));
         match files {
             None => lines::read(std::io::stdin(), &schema, &columns, registrar.as_deref(), each),
-            Some((source, groups)) => input::read_files(&source, &groups, &schema, each),
+            Some(files) => files.read(each),
         }
     });
-    let mut backlog = Backlog::new(arrivals, after, ingest.registrar.clone());
+    let mut backlog = Backlog::new(arrivals, start, ingest.registrar.clone());
     let written = ingest.write_all(&mut backlog, before, saved, order.as_deref(), rules);
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
@@ -247,6 +258,7 @@ impl Ingest {
         let (bar, mut failing_since) = (ProgressBar::no_length().with_style(style), None);
         // `saved` is the order that the progress names, and `stored` is this run's own.
         let (mut late, mut stored, mut is_overtaken) = (0, None::<Saved>, false);
+        let mut superseded = 0;
         loop {
             match backlog.pass_over(progress) {
                 Err(_) if is_overtaken => bail!(
@@ -264,7 +276,12 @@ impl Ingest {
                 if late > 0 {
                     eprintln!(
                         "warning: {late} records were earlier than the graph's clock or than a record \
-                         before them, and got that later time. History must be imported, or come in order of time"
+                         before them, so reads as of their own time do not see them"
+                    );
+                }
+                if superseded > 0 {
+                    eprintln!(
+                        "warning: {superseded} rows were left out, because their nodes have later ones"
                     );
                 }
                 return Ok(progress);
@@ -279,6 +296,7 @@ impl Ingest {
             let error = match self.send(&batch.write(), progress, after) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
+                    superseded += ack.superseded;
                     rules.clock = ack.clock.max(batch.latest());
                     rules.most_records =
                         rules.most_records.saturating_add(rules.most_records.div_ceil(4));
@@ -342,15 +360,14 @@ impl Ingest {
     fn move_clock(&self, last: Time, next: Time) -> Result<bool> {
         // If the clock is not at `last`, another writer is using the graph. Leave the clock alone then,
         // since a jump could push that writer's edges out of the window.
-        let call = Call::default();
-        patiently(self.patience, || self.client.catch_up(&call))?;
-        if patiently(self.patience, || Source::Live(self.client.clone()).clock(&call))? != last {
+        if self.clock()? != last {
             return Ok(false);
         }
         let unit = self.client.schema().timed.and_then(|timed| timed.unit);
         let [from, to] = [last, next].map(|time| format_time(time, unit));
         let gap = || format!("cannot move the clock over the export's gap from {from} to {to}");
-        patiently(self.patience, || self.client.move_clock(next, &call)).with_context(gap)?;
+        patiently(self.patience, || self.client.move_clock(next, &Call::default()))
+            .with_context(gap)?;
         Ok(true)
     }
 
@@ -368,39 +385,10 @@ impl Ingest {
         patiently(self.patience, || self.client.bookmark(name, &Call::default()))
     }
 
-    /// Opens the tables, and orders their files so that those which earlier runs have read come first.
-    fn open(
-        &self,
-        nodes: Option<&str>,
-        edges: Option<&str>,
-        columns: Columns,
-        written: Progress,
-        saved: &Saved,
-    ) -> Result<(Tables, Vec<order::Group>)> {
-        let is_merged = self.client.schema().timed.is_some();
-        let open = |columns| -> Result<_> {
-            let source = Tables::open_any(nodes, edges, columns)?;
-            let files = order::list(&source, nodes.unwrap_or_default(), edges.unwrap_or_default());
-            Ok((source, order::arrange(files, &saved.tags(), written.records, is_merged)))
-        };
-        let (mut source, mut groups) = open(columns.clone())?;
-        // A `*` takes its order from the first file. That must stay so if a new one sorts before it.
-        let first = |of: fn(&order::Group) -> &[order::File]| {
-            groups.iter().flat_map(of).next().map(|file| file.chunks.start).filter(|&at| at > 0)
-        };
-        let (node_chunk, edge_chunk) = (first(|it| &it.nodes), first(|it| &it.edges));
-        let has_star =
-            columns.features.iter().chain(&columns.edge_attr).any(|it| it.ends_with('*'));
-        if has_star && node_chunk.or(edge_chunk).is_some() {
-            (source, groups) = open(source.columns_ordered_like(node_chunk, edge_chunk))?;
-        }
-        columns::report_left_out(&source);
-        if let Some(registrar) = self.registrar.clone() {
-            source.look_up_with(Box::new(move |names| {
-                registrar.ids(names).map_err(|error| error.to_string())
-            }));
-        }
-        Ok((source, groups))
+    fn clock(&self) -> Result<Time, Error> {
+        let call = Call::default();
+        patiently(self.patience, || self.client.catch_up(&call))?;
+        patiently(self.patience, || Source::Live(self.client.clone()).clock(&call))
     }
 }
 

@@ -8,7 +8,9 @@
 //! New strings also get stand-ins while the records that are in the graph are passed over. They are those of
 //! nodes that a renewal has shed, and must not be recorded again.
 
-use std::collections::HashMap;
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -31,12 +33,51 @@ pub struct Registrar {
     is_writing: AtomicBool,
 }
 
+/// The strings of the stand-ins. Sorting reads whole files ahead, so they are kept in a scratch file, each
+/// after its length. A stand-in says where its string is.
 #[derive(Default)]
 struct StandIns {
-    /// How many have been given out.
-    count: i64,
-    /// The string of each that has not been replaced yet.
-    strings: HashMap<i64, String>,
+    file: Option<File>,
+    bytes: u64,
+    /// How many have not been replaced yet.
+    left: u64,
+}
+
+impl StandIns {
+    /// Gives a stand-in to each string that has no id.
+    fn fill_in(&mut self, ids: Vec<Option<i64>>, names: &[&str]) -> io::Result<Vec<i64>> {
+        let mut new = Vec::new();
+        let mut stand_in = |name: &str| {
+            let at = self.bytes + new.len() as u64;
+            new.extend((name.len() as u32).to_le_bytes().iter().chain(name.as_bytes()));
+            self.left += 1;
+            NO_HINT - 1 - at as i64
+        };
+        let ids = ids
+            .into_iter()
+            .zip(names)
+            .map(|(id, name)| id.unwrap_or_else(|| stand_in(name)))
+            .collect();
+        if !new.is_empty() {
+            let file = self.file.take().map_or_else(tempfile::tempfile, Ok)?;
+            self.file.insert(file).write_all_at(&new, self.bytes)?;
+            self.bytes += new.len() as u64;
+        }
+        Ok(ids)
+    }
+
+    fn take(&mut self, stand_in: i64) -> io::Result<String> {
+        let file = self.file.as_ref().expect("each stand-in is in one record");
+        let (at, mut length) = (stand_in.abs_diff(NO_HINT - 1), [0; 4]);
+        file.read_exact_at(&mut length, at)?;
+        let mut string = vec![0; u32::from_le_bytes(length) as usize];
+        file.read_exact_at(&mut string, at + length.len() as u64)?;
+        self.left -= 1;
+        if self.left == 0 {
+            *self = Self::default();
+        }
+        String::from_utf8(string).map_err(io::Error::other)
+    }
 }
 
 impl Registrar {
@@ -51,7 +92,7 @@ impl Registrar {
     }
 
     /// The id of each string, or a stand-in for it.
-    pub fn ids(&self, names: &[&str]) -> Result<Vec<i64>, Error> {
+    pub fn ids(&self, names: &[&str]) -> anyhow::Result<Vec<i64>> {
         self.names.check(names)?;
         let call = Call::default();
         let ids = match self.is_writing.load(Relaxed) {
@@ -64,18 +105,7 @@ impl Registrar {
             Err(error) if may_pass(&error) => vec![None; names.len()],
             ids => ids?,
         };
-        let mut stand_ins = self.stand_ins.lock();
-        let mut stand_in = |name: &str| {
-            stand_ins.count += 1;
-            let id = NO_HINT - stand_ins.count;
-            stand_ins.strings.insert(id, name.to_owned());
-            id
-        };
-        Ok(ids
-            .into_iter()
-            .zip(names)
-            .map(|(id, name)| id.unwrap_or_else(|| stand_in(name)))
-            .collect())
+        Ok(self.stand_ins.lock().fill_in(ids, names)?)
     }
 
     /// Says that the records which are in the graph have been passed over.
@@ -95,13 +125,12 @@ impl Registrar {
         &self,
         records: impl Iterator<Item = &'a mut Record>,
         are_written: bool,
-    ) -> Result<(), Error> {
+    ) -> anyhow::Result<()> {
         let mut records = records.peekable();
         let next = records.peek().and_then(|record| record.time());
         let places = Vec::from_iter(records.flat_map(Record::nodes).filter(|id| **id < NO_HINT));
-        let take = |id: &&mut i64| self.stand_ins.lock().strings.remove(id);
-        let strings = Option::<Vec<_>>::from_iter(places.iter().map(take));
-        let strings = strings.expect("each stand-in is in one record");
+        let strings = places.iter().map(|id| self.stand_ins.lock().take(**id));
+        let strings = strings.collect::<io::Result<Vec<_>>>()?;
         let names = Vec::from_iter(strings.iter().map(String::as_str));
         let ids = patiently(self.patience, || {
             if are_written {

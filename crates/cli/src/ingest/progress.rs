@@ -22,7 +22,7 @@ const MOST_REPLACED: u64 = 16_384;
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub struct Progress {
     pub records: u64,
-    digest: u64,
+    pub digest: u64,
     /// The last page of the [saved order](super::saved) of the input's files, or 0.
     pub last_page: u64,
     /// Whether the records are of 16-bit rows, and were rounded to the nearest such value. Earlier
@@ -57,6 +57,25 @@ impl Progress {
     }
 }
 
+/// What is missing from the start of an input, because it is written already.
+#[derive(Clone, Copy)]
+pub struct Start {
+    pub records: u64,
+    /// Their digest, if it is known.
+    pub digest: Option<u64>,
+    /// Their latest time, if it is known.
+    pub latest: Option<Time>,
+}
+
+/// The error for an input that does not begin with the `count` records that are written.
+pub fn differs(count: u64) -> String {
+    format!(
+        "the input's first {count} records differ from those already ingested, so some were changed or removed. \
+         Restore them, or give only the records that are new, under a new --name. With the \
+         whole input, a new --name would write every edge a second time"
+    )
+}
+
 /// The records that are not known to be in the graph.
 pub struct Backlog {
     arrivals: Receiver<Record>,
@@ -65,8 +84,8 @@ pub struct Backlog {
     registrar: Option<Arc<Registrar>>,
     /// The progress just before the first of these records.
     passed: Progress,
-    /// Whether the digest in `passed` can be compared with the bookmark's. With `--after` it cannot at
-    /// first, because the input lacks the earliest records. It can once the bookmark's digest has been
+    /// Whether the digest in `passed` can be compared with the bookmark's. It cannot at
+    /// first if the input lacks the earliest records. It can once the bookmark's digest has been
     /// adopted.
     is_checked: bool,
     /// The latest time among the records that `passed` counts.
@@ -76,12 +95,12 @@ pub struct Backlog {
 impl Backlog {
     pub fn new(
         arrivals: Receiver<Record>,
-        left_out: u64,
+        Start { records, digest, latest }: Start,
         registrar: Option<Arc<Registrar>>,
     ) -> Self {
-        let passed = Progress { records: left_out, ..Progress::default() };
-        let (held, is_checked) = (VecDeque::new(), left_out == 0);
-        Self { arrivals, held, registrar, passed, is_checked, latest: None }
+        let passed = Progress { records, digest: digest.unwrap_or(0), ..Progress::default() };
+        let (held, is_checked) = (VecDeque::new(), records == 0 || digest.is_some());
+        Self { arrivals, held, registrar, passed, is_checked, latest }
     }
 
     /// Waits until the next record is held, unless the input has ended. If it has stand-ins, they are
@@ -118,12 +137,7 @@ impl Backlog {
             self.passed.add(&record);
             self.latest = self.latest.max(record.time());
         }
-        ensure!(
-            !self.is_checked || self.passed.digest == written.digest,
-            "its first {count} records differ from those already ingested, so some were changed or removed. \
-             Restore them, or give only the records that are new, under a new --name. With the \
-             whole input, a new --name would write every edge a second time"
-        );
+        ensure!(!self.is_checked || self.passed.digest == written.digest, differs(count));
         (self.passed, self.is_checked) = (written, true);
         Ok(())
     }

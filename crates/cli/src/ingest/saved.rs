@@ -17,7 +17,7 @@ use shoal_client::{Bookmark, Call, Error, Write};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Ingest;
-use super::order::Tags;
+use super::order::Order;
 use super::progress::Progress;
 use crate::patience::{is_passing, patiently};
 
@@ -41,10 +41,12 @@ impl Saved {
         self.pages.last().map_or(0, |page| page.0)
     }
 
-    pub fn tags(&self) -> Tags {
+    pub fn order(&self) -> Result<Order> {
         match self.old_pages.is_empty() {
-            true => Tags::Whole(self.pages.iter().flat_map(|page| &page.1).copied().collect()),
-            false => Tags::Short(self.old_pages.concat()),
+            true => {
+                Order::decode(&Vec::from_iter(self.pages.iter().flat_map(|page| &page.1).copied()))
+            }
+            false => Ok(Order::decode_short(&self.old_pages.concat())),
         }
     }
 }

@@ -443,7 +443,7 @@ fn a_new_file_of_edges_may_begin_before_the_last_old_row() {
     assert!(!servers.try_run(&ingest, "").status.success());
     write_files(dir, &[("e/a.csv", "src,dst,time\n1,2,10\n1,2,30\n")]);
     assert!(servers.run(&format!("{ingest} --create-missing"), "").contains("6 of them new"));
-    assert_eq!(edge_times(&client, 1), [1, 3, 9, 11, 12, 13, 22, 30]);
+    assert_eq!(edge_times(&client, 1), [1, 3, 5, 11, 12, 13, 10, 30]);
 }
 
 #[test]

@@ -122,7 +122,8 @@ fn catalog(old: &Catalog, out: &mut Vec<u8>) {
         put_nested(8, out, |out| log(&state.log, out));
     });
     old.position.put_field(2, out);
-    old.clock.put_field(3, out);
+    // Without feeds, the clock is also the latest time.
+    old.clock.map(|clock| (clock, clock)).put_field(3, out);
     old.keys.put_field(4, out);
     put_nested(5, out, |out| old.register.rows.put_field(1, out));
     old.bookmarks.0.put_field(6, out);

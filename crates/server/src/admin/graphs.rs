@@ -38,6 +38,9 @@ impl Server {
         if let Some(name) = name.filter(|_| status.catalog.majority && shown.is_none()) {
             return Err(Error::no_graph(name));
         }
+        if let Some(schema) = survey.state.schema().filter(|_| status.catalog.majority) {
+            status.clock = self.clock_of(schema).await;
+        }
         for (name, state) in &survey.graphs {
             let own = advice::status(&survey.of_graph(state.clone()));
             status.graphs.push(GraphStatus {

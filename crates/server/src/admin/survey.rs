@@ -60,6 +60,18 @@ impl Server {
         self.survey_until(choose, |_| false).await
     }
 
+    /// A graph's clock and feeds, if it has times and the catalog answers.
+    pub(crate) async fn clock_of(
+        &self,
+        schema: &shoal_types::Schema,
+    ) -> Option<shoal_protocol::status::ClockStatus> {
+        let catalog = schema.timed.map(|_| self.proposer.for_graph(schema.graph))?;
+        match catalog.propose(shoal_catalog::Command::ReadClock, Instant::now() + PATIENCE).await {
+            Ok(shoal_catalog::Outcome::ClockStatus(clock)) => Some(clock),
+            _ => None,
+        }
+    }
+
     /// The numbers of a graph's nodes and edges, or `None` if some partition has no replica that has
     /// reached the epoch of `state`. One such replica is enough, so a silent server is not waited for.
     pub(crate) async fn count(&self, graph: GraphId, state: &State) -> Option<(u64, u64)> {
@@ -195,6 +207,7 @@ impl Survey {
                 .map(|(name, &at)| (name.clone(), self.held_by(at)))
                 .collect(),
             schema: state.schema().map(Into::into).filter(|_| !partitions.is_empty()),
+            clock: None,
             format_version: state.layout.format,
             catalog: CatalogStatus {
                 leader: self.leader.as_deref().and_then(|leader| self.server_at(leader)),

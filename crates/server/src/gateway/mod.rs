@@ -18,6 +18,9 @@
 //! writes find no room for long, the graph's clock is moved all the same ([`stalled`]). A large write
 //! first waits for its [`turn`]. New nodes also need room at the catalog's [`members`].
 //!
+//! In a graph with times, a write may be refused as being from the [`future`], or be [`held_up`] until a slower
+//! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
+//!
 //! Concurrent writes share their calls to other servers ([`rounds`]), and [`choice`] tells writers
 //! which gateways to use.
 //!
@@ -29,6 +32,8 @@
 
 pub(crate) mod choice;
 mod fading;
+pub(crate) mod future;
+mod held_up;
 mod hopeless;
 mod listing;
 mod locate;
@@ -46,6 +51,7 @@ mod sizes;
 mod split;
 mod stalled;
 mod store;
+mod superseded;
 mod times;
 mod turn;
 
@@ -55,7 +61,7 @@ use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_catalog::{Ack, Command, Commit, Outcome, Refusal, State, WriteId};
+use shoal_catalog::{Ack, Command, Commit, Outcome, Refusal, State, WriteId, WriteTimes};
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_protocol::proto::WriteRequest;
@@ -64,6 +70,8 @@ use shoal_types::{Epoch, GraphId, PartitionId, Schema};
 use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use self::future::refuse_future;
+use self::held_up::HeldUp;
 use self::locate::Directory;
 use self::members::Members;
 use self::newcomers::Newcomers;
@@ -74,6 +82,7 @@ use self::room::{Attempt, Step, with_new_nodes};
 use self::rounds::{Rounds, Traffic};
 use self::split::Split;
 use self::stalled::Stall;
+use self::superseded::WrittenRows;
 pub(crate) use self::turn::{Outline, Place};
 use crate::budget::headroom::Promise;
 use crate::catalog::ProposeError;
@@ -113,6 +122,7 @@ pub struct Gateway {
     traffic: Arc<Traffic>,
     newcomers: Mutex<Newcomers>,
     choices: Mutex<Choices>,
+    held_up: HeldUp,
     stall: Arc<Mutex<Stall>>,
     members: Arc<Mutex<Members>>,
     room: Semaphore,
@@ -131,6 +141,7 @@ impl Gateway {
             traffic,
             newcomers: Mutex::default(),
             choices: Mutex::default(),
+            held_up: HeldUp::default(),
             stall: Arc::default(),
             members: Arc::default(),
             replicas,
@@ -146,8 +157,28 @@ impl Gateway {
     }
 
     /// Makes a write durable and part of an epoch, or says by the deadline why not.
-    pub async fn write(&self, request: WriteRequest, deadline: Instant) -> Result<Ack, Error> {
+    /// The acknowledgement comes with the number of the write's rows that were superseded.
+    pub async fn write(
+        &self,
+        request: WriteRequest,
+        deadline: Instant,
+    ) -> Result<(Ack, u64), Error> {
         let deadline = deadline.min(Instant::now() + LONGEST_WRITE);
+        let (key, mut rows) = (request.key.clone(), WrittenRows::of(&request));
+        let (schema, ack) = self.take(request, &mut rows, deadline).await?;
+        let counted = timeout_at(deadline, rows.superseded(&self.replicas, &schema, ack)).await;
+        let cause =
+            "it is committed, but no replica has said yet how many of its rows were superseded";
+        Ok((ack, counted.map_err(|_| Error::WriteInDoubt { key, cause: cause.into() })?))
+    }
+
+    /// Admits a write, checks it and has it committed.
+    async fn take(
+        &self,
+        request: WriteRequest,
+        rows: &mut WrittenRows,
+        deadline: Instant,
+    ) -> Result<(Schema, Ack), Error> {
         let bytes = request.checked_size()?;
         let counted = self.weight(bytes);
         let admission = async {
@@ -172,10 +203,23 @@ impl Gateway {
         let check = move || Write::check(request, &own).map(|write| (write.name(), write));
         let (name, write) = self.compute(room, bytes, deadline, check).await??;
         let mut losses = Losses::default();
-        let carrying = self.carry(schema.clone(), write, (bytes, counted), &mut losses, deadline);
+        let (times, bookmark) = (name.times, name.bookmark.as_ref().map(|it| it.name.clone()));
+        let carrying = async {
+            if let Some(WriteTimes { latest, .. }) = times {
+                refuse_future(&self.replicas, &schema, latest).await?;
+                if let Some(retry) = self.held_up.question(&bookmark, latest) {
+                    let answer = self.ports().catalog.propose(retry, deadline).await;
+                    answer.map_err(|refusal| Error::unavailable(refusal.to_string()))?;
+                }
+            }
+            self.carry(schema.clone(), write, (bytes, counted), (&mut losses, rows), deadline).await
+        };
         let outcome = self.unless_committed(&name, carrying, deadline).await;
         let outcome = outcome.map_err(|error| losses.explain(error, deadline));
-        self.note_stall(&schema, name.times, outcome)
+        if times.is_some() {
+            self.held_up.note(bookmark, matches!(outcome, Err(Error::Unavailable { .. })));
+        }
+        self.note_stall(&schema, times, outcome).map(|ack| (schema, ack))
     }
 
     /// Looks up, splits, stores and commits a write, and starts again whenever it loses a race.
@@ -184,7 +228,7 @@ impl Gateway {
         schema: Schema,
         mut write: Write,
         (bytes, counted): (usize, usize),
-        losses: &mut Losses,
+        (losses, rows): (&mut Losses, &mut WrittenRows),
         deadline: Instant,
     ) -> Result<Ack, Error> {
         let mut is_retry = false;
@@ -241,7 +285,7 @@ impl Gateway {
             let work = move || (Split::new(&own, &placed, resolved, &homes), placed);
             let split;
             (split, write) = self.compute(room, bytes + zeros, deadline, work).await?;
-            if let Some(ack) = self.commit(schema.graph, &split, name, deadline).await? {
+            if let Some(ack) = self.commit(schema.graph, &split, name, rows, deadline).await? {
                 return Ok(ack);
             }
             losses.note(began);
@@ -330,12 +374,14 @@ impl Gateway {
         graph: GraphId,
         split: &Split,
         name: request::Name,
+        rows: &mut WrittenRows,
         deadline: Instant,
     ) -> Result<Option<Ack>, Error> {
         let mut key_was_withdrawn = false;
         loop {
             let state = self.ports().state();
             let write = self.name(&state);
+            rows.attempt = Some((write, split.with_rows.clone()));
             if key_was_withdrawn {
                 let admit = Command::Admit { key: name.key_digest(), call: name.call, write };
                 self.ports().catalog.propose(admit, deadline).await?;

@@ -77,9 +77,12 @@ impl RowOrder {
 
 /// On a graph with times, refuses a sequence whose records are not in order of time.
 pub fn check_sequence_times(request: &WriteRequest) -> Result<(), Error> {
-    let WriteRequest { ids, time, row_time, sequence: Some(sequence), .. } = request else {
-        return Ok(());
+    let WriteRequest { ids, time, row_time, known_at, row_known_at, sequence, .. } = request;
+    let Some(sequence) = sequence else {
+        let problem = || Error::InvalidArgument("only a sequence can have row_known_at".into());
+        return row_known_at.is_empty().then_some(()).ok_or_else(problem);
     };
+    let (time, row_time) = (known_or_own(known_at, time), known_or_own(row_known_at, row_time));
     let fits_among_edges = |(&before, row): (&u32, &Time)| {
         let (earlier, later) = time.split_at(time.len().min(before as usize));
         earlier.last().is_none_or(|edge| edge <= row) && later.first().is_none_or(|it| row <= it)
@@ -93,6 +96,11 @@ pub fn check_sequence_times(request: &WriteRequest) -> Result<(), Error> {
     let problem = "in the order that edges_before gives to the edges and rows, their times must not \
                    fall, and rows among edges need row_time";
     Err(Error::InvalidArgument(problem.into()))
+}
+
+/// When some edges or rows became known: at their `own` times, unless the writer has said otherwise.
+pub fn known_or_own<'a>(known: &'a [Time], own: &'a [Time]) -> &'a [Time] {
+    if known.is_empty() { own } else { known }
 }
 
 fn oldest(sorted: &[(NodeId, usize)], id: NodeId) -> Option<usize> {

@@ -22,6 +22,8 @@ pub(super) struct Split {
     /// The partitions that must have a majority of replicas up: those that own the write's nodes, or
     /// hold their entries in the directory.
     pub touched: BTreeSet<PartitionId>,
+    /// The partitions whose parts have rows.
+    pub with_rows: BTreeSet<PartitionId>,
     pub edges: u64,
     /// The rows that the writer gave.
     pub rows: u64,
@@ -73,7 +75,7 @@ impl Split {
         let zeroed = &created[created.len() - zero_rows..];
         let mut first_edges = vec![Time::MAX; zeroed.len()];
         if !zeroed.is_empty() {
-            let edge_times = &write.times.edges.times;
+            let edge_times = write.times.edges.known();
             for (id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {
                 if let Ok(at) = zeroed.binary_search(id) {
                     first_edges[at] = first_edges[at].min(time);
@@ -84,6 +86,7 @@ impl Split {
             let part = &mut parts[owners.of(unborn[id]).index()].rows[TableId::ROWS];
             part.nodes.push(unborn[id]);
             part.row_times.extend(schema.timed.map(|_| first_edge));
+            part.given_row_times.extend(write.times.row_time.first().map(|_| Time::MIN));
             part.rows.resize(part.rows.len() + schema.row_bytes(), 0);
             part.if_existing.push((unborn[id], None));
         }
@@ -94,7 +97,7 @@ impl Split {
             is_touched[owners.shard_of(id).index()] = true;
             is_touched[owners.of(node).index()] = true;
         }
-        let partitions = || (0..).map(PartitionId);
+        let partitions = || (0..schema.partitions).map(PartitionId);
         let refreshed: Option<HashSet<_>> =
             write.keeps_rows.then(|| write.ids()[..write.rows().start].iter().collect());
         let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
@@ -105,10 +108,14 @@ impl Split {
             is_refreshed: refreshed.as_ref().is_none_or(|ends| ends.contains(id)),
         }));
         unsettled.sort_unstable_by_key(|node| node.id);
+        let with_rows = partitions()
+            .filter(|it| parts[it.index()].rows.values().any(|rows| !rows.nodes.is_empty()))
+            .collect();
         let changed = partitions().zip(parts).filter(|(_, part)| !part.is_empty());
         Self {
             parts: changed.map(|(at, part)| (at, SealedPart::new(part.encode()))).collect(),
             touched: partitions().zip(is_touched).filter_map(|(at, is)| is.then_some(at)).collect(),
+            with_rows,
             edges: write.src().len() as u64,
             rows: write.rows().len() as u64,
             unsettled,
@@ -136,7 +143,7 @@ impl Split {
 /// handle of a node that its owner has dropped.
 fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
     let (owners, width) = (schema.owners(), schema.row_bytes());
-    let last_edge = last_of(&write.times.edges.times);
+    let last_edge = last_of(write.times.edges.known());
     for place in write.row_order.places() {
         let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
         let is_unborn = node.unborn_place().is_some();
@@ -151,6 +158,7 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
         let owner = &mut parts[owners.of(node).index()].rows[TableId::ROWS];
         owner.nodes.push(node);
         owner.row_times.extend(time);
+        owner.given_row_times.extend(write.times.row_time.get(place));
         owner.rows.extend_from_slice(&write.x[place * width..][..width]);
         owner.if_existing.extend(is_contingent.then_some((node, if_existing)));
 
@@ -170,7 +178,7 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
 /// lists. But a directed edge is not in the list of its source, so the source's owner is told its time
 /// here too.
 fn note_edges(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
-    let (owners, edge_times) = (schema.owners(), &write.times.edges.times);
+    let (owners, edge_times) = (schema.owners(), write.times.edges.known());
     for (&id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {
         parts[owners.shard_of(id).index()].nodes[TableId::NODES].active_ids.push((id, time));
     }

@@ -22,6 +22,7 @@ use shoal_types::{Schema, Time};
 use tokio::time::Instant;
 
 use super::Gateway;
+use crate::ports::real_time;
 
 /// The clock moves once writes have been refused for this long. A call gives up sooner on full memory.
 const LASTING: Duration = Duration::from_secs(5);
@@ -86,6 +87,7 @@ impl Gateway {
     pub(crate) fn note_refusal(&self, times: RangeInclusive<Time>) {
         if let Some(rules) = self.ports().state().schema().and_then(|schema| schema.timed)
             && let Some(window) = rules.window
+            && rules.check_future(*times.end(), real_time()).is_ok()
             && let Some((first, last)) = self.stall.lock().refuse(times, Instant::now())
         {
             let least = match rules.max_jump {

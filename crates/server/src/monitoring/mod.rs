@@ -5,6 +5,7 @@
 //! the replicas at the moment of the scrape, so it cannot go stale. No metric holds a node's id, a
 //! write's key or a feature.
 
+mod clocks;
 mod forecast;
 mod measuring;
 mod page;

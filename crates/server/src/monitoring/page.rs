@@ -12,6 +12,7 @@ use shoal_protocol::majority;
 use shoal_replication::Role;
 use shoal_types::Epoch;
 
+use super::clocks::Clocks;
 use crate::admin::Report;
 use crate::allocator::resident_bytes;
 use crate::catalog::Mirror;
@@ -22,10 +23,11 @@ use crate::vitals::cpu_time;
 
 impl Server {
     /// Every metric, as OpenMetrics text.
-    pub(crate) fn metrics(&self) -> String {
+    pub(crate) fn metrics(&self, clocks: &Clocks) -> String {
         let (state, report) = (self.mirror.state(), self.report());
         let mut page = Registry::with_prefix("shoal");
         METERS.register(&mut page);
+        clocks.register(&mut page);
         page.register("cpu_seconds", "CPU time used", ConstCounter::new(cpu_time().as_secs_f64()));
         for (name, value, help) in self.gauges(&state, &report) {
             page.register(name, help, ConstGauge::new(value));

@@ -4,11 +4,13 @@
 //! meant for, so another process that has taken over an address refuses it. Questions carry no format
 //! version, since the catalog starts only servers that support the version in use.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use shoal_catalog::{Digest, Receipt, WriteId};
 use shoal_graph::{FileEntry, SaveMark};
 use shoal_protocol::ServerId;
-use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId};
+use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Position};
 use shoal_wire::Wire;
 
 use crate::budget::turns::Turn;
@@ -56,6 +58,8 @@ questions! {
     12: Turn on Writes gives bool;
     13: EndLoans on Repairs gives ();
     20: Compare on Repairs gives Vec<Saved>;
+    21: RealTime on Writes gives Duration;
+    22: Superseded on Writes gives Vec<(PartitionId, u64)>;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -132,6 +136,23 @@ pub(crate) struct Reserve {
     pub bytes: u64,
 }
 shoal_wire::message! { Reserve { 1: write, 2: bytes } }
+
+/// Asks for the time since 1970 by the server's clock.
+pub(crate) struct RealTime;
+shoal_wire::message! { RealTime {} }
+
+/// Asks how many rows of a committed write each of these partitions has left out as superseded. A replica
+/// that has not applied the write's epoch within [`Superseded::WAIT`] is missing from the answer.
+pub(crate) struct Superseded {
+    pub partitions: Vec<PartitionId>,
+    pub epoch: Epoch,
+    pub write: Position,
+}
+shoal_wire::message! { Superseded { 1: partitions, 2: epoch, 3: write } }
+
+impl Superseded {
+    pub const WAIT: Duration = Duration::from_millis(250);
+}
 
 /// Asks for those of these parts that the server has, in order, up to a limit on the answer's size.
 #[derive(Clone)]

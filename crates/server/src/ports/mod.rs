@@ -164,3 +164,8 @@ fn with_result<T: Send + 'static>(
     };
     (Box::new(move |pace| drop(done.send(job(pace)))), result)
 }
+
+/// The time of day by this machine's clock, since 1970. It serves only to refuse timestamps from the future.
+pub(crate) fn real_time() -> std::time::Duration {
+    std::time::SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

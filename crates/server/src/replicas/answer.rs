@@ -19,8 +19,8 @@ use crate::budget::headroom::Promise;
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{
     Activity, Addressed, Compare, EndLoans, Fetch, Fetched, FoundPages, HoldLog, Lend, Locate,
-    LocateActive, Located, Question, ReadPages, Request, Store, Stored, Surveyed, Upload, decode,
-    encode,
+    LocateActive, Located, Question, ReadPages, Request, Store, Stored, Superseded, Surveyed,
+    Upload, decode, encode,
 };
 
 /// A replica that has left an epoch unapplied for longer than this no longer counts towards a
@@ -113,6 +113,8 @@ impl Replicas {
             Request::Reserve(question) => {
                 self.reply(self.reserve_to_settle(question).await.map_err(|it| it.to_string())?)
             }
+            Request::RealTime(_) => self.reply(crate::ports::real_time()),
+            Request::Superseded(question) => self.reply(self.superseded(question).await),
             Request::Capacity(_) => self.reply(self.headroom.most_memory()),
             Request::Turn(question) => {
                 self.reply(self.budget.turns.lock().ask(graph, question, Instant::now()))
@@ -165,6 +167,19 @@ impl Replicas {
             shards.map(|(slot, (_, ids))| locate_in(&*slot?, &ids)).collect()
         };
         if is_quick { job() } else { self.ports.disk.run(job).await }
+    }
+
+    async fn superseded(&self, question: Superseded) -> Vec<(PartitionId, u64)> {
+        let (until, mut counts) = (Instant::now() + Superseded::WAIT, Vec::new());
+        for partition in question.partitions {
+            if let Some(slot) = self.slot(partition)
+                && let Some(replica) = slot.serving_at(question.epoch, until).await
+                && replica.applied() >= question.epoch
+            {
+                counts.push((partition, replica.superseded(question.write)));
+            }
+        }
+        counts
     }
 
     async fn store(&self, Store { parts }: Store) -> Result<Stored, String> {

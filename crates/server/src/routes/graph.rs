@@ -5,13 +5,16 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Digest, Outcome, Refusal, State};
 use shoal_protocol::history::Mark;
-use shoal_protocol::limits::{DEFAULT_GRAPH, GATEWAY_HEADER, MAP_HEADER, MAX_NAME_BYTES};
+use shoal_protocol::limits::{
+    DEFAULT_GRAPH, GATEWAY_HEADER, MAP_HEADER, MAX_FEEDS, MAX_NAME_BYTES,
+};
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
     DescribeReply, DescribeRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
     MoveClockRequest, NoteRefusalReply, NoteRefusalRequest, PinReply, PinRequest,
-    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, UnpinReply, UnpinRequest,
-    WithdrawReply, WithdrawRequest, WriteReply, WriteRequest,
+    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, SetFeedsReply,
+    SetFeedsRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest, WriteReply,
+    WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Repeats};
@@ -21,11 +24,13 @@ use tonic::{Request, Response, Status};
 
 use super::deadline;
 use crate::catalog::ProposeError;
+use crate::gateway::future::refuse_future;
 use crate::meters::METERS;
 use crate::server::Server;
 
 /// How long a call waits for the mirror to reach what its client has seen, before asking the leader.
 const MIRROR_DELAY: Duration = Duration::from_millis(100);
+const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(30);
 
 #[tonic::async_trait]
 impl Graph for Server {
@@ -125,6 +130,11 @@ impl Graph for Server {
         if !shoal_types::Timed::is_valid(to) {
             return Err(Error::InvalidArgument(format!("{to} is not a time")).into());
         }
+        let hosted = self.started()?.graphs.wait_for(graph, deadline).await?;
+        if let Some(schema) = self.proposer.for_graph(graph).newest_state(deadline).await?.schema()
+        {
+            refuse_future(&hosted.replicas, schema, to).await?;
+        }
         match self
             .proposer
             .for_graph(graph)
@@ -135,6 +145,31 @@ impl Graph for Server {
             Outcome::Clock(clock) => Ok(Response::new(MoveClockReply { clock })),
             other => unreachable!("a move of the clock was answered with {other:?}"),
         }
+    }
+
+    async fn set_feeds(
+        &self,
+        request: Request<SetFeedsRequest>,
+    ) -> Result<Response<SetFeedsReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        let SetFeedsRequest { names, idle_after_ms, nonce } = request.into_inner();
+        let idle_after = idle_after_ms.map_or(DEFAULT_IDLE_AFTER, Duration::from_millis);
+        if names.len() > MAX_FEEDS {
+            return Err(
+                Error::InvalidArgument(format!("a graph may have {MAX_FEEDS} feeds")).into()
+            );
+        }
+        if idle_after.is_zero() {
+            return Err(
+                Error::InvalidArgument("idle_after must be at least a millisecond".into()).into()
+            );
+        }
+        let names = names.into_iter().map(checked).collect::<Result<_, _>>()?;
+        let command =
+            Command::SetFeeds { names, idle_after, nonce: nonce.unwrap_or_else(rand::random) };
+        let catalog = self.proposer.for_graph(graph);
+        catalog.propose(command, deadline).await.map_err(ProposeError::of_change)?;
+        Ok(Response::new(SetFeedsReply {}))
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {

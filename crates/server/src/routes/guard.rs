@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{timeout, timeout_at};
 use tonic::Status;
 
-use super::table::{self, MAX_SMALL_BYTES, ROUTES, Route, Size};
+use super::table::{self, MAX_LIST_BYTES, MAX_SMALL_BYTES, ROUTES, Route, Size};
 use super::{TIMEOUT_HEADER, deadline_of, status_page, timeout_in};
 use crate::caller::Caller;
 use crate::keys::Keys;
@@ -63,7 +63,9 @@ pub(super) async fn guard(
             Ok(route) if route.size == Size::Bulk => return next.run(request).await,
             Ok(route) => {
                 let turns = guard.turns.get(route.path).map(|turns| &turns[*right as usize]);
-                answer_small(request, next, place, turns, is_grpc).await
+                let most_bytes =
+                    if route.size == Size::List { MAX_LIST_BYTES } else { MAX_SMALL_BYTES };
+                answer_small(most_bytes, request, next, place, turns, is_grpc).await
             }
             Err(refusal) => counted(*refusal, place).await,
         };
@@ -86,7 +88,7 @@ impl Guard {
             Size::Costly(at_once) => {
                 Some((route.path, Right::ALL.map(|_| Semaphore::new(at_once))))
             }
-            Size::Small | Size::Bulk => None,
+            Size::Small | Size::List | Size::Bulk => None,
         });
         Self {
             keys,
@@ -175,6 +177,7 @@ fn speaks_grpc(request: &Request) -> bool {
 
 /// Answers a call that is not bulk, within the memory of its caller's room.
 async fn answer_small(
+    most_bytes: usize,
     request: Request,
     next: Next,
     place: &Arc<Place>,
@@ -184,7 +187,7 @@ async fn answer_small(
     let (head, body) = request.into_parts();
     let _charge = place.charge(CALL_BYTES + memory_of(&head.headers)).ok_or_else(busy)?;
     let ready = async {
-        let body = read_small(body, is_grpc).await?;
+        let body = read_small(body, most_bytes, is_grpc).await?;
         let Some(turns) = turns else { return Ok((body, None)) };
         Ok::<_, Error>((body, turns.acquire().await.ok()))
     };
@@ -193,14 +196,14 @@ async fn answer_small(
     counted(next.run(Request::from_parts(head, body.into())).await, place).await
 }
 
-async fn read_small(mut body: Body, is_grpc: bool) -> Result<Vec<u8>, Error> {
+async fn read_small(mut body: Body, most_bytes: usize, is_grpc: bool) -> Result<Vec<u8>, Error> {
     let too_large =
-        || Error::InvalidArgument(format!("this request may have {MAX_SMALL_BYTES} bytes at most"));
+        || Error::InvalidArgument(format!("this request may have {most_bytes} bytes at most"));
     let mut bytes = Vec::new();
     while let Some(frame) = body.frame().await {
         let frame = frame.map_err(|error| Error::unavailable(error.to_string()))?;
         let data = frame.data_ref().map_or(&[][..], |data| data);
-        if bytes.len() + data.len() > GRPC_PREFIX_BYTES + MAX_SMALL_BYTES {
+        if bytes.len() + data.len() > GRPC_PREFIX_BYTES + most_bytes {
             return Err(too_large());
         }
         bytes.extend(data);

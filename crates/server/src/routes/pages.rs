@@ -53,13 +53,14 @@ pub(super) async fn metrics(
     Extension(MetricsTurn(turn)): Extension<MetricsTurn>,
 ) -> impl IntoResponse {
     let kind = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+    let clocks = server.clocks().await;
     // The page reads /proc and visits every replica, which would delay Raft on this thread.
     // The other thread goes on if the caller gives up, so it keeps the turn. Otherwise such callers could
     // take all the threads that write to the disk.
     let turn = turn.lock_owned().await;
     let page = spawn_blocking(move || {
         let _turn = turn;
-        server.metrics()
+        server.metrics(&clocks)
     });
     let page = page.await;
     page.map(|page| ([(header::CONTENT_TYPE, kind)], page))

@@ -2,11 +2,13 @@
 
 use shoal_protocol::access::Right::{self, Admin, Read, Server, Write};
 
-use self::Size::{Bulk, Costly, Small};
+use self::Size::{Bulk, Costly, List, Small};
 
-/// The most bytes in the request of a call that is not [`Size::Bulk`]. Those carry a few names and
+/// The most bytes in the request of a call that is [`Size::Small`] or costly. Those carry a few names and
 /// numbers.
 pub(super) const MAX_SMALL_BYTES: usize = 4 << 10;
+/// The same for a call that is a [`Size::List`].
+pub(super) const MAX_LIST_BYTES: usize = 64 << 10;
 
 pub(super) struct Route {
     pub path: &'static str,
@@ -19,6 +21,8 @@ pub(super) struct Route {
 pub(super) enum Size {
     /// The call and its reply count against the memory of the caller's [room](crate::rooms).
     Small,
+    /// As `Small`, but the request is a list of names.
+    List,
     /// A small request that makes much work or a large reply. The holders of each right have at most this
     /// many answered at once, and the others wait.
     Costly(usize),
@@ -52,6 +56,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Graph/Unpin", Write, Small),
     route("/shoal.v1.Graph/ReadBookmark", Write, Small),
     route("/shoal.v1.Graph/ListBookmarks", Write, Costly(2)),
+    route("/shoal.v1.Graph/SetFeeds", Write, List),
     route("/shoal.v1.Graph/MoveClock", Admin, Small),
     route("/shoal.v1.Admin/Status", Read, Costly(16)),
     route("/shoal.v1.Admin/Change", Admin, Small),

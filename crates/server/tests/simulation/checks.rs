@@ -53,10 +53,12 @@ impl World {
             answer.await.unwrap_or(Err(Error::WriteInDoubt { key: write.key.clone(), cause }));
         self.note(format_args!("{} through {id}: {answer:?}", write.key));
         assert!(Instant::now() <= deadline + Duration::from_millis(2), "an answer came late");
-        if let Ok(ack) = &answer {
-            assert_eq!(self.model.lock().acks.get(&Digest::of(write.key.as_bytes())), Some(ack));
-        }
-        answer
+        answer.map(|(ack, superseded)| {
+            let (mut model, key) = (self.model.lock(), Digest::of(write.key.as_bytes()));
+            assert_eq!(model.acks.get(&key), Some(&ack));
+            assert_eq!(*model.superseded.entry(ack.position).or_insert(superseded), superseded);
+            ack
+        })
     }
 
     /// Notes that a write must never be committed, since its writer was told so.

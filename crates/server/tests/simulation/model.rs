@@ -19,6 +19,7 @@ pub struct Model {
     schema: Schema,
     /// Every write that was ever sent, by its key.
     pub sent: BTreeMap<Digest, WriteRequest>,
+    pub superseded: std::collections::BTreeMap<shoal_types::Position, u64>,
     pub acks: BTreeMap<Digest, Ack>,
     /// The keys of the committed writes, in order.
     pub order: Vec<Digest>,
@@ -36,7 +37,7 @@ impl Model {
     pub fn new(schema: Schema) -> Self {
         let (sent, acks, order, refused) = Default::default();
         let handles = (0..IMPORTED).map(|id| (id, imported(id))).collect();
-        Self { schema, sent, acks, order, refused, handles }
+        Self { superseded: Default::default(), schema, sent, acks, order, refused, handles }
     }
 
     /// A write of these edges and rows, whose key and rows no other write has.

@@ -7,7 +7,7 @@ use shoal_workload::Graph;
 
 use super::{Case, Promise};
 use crate::record::{Ack, Call, Contents, Question, Record, TimeRules, Write};
-use crate::timed::{Columns, TIMELINE};
+use crate::timed::{Columns, FEEDS, TIMELINE};
 
 /// The oracle for a graph without times, or the one for a graph with them.
 pub enum Model {
@@ -53,11 +53,12 @@ fn plain(case: &mut Case) -> anyhow::Result<Oracle> {
 
 fn with_times(
     case: &mut Case,
-    TimeRules { window, row_step }: TimeRules,
+    time_rules @ TimeRules { window, row_step, has_feeds }: TimeRules,
 ) -> anyhow::Result<timed::Oracle> {
     let import = &case.record.import;
     let rules = timed::Rules { directed: import.directed, window, row_step };
     let mut history = timed::History::generated(&Graph::new(import.graph)?, TIMELINE, rules);
+    history.set_feeds(if has_feeds { FEEDS.len() } else { 0 });
     let all_settled = !case.record.writes.iter().any(Write::in_doubt);
     for ((call, ack), write) in acknowledged(case.record) {
         if all_settled && ack.clock != Some(history.clock()) {
@@ -69,10 +70,16 @@ fn with_times(
             (&write.contents, &write.contents.rows(import.graph.row_bytes()));
         let Columns { time, attr, e_id, row_time } = &write.columns(&write.contents);
         let contents = timed::Write { src, dst, time, attr, e_id, ids, x, row_time };
-        if let Err(unknown) = history.apply(ack.epoch.max(Epoch::IMPORT).0, &contents) {
-            let what = format!("write {} was acknowledged, but {unknown}", write.key);
-            case.report(Promise::Ordered, call.ended, what);
-        }
+        let (feed, told) = (time_rules.feed_of(write.writer), ack.superseded);
+        let problem = match history.apply_of(feed, ack.epoch.max(Epoch::IMPORT).0, &contents) {
+            Err(unknown) => unknown.to_string(),
+            Ok(right) if all_settled && right != told => {
+                format!("{right} of its rows were superseded, and not {told}")
+            }
+            Ok(_) => continue,
+        };
+        let what = format!("write {} was acknowledged, but {problem}", write.key);
+        case.report(Promise::Ordered, call.ended, what);
     }
     Ok(timed::Oracle::new(history))
 }

@@ -10,12 +10,12 @@ use std::time::{Duration, Instant};
 
 use rand::Rng;
 use rand::rngs::StdRng;
-use shoal_client::Call;
+use shoal_client::{Bookmark, Call};
 use shoal_workload::random::derive;
 
 use super::{Load, Numbered, WRITE_TIMEOUT, is_careful};
 use crate::record::{Ack, Attempt, Contents, Write};
-use crate::timed::Columns;
+use crate::timed::{Columns, FEEDS};
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
 /// How long is spent at the end on writes that are still in doubt.
@@ -138,32 +138,38 @@ impl<'a> Writer<'a> {
         let (call, outcome) = load.recorder.time(*number, WRITE_TIMEOUT, || {
             let call = Call { timeout: Some(WRITE_TIMEOUT), ..Call::default() };
             let key = Some(&*write.key);
-            client.write(
-                &shoal_client::Write {
-                    near: &[],
-                    src_near: &[],
-                    dst_near: &[],
-                    src,
-                    dst,
-                    ids,
-                    x,
-                    time,
-                    edge_attr,
-                    e_id,
-                    row_time,
-                    key,
-                    create_missing: false,
-                    ..Default::default()
-                },
-                &call,
-            )
+            let feed = load.nodes.import.time.and_then(|rules| rules.feed_of(self.number));
+            let write = &shoal_client::Write {
+                near: &[],
+                src_near: &[],
+                dst_near: &[],
+                src,
+                dst,
+                ids,
+                x,
+                time,
+                edge_attr,
+                e_id,
+                row_time,
+                key,
+                create_missing: false,
+                ..Default::default()
+            };
+            match feed.map(|feed| Bookmark { name: FEEDS[feed], from: &[], to: &[] }) {
+                Some(bookmark) => client.write_and_move(write, &bookmark, &call),
+                None => client.write(write, &call),
+            }
         });
         if outcome.is_ok() && write.ack().is_none() {
             load.recorder.count_acknowledgement();
             load.nodes.add(ids);
         }
-        let outcome =
-            outcome.map(|ack| Ack { epoch: ack.epoch, position: ack.position, clock: ack.clock });
+        let outcome = outcome.map(|ack| Ack {
+            epoch: ack.epoch,
+            position: ack.position,
+            clock: ack.clock,
+            superseded: ack.superseded,
+        });
         write.attempts.push(Attempt { call, altered, outcome: outcome.map_err(Into::into) });
         self.in_doubt.retain(|&other| other != place);
         self.in_doubt.extend(write.in_doubt().then_some(place));

@@ -408,6 +408,11 @@ impl Tables {
         self.edges.unread().collect()
     }
 
+    /// A row of the file that holds a chunk of edges, or else of nodes.
+    pub fn place(&self, is_of_edges: bool, chunk: usize, row: u64) -> Place<'_> {
+        if is_of_edges { &self.edges } else { &self.nodes }.place(chunk, row)
+    }
+
     /// For each chunk of nodes, the name of its file and the number of rows in the chunk.
     pub fn node_chunks(&self) -> impl Iterator<Item = (&str, u64)> {
         (0..self.nodes.chunks()).map(|chunk| self.nodes.describe(chunk))

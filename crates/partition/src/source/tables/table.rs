@@ -174,6 +174,12 @@ impl Table {
         self.chunks.len()
     }
 
+    /// A row of the file that holds a chunk.
+    pub fn place(&self, chunk: usize, row: u64) -> Place<'_> {
+        let TableFile { file, format, .. } = &self.files[self.chunks[chunk].file];
+        Place { lines: format.lines(), ..Place::new(&file.name, row) }
+    }
+
     /// The name of the file that holds a chunk, and the number of rows in the chunk.
     pub fn describe(&self, chunk: usize) -> (&str, u64) {
         let Chunk { file, rows, .. } = self.chunks[chunk];

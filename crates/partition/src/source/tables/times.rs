@@ -35,9 +35,15 @@ fn nanos_per_tick(column: &DataType) -> Option<i64> {
 }
 
 /// The timestamp that text such as `2025-03-01T12:00:00+09:00` stands for. Without an offset it is in
-/// UTC. The error says what is wrong with the text.
-pub fn parse_timestamp(text: &str, unit: TimeUnit) -> Result<Time, String> {
-    let time = unit.at(parse_nanos(text)?).filter(|&time| Timed::is_valid(time));
+/// UTC. One that is finer than the unit is refused, unless it `may_round` up. The error says what is wrong.
+pub fn parse_timestamp(text: &str, unit: TimeUnit, may_round: bool) -> Result<Time, String> {
+    let nanos = parse_nanos(text)?;
+    if !may_round && nanos % i128::from(unit.nanos()) != 0 {
+        return Err(format!(
+            "{text:?} is finer than the graph's times, which count in {unit}: allow rounding it up with --round"
+        ));
+    }
+    let time = unit.at(nanos).filter(|&time| Timed::is_valid(time));
     time.ok_or_else(|| format!("{text:?} is too far from 1970 for a graph that counts in {unit}"))
 }
 
@@ -81,7 +87,7 @@ pub(super) fn times(
     }
     // One word makes text of a CSV column of integers.
     if let (Some(texts), None) = (column.as_string_opt::<i32>(), unit)
-        && texts.iter().flatten().any(|text| parse_timestamp(text, TimeUnit::Millis).is_err())
+        && texts.iter().flatten().any(|text| parse_nanos(text).is_err())
     {
         return times(&ids::widen(column, name, place)?, name, unit, may_round, place);
     }

@@ -13,6 +13,7 @@ use super::model::{Entry, Graph};
 
 /// There are so few ids that each is created, dropped and created again many times.
 pub const IDS: i64 = 14;
+pub const FEEDS: [&str; 3] = ["a", "b", "c"];
 
 pub struct Dice(pub StdRng);
 
@@ -43,6 +44,9 @@ impl Dice {
             max_late: self.pick(&[None, None, Some(2)]),
             max_jump: self.pick(&[None, None, Some(4)]),
             first_clock: Time::MIN,
+            max_future: None,
+            first_time: None,
+            last_time: None,
         };
         let timed = self.chance(80).then_some(timed);
         let (partitions, communities) = (self.pick(&[1, 2, 3, 5]), self.pick(&[1, 4]));
@@ -94,7 +98,9 @@ impl Dice {
 
     /// A time near the graph's clock, on either side of it.
     pub fn time(&mut self, graph: &Graph) -> Time {
-        let clock = if graph.clock == Time::MIN { 0 } else { graph.clock };
+        let is_ahead = !graph.feeds.is_empty() && self.chance(50);
+        let clock = if is_ahead { graph.latest } else { graph.clock };
+        let clock = if clock == Time::MIN { 0 } else { clock };
         clock
             + if self.chance(4) { self.pick(&[-4, 7, 12]) } else { self.pick(&[-2, 0, 0, 0, 1, 2]) }
     }
@@ -138,6 +144,16 @@ impl Dice {
         }
         if self.chance(4) {
             self.spoil(&mut write);
+        }
+        write
+    }
+
+    /// A write that is more often a feed's than not.
+    pub fn write_of_feed(&mut self, graph: &Graph, key: String) -> WriteRequest {
+        let mut write = self.write(graph, key);
+        let name = self.pick(&FEEDS).into();
+        if self.chance(80) {
+            write.bookmark = Some(BookmarkMove { name, ..BookmarkMove::default() });
         }
         write
     }

@@ -34,12 +34,17 @@ const STEPS: usize = 200;
 
 #[test]
 fn every_write_that_is_acknowledged_is_applied_and_read_as_the_model_has_it() {
-    check_writes(Dice::write);
+    check_writes(Dice::write, &[]);
 }
 
 #[test]
 fn so_is_every_sequence_and_every_write_with_several_rows_of_a_node() {
-    check_writes(Dice::write_with_order);
+    check_writes(Dice::write_with_order, &[]);
+}
+
+#[test]
+fn so_is_every_write_of_feeds_that_overlap() {
+    check_writes(Dice::write_of_feed, &draw::FEEDS);
 }
 
 #[test]
@@ -52,6 +57,7 @@ fn a_sequence_does_not_keep_a_node_that_is_created_meanwhile_and_goes_idle_befor
         max_late: None,
         max_jump: None,
         first_clock: 0,
+        ..Timed::default()
     };
     let schema = Schema { timed: Some(timed), ..Schema::plain(GraphId(7), 1, 0, Dtype::Float32) };
     let mut graph = Graph::empty(schema.with_node_type(|it| it.imported_nodes = 1));
@@ -90,12 +96,13 @@ fn a_sequence_does_not_keep_a_node_that_is_created_meanwhile_and_goes_idle_befor
 
 type DrawWrite = fn(&mut Dice, &Graph, String) -> WriteRequest;
 
-fn check_writes(draw_write: DrawWrite) {
+fn check_writes(draw_write: DrawWrite, feeds: &[&str]) {
     for_each_seed(|seed| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let (graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
         simulate(seed, servers, graph.schema.clone(), async |world| {
             let mut run = Run::import(world, graph, dice, draw_write).await;
+            run.set_feeds(feeds).await;
             run.check().await;
             for _ in 0..STEPS {
                 run.step().await;
@@ -125,6 +132,20 @@ impl Run {
         graph.move_clock(graph.schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
         let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
         Self { world: world.clone(), dice, draw_write, epochs, acknowledged: Vec::new() }
+    }
+
+    async fn set_feeds(&mut self, names: &[&str]) {
+        let graph = self.epochs.get_mut(&Epoch::IMPORT).unwrap();
+        if graph.schema.timed.is_some() && !names.is_empty() {
+            graph.feeds = names.iter().map(|&name| (name.into(), Time::MIN)).collect();
+            let names = graph.feeds.keys().cloned().collect();
+            let command = Command::SetFeeds {
+                names,
+                idle_after: Duration::from_secs(1 << 30),
+                nonce: u64::MAX,
+            };
+            self.world.decide(command).await.unwrap();
+        }
     }
 
     async fn step(&mut self) {
@@ -166,11 +187,22 @@ impl Run {
         }
         accepted.sort_by_key(|(_, ack)| ack.position);
         let mut passed = vec![graph];
-        for (write, ack) in accepted {
+        let mut accepted = accepted.into_iter().peekable();
+        while let Some((write, ack)) = accepted.next() {
             let before = self.graph();
             assert_eq!(ack.clock, before.schema.timed.map(|_| before.clock));
             let after = before.after(&write);
-            let after = after.unwrap_or_else(|why| panic!("{} was taken, but {why}", write.key));
+            let mut after =
+                after.unwrap_or_else(|why| panic!("{} was taken, but {why}", write.key));
+            assert_eq!(
+                self.world.model.lock().superseded[&ack.position],
+                after.superseded,
+                "{}",
+                write.key
+            );
+            if accepted.peek().is_none_or(|(_, next)| next.epoch > ack.epoch) {
+                after.end_epoch();
+            }
             passed.push(after.clone());
             self.epochs.insert(ack.epoch, after);
             self.acknowledged.push((write, ack));

@@ -20,6 +20,10 @@ pub struct Graph {
     pub bookmark: Vec<u8>,
     /// How many rows of the last write were superseded.
     pub superseded: u64,
+    /// The latest time that has been written, or that the clock has reached.
+    pub latest: Time,
+    /// The time that each feed has reached. None is ever idle.
+    pub feeds: BTreeMap<String, Time>,
 }
 
 #[derive(Clone)]
@@ -31,6 +35,7 @@ pub struct Node {
     pub active: Time,
     /// The latest `row_time` that it was given.
     pub given: Time,
+    is_undated_newcomer: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -63,6 +68,8 @@ impl Graph {
             nodes: BTreeMap::new(),
             bookmark: Vec::new(),
             superseded: 0,
+            latest: Time::MIN,
+            feeds: BTreeMap::new(),
         }
     }
 
@@ -141,16 +148,31 @@ impl Graph {
             };
             next.add_edge(write.dst[edge], entry);
         }
-        if let Some(bookmark) = &write.bookmark {
+        if let Some(bookmark) = write.bookmark.as_ref().filter(|it| it.name == "input") {
             if bookmark.from != self.bookmark {
                 return Err("the bookmark is elsewhere");
             }
             next.bookmark = bookmark.to.to_vec();
         }
-        next.move_clock(
-            write.time.iter().chain(&write.row_time).copied().fold(Time::MIN, Time::max),
-        );
+        let latest = write.time.iter().chain(&write.row_time).copied().fold(Time::MIN, Time::max);
+        next.latest = self.latest.max(latest);
+        if let Some(reached) = write.bookmark.as_ref().and_then(|it| next.feeds.get_mut(&it.name)) {
+            *reached = latest.max(*reached);
+        }
+        next.move_clock(next.feeds.values().copied().min().unwrap_or(latest));
         Ok(next)
+    }
+
+    /// Ends an epoch. A node that it has created without a `row_time` exists from the clock on, at the latest.
+    pub fn end_epoch(&mut self) {
+        for node in self.nodes.values_mut() {
+            if std::mem::take(&mut node.is_undated_newcomer) {
+                node.rows[0].0 = node.rows[0].0.min(self.clock);
+            }
+            for at in 1..node.rows.len() {
+                node.rows[at].0 = node.rows[at].0.max(node.rows[at - 1].0);
+            }
+        }
     }
 
     /// The records of a sequence on a graph that drops idle nodes, in order. Each is a time and its nodes.
@@ -214,7 +236,13 @@ impl Graph {
     }
 
     fn write_row(&mut self, id: i64, time: Time, given: Option<Time>, row: Vec<u8>) {
-        let new = Node { rows: Vec::new(), list: Vec::new(), active: time, given: Time::MIN };
+        let new = Node {
+            rows: Vec::new(),
+            list: Vec::new(),
+            active: time,
+            given: Time::MIN,
+            is_undated_newcomer: given.is_none(),
+        };
         let node = self.nodes.entry(id).or_insert(new);
         node.active = node.active.max(time);
         if given.unwrap_or(time) < node.given {
@@ -222,7 +250,7 @@ impl Graph {
             return;
         }
         node.given = given.unwrap_or(node.given);
-        node.rows.push((node.rows.last().map_or(time, |last| last.0.max(time)), row));
+        node.rows.push((time, row));
     }
 
     /// Adds an edge from the entry's neighbor to `dst`.
@@ -236,12 +264,13 @@ impl Graph {
             let is_repeat = node.list.iter().any(|it| it.neighbor == neighbor);
             if is_listed && !(is_repeat && self.schema.repeats() == Repeats::Merge) {
                 node.list.push(Entry { neighbor, ..entry.clone() });
+                node.list.sort_by_key(|entry| entry.known_at);
             }
         }
     }
 
     pub fn move_clock(&mut self, to: Time) {
-        self.clock = self.clock.max(to);
+        (self.clock, self.latest) = (self.clock.max(to), self.latest.max(to));
         if self.schema.timed.is_some_and(|timed| timed.drop_idle) {
             let horizon = self.horizon();
             self.nodes.retain(|_, node| node.active >= horizon);
@@ -251,7 +280,7 @@ impl Graph {
     /// The times as of which rows may be read, up to where every node has its newest.
     pub fn readable_times(&self) -> Vec<Time> {
         let Some(timed) = self.schema.timed else { return Vec::new() };
-        Vec::from_iter(self.horizon().max(DAWN)..=self.clock.max(0) + timed.row_step)
+        Vec::from_iter(self.horizon().max(DAWN)..=self.latest.max(0) + timed.row_step)
     }
 
     pub fn visible(&self) -> BTreeMap<i64, Visible> {
@@ -314,9 +343,9 @@ impl Graph {
             if time == Time::MIN || time == Time::MAX {
                 return Err("a time is not valid");
             }
-            if self.clock > Time::MIN
-                && (timed.max_late.is_some_and(|limit| self.clock - time > limit)
-                    || timed.max_jump.is_some_and(|limit| time - self.clock > limit))
+            if self.latest > Time::MIN
+                && (timed.max_late.is_some_and(|limit| self.clock.saturating_sub(time) > limit)
+                    || timed.max_jump.is_some_and(|limit| time - self.latest > limit))
             {
                 return Err("a time is too far from the clock");
             }

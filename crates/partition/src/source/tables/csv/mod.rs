@@ -284,7 +284,7 @@ fn fits(kind: &DataType, field: &[u8]) -> bool {
 fn is_other_notation(kind: &DataType, field: &[u8]) -> bool {
     let text = String::from_utf8_lossy(field);
     match kind {
-        DataType::Int64 => parse_timestamp(&text, TimeUnit::Millis).is_ok(),
+        DataType::Int64 => parse_timestamp(&text, TimeUnit::Millis, true).is_ok(),
         _ => text.parse::<f64>().is_ok(),
     }
 }

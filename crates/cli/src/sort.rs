@@ -46,6 +46,7 @@ pub struct Sorter {
     file: File,
     width: usize,
     buffer_bytes: usize,
+    sample_every: usize,
     contents: Mutex<Contents>,
 }
 
@@ -54,7 +55,18 @@ impl Sorter {
     /// leave it behind.
     pub fn new(folder: &Path, width: usize, buffer_bytes: usize) -> io::Result<Self> {
         let file = tempfile::tempfile_in(folder)?;
-        Ok(Self { file, width, buffer_bytes, contents: Mutex::default() })
+        Ok(Self {
+            file,
+            width,
+            buffer_bytes,
+            sample_every: SAMPLE_EVERY,
+            contents: Mutex::default(),
+        })
+    }
+
+    /// Keeps no more samples than a single share needs.
+    pub fn for_one_share(self) -> Self {
+        Self { sample_every: self.buffer_bytes, ..self }
     }
 
     /// Adds all the records of one source, from pages that hold them end to end.
@@ -74,7 +86,8 @@ impl Sorter {
         Ok(self.add_run(source, &held)?)
     }
 
-    fn add_run(&self, source: u32, records: &[u8]) -> io::Result<()> {
+    /// Adds some records of a source, which come after those that it has added so far.
+    pub fn add_run(&self, source: u32, records: &[u8]) -> io::Result<()> {
         let keyed = records.chunks_exact(self.width).map(|record| (time_of(record), record));
         let mut sorted = Vec::from_iter(keyed);
         sorted.sort_by_key(|&(time, _)| time);
@@ -82,7 +95,7 @@ impl Sorter {
             let Contents { runs, samples } = &mut *self.contents.lock();
             let first = runs.last().map_or(0, |run| run.records.end);
             runs.push(Run { source, records: first..first + sorted.len() as u64 });
-            let numbered = sorted.iter().zip(first..).step_by(SAMPLE_EVERY);
+            let numbered = sorted.iter().zip(first..).step_by(self.sample_every);
             samples.extend(numbered.map(|(&(time, _), number)| (time, source, number)));
             first
         };

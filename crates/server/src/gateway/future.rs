@@ -1,0 +1,48 @@
+//! Refuses timestamps that have not come yet, since one would take the graph's clock with it.
+//!
+//! This is the only decision that depends on the time of day. One server's clock may be wrong, so a gateway
+//! refuses only if most of the servers that it hears from agree.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use shoal_protocol::Error;
+use shoal_types::{Schema, Time};
+use tokio::time::timeout;
+
+use crate::peers::messages::RealTime;
+use crate::ports::real_time;
+use crate::replicas::Replicas;
+
+/// How many other servers are asked, and how long they have to answer.
+const WITNESSES: usize = 4;
+const PATIENCE: Duration = Duration::from_millis(250);
+
+/// Fails if `time` is further ahead of the real time than the graph allows.
+pub(crate) async fn refuse_future(
+    replicas: &Replicas,
+    schema: &Schema,
+    time: Time,
+) -> Result<(), Error> {
+    let now = real_time();
+    let Some(rules) = schema.timed.filter(|rules| rules.check_future(time, now).is_err()) else {
+        return Ok(());
+    };
+    let (state, me) = (replicas.ports().state(), replicas.ports().me.server);
+    let others = state.layout.roster().filter(|(id, server)| *id != me && server.is_available());
+    let others = Vec::from_iter(others.map(|(id, _)| id).take(WITNESSES));
+    let ask = |&id| timeout(PATIENCE, replicas.ask(schema.graph, id, RealTime));
+    let answers = join_all(Vec::from_iter(others.iter().map(ask))).await;
+    let mut times = Vec::from_iter(answers.into_iter().flatten().flatten());
+    if times.is_empty() && !others.is_empty() {
+        let problem = "nothing was written: a time seems to be in the future, and no other server confirms that";
+        return Err(Error::unavailable(problem));
+    }
+    times.push(now);
+    times.sort_unstable();
+    rules.check_future(time, times[times.len() / 2]).map_err(|problem| {
+        Error::InvalidArgument(format!(
+            "nothing was written: {problem}: check its unit and its time zone"
+        ))
+    })
+}

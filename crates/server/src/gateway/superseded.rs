@@ -1,0 +1,73 @@
+//! Counts the rows of a committed write that were left out, because their nodes had rows with a later `row_time`.
+//!
+//! Only the replicas know that, once they have applied the write, since another may have come just before it.
+//! So they are asked, unless no earlier row can have had a later time than any of this write's.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use shoal_catalog::{Ack, WriteId};
+use shoal_protocol::proto::WriteRequest;
+use shoal_types::{PartitionId, Schema, Time};
+use tokio::time::{sleep, timeout};
+
+use crate::peers::messages::Superseded;
+use crate::replicas::Replicas;
+
+const RETRY: Duration = Duration::from_millis(10);
+
+/// What decides whether, and where, a write may have superseded rows.
+pub(super) struct WrittenRows {
+    is_empty: bool,
+    /// The earliest `row_time`.
+    earliest: Option<Time>,
+    /// The name of the last attempt to commit it, and the partitions to which that gave rows.
+    pub attempt: Option<(WriteId, BTreeSet<PartitionId>)>,
+}
+
+impl WrittenRows {
+    pub fn of(request: &WriteRequest) -> Self {
+        let earliest = request.row_time.iter().copied().filter(|&time| time != Time::MIN).min();
+        Self { is_empty: request.ids.is_empty(), earliest, attempt: None }
+    }
+
+    /// How many were superseded. It goes on asking until a replica of each partition has answered.
+    pub async fn superseded(self, replicas: &Replicas, schema: &Schema, ack: Ack) -> u64 {
+        let Some(rules) = schema.timed.filter(|_| !self.is_empty) else { return 0 };
+        if !ack.has_feeds && self.earliest.or(ack.clock) >= ack.clock.max(rules.last_time) {
+            return 0;
+        }
+        // If another attempt was committed, the nodes may have lived elsewhere then.
+        let state = replicas.ports().state_where(|state| state.newest() >= ack.epoch).await;
+        let writes = state.log.record(ack.epoch).map_or(&[][..], |record| &record.writes);
+        let own = self.attempt.filter(|(name, _)| writes.iter().any(|it| it.write == *name));
+        let all = || (0..schema.partitions).map(PartitionId).collect();
+        let (mut open, mut total) = (own.map_or_else(all, |it| it.1), 0);
+        while !open.is_empty() {
+            let (state, mut asked) = (replicas.ports().state(), FuturesUnordered::new());
+            for (server, _) in state.layout.roster() {
+                let partitions =
+                    Vec::from_iter(state.layout.held_by(server).filter(|it| open.contains(it)));
+                if !partitions.is_empty() {
+                    let question = Superseded { partitions, epoch: ack.epoch, write: ack.position };
+                    asked.push(timeout(
+                        4 * Superseded::WAIT,
+                        replicas.ask(schema.graph, server, question),
+                    ));
+                }
+            }
+            while let Some(answer) = asked.next().await {
+                for (partition, count) in answer.into_iter().flatten().flatten() {
+                    total += if open.remove(&partition) { count } else { 0 };
+                }
+                if open.is_empty() {
+                    return total;
+                }
+            }
+            sleep(RETRY).await;
+        }
+        total
+    }
+}
