@@ -183,7 +183,7 @@ def main() -> None:
             pprint.pp([script.kind, *script.loops, *seen], width=200, compact=True)
     print(f"{args.count} {args.mode} scripts on {args.ranks} ranks")
     for (verdict, reason), found in sorted(tally.items()):
-        print(f"{len(found):5} {verdict} {reason}", *(found[:8] if reason else []))
+        print(f"{len(found):5} {verdict} {reason}", *([] if verdict == "ok" else found[:8]))
     sys.exit(any(verdict in ("WRONG", "HANG") for verdict, _ in tally))
 
 
