@@ -30,7 +30,23 @@ The model was `_course.py` under the fuzzer's scripts and judge, without process
 | hostile, without resumes | 8,975 | 969 | 0 | 56 | 0 |
 | hostile | 5,497 | 4,402 | 72 | 24 | 5 |
 
-RESULTS
+Then `python/tests/fuzz_ranks/fuzz.py` played 334 new scripts in each mode, on two and on three real ranks over gloo, with seeds from 701,000 up. NCCL was not tried.
+
+| 668 scripts | right | raise | raise despite `set_epoch` | repeat a loop | wrong |
+| --- | --- | --- | --- | --- | --- |
+| ordinary | 489 | 178 | 1 | 0 | 0 |
+| hostile, without resumes | 611 | 54 | 0 | 3 | 0 |
+| hostile | 382 | 275 | 9 | 1 | 1 |
+
+No ranks overlapped, and no plain shuffled loop with looks raised. Most scripts that raise save in mid-pass without `set_epoch`. The wrong one is 703187 on two ranks, of the third kind below.
+The fuzzer calls it a hang, because a loop is empty where the script wants to save. We aimed for none in the last three columns, and missed.
+
+The model does not suffer. On the whole graph of `examples/fraud`, with four ranks and eight passes:
+
+| test AUC with the seed | 0 | 1 | 2 | 3 | 4 | mean |
+| --- | --- | --- | --- | --- | --- | --- |
+| new shares in each pass | 0.8795 | 0.8716 | 0.8711 | 0.8730 | 0.8785 | 0.8747 |
+| fixed shares | 0.8792 | 0.8718 | 0.8712 | 0.8735 | 0.8766 | 0.8745 |
 
 ## What no loader can get right
 
@@ -59,5 +75,6 @@ loader raises. So the timing chooses between a right result and an error. A rank
 
 ## Wrong guesses
 
+- The code would shrink. `_ranks.py` and `_presence.py` went from 653 lines to 519, but the explicit rules took as many, and the eight files on passes and ranks went from 1,893 to 1,909.
 - A state from the last step of a pass could be stored as the start of the next. But a script that resumes its own count of epochs then trains on an extra pass.
 - After a finished pass, a look could count as the first step of the next. But a look before the checkpoint then cost a batch. Such a state now waits for `set_epoch`.

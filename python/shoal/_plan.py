@@ -120,11 +120,6 @@ class Plan:
         """Whether the inputs are dealt among several ranks."""
         return self.job.world_size > 1 and self.job.shares_inputs
 
-    @property
-    def is_in_order(self) -> bool:
-        """Whether a pass has all the inputs, as they were given."""
-        return self.sampler is None and not (self.shuffle or self.locality or self.drop_last)
-
     def __len__(self) -> int:
         """The number of steps in a pass."""
         count = len(self.inputs if self.sampler is None else self.sampler)
@@ -152,13 +147,7 @@ class Plan:
         planned.drawn = drawn
         if self.is_shared:
             planned.is_coupled = job.balance is not None or (is_drawn and not is_reordered)
-            is_dealt_as_drawn = planned.is_coupled or _seeds.is_constant(self.sampler)
-            planned.deal = self._identify_deal(
-                start,
-                self.seed if is_reordered else None,
-                start.number if planned.is_coupled else None,
-                drawn if is_dealt_as_drawn else None,
-            )
+            planned.deal = self._identify_deal(planned, is_reordered)
         return planned
 
     def state(self) -> dict[str, Any]:
@@ -286,10 +275,12 @@ class Plan:
         hosts: list[list[int]] | None = self._resumed_at(start).get("hosts", self.job.hosts)
         return hosts
 
-    def _identify_deal(self, start: Place, *order: Any) -> int:
-        """A number that ranks have in common if their shares, from `start` on, fit together."""
-        sizes = (len(self.inputs), self.job.world_size, start.step)
-        facts = repr([order, sizes, self.layout(), self._hosts_at(start)]).encode()
+    def _identify_deal(self, of: "Pass", is_reordered: bool) -> int:
+        """A number that ranks have in common if their shares of a loop fit together."""
+        drawn = of.drawn if of.is_coupled or _seeds.is_constant(self.sampler) else None
+        order = (drawn, is_reordered and self.seed, of.is_coupled and of.start.number)
+        sizes = (len(self.inputs), self.job.world_size, of.start.step)
+        facts = repr([order, sizes, self.layout(), self._hosts_at(of.start)]).encode()
         return int(digest(np.frombuffer(facts, np.uint8)), 16)
 
     def _describe_deal(self) -> dict[str, Any]:

@@ -250,14 +250,18 @@ class DataLoop(Steps[Data]):
 
     def __init__(self, loader: BaseLoader, loop: Loop) -> None:
         self._loader, self.loop, self._comparison = loader, loop, loader._comparison
-        self._has_met = False
 
     def __len__(self) -> int:
         return len(self._loader)
 
     def peek(self) -> Data:
-        if self._comparison is not None:
-            self._check_the_other_ranks(self._comparison)
+        if self._comparison and not self.loop.has_begun:
+            self.loop.begin()
+            self._comparison.begin_loop()
+        # This comes before the last batch, since a script that counts its steps asks for no more.
+        if self._comparison and self.loop.planned.is_closing:
+            self._comparison.end_pass(self.loop.planned)
+            self._comparison = None
         # A batch that waited in the queue may pass `max_lag` during its transform.
         for _ in range(2):
             batch = self.loop.peek()
@@ -272,12 +276,3 @@ class DataLoop(Steps[Data]):
 
     def advance(self) -> None:
         self.loop.advance()
-
-    def _check_the_other_ranks(self, comparison: _ranks.Comparison) -> None:
-        if not self.loop.has_begun:
-            self.loop.begin()
-            comparison.begin_loop()
-        # This comes before the last batch, since a script that counts its steps asks for no more.
-        if self.loop.planned.is_closing and not self._has_met:
-            comparison.end_pass(self.loop.planned)
-            self._has_met = True

@@ -57,7 +57,6 @@ class Presence:
     """This rank's status in one process group, and its view of the others'."""
 
     _current: "Presence | None" = None
-    _making = threading.Lock()
 
     @classmethod
     def exists(cls) -> bool:
@@ -67,10 +66,9 @@ class Presence:
     @classmethod
     def current(cls) -> "Presence":
         """The one for the default process group, which must exist."""
-        with cls._making:
-            if cls._current is None or not cls._current.is_current():
-                cls._current = cls()
-            return cls._current
+        if cls._current is None or not cls.exists():
+            cls._current = cls()
+        return cls._current
 
     def __init__(self) -> None:
         self.rank, self.world_size = job()
@@ -96,13 +94,10 @@ class Presence:
         self._thread.start()
         atexit.register(self._end)
 
-    def watch(self, name: str, fetcher: Fetcher | None) -> None:
-        """Puts a loader's figures in this rank's status, or with None leaves them out again."""
+    def watch(self, name: str, fetcher: Fetcher) -> None:
+        """Puts a loader's figures in this rank's status."""
         with self._lock:
-            if fetcher is None:
-                self._fetchers.pop(name, None)
-            else:
-                self._fetchers[name] = fetcher
+            self._fetchers[name] = fetcher
 
     def status(self) -> Status:
         """This rank's status now."""

@@ -29,7 +29,6 @@ from ._presence import Presence, describe, store
 PATIENCE_SECONDS = 600.0
 # How many seeds each rank shows the others, so that they can tell whether their seeds overlap.
 SAMPLE_SIZE = 32
-
 # At the end of a pass, a rank that has begun the same loop is waited for this many beats at most.
 GRACE_BEATS = 5
 
@@ -198,7 +197,6 @@ class Comparison:
             is_undecided = later.presence is presence and later._verdict is None
             if is_undecided and later._number >= self._number:
                 later._verdict = "alone"
-                presence.watch(later._loader, None)
         for number in range(self._number, presence.loaders + 1):
             store().delete_key(self._key(presence.rank, f"loader-{number}/made"))
         presence.loaders = self._number - 1
@@ -254,23 +252,18 @@ class Comparison:
             missing = [r for r in missing if r not in told or not is_enough(told[r])]
             # If a second rank has made the loader, the silent ones are only late.
             is_only_one = is_new and len(told) == 1
-            obstacles = {}
-            for rank in missing if is_long else []:
+            doing, stuck = {}, 0
+            for rank in missing:
                 status = others.get(rank)
+                doing[rank] = "is busy elsewhere" if status else "has made no loader yet"
                 # An old status may show a collective that this rank has joined since.
                 is_fresh = status and status.beat != first_beats.setdefault(rank, status.beat)
                 if status and is_fresh and is_main and status.still_for >= _presence.STILL_SECONDS:
-                    obstacles[rank] = "waits in a collective"
-                elif (
-                    is_only_one
-                    and (status.silent_for if status else waited) >= _presence.SILENT_SECONDS
-                ):
-                    obstacles[rank] = "has ended or is frozen" if status else "has made no loader"
-            if len(obstacles) == len(missing):
-                return told, obstacles
-            doing = {
-                r: "is busy elsewhere" if r in others else "has made no loader yet" for r in missing
-            }
+                    doing[rank], stuck = "waits in a collective", stuck + is_long
+                elif (status.silent_for if status else waited) >= _presence.SILENT_SECONDS:
+                    doing[rank], stuck = "gives no sign of life", stuck + is_only_one
+            if stuck == len(missing):
+                return told, doing
             problem = f"some ranks have not {done}: {describe(doing)}. {ALONE}"
             if waited > patience:
                 raise InvalidArgument(problem)

@@ -15,7 +15,6 @@ import torch.distributed as dist
 
 from .. import _lag
 from .._fetching import Loop, Steps
-from .._plan import Plan
 from ..errors import Error, InvalidArgument
 from ..loader import Loader
 from ._base import BaseLoader, DataLoop
@@ -153,7 +152,8 @@ class _Together(Steps[T]):
         """
         plan, error = None, None
         try:
-            plan = _shared_plan(self._loader)
+            loader = self._loader._ready() if isinstance(self._loader, BaseLoader) else self._loader
+            plan = loader.plan if isinstance(loader, Loader) and loader.world_size > 1 else None
         except Exception as failure:
             error = failure
         own = None if plan is None else plan.course.proposal()
@@ -207,14 +207,6 @@ def _on_cpus(group: Any) -> Any:
             ranks, backend="gloo", use_local_synchronization=is_part
         )
     return _cpu_groups[group]
-
-
-def _shared_plan(loader: Any) -> Plan | None:
-    """The plan of a loader of Shoal's that several ranks use."""
-    loader = loader._ready() if isinstance(loader, BaseLoader) else loader
-    if isinstance(loader, Loader) and loader.world_size > 1:
-        return loader.plan
-    return None
 
 
 def _loop_of(steps: Steps[Any] | None) -> Loop | None:
