@@ -17,7 +17,7 @@ from test_old_folders import RELEASES
 OLD = os.environ.get("SHOAL_OLD_RELEASES", "")
 pytestmark = pytest.mark.skipif(not OLD, reason="SHOAL_OLD_RELEASES is not set")
 
-NEW, FIRST_ID = BIN / "shoal", 10**15
+NEW, ALL, FIRST_ID = BIN / "shoal", range(5), 10**15
 # Eight threads create nodes without a pause, and print each write that is acknowledged.
 WRITERS = f"""
 import itertools, json, os, sys, threading, shoal
@@ -32,11 +32,11 @@ for _ in range(8):
 
 
 class Upgrade:
-    """Three servers, each of which runs the old release or this one."""
+    """Five servers, each of which runs the old release or this one."""
 
     def __init__(self, release: Path, folder: Path) -> None:
-        first = free_ports(3)
-        self.addresses = [f"127.0.0.1:{first + server}" for server in range(3)]
+        first = free_ports(5)
+        self.addresses = [f"127.0.0.1:{first + server}" for server in ALL]
         self.cluster, self.old, self.folder = (
             ",".join(self.addresses),
             release / "bin/shoal",
@@ -78,7 +78,7 @@ class Upgrade:
 def upgrade(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]:
     it = Upgrade(Path(OLD, RELEASES[request.param]).resolve(), tmp_path)
     try:
-        it.start(it.old, 0, 1, 2)
+        it.start(it.old, *ALL)
         it.await_health(it.old)
         graph = ["--generate", "payments", "--nodes", 100, "--edges", 500, "--dim", 4]
         run(it.old, "import", "--cluster", it.cluster, *graph)
@@ -94,7 +94,7 @@ def test_servers_that_were_killed_under_load_lose_no_write(upgrade: Upgrade) -> 
     upgrade.await_writes(200)
     upgrade.kill(2)
     upgrade.await_writes(200)
-    upgrade.kill(0, 1, "writers")
+    upgrade.kill(0, 1, 3, 4, "writers")
     acknowledged = dict(json.loads(line) for line in upgrade.log("writers").splitlines())
 
     def check(new_id: int) -> None:
@@ -107,7 +107,7 @@ def test_servers_that_were_killed_under_load_lose_no_write(upgrade: Upgrade) -> 
         assert {it: write(it) for it in acknowledged} == acknowledged
         assert set(graph.degree(list(acknowledged))) == {1}
 
-    upgrade.start(NEW, 0, 1)
+    upgrade.start(NEW, 0, 1, 3, 4)
     check(FIRST_ID - 2)
     upgrade.start(NEW, 2)
     upgrade.await_health(NEW)
@@ -128,12 +128,12 @@ def test_old_and_new_programs_refuse_each_other_and_say_why(upgrade: Upgrade) ->
     upgrade.start(NEW, 0)
     eventually(lambda: "upgrade the older one" in upgrade.log(0))
 
-    upgrade.kill(0, 1, 2)
+    upgrade.kill(*ALL)
     upgrade.start(upgrade.old, 0)
     assert upgrade.processes.pop(0).wait(PATIENCE) == 1
     assert "has format version 11" in upgrade.log(0)
 
-    upgrade.start(NEW, 0, 1, 2)
+    upgrade.start(NEW, *ALL)
     upgrade.await_health(NEW)
     assert "upgrade the older one" in old_client().stderr
     assert str(shoal.connect(upgrade.cluster).history)[:16] == history
