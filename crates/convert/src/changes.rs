@@ -11,13 +11,15 @@ use std::io;
 use std::os::unix::ffi::OsStrExt;
 use std::path::{Path, PathBuf};
 
-use shoal_replication::durable::{replace_file, sync_parent};
+use shoal_replication::durable::replace_file;
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::files::{self, at, if_present, invalid};
 
 const DRAFT: &str = ".converted";
 const PLAN: &str = "conversion";
+/// The name of a plan that has been carried out.
+const MADE: &str = "conversion.made";
 
 /// The changes to one data folder.
 pub struct Changes {
@@ -96,8 +98,18 @@ impl Changes {
         }
         self.removed.difference(&self.replaced).try_for_each(|path| remove(path))?;
         self.sync_parents()?;
-        let plan = self.folder.join(PLAN);
-        remove(&plan).and_then(|()| sync_parent(&plan))
+        fs::rename(self.folder.join(PLAN), self.folder.join(MADE)).map_err(at(&self.folder))
+    }
+
+    /// If changes have been made, calls `follow_up` unless that has once returned true.
+    pub fn finish(folder: &Path, follow_up: impl FnOnce() -> bool) -> io::Result<()> {
+        let made = folder.join(MADE);
+        if if_present(&made, fs::metadata(&made))?.is_none() {
+            return Ok(());
+        }
+        // The plan must not come back, since it may delete a name that the server is about to use.
+        sync(folder)?;
+        if follow_up() { remove(&made) } else { Ok(()) }
     }
 
     fn sync_parents(&self) -> io::Result<()> {

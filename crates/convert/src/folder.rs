@@ -31,15 +31,16 @@ pub fn convert(path: &Path) -> io::Result<()> {
         // The drafts may have filled the disk.
         prepare(path).inspect_err(|_| drop(Changes::begin(path)))?;
     }
-    let Some(changes) = Changes::saved(path)? else { return convert_kept(path) };
-    if version < Some(FORMAT) {
-        let json = serde_json::json!({ "version": FORMAT }).to_string();
-        let sealed = format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()));
-        replace_file(&path.join(VERSION), sealed.as_bytes()).map_err(at(path))?;
+    if let Some(changes) = Changes::saved(path)? {
+        if version < Some(FORMAT) {
+            let json = serde_json::json!({ "version": FORMAT }).to_string();
+            let sealed = format!("{json}\n{:016x}\n", xxh3_64(json.as_bytes()));
+            replace_file(&path.join(VERSION), sealed.as_bytes()).map_err(at(path))?;
+        }
+        changes.make()?;
+        tracing::info!(folder = %path.display(), "the data folder has been converted");
     }
-    changes.make()?;
-    graphs::finish(&path.join("graphs"));
-    tracing::info!(folder = %path.display(), "the data folder has been converted");
+    Changes::finish(path, || graphs::finish(&path.join("graphs")))?;
     convert_kept(path)
 }
 

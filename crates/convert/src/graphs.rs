@@ -18,9 +18,10 @@ pub fn convert(graphs: &Path, changes: &mut Changes) -> io::Result<()> {
     Ok(())
 }
 
-/// What follows once the changes have been made, and may be left undone.
-pub fn finish(graphs: &Path) {
-    folders(graphs).iter().flatten().for_each(|graph| replicas::add_companions(graph));
+/// What follows once the changes have been made. Returns whether all of it is done. A server can do without.
+pub fn finish(graphs: &Path) -> bool {
+    let is_undone = |graph: &&PathBuf| !replicas::add_companions(graph);
+    folders(graphs).is_ok_and(|all| all.iter().filter(is_undone).count() == 0)
 }
 
 /// Whether some graph's files show that they are old. It is asked only if the folder's version is lost.

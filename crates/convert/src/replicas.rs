@@ -59,14 +59,23 @@ pub fn convert(graph: &Path, changes: &mut Changes) -> io::Result<()> {
     Ok(())
 }
 
-/// Writes the checksums of the pages of a converted graph's files, and any parity that they lack. What this
-/// leaves undone, the scrub does later, and that also reports any damage.
-pub fn add_companions(graph: &Path) {
-    for dir in generations(graph).into_iter().flatten() {
-        for file in shoal_graph::Manifest::read(&dir).into_iter().flat_map(|it| it.files) {
-            let _ = file.renew_companions(&dir, &mut |_| true);
+/// Writes the checksums of the pages of a converted graph's files, and any parity that they lack. Returns
+/// whether it could. The scrub does the same later, and also reports any damage.
+pub fn add_companions(graph: &Path) -> bool {
+    let Ok(dirs) = generations(graph) else { return false };
+    let mut is_done = true;
+    for dir in dirs {
+        let Ok(manifest) = shoal_graph::Manifest::read(&dir) else {
+            is_done &= matches!(files::read(&dir.join("manifest")), Ok(None));
+            continue;
+        };
+        for file in manifest.files {
+            // Only a call that finds nothing to do shows that they have been written.
+            is_done &=
+                (0..2).any(|_| matches!(file.renew_companions(&dir, &mut |_| true), Ok(false)));
         }
     }
+    is_done
 }
 
 fn generations(graph: &Path) -> io::Result<Vec<PathBuf>> {

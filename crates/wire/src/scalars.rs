@@ -3,9 +3,9 @@
 use std::time::Duration;
 
 use bytes::Bytes;
-use prost::encoding::{WireType, decode_varint, encode_varint};
+use prost::encoding::WireType;
 
-use crate::value::{Field, Malformed, Wire, put_one};
+use crate::value::{Field, Malformed, Wire, put_key, put_one, put_varint, take_varint};
 
 fn out_of_range<E>(_: E) -> Malformed {
     Malformed::new("a number out of range")
@@ -38,7 +38,7 @@ macro_rules! varint {
             #[inline]
             fn put(&self, out: &mut Vec<u8>) {
                 let $value = *self;
-                encode_varint($to, out);
+                put_varint($to, out);
             }
 
             #[inline]
@@ -48,7 +48,7 @@ macro_rules! varint {
 
             #[inline]
             fn take_packed(bytes: &mut &[u8]) -> Result<Self, Malformed> {
-                let $number = decode_varint(bytes)?;
+                let $number = take_varint(bytes)?;
                 $from
             }
 
@@ -68,7 +68,7 @@ varint! {
 
     fn put_list(items: &[u8], tag: u32, out: &mut Vec<u8>) {
         if !items.is_empty() {
-            prost::encoding::encode_key(tag, WireType::LengthDelimited, out);
+            put_key(tag, WireType::LengthDelimited, out);
             items.len().put(out);
             out.extend_from_slice(items);
         }

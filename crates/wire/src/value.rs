@@ -3,7 +3,7 @@
 use std::borrow::Cow;
 use std::io;
 
-use prost::encoding::{WireType, decode_key, decode_varint, encode_key, encode_varint};
+use prost::encoding::{WireType, decode_key, decode_varint, encode_varint};
 
 /// Bytes that are not an encoding of the expected type.
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -111,7 +111,7 @@ pub fn decode<T: Wire>(bytes: &[u8]) -> Result<T, Malformed> {
 /// Appends a field whose contents `put` appends, and returns their length.
 #[inline]
 pub fn put_nested(tag: u32, out: &mut Vec<u8>, put: impl FnOnce(&mut Vec<u8>)) -> usize {
-    encode_key(tag, WireType::LengthDelimited, out);
+    put_key(tag, WireType::LengthDelimited, out);
     out.push(0);
     let start = out.len();
     put(out);
@@ -121,6 +121,28 @@ pub fn put_nested(tag: u32, out: &mut Vec<u8>, put: impl FnOnce(&mut Vec<u8>)) -
         _ => widen_length(out, start),
     }
     length
+}
+
+#[inline(always)]
+pub(crate) fn put_key(tag: u32, framing: WireType, out: &mut Vec<u8>) {
+    put_varint(u64::from(tag) << 3 | framing as u64, out);
+}
+
+/// Every call of a read has a head, and prost's writer, which is for any kind of buffer, is slower.
+#[inline(always)]
+pub(crate) fn put_varint(mut number: u64, out: &mut Vec<u8>) {
+    while number >= 0x80 {
+        out.push(number as u8 | 0x80);
+        number >>= 7;
+    }
+    out.push(number as u8);
+}
+
+#[inline(always)]
+pub(crate) fn take_varint(bytes: &mut &[u8]) -> Result<u64, Malformed> {
+    let [small @ ..0x80, ref rest @ ..] = **bytes else { return Ok(decode_varint(bytes)?) };
+    *bytes = rest;
+    Ok(small.into())
 }
 
 /// Moving the contents costs less than measuring them beforehand, at every level of nesting.
@@ -138,7 +160,7 @@ pub(crate) fn put_one<T: Wire>(value: &T, tag: u32, out: &mut Vec<u8>) {
     if T::TYPE == WireType::LengthDelimited {
         put_nested(tag, out, |out| value.put(out));
     } else {
-        encode_key(tag, T::TYPE, out);
+        put_key(tag, T::TYPE, out);
         value.put(out);
     }
 }
@@ -201,13 +223,25 @@ pub struct Fields<'a>(pub &'a [u8]);
 
 impl<'a> Fields<'a> {
     /// The next field, if there is one.
-    #[inline]
+    #[inline(always)]
     pub fn read(&mut self) -> Result<Option<Field<'a>>, Malformed> {
-        if self.0.is_empty() {
-            return Ok(None);
-        }
+        // Nearly every field has a key of one byte, and is an integer or has a length.
+        let (tag, framing, bytes) = match *self.0 {
+            [] => return Ok(None),
+            [key @ 8..0x80, ref rest @ ..] if key & 0b101 == 0 => {
+                let framing =
+                    if key & 2 == 0 { WireType::Varint } else { WireType::LengthDelimited };
+                self.0 = rest;
+                (u32::from(key >> 3), framing, split_value(framing, &mut self.0)?)
+            }
+            _ => return self.read_any().map(Some),
+        };
+        Ok(Some(Field { tag, framing, bytes }))
+    }
+
+    fn read_any(&mut self) -> Result<Field<'a>, Malformed> {
         let (tag, framing) = decode_key(&mut self.0)?;
-        Ok(Some(Field { tag, framing, bytes: split_value(framing, &mut self.0)? }))
+        Ok(Field { tag, framing, bytes: split_value(framing, &mut self.0)? })
     }
 
     /// Decodes one field, and skips all others.
@@ -222,13 +256,13 @@ impl<'a> Fields<'a> {
     }
 }
 
-#[inline]
+#[inline(always)]
 fn split_value<'a>(framing: WireType, bytes: &mut &'a [u8]) -> Result<&'a [u8], Malformed> {
     let length = match framing {
         WireType::Varint => bytes.iter().position(|&byte| byte < 0x80).map(|last| last + 1),
         WireType::ThirtyTwoBit => Some(4),
         WireType::SixtyFourBit => Some(8),
-        WireType::LengthDelimited => decode_varint(bytes)?.try_into().ok(),
+        WireType::LengthDelimited => take_varint(bytes)?.try_into().ok(),
         WireType::StartGroup | WireType::EndGroup => return Err(Malformed::new("a group")),
     };
     length.and_then(|it| bytes.split_off(..it)).ok_or_else(|| Malformed::new("a field cut short"))
