@@ -25,7 +25,7 @@ What served only calls under way is left out: announced nodes, claims, withdrawa
 ## How it was checked
 
 - For each format, 75 members with different snapshots and committed entries of one log reach the same bytes. The log has refused writes, pins, bookmarks, elections and cuts, and in format 10 gaps.
-- Each file operation of a real folder's conversion fails in turn with a full disk, and in turn ends the process. The folder is then either whole and old, or committed, and a second run gives the same files. A loss of power is not simulated.
+- Each of the 950 or so file operations of a real folder's conversion fails in turn with a full disk, and in turn ends the process. The folder is then either whole and old, or committed, and a second run gives the same files. A loss of power is not simulated.
 - Five servers of each old release are killed under eight writers. One of them died earlier, and is converted after the others have taken new writes. Every key gives its first epoch again.
 
 The second check found that the checksums of pages, which are added after the renames, were never added if that step was interrupted. The plan now stays, under another name, until they are there.

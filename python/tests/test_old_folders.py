@@ -24,6 +24,9 @@ from cluster import BIN, PATIENCE, eventually, free_ports, run
 from old_folders import record
 
 RELEASES = {8: "2c36274", 9: "3343da7", 10: "0a047371"}
+# An import orders each list anew. These are the digests that all three releases give when they
+# import their own exports.
+IMPORTED = json.loads(Path(record.__file__).with_name("imported.json").read_text())
 
 
 @pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
@@ -75,7 +78,7 @@ def check_export(cluster: str, folder: Path, kind: record.Kind, answered: dict[s
     options, name = words[words.index("--nodes") :], f"{kind.name}-again"
     run(BIN / "shoal", "import", "--cluster", cluster, "--graph", name, *options, cwd=folder)
     imported = shoal.connect(cluster, timeout=PATIENCE, graph=name).snapshot()
-    assert record.digest(imported, kind) == answered["digests"][str(answered["export"]["epoch"])]
+    assert record.digest(imported, kind) == IMPORTED[kind.name], kind.name
 
 
 def test_all_that_a_release_stored_survives(answers: dict[str, Any], tmp_path: Path) -> None:
