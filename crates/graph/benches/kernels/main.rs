@@ -1,6 +1,6 @@
 //! What a replica's operations cost on one thread, beside plain arrays that hold the same graph with no
 //! epochs, checksums or checks:
-//! `cargo bench -p shoal-graph --bench kernels [-- merge | soak]`.
+//! `cargo bench -p shoal-graph --bench kernels [-- merge | soak | timed | empty]`.
 //!
 //! Four partitions of the size of M's are built in the temporary folder (2 GB). Two nodes in a hundred
 //! hold 40% of the entries, one of them far more than the rest. Reads and writes name nodes in
@@ -9,6 +9,7 @@
 
 mod plain;
 mod soak;
+mod timed;
 
 use std::collections::HashSet;
 use std::hint::black_box;
@@ -205,6 +206,12 @@ fn main() {
     if std::env::args().any(|it| it == "soak") {
         import(root.path(), &schema, 0, random);
         return soak::run(root.path(), random);
+    }
+    if std::env::args().any(|it| it == "timed") {
+        return timed::read(random);
+    }
+    if std::env::args().any(|it| it == "empty") {
+        return timed::empty_lists(random);
     }
     let dirs: Vec<_> =
         (0..PARTITIONS).map(|partition| root.path().join(partition.to_string())).collect();
