@@ -1,12 +1,10 @@
-//! Estimates the memory that a server needs, from the sizes in `docs/memory.md`.
+//! Estimates the memory that a server needs, from what the tables of a replica say that they take.
 
 use serde::Serialize;
+use shoal_graph::{Counts, Dtype, GraphId, Schema, Timed};
 
-use crate::{Batch, Scenario};
+use crate::{Batch, Graph, Scenario};
 
-/// The bytes for each node in the directory, the table of nodes and the index of rows.
-const NODE_BYTES: f64 = 96.0;
-const ENTRY_BYTES: f64 = 4.0;
 /// What has been written and not yet compacted, as a share of the nodes and lists.
 const UNMERGED: f64 = 0.12;
 /// The number of nodes that writes create for each edge that they add.
@@ -75,16 +73,18 @@ impl Memory {
     /// grown to `limit_bytes`.
     fn within(scenario: &Scenario, row_bytes: f64, limit_bytes: f64) -> Self {
         let Scenario { graph, load, .. } = *scenario;
-        let held = |nodes: f64, edges: f64| {
-            let structure = nodes * NODE_BYTES + 2.0 * edges * ENTRY_BYTES;
+        let [imported_bytes, written_bytes, entry_bytes] = unit_bytes(&graph);
+        let held_at = |node_bytes: f64, nodes: f64, edges: f64| {
+            let structure = nodes * node_bytes + 2.0 * edges * entry_bytes;
             let edge_data = 2.0 * edges * graph.edge_data_bytes;
             scenario.share_held() * (nodes * row_bytes + (structure + edge_data) * (1.0 + UNMERGED))
         };
+        let held = |nodes, edges| held_at(imported_bytes, nodes, edges);
         let replicas_bytes = held(graph.nodes, graph.edges);
         let needed_bytes = SPARE * replicas_bytes;
 
         let edges_per_day = load.edges_per_s * DAY_S;
-        let new_nodes = SPARE * held(edges_per_day * NODES_AN_EDGE, 0.0);
+        let new_nodes = SPARE * held_at(written_bytes, edges_per_day * NODES_AN_EDGE, 0.0);
         let written = new_nodes + SPARE * held(0.0, edges_per_day);
         let expiring = graph.window_days.map_or(0.0, |days| SPARE * held(0.0, graph.edges / days));
         let growth_bytes_per_day = written - expiring;
@@ -112,6 +112,22 @@ impl Memory {
             days_until_full,
         }
     }
+}
+
+/// What one more imported node, written node and entry take, besides their rows and their edge data.
+fn unit_bytes(graph: &Graph) -> [f64; 3] {
+    let (window, drop_idle) = (graph.window_days.map(|_| 1), graph.drop_idle);
+    let timed = graph.timed.then_some(Timed { window, drop_idle, ..Timed::default() });
+    let plain = Schema::plain(GraphId(0), 1, 0, Dtype::Float32);
+    let more = |schema: &Schema, imported: u64, written: u64, entries: u64| {
+        let bytes = |imported_nodes, written_nodes, entries| {
+            let versions = imported_nodes + written_nodes;
+            Counts { imported_nodes, written_nodes, versions, entries }.resting_bytes(schema)
+        };
+        (bytes(1 + imported, 1 + written, 3 + entries) - bytes(1, 1, 3)) as f64
+    };
+    let schema = Schema { timed, ..plain.clone() };
+    [more(&schema, 1, 0, 0), more(&schema, 0, 1, 0), more(&plain, 0, 0, 1)]
 }
 
 /// The most bytes of lists and tables of nodes that fit in `free_bytes`. A server accepts writes only

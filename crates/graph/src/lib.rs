@@ -27,7 +27,6 @@ compile_error!("Shoal's files are little-endian, and are read in place");
 
 mod ahead;
 mod archive;
-mod cost;
 mod disk;
 pub mod draw;
 mod edge_data;
@@ -39,6 +38,7 @@ mod nodes;
 mod packed;
 mod part;
 mod pile;
+mod price;
 mod record;
 mod replica;
 mod retention;
@@ -50,7 +50,6 @@ mod state;
 mod view;
 
 pub use ahead::NewEntries;
-pub use cost::Cost;
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
 pub use edge_data::EdgeData;
 pub use error::{
@@ -58,8 +57,9 @@ pub use error::{
 };
 pub use machine::Memory;
 pub use part::{ListsPart, NodesPart, Part, RowsPart};
+pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
-pub use replica::{Checkpoint, MergeRoom, NextStep, Order, Owed, Replica, Round, Stats, Work};
+pub use replica::{Checkpoint, MergeRoom, NextStep, Order, Replica, Round, Stats, Work};
 pub use rows::{Permit, RowMemory};
 pub use sections::Sections;
 pub use segment::SegmentWriter;

@@ -11,7 +11,6 @@ use std::path::Path;
 
 use super::folder::{FileEntry, Kind, drop_from_cache};
 use super::layout::ListsLayout;
-use crate::archive::BLOCK_BYTES;
 use crate::envelope::Envelope;
 use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
 
@@ -124,21 +123,6 @@ impl Manifest {
     /// The length of all the files.
     pub fn bytes(&self) -> u64 {
         self.files.iter().map(|file| file.bytes).sum()
-    }
-
-    /// An estimate of the memory that opening these files takes, without the feature rows and their
-    /// versions.
-    pub(crate) fn list_and_node_bytes(&self) -> u64 {
-        /// The memory that a node takes besides what is in its files: its entry in the index of rows,
-        /// and the record of its list's tail.
-        const NODE_BYTES: u64 = 32;
-        let loaded = |file: &FileEntry| match Kind::of(&file.name) {
-            Some(Kind::Rows | Kind::Versions) => 0,
-            // Only the index is loaded, which has two numbers for each block.
-            Some(Kind::Strings | Kind::NewStrings) => file.bytes / BLOCK_BYTES * 16,
-            _ => file.bytes,
-        };
-        self.files.iter().map(loaded).sum::<u64>() + u64::from(self.lists.totals.slots) * NODE_BYTES
     }
 
     /// The size of an imported partition: its number of nodes, and twice its [share of the

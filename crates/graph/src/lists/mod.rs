@@ -20,6 +20,7 @@
 //! | `late` | the own times of a stripe's late entries |
 //! | `starts`, `cuts` | where each list and its tail are, and where the window was last found to begin in it |
 //! | `tails` | the entries written since a stripe was made |
+//! | `price` | what the lists take |
 //! | `search` | finding a time in many lists at once |
 
 pub(crate) mod appender;
@@ -30,6 +31,7 @@ pub(crate) mod late;
 pub(crate) mod list;
 pub(crate) mod merge;
 mod past;
+pub(crate) mod price;
 pub(crate) mod search;
 mod starts;
 pub(crate) mod stripe;
@@ -41,7 +43,9 @@ use std::sync::Arc;
 
 use self::list::Place;
 use self::stripe::Stripe;
-use self::tails::Tails;
+use self::tails::{Filled, Tails};
+use crate::Schema;
+use crate::price::Owed;
 
 /// Between one power of two and the next, the slots fall into `1 << BUCKET_BITS` buckets.
 const BUCKET_BITS: u32 = 6;
@@ -106,6 +110,14 @@ impl Lists {
     pub fn place(&self, slot: u32) -> Place<'_> {
         let (live, node) = self.find(slot);
         live.place(node)
+    }
+
+    /// What they have yet to take, if their tails are so `filled` and the table has this many `slots`.
+    pub fn owed(&self, schema: &Schema, filled: &[Filled], slots: u32) -> Owed {
+        let in_stripes: u32 = self.stripes.iter().map(|live| live.stripe.layout.nodes).sum();
+        let blocks = self.stripes.iter().zip(filled).map(|(live, it)| live.tails.block_bytes(it));
+        let entries = filled.iter().map(|it| it.entries).sum();
+        price::owed(schema, entries, blocks.sum(), slots.saturating_sub(in_stripes).into())
     }
 
     /// The memory that the stripes take, without their tails.

@@ -131,10 +131,15 @@ impl Tails {
 
     /// The memory that the tails take.
     pub fn bytes(&self, filled: &Filled) -> u64 {
-        let entry_words = self.entry_words + u64::from(filled.late > 0);
-        (filled.units * UNIT * entry_words + filled.spines * SPINE_WORDS + filled.line_words) * 8
+        self.block_bytes(filled)
             + filled.tails * Self::RECORD_BYTES
             + filled.lines * Self::LINE_BYTES
+            + (filled.spines * SPINE_WORDS + filled.line_words) * 8
+    }
+
+    /// The part of that which their blocks of entries take.
+    pub fn block_bytes(&self, filled: &Filled) -> u64 {
+        filled.units * UNIT * (self.entry_words + u64::from(filled.late > 0)) * 8
     }
 
     /// The stamp of an epoch, which is also how many epochs the tails would span if they had an entry

@@ -21,6 +21,7 @@ pub(crate) mod files;
 pub(crate) mod frozen;
 pub(crate) mod imported;
 pub(crate) mod life;
+pub(crate) mod price;
 mod slots;
 pub(crate) mod timeline;
 
@@ -35,6 +36,7 @@ use self::life::{Life, Readable};
 use self::slots::{SlotTable, Slots, VACANT};
 use self::timeline::{Moment, Timeline};
 use crate::ahead::Ahead;
+use crate::price::Owed;
 use crate::record::Record;
 use crate::retention::Retention;
 use crate::row_times::RowTimes;
@@ -307,10 +309,17 @@ impl Nodes {
             && self.row_times.is_intact()
     }
 
+    /// What it has yet to take. Its files of slots and of the directory now take `file_bytes`.
+    pub fn owed(&self, file_bytes: u64) -> Owed {
+        Owed {
+            memory: self.table.owed_bytes(self.slot_count),
+            disk: self.saved_bytes().saturating_sub(file_bytes),
+        }
+    }
+
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
-        let slot_bytes = if self.drops_idle { 8 + Life::BYTES as u64 } else { 8 };
-        u64::from(self.slot_count) * slot_bytes
+        u64::from(self.slot_count) * price::slot_bytes(self.drops_idle)
             + self.table.bytes()
             + self.directory.bytes()
             + self.ahead.bytes()

@@ -92,9 +92,12 @@ pub(super) struct SlotTable {
 }
 
 impl SlotTable {
+    /// A new table has three words for each node.
+    pub const NODE_BYTES: u64 = 3 * 8;
+
     /// An empty table with room for at least 1.5 times `nodes`.
     pub fn for_nodes(nodes: u32) -> Self {
-        let size = (3 * u64::from(nodes)).next_power_of_two().max(16);
+        let size = (Self::NODE_BYTES / 8 * u64::from(nodes)).max(16);
         Self { words: Arc::default(), size, used: 0 }
     }
 
@@ -106,9 +109,14 @@ impl SlotTable {
         if self.used == 0 { 0 } else { self.size * 8 }
     }
 
+    /// The memory for the table that will replace it, as far as it has been filled.
+    pub fn owed_bytes(&self, nodes: u32) -> u64 {
+        (u64::from(nodes) * Self::NODE_BYTES) / 1024 * (2048 * self.used / self.size)
+    }
+
     #[inline(always)]
     pub fn prefetch(&self, handle: Handle) {
-        self.words.read().prefetch(mix(handle.0) & (self.size - 1));
+        self.words.read().prefetch(self.place(mix(handle.0), 0));
     }
 
     /// The slots that may be a handle's. Nearly always there is only one.
@@ -131,6 +139,9 @@ impl SlotTable {
 
     #[inline(always)]
     fn place(&self, hash: u64, step: u64) -> u64 {
-        hash.wrapping_add(step) & (self.size - 1)
+        // The upper half of the hash is in the word, so the place comes from the lower.
+        let place =
+            ((u128::from(hash.rotate_left(32)) * u128::from(self.size)) >> 64) as u64 + step;
+        if place < self.size { place } else { place - self.size }
     }
 }

@@ -3,13 +3,14 @@
 //! The keys are read twice: first to count each node's versions, and then to enter them. So each history
 //! gets its pages once.
 
+use std::path::Path;
 use std::sync::Arc;
 
 use super::file::{Key, RowFile, Shape};
 use super::files::Files;
 use super::history::records_for;
-use super::index::Index;
 use super::ledger::FileUse;
+use super::price::index_bytes;
 use super::store::{RowStore, open_files};
 use super::version::Version;
 use crate::disk::folder::{Folder, Kind};
@@ -18,28 +19,28 @@ use crate::{Damage, Epoch, Manifest, StoreError};
 const FOREIGN_ROW: &str = "it holds a row that the replica cannot have";
 
 impl RowStore {
-    /// The least memory that the pages of versions take once these files are open. They may take up to
+    /// The least memory that the index takes once these files are open. Its pages may take up to
     /// twice that, depending on how the versions are divided among the nodes.
-    pub fn least_page_bytes(manifest: &Manifest) -> u64 {
+    pub fn least_index_bytes(manifest: &Manifest) -> u64 {
         let is_timed = manifest.schema.timed.is_some();
         let version_bytes = Shape::new(manifest.schema.row_bytes(), true).version_bytes();
-        let written: u64 = manifest.files_of(Kind::Versions).map(|file| file.bytes).sum();
-        let imported = if is_timed { manifest.lists.imported.into() } else { 0 };
-        (written / version_bytes + imported) * Index::record_bytes_if(is_timed)
+        let imported = manifest.files_of(Kind::Rows).filter(|_| is_timed);
+        let bytes: u64 = manifest.files_of(Kind::Versions).chain(imported).map(|it| it.bytes).sum();
+        index_bytes(is_timed, manifest.lists.totals.slots.into(), bytes / version_bytes)
     }
 
-    /// The memory that those pages will take. This reads the keys of all the versions.
-    pub fn measure_pages(folder: &Folder, manifest: &Manifest) -> Result<u64, StoreError> {
+    /// The memory that it will take. This reads the keys of all the versions.
+    pub fn measure_index(dir: &Path, manifest: &Manifest) -> Result<u64, StoreError> {
         if manifest.files_of(Kind::Versions).next().is_none() {
-            return Ok(Self::least_page_bytes(manifest));
+            return Ok(Self::least_index_bytes(manifest));
         }
-        let (files, is_timed) = (Files::new(folder.clone()), manifest.schema.timed.is_some());
+        let (files, is_timed) = (Files::new(Folder::new(dir)), manifest.schema.timed.is_some());
         open_files(&files, manifest)?;
         let counts = count_versions(&files.current(), is_timed, manifest.lists.totals.slots)?;
         let records = (0..).zip(counts).filter(|&(_, count)| count > 0).map(|(slot, count)| {
             records_for(count + u32::from(!is_timed && slot < manifest.lists.imported))
         });
-        Ok(records.sum::<u64>() * Index::record_bytes_if(is_timed))
+        Ok(index_bytes(is_timed, manifest.lists.totals.slots.into(), records.sum()))
     }
 
     /// Enters the files' versions in the index and the ledger, while the store is being opened.

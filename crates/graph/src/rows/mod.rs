@@ -22,6 +22,7 @@
 //! | `output` | the files that are being written, and how large they may be |
 //! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
 //! | `garbage` | what waits for readers to finish before it is freed |
+//! | `price` | what the rows take |
 //! | `heat` | how often each node is read |
 //! | `cold` | what has yet to be loaded after a start |
 //! | `packing` | when to give back the memory of a past peak |
@@ -55,6 +56,7 @@ mod loading;
 mod output;
 mod packing;
 mod plan;
+pub(crate) mod price;
 mod residency;
 mod store;
 mod version;

@@ -15,12 +15,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use super::arena::SLACK;
 use super::file::{Cell, Key};
 use super::history::records_for;
-use super::index::Index;
 use super::lease::Lease;
 use super::ledger::{GROUP, Ledger};
+use super::price::{CHECKSUM_BYTES, index_bytes};
 use super::store::RowStore;
 use super::version::{Stamp, Version};
 use crate::machine::{HUGE_PAGE_BYTES, Vacant};
+use crate::price::Owed;
 use crate::retention::Retention;
 use crate::{Damage, Epoch, mix};
 
@@ -53,18 +54,21 @@ impl RowStore {
         RowMemory {
             used_bytes: frames * row_bytes,
             wanted_bytes: wanted.max(self.arena.frames.used().into()) * row_bytes,
-            index_bytes: u64::from(ledger.nodes) * Index::NODE_BYTES
-                + ledger.heap.records() * self.index.record_bytes()
-                + frames * 8,
+            index_bytes: index_bytes(
+                self.step.is_some(),
+                ledger.nodes.into(),
+                ledger.heap.records(),
+            ) + frames * CHECKSUM_BYTES,
             unsaved_bytes: ledger.unsaved.len() as u64 * self.shape.version_bytes(),
         }
     }
 
     /// The further memory that the index takes while its longest history is pruned, or when it is loaded
     /// again with the dropped versions that are still in the files.
-    pub fn owed_bytes(&self) -> u64 {
+    pub fn owed(&self) -> Owed {
         let ledger = self.ledger.lock();
-        (records_for(ledger.longest) + 2 * ledger.dropped_versions()) * self.index.record_bytes()
+        let records = records_for(ledger.longest) + 2 * ledger.dropped_versions();
+        Owed { memory: records * self.index.record_bytes(), disk: 0 }
     }
 
     /// Sets how much memory the rows may take. [`RowStore::evict`] gives back what is over.

@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 use shoal_catalog::{State, Time, WriteId};
-use shoal_graph::Cost;
+use shoal_graph::{Cost, Counts};
 use shoal_types::PartitionId;
 use tokio::time::Instant;
 
@@ -132,7 +132,7 @@ impl Replicas {
         let job = move || {
             let costs = parts.iter().zip(replicas).map(|((_, part), replica)| match replica {
                 Some(replica) => replica.cost_of(part.bytes()),
-                None => Cost::of(part.bytes(), &schema, u64::MAX),
+                None => Counts::UNKNOWN.cost_of(part.bytes(), &schema),
             });
             costs.collect()
         };
