@@ -112,6 +112,8 @@ class Graph(Reader):
         self._names = Names(self._client, schema["has_names"])
         self.dim, self.dtype = schema["dim"], schema["dtype"]
         self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
+        self.feature_names = {"x": schema["feature_names"] or ["x"][: self.dim]}
+        self.edge_attr_names = schema["edge_attr_names"] or ["edge_attr"][: self.edge_dim]
         self._communities, self._merges_repeats = schema["communities"], schema["merges_repeats"]
         self._imported_nodes, self._drops_idle = schema["imported_nodes"], schema["drops_idle"]
         self._has_time, self.window = schema["has_time"], schema["window"]
@@ -379,6 +381,7 @@ class Snapshot(Reader, Stamped):
         self.epoch, self.graph = snapshot.epoch(), graph
         self.dim, self.dtype, self._client = graph.dim, graph.dtype, graph._client
         self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit
+        self.feature_names, self.edge_attr_names = graph.feature_names, graph.edge_attr_names
         self._has_time, self.window = graph._has_time, graph.window
         self._communities = graph._communities
 

@@ -25,6 +25,13 @@ class Reader:
     """The number of features in a row."""
     dtype: str
     """`"float32"`, `"float16"` or `"bfloat16"`. NumPy gets bfloat16 as its bits, in uint16."""
+    feature_names: dict[str, list[str]]
+    """The columns that the features came from, in order, as in `{"x": ["age", "spend"]}`.
+
+    A column of lists has one name for all its values. Features without names are the column `x`.
+    """
+    edge_attr_names: list[str]
+    """The same for the attributes of edges."""
     edge_dim: int
     """The number of float32 attributes on each edge, which is 0 if there are none."""
     time_unit: str | None

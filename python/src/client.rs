@@ -108,6 +108,8 @@ impl Client {
         fields.set_item("partitions", schema.partitions)?;
         fields.set_item("communities", schema.communities)?;
         fields.set_item("dim", schema.dim())?;
+        fields.set_item("feature_names", Vec::from_iter(schema.group().columns.names()))?;
+        fields.set_item("edge_attr_names", Vec::from_iter(schema.relation().attributes.names()))?;
         fields.set_item("dtype", schema.dtype().to_string())?;
         fields.set_item("directed", schema.directed())?;
         fields.set_item("merges_repeats", schema.repeats() == Repeats::Merge)?;

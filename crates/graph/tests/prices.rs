@@ -119,7 +119,7 @@ fn prices_agree_with_real_memory() {
                 .apply_at(replica.applied().next(), CLOCK, [&Part::decode(part).unwrap()])
                 .unwrap();
             let [lasting, peak] = resident().map(|bytes| bytes.saturating_sub(before));
-            replica.write_checkpoint(&mut |_| ()).unwrap();
+            replica.save_alone(None, &mut |_| ()).unwrap();
             let disk = replica.stats().disk_bytes - disk;
             let priced = cost.lasting_memory + cost.passing_memory;
             let seen =

@@ -99,15 +99,17 @@ impl<'a> Plan<'a> {
     pub fn schema(&self, graph: GraphId) -> Schema {
         let (shape, &Options { directed, repeats, .. }) = (self.source.shape(), self.options);
         let partitions = self.layout.members.len() as u32;
+        let [features, attributes] = self.source.column_sets();
         let plain = Schema::plain(graph, partitions, shape.dim, shape.dtype);
         Schema { communities: self.layout.communities, timed: self.timed, ..plain }
             .with_node_type(|nodes| {
                 nodes.imported_nodes = self.nodes.ids.len() as u64;
                 nodes.names = self.source.names().map(|names| names.table());
             })
+            .with_group(|group| group.columns = features)
             .with_relation(|edges| {
                 (edges.directed, edges.repeats) = (directed, repeats);
-                edges.attributes = shoal_types::ColumnSet::unnamed(shape.edge_data.attr_dim);
+                edges.attributes = attributes;
                 edges.edge_ids = shape.edge_data.ids;
             })
     }

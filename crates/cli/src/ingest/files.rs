@@ -45,20 +45,8 @@ impl Files {
                 may_be_gone,
             )
         };
-        let mut source = Tables::open_any(nodes, edges, columns.clone())?;
+        let mut source = Tables::open_any(nodes, edges, columns)?;
         let mut groups = arrange(&source, true);
-        // A `*` takes its order from the first file. That must stay so if a new one sorts before it.
-        let [node_chunk, edge_chunk] = [Table::Nodes, Table::Edges].map(|table| {
-            let first = groups.iter().flat_map(Placed::files).find(|file| file.table == table);
-            first.map(|file| file.chunks.start).filter(|&at| at > 0)
-        });
-        let has_star =
-            columns.features.iter().chain(&columns.edge_attr).any(|it| it.ends_with('*'));
-        if has_star && node_chunk.or(edge_chunk).is_some() {
-            let columns = source.columns_ordered_like(node_chunk, edge_chunk);
-            source = Tables::open_any(nodes, edges, columns)?;
-            groups = arrange(&source, true);
-        }
         columns::report_left_out(&source);
         check_widths(&source, &schema)?;
 

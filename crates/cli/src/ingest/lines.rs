@@ -7,7 +7,8 @@ use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::{Map, Number, Value};
 use shoal_client::{Dtype, Schema};
-use shoal_import::source::{Casts, Columns};
+use shoal_import::source::{Casts, Columns, Role, is_same_name};
+use shoal_types::ColumnSet;
 
 use super::input::{NO_HINT, Record};
 use super::names::Registrar;
@@ -37,45 +38,63 @@ struct Line {
 const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"#;
 
 /// The fields of a line that give each of [`Line`]'s, if the user has named them otherwise.
-struct Renames<'a>(Vec<(&'static str, &'a [String])>);
+struct Renames<'a> {
+    fields: Vec<(&'static str, Vec<String>)>,
+    schema: &'a Schema,
+}
 
 impl<'a> Renames<'a> {
-    fn new(columns: &'a Columns, schema: &Schema) -> Result<Self> {
+    fn new(columns: &Columns, schema: &'a Schema) -> Result<Self> {
         ensure!(
             (columns.edge_attr.is_empty() || schema.attr_dim() > 0)
                 && (columns.edge_id.is_none() || schema.edge_ids()),
             "this graph was imported without --edge-attr or --edge-id, so it cannot keep them"
         );
+        let ordered = |role: Role, given: &[String], graph: &ColumnSet| {
+            if let Some(name) =
+                given.iter().find(|it| it.ends_with('*') && graph.named().is_empty())
+            {
+                bail!(
+                    "the fields of JSON have no order, so {name} cannot stand for several: list them"
+                );
+            }
+            if role.is_whole(given) {
+                return Ok(Vec::new());
+            }
+            Ok(role.choose(given, &Vec::from_iter(graph.names()), graph)?)
+        };
+        let features = ordered(Role::FEATURES, &columns.features, &schema.group().columns)?;
+        let attributes =
+            ordered(Role::ATTRIBUTES, &columns.edge_attr, &schema.relation().attributes)?;
         let given = [
             ("id", from_ref(&columns.id)),
             ("src", from_ref(&columns.src)),
             ("dst", from_ref(&columns.dst)),
             ("time", columns.time.as_slice()),
             ("e_id", columns.edge_id.as_slice()),
-            ("x", &columns.features),
-            ("edge_attr", &columns.edge_attr),
+            ("x", &features),
+            ("edge_attr", &attributes),
         ];
-        if let Some(name) = given.iter().flat_map(|it| it.1).find(|name| name.ends_with('*')) {
-            bail!(
-                "the fields of JSON have no order, so {name} cannot stand for several: list them"
-            );
-        }
         let is_renamed = |(own, names): &(&str, &[String])| !names.is_empty() && *names != [*own];
-        Ok(Self(given.into_iter().filter(is_renamed).collect()))
+        let fields = given.into_iter().filter(is_renamed).map(|(own, names)| (own, names.to_vec()));
+        Ok(Self { fields: fields.collect(), schema })
     }
 
     fn parse(&self, line: &str) -> Result<Line> {
-        if self.0.is_empty() {
+        if self.fields.is_empty() {
             return serde_json::from_str(line).context(FORMS);
         }
         let given: Map<String, Value> = serde_json::from_str(line).context(FORMS)?;
         let mut fields = given.clone();
         // `src` comes before the features and the attributes, which belong to one kind of line each.
-        for &(own, names) in &self.0 {
+        for &(own, ref names) in &self.fields {
             let is_edge = fields.get("src").is_some_and(|src| !src.is_null());
             let value = match (own, is_edge) {
                 ("x", true) | ("edge_attr", false) => None,
-                ("x" | "edge_attr", _) => Some(side_by_side(&given, names)?),
+                ("x", _) => Some(side_by_side(&given, names, &self.schema.group().columns)?),
+                ("edge_attr", _) => {
+                    Some(side_by_side(&given, names, &self.schema.relation().attributes)?)
+                }
                 // A row needs no time, so nothing else would show that the name is wrong.
                 ("time", _) => Some(given.get(&names[0]).cloned().with_context(|| {
                     format!("it has no {:?}: give a row null to use the clock's time", names[0])
@@ -88,14 +107,20 @@ impl<'a> Renames<'a> {
     }
 }
 
-/// One list of the values of these fields, each of which is a number or a list.
-fn side_by_side(line: &Map<String, Value>, names: &[String]) -> Result<Value> {
+/// One list of the values of these fields. Each is a number or a list, as wide as the `graph`'s column.
+fn side_by_side(line: &Map<String, Value>, names: &[String], graph: &ColumnSet) -> Result<Value> {
     let mut all = Vec::new();
-    for name in names {
-        match line.get(name).with_context(|| format!("it has no {name:?}"))? {
-            Value::Array(values) => all.extend_from_slice(values),
-            value => all.push(value.clone()),
-        }
+    for (at, name) in names.iter().enumerate() {
+        let alike = || line.iter().find(|(key, _)| is_same_name(key, name)).map(|(_, value)| value);
+        let value = line.get(name).or_else(alike).with_context(|| format!("it has no {name:?}"))?;
+        let values = value.as_array().map_or(from_ref(value), Vec::as_slice);
+        let width = graph.named().get(at).map_or(values.len(), |column| column.width as usize);
+        ensure!(
+            values.len() == width,
+            "{name} has {} values, and in the graph {width}",
+            values.len()
+        );
+        all.extend_from_slice(values);
     }
     Ok(all.into())
 }

@@ -408,5 +408,6 @@ fn for_graph(mut columns: Columns, schema: &Schema) -> Result<Columns> {
     if schema.edge_ids() {
         columns.edge_id.get_or_insert_with(|| tables::EDGE_ID.into());
     }
-    Ok(Columns { dtype: Some(schema.dtype()), ..columns })
+    let of_graph = Some([schema.group().columns.clone(), schema.relation().attributes.clone()]);
+    Ok(Columns { dtype: Some(schema.dtype()), of_graph, ..columns })
 }

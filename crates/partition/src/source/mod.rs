@@ -11,7 +11,7 @@ mod place;
 mod tables;
 
 use shoal_graph::EdgeData;
-use shoal_types::{Dtype, Time, TimeUnit};
+use shoal_types::{ColumnSet, Dtype, Time, TimeUnit};
 
 use crate::Result;
 
@@ -21,13 +21,18 @@ pub(crate) use place::Lines;
 pub use place::Place;
 pub(crate) use tables::Table;
 pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, KNOWN_AT, Origin, Tables, is_same_name, parse_timestamp,
+    Casts, Columns, DESCRIPTION, FIRST_ROW, KNOWN_AT, Origin, Role, Tables, is_same_name,
+    parse_timestamp,
 };
 
 /// Nodes and edges to import.
 pub trait Source: Sync {
     /// The numbers of nodes, edges and chunks, and what data they have.
     fn shape(&self) -> Shape;
+    /// The columns of the features, and those of the edges' attributes.
+    fn column_sets(&self) -> [ColumnSet; 2] {
+        [self.shape().dim, self.shape().edge_data.attr_dim].map(ColumnSet::unnamed)
+    }
     /// A fingerprint that changes whenever the data does, if one is cheap to compute. Without it, a
     /// killed import reads everything again.
     fn identity(&self) -> Option<u64>;

@@ -1,6 +1,6 @@
 //! Which columns of the input mean what.
 
-use shoal_types::{Dtype, TimeUnit};
+use shoal_types::{ColumnSet, Dtype, TimeUnit};
 
 use super::numbers::Casts;
 
@@ -49,6 +49,8 @@ pub struct Columns {
     pub ends_near: [Option<String>; 2],
     /// Whether features and attributes may be rounded, and what replaces a null.
     pub casts: Casts,
+    /// If the records are for an existing graph, its features and its attributes, which they are matched to.
+    pub of_graph: Option<[ColumnSet; 2]>,
 }
 
 impl Default for Columns {
@@ -68,6 +70,7 @@ impl Default for Columns {
             near: None,
             ends_near: [None, None],
             casts: Casts::default(),
+            of_graph: None,
         }
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use serde_json::Value;
-use shoal_types::{Epoch, GraphId, Time, TimeUnit};
+use shoal_types::{Column, Epoch, GraphId, Time, TimeUnit};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::files;
@@ -25,6 +25,11 @@ pub(super) struct Description {
     /// The string ids whose hashes collide, in an order that gives each the integer id that it had.
     #[serde(default)]
     pub colliding_ids: Vec<String>,
+    /// The columns that the values of `x` came from, and those of `edge_attr`, if the graph knew them.
+    #[serde(default)]
+    pub feature_columns: Vec<Column>,
+    #[serde(default)]
+    pub edge_attr_columns: Vec<Column>,
 }
 
 #[derive(Deserialize)]

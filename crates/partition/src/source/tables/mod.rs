@@ -13,6 +13,7 @@ mod files;
 mod format;
 mod ids;
 mod lakes;
+mod matching;
 mod naming;
 mod numbers;
 mod parquet;
@@ -28,7 +29,7 @@ use arrow_array::cast::AsArray;
 use arrow_array::{ArrayRef, StringArray};
 use arrow_schema::DataType;
 use shoal_graph::EdgeData;
-use shoal_types::{Dtype, Time, TimeUnit, mix};
+use shoal_types::{ColumnSet, Dtype, Time, TimeUnit, mix};
 use xxhash_rust::xxh3::xxh3_64;
 
 use self::description::Description;
@@ -40,6 +41,7 @@ use crate::{Error, Result, workers};
 
 pub use columns::{Columns, FIRST_ROW, KNOWN_AT, is_same_name};
 pub use description::{DESCRIPTION, Origin};
+pub use matching::Role;
 pub use numbers::Casts;
 pub(crate) use table::Table;
 pub use times::parse_timestamp;
@@ -107,6 +109,16 @@ impl Tables {
                 ));
             }
         }
+        if let Some([features, attributes]) = &tables.columns.of_graph {
+            // An empty table does not show how long its lists are.
+            let [own_features, own_attributes] = tables.column_sets();
+            if tables.nodes.rows() > 0 {
+                Role::FEATURES.check(&own_features, features)?;
+            }
+            if tables.edges.rows() > 0 {
+                Role::ATTRIBUTES.check(&own_attributes, attributes)?;
+            }
+        }
         Ok(tables)
     }
 
@@ -155,6 +167,16 @@ impl Tables {
         }
         for near in columns.ends_near.iter().flatten() {
             edges.require(near, "Check the names given to --src-near and --dst-near")?;
+        }
+        if let Some([features, attributes]) = &columns.of_graph {
+            let [of_nodes, of_edges] = [&nodes, &edges].map(|table| Vec::from_iter(table.unread()));
+            if nodes.chunks() > 0 {
+                columns.features = Role::FEATURES.choose(&columns.features, &of_nodes, features)?;
+            }
+            if edges.chunks() > 0 {
+                columns.edge_attr =
+                    Role::ATTRIBUTES.choose(&columns.edge_attr, &of_edges, attributes)?;
+            }
         }
         if columns.features.is_empty() && nodes.types_of("x").next().is_some() {
             columns.features.push("x".into());
@@ -280,23 +302,6 @@ impl Tables {
             tables.description.clock = tables.description.clock.filter(|_| has_no_rows);
         }
         Ok(tables)
-    }
-
-    /// The columns that these tables were opened with, but with each `*` replaced by its matches, in the
-    /// order of the files that hold the given chunk of nodes and the given chunk of edges.
-    pub fn columns_ordered_like(&self, nodes: Option<usize>, edges: Option<usize>) -> Columns {
-        let order = |names: &[String], numbers: &Numbers, table: &Table, chunk| match chunk {
-            Some(chunk) => {
-                columns::expand(names, table.columns_of(chunk).filter(|it| numbers.has(it)))
-            }
-            None => names.to_vec(),
-        };
-        let Columns { features, edge_attr, .. } = &self.columns;
-        Columns {
-            features: order(features, &self.features, &self.nodes, nodes),
-            edge_attr: order(edge_attr, &self.attributes, &self.edges, edges),
-            ..self.columns.clone()
-        }
     }
 
     /// Says that this empty graph is to be loaded with an export.
@@ -463,6 +468,14 @@ impl Source for Tables {
                 ids: self.columns.edge_id.is_some(),
             },
         }
+    }
+
+    fn column_sets(&self) -> [ColumnSet; 2] {
+        [
+            Role::FEATURES.names(self.features.column_set(), &self.description.feature_columns),
+            Role::ATTRIBUTES
+                .names(self.attributes.column_set(), &self.description.edge_attr_columns),
+        ]
     }
 
     fn identity(&self) -> Option<u64> {

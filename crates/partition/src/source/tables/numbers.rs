@@ -9,7 +9,7 @@ use arrow_array::{Array, ArrayRef};
 use arrow_schema::DataType;
 use bytes::Bytes;
 use half::{bf16, f16};
-use shoal_types::Dtype;
+use shoal_types::{Column, ColumnSet, Dtype};
 
 use super::ids::first_null;
 use crate::source::Place;
@@ -59,8 +59,12 @@ impl Numbers {
         own.filter(|_| kinds.all(|kind| own_dtype(kind) == own)).unwrap_or(Dtype::Float32)
     }
 
-    pub fn has(&self, column: &str) -> bool {
-        self.columns.iter().any(|(name, _)| name == column)
+    pub fn column_set(&self) -> ColumnSet {
+        let column = |(name, width): &(String, usize)| Column {
+            name: name.trim().into(),
+            width: *width as u32,
+        };
+        ColumnSet::of(self.columns.iter().map(column))
     }
 
     pub fn dim(&self) -> u32 {

@@ -159,12 +159,6 @@ impl Table {
         unread.into_iter()
     }
 
-    /// The columns of the file that holds a chunk, in their order there.
-    pub fn columns_of(&self, chunk: usize) -> impl Iterator<Item = &str> {
-        let fields = self.files[self.chunks[chunk].file].format.schema().fields();
-        fields.iter().map(|field| field.name().as_str())
-    }
-
     /// Forgets every row, and keeps the columns.
     pub fn clear(&mut self) {
         self.chunks.clear();
