@@ -16,6 +16,7 @@
 
 mod catalog;
 mod changes;
+mod created;
 mod files;
 mod folder;
 mod graphs;

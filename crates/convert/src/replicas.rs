@@ -18,7 +18,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::changes::Changes;
 use crate::old::manifest::{Manifest, Retention, Stripe};
-use crate::{files, records};
+use crate::{created, files, records};
 
 /// The drafts of the files of the log that have been converted, by each old file's salt and checksum. Earlier
 /// checkpoints are links to the same files, and must not take room of their own now.
@@ -52,7 +52,8 @@ pub fn convert(graph: &Path, changes: &mut Changes) -> io::Result<()> {
                     "log" => convert_log(&dir, file, &mut logs, changes),
                     _ => Ok(file),
                 });
-            let entries = entries.collect::<io::Result<Vec<_>>>()?;
+            let mut entries = entries.collect::<io::Result<Vec<_>>>()?;
+            entries.extend(add_created(&dir, &old, &entries, &mut logs, changes)?);
             changes.replace(path, &encode(&old, &bytes, &entries))?;
         }
     }
@@ -115,6 +116,44 @@ fn convert_log(
     Ok(logs[&key].1.clone())
 }
 
+/// Makes the files that say when each node was created, if the graph has times.
+fn add_created(
+    dir: &Path,
+    old: &Manifest,
+    entries: &[FileEntry],
+    made: &mut Logs,
+    changes: &mut Changes,
+) -> io::Result<Vec<FileEntry>> {
+    let (schema, mut added) = (Schema::from(old.schema), Vec::new());
+    if schema.timed.is_none() {
+        return Ok(added);
+    }
+    let rows = entries.iter().filter(|file| matches!(kind(file), "rows" | "versions"));
+    let name = |kind| format!("{kind}.{}.{}", old.epoch, old.serial);
+    let Some(times) = created::times(dir, rows, (old.slots, schema.row_bytes() as u64))? else {
+        tracing::warn!(replica = %dir.display(), "its rows are damaged, so it will be copied from a peer");
+        return Ok(vec![entry(old, &(name("created"), 8, 0))]);
+    };
+    let imported = if schema.drops_idle() { 0 } else { old.imported.min(old.slots) };
+    let (imported, others) = times.split_at(imported as usize);
+    for (kind, bytes) in
+        [("imported-created", created::encode(imported)), ("created", created::encode(others))]
+    {
+        let file = entry(old, &(name(kind), bytes.len() as u64, xxh3_64(&bytes)));
+        let (path, key) = (dir.join(&file.name), (0, file.checksum));
+        match made.get(&key) {
+            _ if bytes.is_empty() => continue,
+            Some((draft, _)) => {
+                fs::hard_link(draft, changes.draft(&path)).map_err(files::at(&path))?
+            }
+            None => changes.replace(&path, &bytes)?,
+        }
+        made.insert(key, (changes.draft(&path), file.clone()));
+        added.push(file);
+    }
+    Ok(added)
+}
+
 /// A file's contents, unless they are damaged beyond its parity.
 fn read_mended(dir: &Path, file: &FileEntry) -> io::Result<Option<Vec<u8>>> {
     let is_sound = |bytes: &Vec<u8>| xxh3_64(bytes) == file.checksum;
@@ -136,9 +175,8 @@ fn encode(old: &Manifest, bytes: &[u8], files: &[FileEntry]) -> Vec<u8> {
     let table_of = |file: &FileEntry| match kind(file) {
         "log" => None,
         "rows" | "versions" => Some(TableId::ROWS),
-        "ids" | "directory" | "slots" | "names" | "timeline" | "strings" | "new-strings" => {
-            Some(TableId::NODES)
-        }
+        "created" | "imported-created" | "ids" | "directory" | "slots" | "names" | "timeline"
+        | "strings" | "new-strings" => Some(TableId::NODES),
         _ => Some(TableId::LISTS),
     };
     let files_of = |table| Vec::from_iter(files.iter().filter(|it| table_of(it) == table).cloned());

@@ -36,6 +36,8 @@ sections!(NodeChanges, row_times::Changes, ListChanges);
 pub struct NodeChanges {
     /// The slot and the id of each node that was created here, in order of row.
     pub created: Vec<(u32, NodeId)>,
+    /// The time at which each was created. It is empty without times, or if the files of nodes have these.
+    pub created_at: Vec<Time>,
     /// The new nodes whose ids are in this partition's share of the directory. The nodes themselves may
     /// be in any partition.
     pub named: Vec<(NodeId, Handle)>,
@@ -45,7 +47,7 @@ pub struct NodeChanges {
     /// In such a graph, the slots that got a row or were an edge's source, and when.
     pub active_slots: Vec<(u32, Time)>,
 }
-columns! { NodeChanges { 1: created, 2: named, 3: active_ids, 4: active_slots; } }
+columns! { NodeChanges { 1: created, 2: named, 3: active_ids, 4: active_slots, 5: created_at; } }
 
 /// What an epoch changed in the lists of one relation.
 #[derive(Default, Hash)]
@@ -103,7 +105,7 @@ impl Record {
         let of_nodes = self.nodes.values().map(|it| {
             let pairs =
                 it.created.len() + it.named.len() + it.active_ids.len() + it.active_slots.len();
-            (size_of_val(it) + 16 * pairs) as u64
+            (size_of_val(it) + 16 * pairs + 8 * it.created_at.len()) as u64
         });
         let of_rows = self.rows.values().map(|it| (size_of_val(it) + 24 * it.count()) as u64);
         let of_lists = self.lists.values().map(|it| it.appended.bytes() + it.ahead.bytes());

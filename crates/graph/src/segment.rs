@@ -11,6 +11,7 @@ use crate::disk::layout::{ListsLayout, Progress, Totals};
 use crate::lists::merge::{EntryCount, width_for};
 use crate::lists::stripe::entry_bytes;
 use crate::lists::writer::{ListsWriter, Plan};
+use crate::nodes::created::CreatedWriter;
 use crate::nodes::files::save_timeline;
 use crate::nodes::imported::ImportedDirectory;
 use crate::nodes::life::Life;
@@ -35,6 +36,7 @@ pub struct SegmentWriter {
     /// The file of the nodes' ids. If the graph drops idle nodes it has a whole [`Life`] for each,
     /// which includes the time of the node's latest row or edge.
     nodes: FileWriter,
+    created: CreatedWriter,
     node_count: u32,
     activity: Arc<Vec<Time>>,
     lists: ListsWriter,
@@ -82,12 +84,17 @@ impl SegmentWriter {
             kept,
             horizon: Time::MIN,
         };
+        let (nodes, created) = match schema.drops_idle() {
+            true => (Kind::Slots, Kind::Created),
+            false => (Kind::Ids, Kind::ImportedCreated),
+        };
         Ok(Self {
             schema: schema.clone(),
             partition,
             files: Vec::new(),
             rows: RowsWriter::new(schema, set.clone()),
-            nodes: set.create(if schema.drops_idle() { Kind::Slots } else { Kind::Ids }),
+            nodes: set.create(nodes),
+            created: CreatedWriter::new(set.create(created)),
             node_count: 0,
             activity: Arc::default(),
             lists: ListsWriter::new(plan, 0, &set)?,
@@ -120,7 +127,8 @@ impl SegmentWriter {
         self.push_node_versions(id, [(Time::MIN, row)])
     }
 
-    /// Adds the next node, with each version of its row and that version's time, oldest first.
+    /// Adds the next node, with each version of its row and that version's time, oldest first. The node
+    /// is created at the time of the first.
     pub fn push_node_versions<'a>(
         &mut self,
         id: NodeId,
@@ -128,7 +136,13 @@ impl SegmentWriter {
     ) -> io::Result<()> {
         require(id.0 >= 0, "a node's id is negative")?;
         let life = self.life(id, self.handle_of(self.node_count)?);
+        let mut versions = versions.into_iter().peekable();
+        let created = versions
+            .peek()
+            .filter(|_| self.schema.timed.is_some())
+            .map_or(Time::MIN, |first| first.0);
         self.rows.push(id, versions)?;
+        self.created.push(created)?;
         self.node_count += 1;
         Ok(self.nodes.write(if self.schema.drops_idle() {
             life.as_bytes()
@@ -197,6 +211,7 @@ impl SegmentWriter {
         let Self { schema, partition, set, mut files, node_count, entries, .. } = self;
         require(node_count == self.lists.slot(), "there are not as many lists as nodes")?;
         self.nodes.finish(&mut files)?;
+        self.created.finish(&mut files)?;
         save_timeline(&[Moment { epoch, clock, nodes: node_count.into() }], &set, &mut files)?;
         let progress = Progress { epoch, logged: 0, clock };
         let stripes = self.lists.finish(&mut files)?;

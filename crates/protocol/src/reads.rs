@@ -145,6 +145,8 @@ pub enum Work {
     /// valid at the node's requested time. The start identifies the version. It is after the
     /// requested time only if the node did not exist yet.
     RowStarts,
+    /// Returns the epoch's clock, and then the time at which each node was created.
+    Created,
     /// Returns a range of the versions of each node's row: their count as a u32, then each one's
     /// time and row.
     Versions {
@@ -162,7 +164,7 @@ shoal_wire::oneof! {
     Work {
         1: Locate { 1: or_newer }, 2: Draw { 1: seed, 2: fanout }, 3: Ids, 4: Rows, 5: RowsInPlace,
         6: Scan { 1: from, 2: limit }, 7: Lists { 1: from, 2: limit }, 8: RowStarts,
-        9: Versions { 1: from, 2: limit }, 10: Clock, 11: Degrees,
+        9: Versions { 1: from, 2: limit }, 10: Clock, 11: Degrees, 12: Created,
     }
 }
 
@@ -175,7 +177,7 @@ impl Work {
             }
             Self::Locate { .. } | Self::Draw { .. } | Self::Ids | Self::Degrees => CHUNK_NODES,
             Self::Scan { .. } | Self::Lists { .. } => CHUNK_NODES,
-            Self::RowStarts | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
+            Self::RowStarts | Self::Created | Self::Versions { .. } | Self::Clock => CHUNK_NODES,
         }
     }
 }

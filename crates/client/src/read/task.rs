@@ -71,7 +71,7 @@ impl<'a> Task<'a> {
             Work::Locate { .. } | Work::Ids | Work::Degrees | Work::Clock => {
                 (handles(1), handles(1))
             }
-            Work::RowStarts => (handles(1), Step::NEIGHBOR_COST),
+            Work::RowStarts | Work::Created => (handles(1), Step::NEIGHBOR_COST),
             Work::Versions { .. } => (schema.row_bytes(), Step::NEIGHBOR_COST + schema.row_bytes()),
             Work::Draw { fanout, .. } => {
                 let count = fanout.0.min(64);

@@ -61,7 +61,7 @@ impl Steps<'_> {
         times: &[Time],
         rules: TimeRules,
     ) -> Result<Vec<Time>, Stop> {
-        let (clock, starts) = self.given_row_starts(times, false)?;
+        let (clock, starts) = self.given_starts(Work::RowStarts, times, false)?;
         let until: Vec<Time> =
             times.iter().map(|time| time - Time::from(rules.just_before)).collect();
         let schema = &self.session.cluster.schema;
@@ -95,10 +95,10 @@ impl Steps<'_> {
         Ok(Rows { x, epoch: self.session.epoch, lag: self.session.lag(), stats })
     }
 
-    /// The time of each given node's first row.
+    /// The time at which each given node was created.
     pub fn created(&mut self) -> Result<Vec<Time>, Stop> {
         let before_all = vec![Time::MIN; self.scratch.given.len()];
-        let (clock, starts) = self.given_row_starts(&before_all, true)?;
+        let (clock, starts) = self.given_starts(Work::Created, &before_all, true)?;
         // For a node that was created before the window begins, the answer would depend on whether
         // compaction has run. So all such nodes get the same value.
         let horizon = self.session.cluster.schema.horizon(clock);
@@ -114,9 +114,11 @@ impl Steps<'_> {
         Ok(clock)
     }
 
-    /// The epoch's clock, and for each given node the start of its row's version as of its time.
-    fn given_row_starts(
+    /// The epoch's clock, and for each given node the start of its row's version as of its time, or its
+    /// creation.
+    fn given_starts(
         &mut self,
+        work: Work,
         times: &[Time],
         confirm: bool,
     ) -> Result<(Time, Vec<Time>), Stop> {
@@ -128,7 +130,7 @@ impl Steps<'_> {
         )?;
         let (mut dealt_times, mut dealt_starts) = (Vec::new(), Vec::new());
         pieces.fill_beside(&mut dealt_times, |at| times[at], &self.session.deadline)?;
-        let task = Task { confirm, ..Task::new(Work::RowStarts, &pieces.nodes) };
+        let task = Task { confirm, ..Task::new(work, &pieces.nodes) };
         let clock = row_starts(&mut self.session, task, &dealt_times, &mut dealt_starts)?;
         let mut starts = vec![Time::MIN; given.len()];
         let dealt = pieces.places.iter().flatten().zip(dealt_starts.iter().flatten());

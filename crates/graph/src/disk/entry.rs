@@ -21,6 +21,8 @@ pub(crate) enum Kind {
     Slots,
     Names,
     Freed,
+    ImportedCreated,
+    Created,
     Timeline,
     Ahead,
     RowTimes,
@@ -38,7 +40,7 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 22] = [
+const KINDS: [(Kind, &str); 24] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Ids, "ids"),
@@ -46,6 +48,8 @@ const KINDS: [(Kind, &str); 22] = [
     (Kind::Slots, "slots"),
     (Kind::Names, "names"),
     (Kind::Freed, "freed"),
+    (Kind::ImportedCreated, "imported-created"),
+    (Kind::Created, "created"),
     (Kind::Timeline, "timeline"),
     (Kind::Ahead, "ahead"),
     (Kind::RowTimes, "row-times"),

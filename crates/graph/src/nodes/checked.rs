@@ -45,6 +45,11 @@ impl CheckedWords {
         }
     }
 
+    /// The memory that it takes, at most.
+    pub fn bytes(&self) -> u64 {
+        self.end.load(Relaxed) * 8
+    }
+
     /// How many blocks have been written to.
     pub fn blocks(&self) -> u64 {
         self.end.load(Relaxed).div_ceil(BLOCK_WORDS)

@@ -6,8 +6,8 @@
 //! share of the directory. The third is the *timeline*, which has the clock and the number of nodes at
 //! each epoch.
 //!
-//! A graph with times may have two more: the entries that were [ahead](crate::ahead) of the clock, and the
-//! [times that rows were given](crate::row_times).
+//! A graph with times may have more: when each node was [created](super::created), the entries that were
+//! [ahead](crate::ahead) of the clock, and the [times that rows were given](crate::row_times).
 //!
 //! Compaction rewrites these from time to time, as it does the stripes. What came later is in the
 //! replica's log.
@@ -19,6 +19,7 @@ use shoal_wire::Wire;
 use zerocopy::IntoBytes;
 
 use super::Nodes;
+use super::created::CreatedWriter;
 use super::directory::{Directory, PIECES};
 use super::frozen::Frozen;
 use super::imported::ImportedDirectory;
@@ -33,8 +34,8 @@ use crate::row_times::RowTimes;
 use crate::{Damage, Manifest, NodeId, StoreError, Time};
 
 /// The kinds of file that compaction replaces.
-pub(crate) const KINDS: [Kind; 5] =
-    [Kind::Slots, Kind::Names, Kind::Timeline, Kind::Ahead, Kind::RowTimes];
+pub(crate) const KINDS: [Kind; 6] =
+    [Kind::Slots, Kind::Created, Kind::Names, Kind::Timeline, Kind::Ahead, Kind::RowTimes];
 
 impl Nodes {
     /// Loads the nodes as they were when their files were last written. The caller replays the log from
@@ -64,7 +65,10 @@ impl Nodes {
             nodes.slots.set_id(nodes.slot_count, NodeId(i64::from_le_bytes(*id)));
             nodes.slot_count += 1;
         }
-        let is_whole = nodes.slot_count == nodes.first_saved_slot();
+        let (first, created) = (nodes.first_saved_slot(), &nodes.slots.created);
+        let is_whole = nodes.slot_count == first
+            && created.load(0..first, load(Kind::ImportedCreated)?.numbers())
+            && created.load(first..layout.totals.slots, load(Kind::Created)?.numbers());
         Life::all_in(load(Kind::Slots)?.numbers()).for_each(|it| nodes.put(nodes.slot_count, it));
         Life::all_in(load(Kind::Names)?.numbers()).for_each(|it| nodes.directory.insert(it));
         for run in items::<(_, NewEntries)>(load(Kind::Ahead)?.bytes()) {
@@ -106,11 +110,19 @@ impl Nodes {
             }
         };
         let mut slots = set.create(Kind::Slots);
+        let mut created = CreatedWriter::new(set.create(Kind::Created));
         for slot in self.first_saved_slot()..self.slot_count {
-            slots.write(life_in(slot).as_bytes())?;
+            let life = life_in(slot);
+            slots.write(life.as_bytes())?;
+            created.push(if life.id == VACANT.id {
+                Time::MIN
+            } else {
+                self.slots.created.get(slot)
+            })?;
             pace(Life::BYTES);
         }
         slots.finish(files)?;
+        created.finish(files)?;
 
         let mut names = set.create(Kind::Names);
         for piece in 0..PIECES {

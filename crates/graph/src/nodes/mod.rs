@@ -9,13 +9,15 @@
 //! | `files`, `frozen` | saving the nodes, and loading them |
 //! | `directory`, `imported` | from an id to a handle |
 //! | `slots` | from a handle to a slot, and from a slot to an id |
-//! | `life` | when a node exists |
+//! | `life`, `created` | at which epochs a node exists, and from what time |
+//! | `price` | what the nodes take |
 //! | `census` | how many nodes exist now, if idle ones are dropped |
 //! | `timeline` | the clock and the number of nodes at each epoch |
 //! | `checked` | the checksums of the tables in `slots` |
 
 mod census;
 mod checked;
+pub(crate) mod created;
 mod directory;
 pub(crate) mod files;
 pub(crate) mod frozen;
@@ -188,6 +190,8 @@ impl Nodes {
             self.put(slot, Life { id, handle: self.handle_of_row(rows), born, active });
             rows += 1;
         }
+        let created = changes.created.iter().zip(&changes.created_at);
+        created.for_each(|(&(slot, _), &time)| self.slots.created.set(slot, time));
         for &(id, handle) in &changes.named {
             self.directory.insert(Life { id, handle, born, active });
         }
@@ -290,7 +294,8 @@ impl Nodes {
     /// Epochs may be applied meanwhile, which can make a block of a table seem damaged. Such a block is
     /// checked again while holding `writer`, the lock that all who change the slots hold.
     pub fn is_intact<T>(&self, writer: &Mutex<T>, pace: &mut dyn FnMut(u64)) -> bool {
-        for table in [&self.slots.ids, &self.slots.lives, &self.table.words] {
+        for table in [&self.slots.ids, &self.slots.created.0, &self.slots.lives, &self.table.words]
+        {
             for block in 0..table.blocks() {
                 if !table.is_intact(block) {
                     let _writer = writer.lock();
@@ -320,6 +325,7 @@ impl Nodes {
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
         u64::from(self.slot_count) * price::slot_bytes(self.drops_idle)
+            + self.slots.created.0.bytes()
             + self.table.bytes()
             + self.directory.bytes()
             + self.ahead.bytes()

@@ -1,6 +1,6 @@
 //! Which node is in each slot.
 //!
-//! Ordinarily a node's slot is its row number, and nothing but its id is kept. A graph that drops idle
+//! Ordinarily a node's slot is its row number, and only its id and the time of its creation are kept. A graph that drops idle
 //! nodes uses their slots again, so that its memory follows the nodes that exist and not all that ever
 //! did. Row numbers are never used again, so there a hash table leads from a handle to its slot. Each
 //! slot then also holds its node's [`Life`], which tells at which epochs the node exists. Readers take
@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 
 use super::checked::CheckedWords;
+use super::created::Created;
 use super::life::Life;
 use crate::{Epoch, Handle, NodeId, Time, mix};
 
@@ -24,6 +25,7 @@ pub(super) const VACANT: Life =
 #[derive(Default)]
 pub(crate) struct Slots {
     pub(super) ids: CheckedWords,
+    pub created: Created,
     /// Only in a graph that drops idle nodes.
     pub(super) lives: CheckedWords,
 }

@@ -72,7 +72,7 @@ impl Replica {
         let reused = created.len() - (slot_count - state.totals.slots) as usize;
         let vacant = applier.vacant.len() - reused;
         applier.vacant.truncate(vacant);
-        let rows_digest = self.rows.append(epoch, &rows);
+        let rows_digest = self.rows.append(epoch, created.iter().map(|&(slot, _)| slot), &rows);
         let (mut nodes, mut totals) = (state.nodes.clone(), state.totals);
         let is_logged = !record.is_empty() || record.clock > nodes.timeline.last().clock;
         applier.frozen.upgrade().inspect(|frozen| frozen.note(&nodes, &record));
@@ -196,7 +196,7 @@ impl<'a, 'p> Draft<'a, 'p> {
     }
 
     /// Adds the rows of a `write`. The nodes with row numbers from `first_new` on are those that it
-    /// creates.
+    /// creates, each at the time of its first row.
     fn add_rows(
         &mut self,
         part: &'p RowsPart,
@@ -205,8 +205,8 @@ impl<'a, 'p> Draft<'a, 'p> {
     ) -> Result<(), BrokenInvariant> {
         let State { schema, nodes, .. } = self.state;
         let (width, owners) = (schema.row_bytes(), schema.owners());
-        let mut has_row =
-            vec![false; self.created().len() - (first_new - self.before.rows) as usize];
+        let mut created_at =
+            vec![None; self.created().len() - (first_new - self.before.rows) as usize];
         let slots = self.slots_of(&part.nodes)?;
         slots.iter().for_each(|&slot| nodes.slots.prefetch_id(slot));
         for (at, (&node, slot)) in part.nodes.iter().zip(slots).enumerate() {
@@ -215,16 +215,16 @@ impl<'a, 'p> Draft<'a, 'p> {
                 Some(new) => self.created()[new as usize].1,
                 None => nodes.slots.id(slot),
             };
-            let creates = row
-                .checked_sub(first_new)
-                .is_some_and(|new| !std::mem::replace(&mut has_row[new as usize], true));
+            let new = row.checked_sub(first_new).map(|new| &mut created_at[new as usize]);
+            let creates = matches!(new, Some(None));
             let time = part.row_times.get(at).copied().unwrap_or(Time::MIN);
             let bytes = &part.rows[at * width..][..width];
             let given = part.given_row_times.get(at).copied().filter(|&it| it != Time::MIN);
             // A feed that is behind may yet give a new node edges from the clock on.
             let known_at =
                 if creates && given.is_none() { time.min(self.record.clock) } else { time };
-            self.rows.push(NewRow { slot, id, creates, time: known_at, bytes });
+            new.map(|created_at| created_at.get_or_insert(known_at));
+            self.rows.push(NewRow { slot, id, time: known_at, bytes });
             let claim = Claim { slot, creates, known_at, given, write };
             self.claims.extend(schema.timed.map(|_| claim));
             self.recent.push((node, self.record.epoch));
@@ -232,7 +232,10 @@ impl<'a, 'p> Draft<'a, 'p> {
                 self.record.nodes[TableId::NODES].active_slots.push((slot, time));
             }
         }
-        self.require(!has_row.contains(&false), || "a new node has no row".into())
+        if schema.timed.is_some() && !created_at.is_empty() {
+            self.record.nodes[TableId::NODES].created_at.extend(created_at.iter().flatten());
+        }
+        self.require(!created_at.contains(&None), || "a new node has no row".into())
     }
 
     fn add_entries(&mut self, table: TableId, part: &ListsPart) -> Result<(), BrokenInvariant> {

@@ -146,14 +146,12 @@ mod tests {
             let applier = scope.spawn(|| {
                 for epoch in 2..100 {
                     let id = |slot| NodeId(epoch * 1000 + i64::from(slot));
-                    let new = |slot| NewRow {
-                        slot,
-                        id: id(slot),
-                        creates: true,
-                        time: 0,
-                        bytes: &[0; 4],
-                    };
-                    replica.rows.append(Epoch(epoch as u64), &Vec::from_iter((0..1000).map(new)));
+                    let new = |slot| NewRow { slot, id: id(slot), time: 0, bytes: &[0; 4] };
+                    replica.rows.append(
+                        Epoch(epoch as u64),
+                        0..1000,
+                        &Vec::from_iter((0..1000).map(new)),
+                    );
                     // Only rows that have been saved can be dropped.
                     replica.apply(Epoch(epoch as u64), []).unwrap();
                     replica.compact(&mut |_| ()).unwrap();

@@ -53,8 +53,6 @@ pub(super) fn open_files(files: &Files, manifest: &Manifest) -> Result<(), Store
 pub(crate) struct NewRow<'a> {
     pub slot: u32,
     pub id: NodeId,
-    /// Whether it creates the node. Its slot may have been that of a node which no lease can see any more.
-    pub creates: bool,
     pub time: i64,
     pub bytes: &'a [u8],
 }
@@ -165,8 +163,9 @@ impl RowStore {
         times
     }
 
-    /// Adds the rows of an epoch, in commit order, and returns a digest of them.
-    pub fn append(&self, epoch: Epoch, rows: &[NewRow]) -> u64 {
+    /// Adds the rows of an epoch, in commit order, and returns a digest of them. First it empties the slots of
+    /// the `created` nodes, which may have been those of nodes that no lease can see any more.
+    pub fn append(&self, epoch: Epoch, created: impl Iterator<Item = u32>, rows: &[NewRow]) -> u64 {
         if rows.is_empty() {
             return 0;
         }
@@ -178,14 +177,12 @@ impl RowStore {
         let filled: Vec<_> = vacant.into_iter().zip(rows).map(fill).collect();
 
         let (ledger, mut all) = (&mut *self.ledger.lock(), epoch.0);
+        created.for_each(|slot| ledger.keep_only(&self.index, slot, |_| false));
         for (at, (frame, digest)) in filled.into_iter().enumerate() {
             if at.is_multiple_of(GROUP) {
                 self.index.prefetch_histories(rows[at..].iter().take(GROUP).map(|row| row.slot));
             }
-            let NewRow { slot, id, creates, time, .. } = rows[at];
-            if creates {
-                ledger.keep_only(&self.index, slot, |_| false);
-            }
+            let NewRow { slot, id, time, .. } = rows[at];
             let previous = self.index.history(slot).newest();
             let stamp = previous.map_or(Stamp::new(epoch, 0), |it| it.stamp.next(epoch));
             let time = previous.map_or(time, |previous| previous.time.max(time));

@@ -11,7 +11,7 @@ use crate::retention::Retention;
 pub(super) type Location = u32;
 
 /// Names a version among those of its node, and orders them: its epoch, then its place in that epoch.
-/// Place zero is kept for the version that created the node.
+/// Place zero is kept for the first version that the node ever had.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) struct Stamp(pub u64);
 
@@ -36,7 +36,7 @@ impl Stamp {
         Epoch(self.0 >> Self::PLACE_BITS)
     }
 
-    pub fn is_creation(self) -> bool {
+    pub fn is_first(self) -> bool {
         self.0 & u64::from(Self::MAX_PLACE) == 0
     }
 }
@@ -75,7 +75,7 @@ impl Step {
     /// The times for which `version` is the answer, given the one after it. The range may be empty.
     #[inline]
     pub fn range(self, version: &Version, next: Option<&Version>) -> RangeInclusive<i64> {
-        let is_at_once = version.stamp.is_creation() || version.time == i64::MIN;
+        let is_at_once = version.stamp.is_first() || version.time == i64::MIN;
         let from = if is_at_once { version.time } else { self.ceiling(version.time) };
         from..=next.map_or(i64::MAX, |next| self.ceiling(next.time).saturating_sub(1))
     }
@@ -90,7 +90,7 @@ impl Step {
         let range = self.range(version, Some(next));
         // Rows have no time while the graph has no clock yet, and such a row hides all before it.
         (next.time > i64::MIN && !range.is_empty() && horizon <= *range.end())
-            || (version.stamp.is_creation() && horizon <= version.time)
+            || (version.stamp.is_first() && horizon <= version.time)
     }
 }
 

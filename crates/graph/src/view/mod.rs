@@ -149,6 +149,15 @@ impl View {
         })
     }
 
+    /// Appends the time at which each node was created, or `Time::MIN` if it has always been there. For a node
+    /// that was created before the horizon, it may be any time up to the horizon.
+    pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
+        self.with_slots(nodes, |slots| {
+            times.extend(slots.iter().map(|&slot| self.state.nodes.slots.created.get(slot)));
+            Ok(())
+        })
+    }
+
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no
     /// more. The order is that of their row numbers, so it is the same on every replica.
     pub fn scan(&self, from: u64, limit: usize, nodes: &mut Vec<Handle>) -> Result<(), ReadError> {

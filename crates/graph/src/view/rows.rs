@@ -120,15 +120,6 @@ impl View {
         self.with_slots(nodes, |slots| self.lease.ranges(slots, |at| times[at], ranges))
     }
 
-    /// The time at which each node was created, or `Time::MIN` if its first row had none. For a node that
-    /// was created before the horizon, it may be any time up to the horizon.
-    pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
-        let mut ranges = Vec::with_capacity(nodes.len());
-        self.with_slots(nodes, |slots| self.lease.ranges(slots, |_| Time::MIN, &mut ranges))?;
-        times.extend(ranges.iter().map(RangeInclusive::start));
-        Ok(())
-    }
-
     /// Calls `each` with the time and the row of every version of a node that a read as of `horizon` or
     /// later can return, oldest first. `horizon` must not be before the start of this epoch's window.
     pub fn row_versions(

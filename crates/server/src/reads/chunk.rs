@@ -182,6 +182,11 @@ impl Answer {
                 }
                 reads::put_drawn(out, Fanout(limit), counts, handles);
             }
+            Work::Created => {
+                let mut times = vec![view.clock()];
+                view.created(nodes, &mut times)?;
+                out.extend_from_slice(times.as_bytes());
+            }
             Work::RowStarts => {
                 let mut ranges = Vec::with_capacity(nodes.len());
                 view.row_ranges(&nodes[..subgraphs.until.len()], subgraphs.until, &mut ranges)?;

@@ -73,7 +73,9 @@ impl Piece<'_> {
         // A correct client checks its times against the graph's window first, so only a faulty one is
         // refused here.
         let horizon = view.as_ref().map_or(Time::MIN, View::horizon);
-        if read.work != Work::RowStarts && self.times.iter().any(|&time| time < horizon) {
+        if !matches!(read.work, Work::RowStarts | Work::Created)
+            && self.times.iter().any(|&time| time < horizon)
+        {
             return Ok(Err(Refusal::Expired));
         }
         let array_rows = self.array.map_or(0, |array| array.matrix(self.row_bytes(read)).rows());

@@ -1,0 +1,84 @@
+//! Finds the time at which each node of an old replica was created, which only its first row says.
+//!
+//! A file of rows is a series of blocks. Each has some rows, and then a *key* for each: its epoch and its place
+//! in that epoch, its time, its slot and a checksum. The place is zero for a node's first row.
+
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use shoal_graph::{FileEntry, Span};
+use shoal_types::{Time, mix};
+
+use crate::files::{at, if_present};
+
+const KEY_BYTES: u64 = 24;
+const PLACE_BITS: u32 = 24;
+
+/// The time for each of a replica's `slots`, unless a key is damaged beyond its file's parity.
+///
+/// If a node's first row has expired, its slot gets the time of an earlier node's, or none. Like the true time,
+/// that is before the window of every epoch that can be read.
+pub fn times<'a>(
+    dir: &Path,
+    row_files: impl Iterator<Item = &'a FileEntry>,
+    (slots, row_bytes): (u32, u64),
+) -> io::Result<Option<Vec<Time>>> {
+    let (mut firsts, cell_bytes) = (vec![(0, Time::MIN); slots as usize], row_bytes + 16);
+    let block_rows = ((2 << 20) / cell_bytes).clamp(1, 4096);
+    for entry in row_files {
+        let (path, rows) = (dir.join(&entry.name), entry.bytes / (cell_bytes + KEY_BYTES));
+        let file = if_present(&path, File::open(&path))?;
+        for first in (0..rows).step_by(block_rows as usize) {
+            let count = block_rows.min(rows - first);
+            let offset = first * (cell_bytes + KEY_BYTES) + count * cell_bytes;
+            let mut bytes = vec![0; (count * KEY_BYTES) as usize];
+            let read = file.as_ref().map_or(Ok(()), |file| file.read_exact_at(&mut bytes, offset));
+            let mended = || keys(&mend(dir, entry, offset, bytes.len())?, entry.salt, first);
+            let Some(keys) = keys(&bytes, entry.salt, first).or_else(mended) else {
+                return match read {
+                    Err(error) if error.kind() != io::ErrorKind::UnexpectedEof => {
+                        Err(at(&path)(error))
+                    }
+                    _ => Ok(None),
+                };
+            };
+            for (slot, stamp, time) in
+                keys.into_iter().filter(|key| key.1.trailing_zeros() >= PLACE_BITS)
+            {
+                let Some(latest) = firsts.get_mut(slot as usize) else { return Ok(None) };
+                *latest = (stamp, time).max(*latest);
+            }
+        }
+    }
+    Ok(Some(firsts.into_iter().map(|(_, time)| time).collect()))
+}
+
+/// The contents of a file of such times, which leaves out those at its end that are [`Time::MIN`].
+pub fn encode(times: &[Time]) -> Vec<u8> {
+    let count = times.iter().rposition(|&time| time != Time::MIN).map_or(0, |last| last + 1);
+    times[..count].iter().flat_map(|time| time.to_le_bytes()).collect()
+}
+
+/// The slot, the stamp and the time in each key, if all are intact. `first` is the first one's index in its file.
+fn keys(bytes: &[u8], salt: u32, first: u64) -> Option<Vec<(u32, u64, Time)>> {
+    let key = |(index, words): (u64, &[[u8; 8]; 3])| {
+        let [stamp, time, last] = words.map(u64::from_le_bytes);
+        let digest = mix(mix(stamp) ^ time).wrapping_add(mix(last & u64::from(u32::MAX)));
+        let checksum = mix(digest ^ (u64::from(salt | 1) << 32 | index));
+        (checksum as u32 == (last >> 32) as u32).then_some((last as u32, stamp, time as Time))
+    };
+    (first..).zip(bytes.as_chunks().0.as_chunks().0).map(key).collect()
+}
+
+/// Some bytes of a file, as its parity says that they should be.
+fn mend(dir: &Path, file: &FileEntry, offset: u64, length: usize) -> Option<Vec<u8>> {
+    let (skipped, mut mended) = (offset % Span::BYTES, Vec::new());
+    for start in (offset - skipped..offset + length as u64).step_by(Span::BYTES as usize) {
+        let mut span = Span::at(file, start);
+        span.add_folder(dir);
+        mended.extend(span.finish().ok()?);
+    }
+    Some(mended.get(skipped as usize..)?.get(..length)?.to_vec())
+}

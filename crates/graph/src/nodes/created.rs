@@ -1,0 +1,55 @@
+//! The time at which each node was created, in a graph with times.
+//!
+//! It is [`Time::MIN`] for a node that has always been there, as one is that was imported without a time. A table
+//! of only such nodes takes no memory and no file.
+
+use super::checked::CheckedWords;
+use crate::Time;
+use crate::disk::folder::{FileEntry, FileWriter};
+use crate::error::StoreError;
+
+#[derive(Default)]
+pub(crate) struct Created(pub(super) CheckedWords);
+
+impl Created {
+    pub fn get(&self, slot: u32) -> Time {
+        self.0.read().get(slot.into()) as Time ^ Time::MIN
+    }
+
+    pub(super) fn set(&self, slot: u32, time: Time) {
+        if time != self.get(slot) {
+            self.0.set(slot.into(), (time ^ Time::MIN) as u64);
+        }
+    }
+
+    /// Takes what a [`CreatedWriter`] wrote of these slots. Returns false if there are too many times.
+    pub(super) fn load(&self, slots: std::ops::Range<u32>, file: &[[u8; 8]]) -> bool {
+        slots.clone().zip(file).for_each(|(slot, &time)| self.set(slot, Time::from_le_bytes(time)));
+        file.len() <= slots.len()
+    }
+}
+
+/// Writes the times of consecutive slots, up to the last that is not [`Time::MIN`].
+pub(crate) struct CreatedWriter {
+    file: FileWriter,
+    unwritten: u32,
+}
+
+impl CreatedWriter {
+    pub fn new(file: FileWriter) -> Self {
+        Self { file, unwritten: 0 }
+    }
+
+    pub fn push(&mut self, time: Time) -> Result<(), StoreError> {
+        if time == Time::MIN {
+            self.unwritten += 1;
+            return Ok(());
+        }
+        let mut times = (0..std::mem::take(&mut self.unwritten)).map(|_| Time::MIN).chain([time]);
+        times.try_for_each(|time| self.file.write(&time.to_le_bytes()))
+    }
+
+    pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<(), StoreError> {
+        self.file.finish(files)
+    }
+}
