@@ -32,8 +32,8 @@ def name(tmp_path: Path) -> str:
 
 def ingest(server: Servers, name: str, *options: object, lines: str = "") -> str:
     """Returns the error, which is empty if the ingest succeeds."""
-    command = [BIN, "ingest", "--cluster", server.address, "--graph", name, "--name", "feed"]
-    command = [str(word) for word in [*command, *options]]
+    command = [BIN / "shoal", "ingest", "--cluster", server.address, "--graph", name]
+    command = [str(word) for word in [*command, "--name", "feed", *options]]
     done = subprocess.run(command, input=lines, capture_output=True, text=True)
     return done.stderr if done.returncode else ""
 

@@ -10,7 +10,7 @@ use xxhash_rust::xxh3::xxh3_64;
 
 use super::input::{Record, read_piece};
 use super::names::Registrar;
-use super::order::{self, Order, Piece, Placed, Table};
+use super::order::{self, Order, Piece, Placed};
 use super::progress::{Progress, Start, differs};
 use super::sorted::SortedGroup;
 use crate::columns;
