@@ -67,9 +67,11 @@ def test_a_swap_moves_only_new_clients_and_a_drop_frees_the_name_and_the_disk(st
     command(cluster, "swap", "payments", "next")
     assert cluster.connect(graph="payments").history == new.history
     assert listed(cluster)["next"]["history"] == old.history
-    old.write(src=[0], dst=[7])
+    with pytest.raises(shoal.InvalidArgument, match="swapped out"):
+        old.write(src=[0], dst=[7])
+    new.write(src=[0], dst=[7])
     assert old.features([0]).x.shape == pickle.loads(pickled).features([0]).x.shape == (1, 2)
-    assert {name: it["epoch"] for name, it in listed(cluster).items()} == {"next": 2, "payments": 1}
+    assert {name: it["epoch"] for name, it in listed(cluster).items()} == {"next": 1, "payments": 2}
 
     command(cluster, "drop", "next")
     for call in [lambda: old.features([0]), lambda: old.write(src=[0], dst=[8])]:

@@ -173,6 +173,12 @@ def test_a_server_that_was_not_put_back_cannot_undo_the_writes_since(
         kill(cluster, *range(4))
     for server in cluster.servers[0 if with_an_election else 4 :]:
         start(server)
+    eventually(lambda: "restore --keep" in " ".join(cluster.status()["problems"]))
+    with pytest.raises(shoal.Error):
+        new.write(ids=IDS, x=rows(9), timeout=1)
+    kept = cluster.servers[0]["address"]
+    run(BIN / "shoal", "restore", "--cluster", cluster.address, "--keep", kept, "--yes")
+    new = cluster.connect()
     acks[4] = new.write(ids=IDS, x=rows(4))
     eventually(lambda: cluster.status()["healthy"])
 
@@ -212,12 +218,11 @@ def test_servers_drop_the_epochs_that_the_catalog_has_lost(start_cluster, tmp_pa
         shutil.rmtree(cluster.servers[id]["data"])
     for server in cluster.servers[:5]:
         start(server)
-    if not as_image:
-        log = cluster.folder / "server-0.log"
-        eventually(lambda: "run `shoal restore`" in log.read_text())
-        with pytest.raises(shoal.Unavailable):
-            old.write(ids=IDS, x=rows(3), timeout=1)
-        run(BIN / "shoal", "restore", "--cluster", cluster.address, "--yes")
+    log = cluster.folder / "server-0.log"
+    eventually(lambda: "run `shoal restore" in log.read_text())
+    with pytest.raises(shoal.Unavailable):
+        old.write(ids=IDS, x=rows(3), timeout=1)
+    run(BIN / "shoal", "restore", "--cluster", cluster.address, "--yes")
     eventually(lambda: cluster.status()["healthy"])
 
     new = cluster.connect()
@@ -225,7 +230,7 @@ def test_servers_drop_the_epochs_that_the_catalog_has_lost(start_cluster, tmp_pa
     assert new.write(ids=IDS, x=rows(2)).epoch == lost.epoch
     for _ in range(20):
         assert value_in(cluster.connect(min_epoch=lost.epoch, cache_bytes=0)) == 2
-    assert as_image or new.history != old.history
+    assert new.history != old.history
     with pytest.raises(shoal.OtherHistory):
         value_in(old)
 

@@ -79,7 +79,7 @@ class Features(Probes):
         )
         other = self.load_graph("strings2", nodes, {"src": odd[:1], "dst": odd[1:2]}, partitions=1)
         self.expect("7 integers do not depend on the layout", list(other.ids_of(odd)) == numbers)
-        self.command("swap", "strings", "strings2")
+        self.command("swap", "strings", "strings2", "--force")
         self.expect(
             "strings follow a swap", self.connect(graph="strings2").names(batch.n_id) == names
         )
@@ -109,12 +109,12 @@ class Features(Probes):
                 right(graph, value) and right(graph.snapshot("same"), value),
             )
         self.expect("graphs have their own histories", graphs[1].history != graphs[2].history)
-        self.command("swap", "one", "two")
+        self.command("swap", "one", "two", "--force")
         self.expect("a client stays with its graph", right(graphs[1], 1) and right(graphs[2], 2))
         self.expect("a new client follows a swap", right(self.connect(graph="one"), 2))
         batches = iter(shoal.Loader(graphs[2], [1], ids, batch_size=10))
         next(batches)
-        self.command("drop", "one")
+        self.command("drop", "one", "--force")
         self.raises("a dropped graph", shoal.OtherHistory, lambda: graphs[2].features(ids))
         self.raises("its loader", shoal.OtherHistory, lambda: list(batches))
         self.raises("a write to it", shoal.OtherHistory, lambda: graphs[2].write(src=[0], dst=[1]))

@@ -155,12 +155,13 @@ class Histories(Scenario):
                     return self.problem("a client saw no new epoch for a minute", name)
                 time.sleep(0.1)
 
-    def begin(self, ended, kept, healthy=True, **facts):
+    def begin(self, ended, kept, healthy=True, heals=True, **facts):
         """Records that a new era has begun, and moves the clients to it.
 
         `ended` is when the old history was gone. Writes that were acknowledged before the time
         `kept` must have survived. After images go back the history keeps its name: for good with
-        `same_name`, or else at most until the time `renamed`.
+        `same_name`, or else at most until the time `renamed`. The old history takes no write that
+        is first sent after the time `closed`.
         """
         if healthy:
             self.heal()
@@ -185,7 +186,8 @@ class Histories(Scenario):
         self.me = me
         (self.folder / "next").write_text(str(me.era))
         (self.folder / "next").rename(self.folder / "era")
-        self.heal()
+        if heals:
+            self.heal()
         # Send some of the old era's writes again, as docs/restoring.md advises. Those that were
         # lost must be applied anew, and the rest must not be applied twice.
         events = [e for e in load(self.folder)[1] if e["era"] == old.era]
@@ -199,9 +201,10 @@ class Histories(Scenario):
                 if "error" not in me.send(write):
                     break
 
-    def restore(self):
+    def restore(self, *options):
         for _ in range(10):
-            if not (result := self.cluster.command("restore", "--yes", timeout=90)).returncode:
+            result = self.cluster.command("restore", "--yes", *options, timeout=90)
+            if not result.returncode:
                 epoch = re.search(r"epoch (\d+)", result.stdout + result.stderr)
                 return {"said": result.stdout + result.stderr, "epoch": epoch and int(epoch[1])}
             self.problem("shoal restore failed", result.stderr)
@@ -250,20 +253,29 @@ class Histories(Scenario):
     def undeclared(self, elections=0):
         """Restores disk images on all servers but one, without `shoal restore`.
 
-        The remaining server returns later, with the lost epochs still on its disk.
+        The remaining server returns once the others have taken writes, with the lost epochs still
+        on its disk. Both sides must stop, until the operator keeps that of the images.
         """
+        cluster = self.cluster
         late, taken, ended = self.put_back_all_but_one("image", elections)
-        signs, delay = f"*-era{self.me.era + 1}.settled", self.rng.choice([0, 0, 5])
-
-        # The last server returns once the others have committed a write, as docs/restoring.md asks.
-        def come_back():
-            while not any(self.folder.glob(signs)):
-                time.sleep(0.02)
-            time.sleep(delay)
-            self.cluster.start(late)
-
-        threading.Thread(target=come_back, daemon=True).start()
-        self.begin(ended, taken, healthy=False, lost=taken, same_name=True)
+        self.begin(ended, taken, healthy=False, heals=False, lost=taken, same_name=True)
+        self.settled()
+        cluster.start(late)
+        deadline = time.monotonic() + 60
+        while "--keep" not in cluster.command("status").stdout:
+            if time.monotonic() > deadline:
+                self.problem("8 two histories with writes did not stop", self.me.era, True)
+                break
+            time.sleep(0.2)
+        time.sleep(1)
+        stopped = time.monotonic()
+        time.sleep(self.rng.choice([1, 1, 5]))
+        if not cluster.command("restore", "--yes", timeout=90).returncode:
+            self.problem("9 a restore chose between two histories by itself", self.me.era, True)
+        self.began = time.monotonic()
+        kept = cluster.address.split(",")[next(n for n in cluster.ids if n != late)]
+        facts = self.restore("--keep", kept)
+        self.begin(time.monotonic(), self.began, closed=stopped, **facts)
 
     def declare(self, trouble=None):
         """Runs `shoal restore` on a cluster that is serving.
@@ -310,10 +322,11 @@ class Histories(Scenario):
     def reimport(self, how):
         """Imports the same files again: after a drop, followed by a swap, or into a new cluster."""
         self.settled()
-        cluster, partitions = self.cluster, self.plan["partitions"]
+        cluster, partitions, facts = self.cluster, self.plan["partitions"], {}
         if how == "swap":
             cluster.load(self.spec, partitions, "--graph", "next")
-            cluster.command("swap", "default", "next", check=True)
+            facts["swapped"] = self.insist("swap", "default", "next")
+            facts["closed"] = time.monotonic()
             # After the swap, the connected clients must go on reading the graph that they had.
             time.sleep(3)
         self.began = time.monotonic()
@@ -323,11 +336,19 @@ class Histories(Scenario):
                 cluster.wipe(n)
             cluster.start(*cluster.ids)
         else:
-            cluster.command("drop", "next" if how == "swap" else "default", check=True)
+            self.began = self.insist("drop", "next" if how == "swap" else "default")
         ended = time.monotonic()
         if how != "swap":
             cluster.load(self.spec, partitions)
-        self.begin(ended, 0, lost=0)
+        self.begin(ended, 0, lost=0, **facts)
+
+    def insist(self, *command):
+        """Forces a command that loses writes, once it has been refused. Returns when that began."""
+        if "writes would be lost" not in self.cluster.command(*command).stderr:
+            self.problem("1 writes were given up without --force", command, True)
+        began = time.monotonic()
+        self.cluster.command(*command, "--force", check=True)
+        return began
 
     def finish(self):
         if not self.status:
@@ -354,15 +375,22 @@ class HistoryChecker:
     """
 
     def __init__(self, config, events):
-        self.config, self.events = config, events
+        self.config = config
         self.wrong, self.late, self.counts = defaultdict(list), defaultdict(list), Counter()
         self.eras = {e["era"]: e for e in events if e["op"] == "era"}
+        self.events = [self.as_refusal(e) for e in events]
         self.intents = {e["key"]: e for e in events if e["op"] == "intent"}
         acks = [e for e in events if e["op"] == "write" and "error" not in e]
         self.last_shared = [
             self.last_kept([e for e in acks if e["era"] == number], self.eras[number + 1])
             for number in range(len(self.eras))
         ]
+
+    def as_refusal(self, call):
+        """A graph that was swapped out refuses writes, which must then not have been written."""
+        swapped = self.eras.get(call["era"] + 1, {}).get("swapped", float("inf"))
+        is_refused = call["op"] == "write" and call.get("error") == "InvalidArgument"
+        return {**call, "error": "Unavailable"} if is_refused and call["t1"] > swapped else call
 
     def last_kept(self, acks, after):
         """The last epoch of an era that the next one holds too, as the marks of its writes show."""
@@ -393,6 +421,9 @@ class HistoryChecker:
         first = {}
         for write in sorted(writes, key=lambda e: e["t0"]):
             first.setdefault(self.intents[write["key"]]["mark"], write)
+        for write in acks:
+            if first[self.intents[write["key"]]["mark"]]["t0"] > era.get("closed", float("inf")):
+                self.note("9 a history that had stopped or was swapped out took a write", write)
         for mark in marks:
             if mark not in first or first[mark]["t0"] > era.get("lost", era["ended"]):
                 self.note("9 a write of another history is in this one", era, mark)

@@ -256,7 +256,7 @@ class Races(Scenario):
             if said is not None:
                 got = contents_of(shoal.connect(self.cluster.address, graph="copy", timeout=30))
                 self.me.log(op="copy", how=how, epoch=epoch, got=got)
-            self.cluster.command("drop", "copy")
+            self.cluster.command("drop", "copy", "--force")
 
 
 class RaceChecker(timed.TimedChecker):

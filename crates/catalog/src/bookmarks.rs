@@ -3,12 +3,19 @@
 //! A write's key makes that one write safe to send again, but only for an hour. A bookmark lets a
 //! pipeline resume after any time, from any machine. A write is accepted only if the bookmark has the
 //! value that its writer expects, so no input is written twice and none is skipped.
+//!
+//! A graph's bookmarks also say which writes it has, since [one of them](WRITES_PREFIX) stands for all the
+//! writes that move none. That is how a swap or a drop is proved to lose nothing.
 
 use std::collections::BTreeMap;
+use std::ops::Bound;
 
 use shoal_wire::Wire;
 
-use crate::{Digest, Refusal};
+use shoal_protocol::bookmarks::{FILES_PREFIX, WRITES_PREFIX, ingested_records, writes_of};
+use shoal_protocol::history::Mark;
+
+use crate::{Digest, Refusal, State};
 
 const MAX_BOOKMARKS: usize = 10_000;
 /// No bookmark can have this name. It holds the digest of each list of bookmarks that the import was given.
@@ -66,13 +73,44 @@ impl Bookmarks {
         self.get(IMPORTED).as_chunks().0.contains(&digest(bookmarks).0)
     }
 
+    /// Notes that the newest epoch of `state` holds a write that no other bookmark stands for.
+    pub fn note_write(&mut self, state: &State) {
+        let own = state.schema().map(|schema| writes_of(schema.graph));
+        self.0.extend(own.map(|name| (name, state.mark().to_string().into())));
+    }
+
+    /// The name of one of the `other` bookmarks that these, of the graph `state`, are not proved to have reached.
+    pub fn lacks<'a>(&self, state: &State, other: &'a Self) -> Option<&'a str> {
+        let mut names = other.0.keys().map(String::as_str);
+        names.find(|name| !self.has_reached(state, name, other.get(name)))
+    }
+
+    fn has_reached(&self, state: &State, name: &str, value: &[u8]) -> bool {
+        let own = self.get(name);
+        if own == value || name == IMPORTED || name.starts_with(FILES_PREFIX) {
+            return true;
+        }
+        if !name.starts_with(WRITES_PREFIX) {
+            return ingested_records(value).is_some_and(|it| Some(it) < ingested_records(own));
+        }
+        let parse = |value| std::str::from_utf8(value).ok()?.parse::<Mark>().ok();
+        let Some((wanted, own)) = parse(value).zip(parse(own)) else { return false };
+        // An epoch's number may have been used again since. Only the graph itself knows its earlier branches.
+        let is_itself = state.schema().is_some_and(|schema| name == writes_of(schema.graph));
+        let had = if is_itself { state.layout.lineage.mark(wanted.epoch) } else { own };
+        wanted.epoch <= own.epoch && wanted.branch == had.branch
+    }
+
     pub fn apply(&mut self, BookmarkMove { name, from, to }: &BookmarkMove) -> Result<(), Refusal> {
         if self.get(name) != from {
             return Err(Refusal::Bookmark(format!(
                 "bookmark {name:?} is not where this write expects: read it, and go on from there"
             )));
         }
-        let count = self.0.len() - usize::from(self.0.contains_key(IMPORTED));
+        let later = self.0.range::<str, _>((Bound::Included(WRITES_PREFIX), Bound::Unbounded));
+        let uncounted = later.take_while(|(name, _)| name.starts_with(WRITES_PREFIX)).count();
+        let count = self.0.len() - usize::from(self.0.contains_key(IMPORTED)) - uncounted;
+        let count = if name.starts_with(WRITES_PREFIX) { uncounted } else { count };
         if to.is_empty() {
             self.0.remove(name);
         } else if count < MAX_BOOKMARKS || self.0.contains_key(name) {

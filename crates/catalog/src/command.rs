@@ -46,10 +46,10 @@ pub enum Command {
     },
     /// Starts a new history, because epochs may have been lost.
     Restore {
-        /// Chosen at random by the sender, and the same in every copy of the command.
-        nonce: u64,
-        /// The cluster's new identity, if the restore had to start a new Raft group.
-        cluster: Option<ClusterId>,
+        /// The cluster's new identity.
+        cluster: ClusterId,
+        /// What is to be added to [`Layout::overruled`](crate::Layout::overruled).
+        overruled: BTreeMap<ClusterId, Vec<String>>,
     },
     /// Puts an address on the roster, or lets a server that is being drained or was removed serve
     /// again. Gives [`Outcome::Added`].
@@ -270,7 +270,7 @@ pub enum Command {
 }
 shoal_wire::oneof! {
     Command {
-        1: Found { 1: cluster, 2: addresses }, 2: Restore { 1: nonce, 2: cluster },
+        1: Found { 1: cluster, 2: addresses }, 2: Restore { 1: cluster, 2: overruled },
         3: Add { 1: address }, 4: Start { 1: server, 2: after, 3: zone, 4: versions }, 5: Upgrade,
         6: SetSilent { 1: server, 2: silent }, 7: SetShortOfSpace { 1: by, 2: short },
         8: SetStanding { 1: server, 2: standing }, 9: BeginImport { 1: schema, 2: fingerprint },

@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use shoal_types::{Epoch, PartitionId};
 
+use crate::histories::Point;
 use crate::{EpochRecord, Layout, SaveRecord, State, Time};
 
 /// No further epoch is added to an update that already has this many writes.
@@ -36,6 +37,7 @@ shoal_wire::message! { Cursor { 1: revision, 2: leader, 3: newest, 4: layout, 5:
 #[derive(Clone, Debug)]
 pub struct Update {
     revision: u64,
+    last_change: Point,
     now: Time,
     fence: Time,
     horizon: Epoch,
@@ -51,7 +53,7 @@ pub struct Update {
 shoal_wire::message! {
     Update {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: base,
-        9: last_cut, 10: records, 11: newest, 15: saves
+        9: last_cut, 10: records, 11: newest, 15: saves, 16: last_change
     }
 }
 
@@ -102,6 +104,7 @@ impl State {
             cursor.revision <= self.revision && !self.has_diverged(cursor.revision, cursor.leader);
         follows.then(|| Update {
             revision: self.revision,
+            last_change: self.last_change,
             now: self.now,
             fence: self.fence,
             horizon: self.horizon,
@@ -124,6 +127,7 @@ impl State {
     pub fn absorb(&mut self, update: Update) -> bool {
         let Update {
             revision,
+            last_change,
             now,
             fence,
             horizon,
@@ -138,7 +142,7 @@ impl State {
         } = update;
         self.saves.absorb(saves);
         (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
-        (self.nodes, self.edges) = (nodes, edges);
+        (self.nodes, self.edges, self.last_change) = (nodes, edges, last_change);
         if let Some(layout) = layout {
             self.layout = layout;
         }

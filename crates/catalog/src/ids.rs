@@ -6,7 +6,9 @@ use std::time::Duration;
 use shoal_protocol::ServerId;
 
 /// Drawn at random when a cluster is founded, so that servers and folders of two clusters are never mixed up.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, serde::Serialize, serde::Deserialize)]
+#[derive(
+    Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, serde::Serialize, serde::Deserialize,
+)]
 pub struct ClusterId(pub u64);
 shoal_wire::newtype! { ClusterId(u64) }
 

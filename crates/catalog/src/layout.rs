@@ -21,6 +21,9 @@ pub struct Layout {
     pub format: Option<u8>,
     /// The identities that the cluster had before each restore, oldest first.
     pub predecessors: Vec<ClusterId>,
+    /// The identities that an operator's restore has ended, each with the addresses of the servers that it
+    /// reached. It is filled only in the catalog for the cluster as a whole.
+    pub overruled: BTreeMap<ClusterId, Vec<String>>,
     /// The latest terms of leadership, oldest first. Each has the revision of its first Raft entry, and
     /// the random tag that its leader drew ([`Entry::leader`](crate::Entry::leader)).
     pub leaders: Vec<(u64, u64)>,
@@ -41,7 +44,7 @@ pub struct Layout {
 shoal_wire::message! {
     Layout {
         1: version, 2: cluster, 3: format, 4: predecessors, 5: leaders, 6: lineage, 7: names,
-        8: servers, 9: graph, 10: pins
+        8: servers, 9: graph, 10: pins, 15: overruled
     }
 }
 

@@ -54,6 +54,12 @@ pub enum Refusal {
     /// A call with this key has been withdrawn, and this attempt is not admitted as another call's.
     #[error("nothing was written: the writer has withdrawn a call with this key")]
     Withdrawn,
+    /// Another graph has taken this one's name.
+    #[error(
+        "nothing was written, since this graph has been swapped out: connect again, to the graph that \
+         now has its former name"
+    )]
+    SwappedOut,
     /// Too much has been written ahead of the graph's clock, which this feed holds back. The write may be
     /// sent again.
     #[error(
@@ -66,6 +72,6 @@ shoal_wire::oneof! {
     Refusal {
         1: NotDurable(1: it), 2: Fenced, 3: NodesChanged, 4: NoMoreRows(1: it), 5: KeyReused,
         6: Bookmark(1: it), 7: Time(1: it), 8: NoGraph, 9: AlreadyImported, 10: Expired(1: it),
-        11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 20: Ahead(1: it),
+        11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 25: SwappedOut, 20: Ahead(1: it),
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use shoal_protocol::history::Mark;
 use shoal_types::{Epoch, PartitionId, Schema, mix};
 
+use crate::histories::{Point, Side, Trail};
 use crate::{Layout, Log, Placement, Saves, Time};
 
 /// The catalog as of one Raft entry. All its fields are from the same moment, and a clone is cheap.
@@ -15,6 +16,8 @@ use crate::{Layout, Log, Placement, Saves, Time};
 pub struct State {
     /// How many entries have been applied. Of two states, the one with more is the later.
     pub revision: u64,
+    /// In the root catalog, the last entry that [changed](crate::histories) any graph.
+    pub last_change: Point,
     /// Catalog time.
     pub now: Time,
     /// The catalog time of a minute ago. A write that began before this can no longer commit.
@@ -35,7 +38,10 @@ pub struct State {
     pub saves: Saves,
 }
 shoal_wire::message! {
-    State { 1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: log, 15: saves }
+    State {
+        1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: log, 15: saves,
+        16: last_change
+    }
 }
 
 impl State {
@@ -62,6 +68,45 @@ impl State {
     pub fn has_diverged(&self, revision: u64, leader: u64) -> bool {
         revision <= self.revision
             && self.layout.leader_at(revision).is_some_and(|own| own != leader)
+    }
+
+    /// Whether this is the `earlier` state, or a later one of the same history.
+    pub fn continues(&self, earlier: &Self) -> bool {
+        earlier.revision <= self.revision
+            && !self.has_diverged(earlier.revision, earlier.layout.leader())
+    }
+
+    /// The revision, with at most this many of the latest leaders.
+    pub fn trail(&self, leaders: usize) -> Trail {
+        let all = &self.layout.leaders;
+        Trail {
+            revision: self.revision,
+            leaders: all[all.len().saturating_sub(leaders)..].to_vec(),
+        }
+    }
+
+    /// A state that has nothing but this trail.
+    pub fn outline_of(Trail { revision, leaders }: Trail) -> Self {
+        Self {
+            revision,
+            layout: Arc::new(Layout { leaders, ..Layout::default() }),
+            ..Self::default()
+        }
+    }
+
+    /// What the server at `address` knows of its history, if it knows this committed root catalog.
+    pub fn side(&self, address: &str, members: Vec<String>) -> Side {
+        Side {
+            address: address.to_owned(),
+            cluster: self.layout.cluster,
+            trail: self.trail(usize::MAX),
+            committed: self.revision,
+            last_change: self.last_change,
+            members,
+            roster: self.layout.roster().map(|(_, it)| it.address.clone()).collect(),
+            overruled: self.layout.overruled.clone(),
+            ..Side::default()
+        }
     }
 
     /// A hash that every member must get for the same log, whichever release it runs.

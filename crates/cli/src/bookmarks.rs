@@ -3,16 +3,18 @@
 //! A bookmark records how far a writer, such as `shoal ingest`, has read its input. Each writer can
 //! therefore be pointed at the new graph, and resumes with the first record that the export lacks.
 //!
+//! Some of them are the *proof* that the new graph has the exported graph's other writes, which a swap asks for.
+//!
 //! The import sets them before the graph appears. They are set afterwards only if it could not, or if the
 //! graph is imported empty and the export is then ingested.
 
 use std::collections::BTreeMap;
-use std::path::Path;
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
-use serde::Deserialize;
+use anyhow::{Context, Result, bail, ensure};
 use shoal_client::{Bookmark, Call, Client, Options, Write};
+use shoal_import::source::Origin;
+use shoal_protocol::bookmarks::writes_of;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::patience::patiently;
@@ -22,65 +24,117 @@ const AGAIN: &str = "the graph lacks some of its bookmarks: run this again befor
 const AWAITED: &str = "the bookmarks of an export, once it is ingested";
 
 /// The value of each bookmark, by its name.
+#[derive(Default)]
 pub struct Bookmarks(pub BTreeMap<String, Vec<u8>>);
 
-/// The part of `export.json` that is needed here. The values of the bookmarks are in hexadecimal.
-#[derive(Deserialize)]
-struct Description {
-    bookmarks: Option<BTreeMap<String, String>>,
-    nodes: Option<u64>,
+/// An export that is being loaded.
+pub struct Export {
+    pub origin: Origin,
+    /// Whether the user has named its description, and so says that the input is that export.
+    is_named: bool,
+    /// Whether the input is both of its own tables.
+    is_whole: bool,
 }
 
-impl Bookmarks {
-    /// The bookmarks that a graph begins with, given an export's `export.json`. If it `is_empty` although
-    /// the export is not, it only notes that it awaits them: see [`Bookmarks::set_if_awaited`].
-    pub fn read(path: &Path, is_empty: bool) -> Result<Self> {
-        let read = || -> Result<Self> {
-            let Description { bookmarks, nodes } = serde_json::from_slice(&std::fs::read(path)?)?;
-            let bookmarks = bookmarks.context(
-                "the export did not record them. Export again without --epoch, with a token that \
-                 may write, while the catalog answers. Or leave out --bookmarks, and give the new \
-                 graph only records that the export lacks: a feed that is run again from its start \
-                 would write all of its edges a second time",
-            )?;
-            match is_empty && nodes != Some(0) && !bookmarks.is_empty() {
-                true => Ok(Self([(AWAITED.to_owned(), digest(&bookmarks))].into())),
-                false => Self::decode(bookmarks),
-            }
+impl Export {
+    /// The export that these tables are of, or else the one with the `named` description.
+    pub fn of(nodes: Option<&str>, edges: &str, named: Option<&str>) -> Result<Option<Self>> {
+        let beside = Origin::of_tables(nodes, edges)?;
+        let is_own = |table, name| Origin::of_table(table, name).map(|it| it.is_some());
+        let is_whole =
+            is_own(edges, "edges")? && nodes.map_or(Ok(false), |it| is_own(it, "nodes"))?;
+        let Some(place) = named else {
+            return Ok(beside.map(|origin| Self { origin, is_named: false, is_whole }));
         };
-        read().with_context(|| format!("cannot read bookmarks from {}", path.display()))
+        let origin = Origin::read(place)?;
+        let origin = origin.with_context(|| format!("cannot read bookmarks from {place}"))?;
+        ensure!(
+            beside.is_none_or(|it| it.is_same(&origin)),
+            "--bookmarks is of another export than the edges, so feeds would skip or repeat records: \
+             give the export.json that lies beside the edges"
+        );
+        ensure!(
+            origin.bookmarks.is_some(),
+            "cannot read bookmarks from {place}: the export did not record them. Export again without \
+             --epoch, with a token that may write, while the catalog answers. Or leave out --bookmarks, \
+             and give the new graph only records that the export lacks: a feed that is run again from \
+             its start would write all of its edges a second time"
+        );
+        Ok(Some(Self { origin, is_named: true, is_whole }))
     }
 
-    fn decode(bookmarks: impl IntoIterator<Item = (String, String)>) -> Result<Self> {
-        let decode = |(name, value)| Ok((name, hex::decode(value)?));
-        bookmarks.into_iter().map(decode).collect::<Result<_>>().map(Self)
+    /// Refuses to load it into a graph that would give its nodes other neighbors.
+    pub fn check_direction(&self, is_directed: bool) -> Result<()> {
+        match (self.origin.directed, is_directed) {
+            (Some(true), false) => bail!(
+                "the exported graph was directed, so the copy would have other neighbors: add \
+                 --directed to its import, or import the export with --undirected if you mean that"
+            ),
+            (Some(false), true) => bail!(
+                "the exported graph was undirected, and did not keep which end of an edge was its \
+                 src: import it without --directed"
+            ),
+            _ => Ok(()),
+        }
     }
 
-    /// Whether the graph awaits an export's bookmarks, without which a feed would write its records again.
-    pub fn are_awaited(client: &Client, patience: Duration) -> Result<bool> {
-        let awaited = || patiently(patience, || client.bookmark(AWAITED, &Call::default()));
-        Ok(client.schema().imported_nodes() == 0 && !awaited()?.is_empty())
+    /// The bookmarks that its import begins with. A graph that `is_empty` although the export is not has
+    /// none yet, and at most notes that it awaits them.
+    pub fn first_bookmarks(&self, is_empty: bool) -> Result<Bookmarks> {
+        if !is_empty || self.origin.nodes == Some(0) {
+            return self.bookmarks(self.is_whole || self.is_named);
+        }
+        let awaits = self.is_named && self.origin.bookmarks.iter().any(|all| !all.is_empty());
+        Ok(Bookmarks(BTreeMap::from_iter(awaits.then(|| (AWAITED.to_owned(), self.digest())))))
     }
 
-    /// Sets the bookmarks of an export that has just been ingested, if the graph was made to await them.
-    /// Those that the ingest `uses_itself` are left out.
-    pub fn set_if_awaited(
+    /// Gives its bookmarks to a graph that was imported empty, now that it has been ingested there. Those
+    /// that the ingest `uses_itself` are left out.
+    pub fn finish_ingest(
+        &self,
         client: &Client,
-        exported: &BTreeMap<String, String>,
         uses_itself: impl Fn(&str) -> bool,
         patience: Duration,
     ) -> Result<()> {
         let call =
             Call { timeout: Some(patience.max(client.options().timeout)), ..Call::default() };
-        let awaited = client.bookmark(AWAITED, &call).context(AGAIN)?;
-        if awaited == digest(exported) {
-            let is_wanted = |(name, _): &(String, _)| name != AWAITED && !uses_itself(name);
-            Self::decode(exported.clone().into_iter().filter(is_wanted))?
-                .set_with(client, &call)?;
-            let done = Bookmark { name: AWAITED, from: &awaited, to: &[] };
+        let (_, held) = client.bookmarks(&call).context(AGAIN)?;
+        let awaited = held.get(AWAITED);
+        if client.schema().imported_nodes() > 0 || awaited.is_some_and(|it| *it != self.digest()) {
+            return Ok(());
+        }
+        let mut bookmarks = self.bookmarks(self.is_whole || awaited.is_some())?;
+        // Unless the graph awaits them, feeds may have moved on since an earlier run set them.
+        let is_free = |name: &String| awaited.is_some() || !held.contains_key(name);
+        let own = writes_of(client.schema().graph);
+        bookmarks.0.retain(|name, _| is_free(name) && !uses_itself(name) && *name != own);
+        bookmarks.set_with(client, &call)?;
+        if let Some(from) = awaited {
+            let done = Bookmark { name: AWAITED, from, to: &[] };
             client.write_and_move(&Write::default(), &done, &call).context(AGAIN)?;
         }
         Ok(())
+    }
+
+    fn bookmarks(&self, with_proof: bool) -> Result<Bookmarks> {
+        let Origin { bookmarks, writes, .. } = &self.origin;
+        let all = bookmarks.iter().chain(writes.iter().filter(|_| with_proof)).flatten();
+        let decode = |(name, value): (&String, _)| Ok((name.clone(), hex::decode(value)?));
+        let all = all.filter(|it| it.0 != AWAITED).map(decode).collect::<Result<_>>();
+        all.map(Bookmarks).context("the export's bookmarks are damaged")
+    }
+
+    fn digest(&self) -> Vec<u8> {
+        let fields = self.origin.bookmarks.iter().flatten().flat_map(|(name, value)| [name, value]);
+        fields.fold(0, |digest, it| xxh3_64_with_seed(it.as_bytes(), digest)).to_le_bytes().into()
+    }
+}
+
+impl Bookmarks {
+    /// Whether the graph awaits an export's bookmarks, without which a feed would write its records again.
+    pub fn are_awaited(client: &Client, patience: Duration) -> Result<bool> {
+        let awaited = || patiently(patience, || client.bookmark(AWAITED, &Call::default()));
+        Ok(client.schema().imported_nodes() == 0 && !awaited()?.is_empty())
     }
 
     /// Sets only the bookmarks that the graph does not have yet, so it is safe to repeat after a
@@ -109,9 +163,4 @@ impl Bookmarks {
         }
         Ok(())
     }
-}
-
-fn digest(bookmarks: &BTreeMap<String, String>) -> Vec<u8> {
-    let fields = bookmarks.iter().flat_map(|(name, value)| [name, value]);
-    fields.fold(0, |digest, it| xxh3_64_with_seed(it.as_bytes(), digest)).to_le_bytes().into()
 }

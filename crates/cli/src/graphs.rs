@@ -32,8 +32,8 @@ pub struct DropArgs {
     // This allows dropping a graph that has the only copy of some writes, and gains nothing that
     // could be measured. It is off because those writes are then lost. Turn it on once they have
     // been sent to the other graph, or are not wanted. See
-    // journal/bug-swap_drops_keyed_writes_in_silence.md.
-    /// Drop it even if it has taken writes, since a renewal's swap, that the other graph lacks.
+    // journal/swaps.md.
+    /// Drop it even if it has pins, or writes that no other graph is proved to have.
     #[arg(long)]
     force: bool,
 }
@@ -42,14 +42,14 @@ pub struct DropArgs {
 pub struct SwapArgs {
     #[command(flatten)]
     cluster: Cluster,
-    /// One graph.
+    /// The name that clients use. The graph that has it now takes no more writes.
     first: String,
-    /// The other graph.
+    /// The graph that is to take its place.
     second: String,
     // This allows a swap that the cluster cannot prove complete, and gains nothing that could be
     // measured. It is off because the new graph may lack acknowledged writes. Turn it on if you
-    // have checked that it does not. See journal/bug-swap_drops_keyed_writes_in_silence.md.
-    /// Swap them even if one was imported from an export of the other, and may lack later writes.
+    // have checked that it does not. See journal/swaps.md.
+    /// Swap them even if the first has pins, or writes that the second is not proved to have.
     #[arg(long)]
     force: bool,
 }
@@ -106,7 +106,7 @@ pub fn drop(DropArgs { cluster, name, force }: DropArgs) -> Result<()> {
 pub fn swap(SwapArgs { cluster, first, second, force }: SwapArgs) -> Result<()> {
     admin(&cluster)?.swap_graphs(&first, &second, force)?;
     println!(
-        "Swapped {first} and {second}. Clients that are connected stay with the graph they have."
+        "Swapped {first} and {second}. Clients that are connected stay with the graph they have, so writers must connect again."
     );
     Ok(())
 }

@@ -22,7 +22,6 @@ mod import;
 mod ingest;
 mod keys;
 pub mod logging;
-mod origin;
 mod patience;
 mod plan;
 mod restore;

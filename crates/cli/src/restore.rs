@@ -26,26 +26,28 @@ pub struct Args {
     /// Carry the restore out. Without this, the command only says what it would do.
     #[arg(long)]
     yes: bool,
+    /// If the cluster has two histories, the host:port of a server in the one that is to go on.
+    #[arg(long, value_name = "ADDRESS")]
+    keep: Option<String>,
 }
 
 pub fn run(args: Args) -> Result<()> {
     let dialer = Dialer::new(None, None)?;
-    let admin = Admin::new(&args.cluster.addresses, &dialer)?;
+    let addresses = Vec::from_iter(args.keep.iter().chain([&args.cluster.addresses]).cloned());
+    let admin = Admin::new(&addresses.join(","), &dialer)?;
     // Servers that run on copies may be restarting in a new history just now.
-    let plan = admin.plan_restore().or_else(|_| {
+    let plan = admin.plan_restore(args.keep.clone()).or_else(|_| {
         std::thread::sleep(POLL);
-        admin.plan_restore()
+        admin.plan_restore(args.keep.clone())
     })?;
-    if plan.answering.is_empty() {
-        bail!(
-            "nothing was changed: the servers run an earlier release, so start them with this one"
-        );
+    if let Some(keep) = &args.keep {
+        println!("The history of {keep} is kept, and the writes of any other are given up.");
     }
     if !args.yes {
         describe(&plan, "It would go on from");
         bail!("nothing was changed: run the command again with --yes to restore");
     }
-    let done = Admin::restore(&plan, &dialer).map_err(|error| {
+    let done = Admin::restore(&plan, args.keep, &dialer).map_err(|error| {
         let epochs = plan.graphs.iter().map(|it| format!("{:?} at {}", it.name, it.epoch));
         let epochs = Vec::from_iter(epochs).join(", ");
         anyhow!("{error}. The plan was to go on from the log on {}, with {epochs}", plan.server)
@@ -66,7 +68,7 @@ fn describe(plan: &RestorePlan, before_epoch: &str) {
     if !plan.silent.is_empty() {
         println!("These servers do not answer, and may have more: {}.", plan.silent.join(", "));
         println!(
-            "If they are a majority that may have later writes, they will not follow the restore."
+            "If they are half of the members, and return with later writes, the cluster stops for you to choose."
         );
     }
     if !plan.damaged.is_empty() {

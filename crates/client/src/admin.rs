@@ -16,12 +16,11 @@ pub use shoal_protocol::proto::PlanRestoreReply as RestorePlan;
 use shoal_protocol::proto::admin_client::AdminClient;
 use shoal_protocol::proto::change_request::Change;
 use shoal_protocol::proto::{
-    ChangeRequest, Conditions, DropRequest, NoteCopyRequest, PlanRestoreRequest, RestoreRequest,
-    StatusRequest, SwapRequest, UpgradeRequest,
+    ChangeRequest, Conditions, DropRequest, PlanRestoreRequest, RestoreRequest, StatusRequest,
+    SwapRequest, UpgradeRequest,
 };
 pub use shoal_protocol::status::*;
 use shoal_protocol::{Channel, Dialer, Error, ServerId, majority};
-use shoal_types::{Epoch, GraphId};
 use tokio::time::{Instant, timeout, timeout_at};
 use tonic::{Request, Response, Status};
 
@@ -95,7 +94,7 @@ impl Admin {
     }
 
     /// Deletes a graph and its files. Its clients get [`Error::OtherHistory`]. Without `force`, it is
-    /// refused if the graph was replaced by a renewed copy, and has since taken writes that the copy lacks.
+    /// refused if the graph has a pin, or a write that no other graph is proved to have.
     pub fn drop_graph(&self, name: &str, force: bool) -> Result<(), Error> {
         let conditions = Some(self.conditions(&[name], force)?);
         let request = DropRequest { name: name.to_owned(), nonce: fastrand::u64(..), conditions };
@@ -106,7 +105,7 @@ impl Admin {
     }
 
     /// Exchanges the names of two graphs in one step. Clients stay with the graph that they have. Without
-    /// `force`, it is refused if one is a renewed copy of the other and lacks some of its writes.
+    /// `force`, it is refused if the first has a pin, or a write that the second is not proved to have.
     pub fn swap_graphs(&self, first: &str, second: &str, force: bool) -> Result<(), Error> {
         let conditions = self.conditions(&[first, second], force)?;
         let history = conditions.histories.get(second).map_or("of the other", String::as_str);
@@ -131,25 +130,6 @@ impl Admin {
         Ok(Conditions { histories, force })
     }
 
-    /// Says that the graph `name` was imported from an export of this epoch of `original`, if the
-    /// export names one.
-    pub fn note_copy(
-        &self,
-        name: &str,
-        original: Option<GraphId>,
-        epoch: Epoch,
-    ) -> Result<(), Error> {
-        let request = NoteCopyRequest {
-            name: name.to_owned(),
-            original: original.map(|id| id.0),
-            epoch: epoch.0,
-        };
-        let ask = async |mut server: AdminClient<Channel>| {
-            server.note_copy(timed(request.clone())).await.map(drop)
-        };
-        self.make(ask, REPEAT)
-    }
-
     /// Makes the cluster use the newest format version that every server supports.
     pub fn upgrade(&self) -> Result<(), Error> {
         let ask = async |mut server: AdminClient<Channel>| {
@@ -159,14 +139,15 @@ impl Admin {
     }
 
     /// Finds out what a restore would do. It changes nothing.
-    pub fn plan_restore(&self) -> Result<RestorePlan, Error> {
+    /// `keep` names a server whose history is to go on, if there are several.
+    pub fn plan_restore(&self, keep: Option<String>) -> Result<RestorePlan, Error> {
         let probe = async |mut server: AdminClient<Channel>| {
             let request = PlanRestoreRequest { probe: true, ..Default::default() };
             server.plan_restore(timed(request)).await.map(|_| server)
         };
         let mut server = self.ask(probe, |_| true)?;
         let addresses = self.servers.iter().map(|(address, _)| address.clone()).collect();
-        let plan = server.plan_restore(PlanRestoreRequest { addresses, probe: false });
+        let plan = server.plan_restore(PlanRestoreRequest { addresses, probe: false, keep });
         self.await_restore(plan, |cause| Error::unavailable(format!("no plan was made: {cause}")))
     }
 
@@ -175,11 +156,15 @@ impl Admin {
     ///
     /// Unlike the other calls it is sent only once. A second restore would tell where the first one's
     /// history had got to, and not where it began.
-    pub fn restore(plan: &RestorePlan, dialer: &Dialer) -> Result<RestorePlan, Error> {
+    pub fn restore(
+        plan: &RestorePlan,
+        keep: Option<String>,
+        dialer: &Dialer,
+    ) -> Result<RestorePlan, Error> {
         let admin = Self::new(&plan.server, dialer)?;
         let mut server = admin.servers[0].1.clone();
         let addresses = [&plan.answering[..], &plan.silent].concat();
-        let restore = server.restore(RestoreRequest { majority: plan.majority, addresses });
+        let restore = server.restore(RestoreRequest { addresses, keep });
         let in_doubt = |cause: &str| Error::change_in_doubt(cause, AFTER_A_RESTORE_IN_DOUBT);
         let reply = admin.await_restore(restore, in_doubt)?;
         Ok(reply.done.unwrap_or_else(|| plan.clone()))

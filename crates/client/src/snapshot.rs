@@ -43,7 +43,13 @@ impl Client {
             At::Epoch(epoch) => {
                 // Replicas may lag, so they can confirm only that an epoch exists. Only the catalog can
                 // say that it does not.
-                let mut newest = probe(Wanted::Newest(Epoch::IMPORT))?.epoch;
+                let mut newest = match probe(Wanted::Newest(Epoch::IMPORT)) {
+                    // Servers that have stopped for another history answer only for a given epoch.
+                    Err(error @ Error::Unavailable { .. }) => {
+                        probe(Wanted::Exactly(epoch)).map_err(|_| error)?.epoch
+                    }
+                    found => found?.epoch,
+                };
                 if epoch > newest {
                     newest = self.cluster.resolve(None, deadline)?;
                 }

@@ -144,7 +144,11 @@ impl Client {
             graph.max_decoding_message_size(MAX_MESSAGE_BYTES).list_bookmarks(request).await
         })?;
         self.advance_to(Epoch(reply.epoch));
-        let bookmarks = reply.bookmarks.into_iter().map(|(name, value)| (name, value.into()));
+        let bookmarks = reply
+            .bookmarks
+            .into_iter()
+            .chain(reply.writes)
+            .map(|(name, value)| (name, value.into()));
         Ok((Epoch(reply.epoch), bookmarks.collect()))
     }
 

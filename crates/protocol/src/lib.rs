@@ -4,6 +4,7 @@
 //! are gRPC ([`proto`]). Batches, which are nearly all of the bytes, travel as plain [`frames`].
 
 pub mod access;
+pub mod bookmarks;
 mod dial;
 pub mod edge_data;
 mod error;

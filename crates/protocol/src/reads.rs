@@ -253,11 +253,14 @@ pub enum Refusal {
     /// This server lacks the memory for the answer. Try another replica, or fewer nodes at a time.
     #[error("has too little memory for the answer")]
     NoRoom,
+    /// Nobody can say which epoch is the newest. Epochs that are asked for by number can still be read.
+    #[error("has stopped, since the cluster has two histories: see `shoal status`")]
+    Stopped,
 }
 shoal_wire::oneof! {
     Refusal {
         1: NotServing, 2: Behind, 3: Overloaded, 4: OtherGraph, 5: Expired, 6: Unknown(1: it),
-        7: TooLarge, 8: NoRoom,
+        7: TooLarge, 8: NoRoom, 9: Stopped,
     }
 }
 

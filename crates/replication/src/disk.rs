@@ -49,11 +49,6 @@ pub trait Disk: Send + Sync + 'static {
     /// it. A copy may be out of date, so a member that knows it runs on one is not relied on until it
     /// has caught up.
     fn disk_id(&self) -> u64;
-
-    /// The present moment, in a form that only the group's user needs to understand.
-    fn now(&self) -> Bytes {
-        Bytes::new()
-    }
 }
 
 /// A folder of the file system, written from the runtime's blocking threads.
@@ -62,7 +57,6 @@ pub struct Folder {
     path: PathBuf,
     disk_id: u64,
     marker: Arc<Mutex<Marker>>,
-    clock: fn() -> Bytes,
 }
 
 impl Folder {
@@ -75,17 +69,12 @@ impl Folder {
         sync_parent(&path).map_err(|error| at(&path, error))?;
         let marker = Marker::open(&path).map_err(|error| at(&path, error))?;
         let disk_id = marker.disk_id().map_err(|error| at(&path, error))?;
-        Ok(Self { path, disk_id, marker: Arc::new(Mutex::new(marker)), clock: Bytes::new })
+        Ok(Self { path, disk_id, marker: Arc::new(Mutex::new(marker)) })
     }
 
     /// How many times a backup has been copied into the folder.
     pub fn copies(&self) -> u64 {
         self.marker.lock().copies
-    }
-
-    /// Takes [`Disk::now`] from this clock.
-    pub fn with_clock(self, clock: fn() -> Bytes) -> Self {
-        Self { clock, ..self }
     }
 
     fn on_file<T: Send + 'static>(
@@ -157,10 +146,6 @@ impl Disk for Folder {
 
     fn disk_id(&self) -> u64 {
         self.disk_id
-    }
-
-    fn now(&self) -> Bytes {
-        (self.clock)()
     }
 }
 

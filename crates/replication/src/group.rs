@@ -127,12 +127,6 @@ impl Group {
         self.member.store.was_damaged()
     }
 
-    /// The [`Disk::now`](crate::Disk::now) at which this member's log last grew, even in an earlier
-    /// process. It has acknowledged no entry that came later. It is empty if that is not known.
-    pub async fn last_growth(&self) -> std::io::Result<Bytes> {
-        self.member.store.last_growth().await
-    }
-
     /// Whether every member has started on a copy of its disk, and no command has been proposed since.
     /// The copies may lack committed commands, so the leader's next command should record that they may
     /// have been lost.
@@ -144,16 +138,6 @@ impl Group {
         required_log.is_some()
             && contents.purged <= required_log
             && !since.any(|entry| matches!(entry.payload, EntryPayload::Normal(_)))
-    }
-
-    /// Whether this member runs on a copy of its disk, and has not caught up since.
-    pub fn is_copy(&self) -> bool {
-        self.member.state().is_some_and(|state| state.is_copy)
-    }
-
-    /// Ends [`Waiting::Copies`] without a new group: this one goes on from the copies.
-    pub fn go_on_from_copies(&self) {
-        self.member.memory.lock().goes_on_from_copies = true;
     }
 
     /// This server's view of the group, as it changes.

@@ -66,13 +66,12 @@ pub use copies::birthmark;
 pub use disk::{Disk, Folder};
 pub use error::Error;
 pub use group::{Applied, Group};
-pub use ports::{LogIndex, MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, StateMachine, Transport};
+pub use ports::{ASTRAY, LogIndex, MAX_COMMAND_BYTES, MAX_MESSAGE_BYTES, StateMachine, Transport};
 pub use quorum::needed_for_a_start;
 pub use restore::SavedLog;
 pub use room::Shortfall;
 pub use status::{Role, Seat, Status, Waiting};
 pub use store::mend;
-pub use voters::Voters;
 
 /// The frames that a member's files are made of, for a program that reads or writes those of a stopped one.
 pub mod frames {

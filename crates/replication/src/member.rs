@@ -11,6 +11,7 @@ use rand::{Rng, SeedableRng};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::timeout;
 
+use crate::ports::ASTRAY;
 use crate::room::{Abstention, copy_bytes, shortfall};
 use crate::store::{Applier, Machine, Store};
 use crate::timing::QUESTION_CALL;
@@ -55,8 +56,6 @@ pub struct Memory {
     /// Equal to `required_log` if every voter was running on a copy of its disk when this member
     /// started, and otherwise `None`.
     pub put_back_to: Option<LogId>,
-    /// Whether it has been told to go on although every voter runs on a copy of its disk.
-    pub goes_on_from_copies: bool,
     /// Whether its state machine has applied all of the required log.
     pub caught_up: bool,
     pub raft: Option<Raft>,
@@ -94,7 +93,7 @@ impl Member {
         let mut rng = SmallRng::seed_from_u64(config.seed);
         let role = Role::Waiting(Waiting::CatchingUp);
         let (seats, applied) = (Vec::new(), LogIndex(0));
-        let status = Status { role, leader: None, term: 0, seats, voters: None, applied };
+        let status = Status { role, leader: None, term: 0, seats, has_tried_disk: false, applied };
         Self {
             config,
             store,
@@ -147,12 +146,18 @@ impl Member {
         request: &Request,
         limit: impl FnOnce(usize) -> Duration,
     ) -> Result<Response, String> {
-        let request = wire::encode(request);
-        let limit = limit(request.len());
-        let response = timeout(limit, self.transport.call(address, request))
+        let bytes = wire::encode(request);
+        let limit = limit(bytes.len());
+        let response = timeout(limit, self.transport.call(address, bytes))
             .await
-            .map_err(|_| format!("{address} did not answer in {limit:?}"))?
-            .map_err(|error| format!("{address} cannot be reached: {error}"))?;
+            .map_err(|_| format!("{address} did not answer in {limit:?}"))?;
+        let is_question = matches!(request, Request::Hello | Request::Recover { .. });
+        let response = match response {
+            Err(error) if is_question && error.kind() == ASTRAY => return Ok(Response::Astray),
+            response => {
+                response.map_err(|error| format!("{address} cannot be reached: {error}"))?
+            }
+        };
         match wire::decode(&response)? {
             Response::Declined(why) => Err(format!("{address} declined: {why}")),
             response => Ok(response),

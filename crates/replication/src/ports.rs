@@ -13,6 +13,10 @@ pub const MAX_COMMAND_BYTES: usize = 2 << 20;
 /// No request or response is larger than this. Snapshots travel in pieces.
 pub const MAX_MESSAGE_BYTES: usize = 3 << 20;
 
+/// The kind of error by which a [`Transport`] says that a server has gone on in another history of the group.
+/// A starting member does not wait for such a server, just as for one that has lost its disk.
+pub const ASTRAY: io::ErrorKind = io::ErrorKind::PermissionDenied;
+
 /// The position of an entry in the group's log. Raft's own entries, such as changes of members, have
 /// positions too, so the indexes that a [`StateMachine`] sees rise but have gaps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -62,10 +66,4 @@ pub trait StateMachine: Send + Sync + 'static {
 pub trait Transport: Send + Sync + 'static {
     /// Makes one call.
     fn call(&self, address: &str, request: Bytes) -> BoxFuture<'static, io::Result<Bytes>>;
-
-    /// Whether the last answer from `address` showed that its server has gone on from an old disk, so
-    /// that its log is not a continuation of this member's, however long it is.
-    fn has_gone_astray(&self, _address: &str) -> bool {
-        false
-    }
 }

@@ -22,7 +22,7 @@ use crate::store::Record;
 use crate::timing::{LISTENING, RETRY, SLOW_RETRY};
 use crate::types::{LogId, MemberId};
 use crate::wire::{MemberState, Request, Response};
-use crate::{Voters, Waiting, restore};
+use crate::{Waiting, restore, voters};
 
 /// An answer may name members that have not been asked yet. They are asked in at most this many rounds.
 const MAX_HOPS: usize = 4;
@@ -89,8 +89,7 @@ async fn ask_members(member: &Member) -> Result<Survey, Waiting> {
     let request = Request::Recover { group: first.own.charter.group, heard };
     let answers = member.ask_all(first.answers.keys().cloned(), &request).await;
     let process_ids = first.process_ids();
-    let mut second = Survey { answers: BTreeMap::new(), ..first };
-    second.note(member, answers);
+    let second = Survey { answers, ..first };
     second.judge()?;
     if second.process_ids() == process_ids { Ok(second) } else { Err(Waiting::CatchingUp) }
 }
@@ -99,8 +98,6 @@ struct Survey {
     own: MemberState,
     own_address: String,
     answers: BTreeMap<String, Response>,
-    /// The addresses that the transport knows to have gone on from old disks.
-    astray: BTreeSet<String>,
 }
 
 impl Survey {
@@ -109,14 +106,7 @@ impl Survey {
             own: member.state()?,
             own_address: member.config.address.clone(),
             answers: BTreeMap::new(),
-            astray: BTreeSet::new(),
         })
-    }
-
-    fn note(&mut self, member: &Member, answers: BTreeMap<String, Response>) {
-        self.astray
-            .extend(answers.keys().filter(|it| member.transport.has_gone_astray(it)).cloned());
-        self.answers.extend(answers);
     }
 
     async fn explore(&mut self, member: &Member) {
@@ -125,23 +115,21 @@ impl Survey {
             let caller = member.memory.lock().caller.clone();
             let named = self.best().membership.nodes().map(|(_, node)| node.addr.clone());
             let new: Vec<_> = named.chain(caller).filter(|a| asked.insert(a.clone())).collect();
-            self.note(member, member.ask_all(new, &Request::Hello).await);
+            self.answers.extend(member.ask_all(new, &Request::Hello).await);
         }
     }
 
     /// The members of this group that answered, and this one. Those that have gone on from old disks
     /// are left out, like members that have lost their disks, unless they are most of the voters.
     fn members(&self) -> impl Iterator<Item = &MemberState> {
-        let voters_of =
-            |it: &MemberState| Voters::new(Some(it.member), Some(&it.charter), &it.membership);
-        let voters = voters_of(&self.own);
         let has_gone_on = |address: &str| {
             self.member_at(address).is_some_and(|other| {
                 other.last_log_id > self.own.last_log_id
-                    && (self.astray.contains(address) || voters_of(other).predate(&voters))
+                    && voters::predate(&other.membership, &self.own.membership)
             })
         };
-        let is_outvoted = voters.are_mostly(has_gone_on);
+        let voters = voters::addresses(&self.own.membership);
+        let is_outvoted = 2 * voters.iter().filter(|it| has_gone_on(it)).count() > voters.len();
         let others = self.answers.keys().filter(|address| is_outvoted || !has_gone_on(address));
         let counted = Vec::from_iter(others.filter_map(|address| self.member_at(address)));
         counted.into_iter().chain([&self.own])
@@ -217,7 +205,7 @@ impl Survey {
 
     /// Fails if every voter runs on a copy, and the member is to wait in that case.
     fn unless_copies(self, member: &Member) -> Result<Self, Waiting> {
-        let waits = member.config.waits_on_copies && !member.memory.lock().goes_on_from_copies;
+        let waits = member.config.waits_on_copies;
         // A log that has only its first entry is of a group in which nothing has happened yet.
         match self.best().last_log_id.filter(|last| last.index > 0) {
             Some(last) if waits && self.all_are_copies() => Err(Waiting::Copies {

@@ -7,8 +7,8 @@ use tokio::time::sleep;
 
 use crate::member::Member;
 use crate::timing::{SILENCE, SLOW_RETRY};
-use crate::types::{MemberId, Membership, Metrics, StoredMembership};
-use crate::{LogIndex, Role, Seat, Status, Voters, Waiting};
+use crate::types::{MemberId, Membership, Metrics};
+use crate::{LogIndex, Role, Seat, Status, Waiting};
 
 /// A member that lacks no more entries than this is keeping up.
 const MAX_LAG_ENTRIES: u64 = 256;
@@ -20,7 +20,7 @@ pub fn wait_because(member: &Member, why: Waiting) {
     status.role = Role::Waiting(why);
     status.leader = None;
     status.seats = seats(membership.membership(), |_| None);
-    status.voters = Some(voters(member, &membership));
+    status.has_tried_disk = true;
     publish(member, status);
 }
 
@@ -70,8 +70,10 @@ pub fn running(member: &Member, metrics: &Metrics) {
     };
     let seats = seats(membership, |id| leads.then(|| is_keeping_up(metrics, id)));
     let applied = LogIndex(metrics.last_applied.index().unwrap_or(0));
-    let voters = Some(voters(member, &metrics.membership_config));
-    publish(member, Status { role, leader, term: metrics.current_term, seats, voters, applied });
+    publish(
+        member,
+        Status { role, leader, term: metrics.current_term, seats, has_tried_disk: true, applied },
+    );
 }
 
 /// Whether a majority has answered this leader lately.
@@ -93,11 +95,6 @@ pub fn is_keeping_up(metrics: &Metrics, id: MemberId) -> bool {
     let holds_enough = matched >= *metrics.membership_config.log_id()
         && matched.next_index() + MAX_LAG_ENTRIES >= metrics.last_log_index.next_index();
     id == metrics.id || (is_answering(metrics, id) && holds_enough)
-}
-
-fn voters(member: &Member, membership: &StoredMembership) -> Voters {
-    let contents = member.store.contents();
-    Voters::new(contents.member(), contents.charter(), membership)
 }
 
 /// Lists the seats, one for each address. While a seat passes from a lost disk to a new one, two

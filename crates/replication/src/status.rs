@@ -1,6 +1,6 @@
 //! What a server can say about its place in the group, and why it is waiting if it is.
 
-use crate::{LogIndex, Voters};
+use crate::LogIndex;
 
 /// One server's view of the group. It may be out of date: only
 /// [`Group::read_index`](crate::Group::read_index) proves anything.
@@ -14,8 +14,8 @@ pub struct Status {
     pub term: u64,
     /// The voters and learners, by address.
     pub seats: Vec<Seat>,
-    /// The voters that its log names. It is `None` until it has tried to read its disk.
-    pub voters: Option<Voters>,
+    /// Whether it has tried to read its disk.
+    pub has_tried_disk: bool,
     /// The last entry applied here.
     pub applied: LogIndex,
 }

@@ -104,11 +104,14 @@ pub enum Response {
     Declined(String),
     /// A piece of a file, and the checksum of the whole file.
     Piece { bytes: Bytes, checksum: u64 },
+    /// The [transport](crate::Transport::call) has found the server to be in another history of the group.
+    Astray,
 }
 shoal_wire::oneof! {
     Response {
         1: Founder { 1: member, 2: founders }, 2: Member(1: it), 3: NotMember, 4: Admitted(1: it),
         5: Raft { 1: token, 2: reply }, 6: Declined(1: it), 7: Piece { 1: bytes, 2: checksum },
+        8: Astray,
     }
 }
 

@@ -81,18 +81,20 @@ impl Server {
             }
             return;
         };
+        let layout = self.mirror.state().layout.clone();
+        // A server that this catalog has never heard of may have joined after its disks' images were taken.
+        let is_stranger = layout.cluster.is_some() && layout.server_at(&from).is_none();
+        if charter.has_the_origin_of(own) && (charter.cluster != own.cluster || is_stranger) {
+            self.peers.hear_of_another_history(&from);
+        }
         if charter.cluster == own.cluster {
             return self.peers.note_claimant(from);
         }
-        if charter.succeeds(own) || charter.is_sibling_of(own) {
-            return self.peers.hear_of_restore(from, charter);
-        }
-        let layout = self.mirror.state().layout.clone();
         // A server that has run in this cluster, and now claims it for another, has the wrong folder.
         let has_run_here = layout
             .server_at(&from)
             .is_some_and(|server| layout.servers[&server].incarnation > Incarnation::default());
-        if own.succeeds(&charter) || layout.cluster != Some(own.cluster) || has_run_here {
+        if charter.has_the_origin_of(own) || layout.cluster != Some(own.cluster) || has_run_here {
             return;
         }
         let (own, other) = (own.cluster, charter.cluster);

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 use shoal_catalog::ClusterId;
+use shoal_catalog::histories::Side;
 use shoal_protocol::version::Versions;
 use shoal_replication::durable::{is_folder, replace_file};
 use xxhash_rust::xxh3::xxh3_64;
@@ -48,15 +49,10 @@ impl ClusterIdentity {
         self.predecessors.contains(&other.cluster)
     }
 
-    /// Whether the two came from the same cluster by different restores, and neither from the other.
-    pub fn is_sibling_of(&self, other: &Self) -> bool {
-        !self.is_related_to(other)
-            && self.predecessors.iter().any(|it| other.predecessors.contains(it))
-    }
-
-    /// Whether the two are the same cluster, before or after restores.
-    pub fn is_related_to(&self, other: &Self) -> bool {
-        self.cluster == other.cluster || self.succeeds(other) || other.succeeds(self)
+    /// Whether the two were founded as one cluster, whatever restores either has had since.
+    pub fn has_the_origin_of(&self, other: &Self) -> bool {
+        let mut own = self.predecessors.iter().chain([&self.cluster]);
+        own.any(|id| *id == other.cluster || other.predecessors.contains(id))
     }
 }
 
@@ -75,6 +71,8 @@ pub(crate) struct Former {
     pub charter: ClusterIdentity,
     /// The name of the folder in which its files are kept.
     pub kept_in: String,
+    /// The history that it gives way to, if that is why. The cluster's identity may be the same in both.
+    pub rival: Option<Side>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -89,19 +87,6 @@ struct Identity {
 #[derive(Default, Deserialize)]
 struct Roster {
     addresses: Vec<String>,
-    /// Earlier releases did not save this.
-    #[serde(default)]
-    census: Option<Census>,
-}
-
-/// How far a cluster had grown when a server last heard from its catalog.
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
-pub(crate) struct Census {
-    pub cluster: ClusterId,
-    /// How many servers had ever joined. Within one history, that never falls.
-    pub servers: usize,
-    /// The addresses of the catalog's members.
-    pub members: Vec<String>,
 }
 
 #[derive(Deserialize)]
@@ -246,21 +231,6 @@ impl DataFolder {
         self.roster.addresses.clone()
     }
 
-    /// The census that was saved with that roster.
-    pub fn census(&self) -> Option<Census> {
-        self.roster.census.clone()
-    }
-
-    /// The leaders of the history of the catalog that this server last gave up. Without them it only helps
-    /// no other server to follow it, so a file that cannot be read counts as empty.
-    pub fn renounced(&self) -> Vec<u64> {
-        read_sealed(&self.path.join("renounced")).ok().flatten().unwrap_or_default()
-    }
-
-    pub fn remember_renounced(&self, leaders: &[u64]) -> io::Result<()> {
-        write_sealed(&self.path.join("renounced"), serde_json::json!(leaders))
-    }
-
     /// Whether this server is known never to have given up its place in `cluster`.
     pub fn has_never_left(&self, cluster: ClusterId) -> bool {
         let kept_in = format!("lost-{cluster}-");
@@ -275,8 +245,8 @@ impl DataFolder {
         entries.any(|entry| entry.file_name().to_string_lossy().starts_with(&kept_in))
     }
 
-    pub fn remember_roster(&self, addresses: &[String], census: Option<&Census>) -> io::Result<()> {
-        self.write(ROSTER, json!({ "addresses": addresses, "census": census }))
+    pub fn remember_roster(&self, addresses: &[String]) -> io::Result<()> {
+        self.write(ROSTER, json!({ "addresses": addresses }))
     }
 
     fn write(&self, name: &str, json: serde_json::Value) -> io::Result<()> {

@@ -278,6 +278,10 @@ impl reads::Graphs for Graphs {
         if state.holds(seen) { Ok(()) } else { Err(Refusal::OtherGraph) }
     }
 
+    fn is_stopped(&self) -> bool {
+        self.proposer.is_stopped()
+    }
+
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal> {
         match self.get(graph) {
             Some(hosted) => Ok(hosted.holdings.clone()),

@@ -22,7 +22,7 @@ use tokio::time::{Instant, sleep, timeout};
 use crate::StartError;
 use crate::catalog::wire::{Greeting, Request};
 use crate::catalog::{Peers, ProposeError};
-use crate::folder::{Census, ClusterIdentity, DataFolder, once_disk_works, retry_folder};
+use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
 use crate::server::Server;
 
 const ATTEMPT: Duration = Duration::from_secs(5);
@@ -54,15 +54,14 @@ pub(crate) async fn greet(
     while let Some((greeting, peer)) = greetings.next().await {
         let Some(Greeting { charter: Some(other), started: true, .. }) = greeting else { continue };
         let charter = peers.adopt(other.clone());
-        if charter.is_related_to(&other) {
+        if charter.has_the_origin_of(&other) {
             return match says_yes(peers.ask(&peer, &Request::IsRemoved(own.to_owned()))).await {
                 true => Err(StartError::Removed(own.to_owned())),
                 false => Ok(()),
             };
         }
         // The founders of a cluster that was founded by mistake leave it one by one (see `claims`).
-        // The module `restore::copies` decides about a sibling.
-        if folder.has_never_left(other.cluster) && !charter.is_sibling_of(&other) {
+        if folder.has_never_left(other.cluster) {
             strangers.insert(peer, other);
         }
     }
@@ -230,30 +229,18 @@ impl Server {
         }
     }
 
-    /// Keeps the roster's addresses and a census in the folder, for the next start.
+    /// Keeps the roster's addresses in the folder, for the next start.
     pub(crate) async fn remember_roster(self: Arc<Self>) {
-        let mut remembered = (self.folder.roster(), self.folder.census());
-        let mut seats = self.mirror.seats();
+        let (mut remembered, mut version) = (self.folder.roster(), 0);
         loop {
             let layout =
-                self.mirror.wait_for(|state| state.layout.version > 0).await.layout.clone();
-            let addresses = Vec::from_iter(layout.roster().map(|(_, it)| it.address.clone()));
-            let (servers, members) =
-                (layout.servers.len(), seats.borrow_and_update().members.clone());
-            let now =
-                (addresses, layout.cluster.map(|cluster| Census { cluster, servers, members }));
-            if now != remembered {
-                let (server, (addresses, census)) = (self.clone(), now.clone());
-                let save = move || server.folder.remember_roster(&addresses, census.as_ref());
-                if !matches!(spawn_blocking(save).await, Ok(Ok(()))) {
-                    sleep(ATTEMPT).await;
-                    continue;
-                }
-            }
-            remembered = now;
-            tokio::select! {
-                _ = self.mirror.wait_for(|state| state.layout.version > layout.version) => {}
-                _ = seats.changed() => {}
+                self.mirror.wait_for(|it| it.layout.version > version).await.layout.clone();
+            let now = Vec::from_iter(layout.roster().map(|(_, it)| it.address.clone()));
+            let (server, addresses) = (self.clone(), now.clone());
+            let save = move || server.folder.remember_roster(&addresses);
+            match now == remembered || matches!(spawn_blocking(save).await, Ok(Ok(()))) {
+                true => (remembered, version) = (now, layout.version),
+                false => sleep(ATTEMPT).await,
             }
         }
     }

@@ -5,14 +5,15 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_catalog::State;
 use shoal_catalog::repair::SEATS;
 use shoal_graph::Memory;
 use shoal_replication::Folder;
 use tokio::task::JoinSet;
 
 use crate::catalog::steward::Steward;
-use crate::catalog::{Feeder, Hold, Member, Mirror, Peers, Proposer, Recollection};
-use crate::folder::{Census, ClusterIdentity, DataFolder, once_disk_works, retry_folder};
+use crate::catalog::{Feeder, Hold, Member, Mirror, Peers, Proposer};
+use crate::folder::{ClusterIdentity, DataFolder, once_disk_works, retry_folder};
 use crate::server::Server;
 use crate::serving::{Context, Serving};
 use crate::{Config, StartError, joining, listener, restore};
@@ -60,13 +61,14 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         // The member reads the files itself, and waits if it cannot.
         tracing::warn!(%error, "cannot search the catalog's files for flipped bits");
     }
-    let disk = disk.with_clock(restore::encoded_uptime);
-    let hold = Hold::with_seal(once_disk_works(&catalog, || async { folder.seal() }).await?);
+    let recall = || async { Ok((Hold::recall(folder.seal()?, folder.rival()?), folder.seen()?)) };
+    let (hold, seen) = once_disk_works(&catalog, recall).await?;
+    let seen = seen.unwrap_or_default();
+    peers.known().advance_to(Arc::new(State::outline_of(seen.trail)));
     let listening = port.listen(listener::BACKLOG).map_err(no_port)?;
     let mut tasks = JoinSet::new();
-    let (server, feeder) = Server::start(&config, address, folder, disk, peers, hold, &mut tasks);
-    let feeding = tokio::spawn(feeder.run());
-    let stop_feeding = feeding.abort_handle();
+    let (member, members) = ((disk, hold), seen.members);
+    let server = Server::start(&config, address, folder, member, members, peers, &mut tasks);
     tasks.spawn(listener::serve(listening, server.clone(), keys.clone()));
     tracing::info!(listen = config.listen, address = server.address, "listening");
 
@@ -97,10 +99,6 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         ending = life => ending,
         () = stop => Ok(()),
         change = server.change_of_history() => Err(change),
-        fed = feeding => Err(match fed {
-            Ok(()) => StartError::Restart("the catalog has lost entries that it had seen"),
-            Err(panic) => StartError::Failed(panic.to_string()),
-        }),
         Some(task) = tasks.join_next() => {
             Err(StartError::Failed(task.err().map_or("a task ended".into(), |panic| panic.to_string())))
         }
@@ -108,14 +106,7 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
 
     tracing::info!("stopping");
     tokio::time::timeout(STOP_TIMEOUT, server.member.group().shutdown()).await.ok();
-    stop_feeding.abort();
     tasks.shutdown().await;
-    let renounced = server.member.seniority().renounced();
-    if !renounced.is_empty() && matches!(ending, Err(StartError::Restart(_))) {
-        let note =
-            tokio::task::spawn_blocking(move || server.folder.remember_renounced(&renounced));
-        tokio::time::timeout(STOP_TIMEOUT, note).await.ok();
-    }
     ending
 }
 
@@ -136,17 +127,17 @@ async fn open_folder(
 }
 
 impl Server {
-    /// Starts this server's part in the catalog, as `tasks` that never end. The caller must run the
-    /// returned [`Feeder`], which keeps the mirror up to date.
+    /// Starts this server's part in the catalog, as `tasks` that never end. `members` are those that it
+    /// last knew of.
     fn start(
         config: &Config,
         address: String,
         folder: DataFolder,
-        disk: Folder,
+        (disk, hold): (Folder, Hold),
+        members: Vec<String>,
         peers: Peers,
-        hold: Hold,
         tasks: &mut JoinSet<()>,
-    ) -> (Arc<Self>, Feeder) {
+    ) -> Arc<Self> {
         let founders = peers.charter().map_or(&config.cluster, |charter| &charter.founders).clone();
         let seats: Vec<String> = founders.iter().take(SEATS).cloned().collect();
         // A cluster is founded once. Its identity or its roster shows that this has happened, whatever
@@ -161,22 +152,19 @@ impl Server {
         group.listens_when_alone = true;
         group.peers = [&seats[..], &roster].concat();
         let (member, working) = Member::start(group, disk, config.retention, &peers, hold);
-        member.seniority().recall(folder.renounced());
         tasks.spawn(working);
 
-        let mirror = Mirror::new(seats);
+        let mirror = Mirror::new(if members.is_empty() { seats } else { members });
         let contacts = [config.cluster.clone(), roster].concat();
         let own = address.clone();
-        let is_of_this_cluster =
-            |it: &Census| peers.charter().is_some_and(|own| own.cluster == it.cluster);
         let feeder = Feeder {
             mirror: mirror.clone(),
             peers: peers.clone(),
             own,
             contacts: contacts.clone(),
-            seniority: member.seniority().clone(),
-            recollection: Recollection::new(folder.census().filter(is_of_this_cluster)),
+            group: member.group().clone(),
         };
+        tasks.spawn(feeder.run());
         let steward = Steward {
             member: member.clone(),
             peers: peers.clone(),
@@ -187,7 +175,8 @@ impl Server {
         tasks.spawn(steward.run());
 
         let proposer = Proposer::new(mirror.clone(), peers.clone(), member.clone(), &address);
-        let (vitals, restoring, deciding, attended, opening_error, serving) = Default::default();
+        let (vitals, restoring, deciding, attended, replayed, met, opening_error, serving) =
+            Default::default();
         let server = Arc::new(Self {
             address,
             zone: config.zone.clone(),
@@ -202,6 +191,8 @@ impl Server {
             restoring,
             deciding,
             attended,
+            replayed,
+            met,
             opening_error,
             serving,
         });
@@ -210,8 +201,8 @@ impl Server {
         tasks.spawn(server.clone().restore_from_copies());
         tasks.spawn(server.clone().remember_roster());
         tasks.spawn(server.clone().remember_version());
-        tasks.spawn(server.clone().remember_last_write());
+        tasks.spawn(server.clone().remember_history());
         tasks.spawn(server.clone().take_vitals());
-        (server, feeder)
+        server
     }
 }

@@ -1,8 +1,10 @@
 //! The state that all of a server's tasks and calls share.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
+use shoal_catalog::State;
+use shoal_catalog::histories::{Comparison, Side};
 use tokio::sync::Notify;
 use tokio::time::Instant;
 
@@ -10,6 +12,9 @@ use crate::catalog::{Member, Mirror, Peers, Proposer};
 use crate::folder::DataFolder;
 use crate::serving::Serving;
 use crate::vitals::Vitals;
+
+/// The term and index of the last entry of a Raft log.
+type LogEnd = (u64, u64);
 
 /// What every call to this process can reach.
 pub(crate) struct Server {
@@ -33,6 +38,10 @@ pub(crate) struct Server {
     pub deciding: tokio::sync::Mutex<()>,
     /// When `shoal restore` last called this server, or was last answered by it.
     pub attended: Mutex<Option<Instant>>,
+    /// The root catalog at the end of the log, when that was last replayed.
+    pub replayed: tokio::sync::Mutex<Option<(LogEnd, Arc<State>)>>,
+    /// The other history that this server last met.
+    pub met: Mutex<Option<(Side, Comparison)>>,
     /// Why the last attempt to open the graphs' folders failed, if it did.
     pub opening_error: Mutex<Option<String>>,
     /// This is set once the catalog has let this process start.

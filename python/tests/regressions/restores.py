@@ -4,8 +4,11 @@ import hashlib
 import re
 
 import numpy as np
+import pytest
 
+import shoal
 from cluster import eventually
+from servers import command
 
 
 def write_nodes(graph, ids):
@@ -45,6 +48,25 @@ def restore(cluster, *silent):
     print(said)
     found = re.findall(r'Restored at epoch (\d+): graph "(\w+)"', said)
     return {name: int(epoch) for epoch, name in found}
+
+
+def await_stop(cluster, *servers):
+    """Waits until each server says that it has stopped, and checks that it answers no client."""
+    for address in (cluster.addresses[it] for it in servers):
+        eventually(lambda at=address: "restore --keep" in status_text(at))
+        with pytest.raises(shoal.Unavailable):
+            shoal.connect(address, timeout=1).features([7])
+        with pytest.raises((shoal.Unavailable, shoal.WriteInDoubt)):
+            shoal.connect(address, timeout=1).write(src=[1], dst=[2])
+
+
+def status_text(address):
+    return " ".join(command("status", "--cluster", address).stdout.split())
+
+
+def keep(cluster, server):
+    """Chooses a server's history."""
+    print(cluster.must("restore", "--keep", cluster.addresses[server], "--yes"))
 
 
 def holders(cluster, graph="default"):

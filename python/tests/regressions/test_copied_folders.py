@@ -10,6 +10,7 @@ import pytest
 import shoal
 from cluster import PATIENCE, eventually
 from hazards import small_disks
+from restores import await_stop, keep
 
 
 def write(graph, value):
@@ -84,33 +85,29 @@ def test_old_folders_of_a_minority_give_way_to_the_majority(servers, first, tota
 
 def test_a_majority_keeps_its_log_though_the_old_folders_have_taken_a_write(servers):
     cluster, old, added, written = grown_and_taken_back(servers, 2, 5)
-    since = write(connect(cluster, old), 2)
+    write(connect(cluster, old), 2)
     cluster.start(*added)
-    for server in added:
-        eventually(lambda server=server: "does not follow the restore" in cluster.log(server))
-    assert read(cluster, old) == since
-
-    cluster.kill(*old)
-    cluster.wipe(*old)
-    cluster.start(*old)
-    eventually(lambda: read(cluster, cluster.all) == written)
+    await_stop(cluster, *cluster.all)
+    keep(cluster, added[0])
+    assert eventually(lambda: read(cluster, cluster.all))[0] == written[0]
 
 
 def test_old_folders_of_a_majority_leave_the_choice_to_a_restore(servers):
-    cluster, old, added, _ = grown_and_taken_back(servers, 3, 5)
+    cluster, _, added, _ = grown_and_taken_back(servers, 3, 5)
     cluster.start(*added)
-    for server in old:
-        eventually(lambda server=server: "given up" in cluster.log(server))
+    await_stop(cluster, *cluster.all)
     chosen = [f"log that is left, on {cluster.addresses[server]}." for server in added]
     eventually(lambda: any(map(cluster.command("restore").stdout.count, chosen)))
 
 
-def test_servers_that_were_added_after_a_backup_join_its_new_history(servers):
+def test_servers_that_were_added_after_a_backup_join_its_new_history_if_that_is_kept(servers):
     cluster, old, added, _ = grown_and_taken_back(servers, 3, 5)
     since = write(connect(cluster, old), 2)
     cluster.start(*added)
+    await_stop(cluster, *cluster.all)
+    keep(cluster, 0)
     eventually(lambda: is_whole(cluster))
-    assert eventually(lambda: read(cluster, added)) == since
+    assert eventually(lambda: read(cluster, added))[0] == since[0]
     assert all("goes on from another catalog" in cluster.log(server) for server in added)
 
 
@@ -128,9 +125,14 @@ def test_a_server_without_a_seat_is_left_behind_in_a_restored_history(servers, i
 
     cluster.kill(*(members if is_running else cluster.all))
     go_back(cluster, members)
-    written = write(connect(cluster, members), 2)
-    if not is_running:
+    if is_running:
+        eventually(lambda: "later writes, than they have" in "".join(map(cluster.log, members)))
+    else:
+        write(connect(cluster, members), 2)
         cluster.start(5)
+        await_stop(cluster, *cluster.all)
+    keep(cluster, 0)
+    written = write(connect(cluster, members), 3)
     eventually(lambda: read(cluster, [5]) == written)
     eventually(lambda: is_whole(cluster))
 
@@ -145,12 +147,13 @@ def test_a_backup_that_is_tried_on_retired_founders_leaves_the_cluster_alone(ser
     cluster.processes[0].wait(PATIENCE)
     live = eventually(lambda: read(cluster, new))
     go_back(cluster, old)
-    write(connect(cluster, old), 2)
+    trial = write(connect(cluster, old), 2)
 
     cluster.kill(*new)
     cluster.start(*new)
-    eventually(lambda: any("does not follow the restore" in cluster.log(it) for it in new))
     assert eventually(lambda: read(cluster, new)) == live
+    time.sleep(5)
+    assert (read(cluster, new), read(cluster, old)) == (live, trial)
 
 
 def move(cluster):

@@ -9,9 +9,10 @@ import pytest
 import shoal
 from cluster import eventually
 from hazards import Links
+from restores import await_stop, keep, restore
 from servers import command
 from test_content import put_back_image
-from test_copied_folders import addresses, is_whole, read, write
+from test_copied_folders import addresses, connect, is_whole, read, write
 
 
 def grown_and_put_back(servers, first, total, restarts=0, new=0):
@@ -57,11 +58,78 @@ def test_old_images_of_a_minority_give_way_to_the_majority(servers, first, total
     assert not any(list(cluster.data(server).glob("lost-*")) for server in added)
 
 
-def test_servers_that_were_added_later_follow_old_images_of_a_majority(servers):
+def test_old_images_of_a_majority_stop_for_servers_with_a_later_write(servers):
     cluster, old, added, _ = grown_and_put_back(servers, 3, 5, restarts=5)
-    kept = eventually(lambda: read(cluster, old))
+    value, history = eventually(lambda: read(cluster, old))
     cluster.start(*added)
-    eventually(lambda: read(cluster, added) == kept)
+    await_stop(cluster, *cluster.all)
+    assert not has_set_files_aside(cluster, cluster.all)
+    keep(cluster, 0)
+    kept = eventually(lambda: read(cluster, added))
+    assert kept[0] == value
+    assert kept[1] != history
+
+
+@pytest.mark.parametrize("total", [5, 6])
+def test_one_server_that_has_not_gone_back_keeps_its_write(servers, total):
+    """The fifth server has a seat in the catalog, and the sixth has none."""
+    cluster, last = servers(total).up().load(100, 300), total - 1
+    cluster.kill(*cluster.all)
+    for server in range(last):
+        shutil.copytree(cluster.data(server), cluster.folder / f"image-{server}")
+    write(cluster.up().connect(), 1)
+    time.sleep(2)
+    cluster.kill(*cluster.all)
+    for server in range(last):
+        put_back_image(cluster.folder / f"image-{server}", cluster.data(server))
+    cluster.start(*range(last))
+    eventually(lambda: read(cluster, [0]))
+    cluster.start(last)
+    await_stop(cluster, *cluster.all)
+    assert not has_set_files_aside(cluster, cluster.all)
+    restore(cluster)
+    eventually(lambda: is_whole(cluster))
+
+
+@pytest.mark.parametrize("chosen", [0, 1])
+def test_two_sides_with_writes_both_stop_until_one_is_chosen(servers, tmp_path, chosen):
+    cluster, old, added, written = grown_and_put_back(servers, 1, 3)
+    values = [write(connect(cluster, old), 2)[0], written[0]]
+    cluster.start(*added)
+    await_stop(cluster, *cluster.all)
+    export = ["export", "--out", tmp_path / "out", "--patience", "2s"]
+    assert "Wrote 100 nodes" in command(*export, "--cluster", cluster.addresses[0]).stdout
+
+    # Neither a restart nor the absence of the other side ends the stop.
+    cluster.kill(*cluster.all)
+    cluster.start(0)
+    await_stop(cluster, 0)
+    cluster.start(*added)
+    await_stop(cluster, *added)
+    assert "--keep ADDRESS" in cluster.command("restore", "--yes").stderr
+    assert not has_set_files_aside(cluster, cluster.all)
+
+    keep(cluster, chosen)
+    eventually(lambda: is_whole(cluster))
+    for server in cluster.all:
+        value, history = eventually(lambda server=server: read(cluster, [server]))
+        assert value == values[chosen]
+        assert history != written[1]
+
+
+def test_servers_without_a_write_give_way_to_an_image_that_has_taken_one(servers):
+    cluster = servers(3, founders=1)
+    cluster.up(0).load(100, 300).kill(0)
+    shutil.copytree(cluster.data(0), cluster.folder / "image")
+    cluster.up(0).start(1, 2)
+    eventually(lambda: is_whole(cluster))
+    cluster.kill(*cluster.all)
+    put_back_image(cluster.folder / "image", cluster.data(0))
+    cluster.start(0)
+    written = write(connect(cluster, [0]), 2)
+    cluster.start(1, 2)
+    eventually(lambda: is_whole(cluster))
+    assert eventually(lambda: read(cluster, [1, 2])) == written
 
 
 def seat_newcomers(cluster, old, newcomers):
@@ -85,7 +153,7 @@ def has_set_files_aside(cluster, servers):
     return any(list(cluster.data(server).glob("lost-*")) for server in servers)
 
 
-@pytest.mark.parametrize(("first", "total", "new"), [(1, 3, 1), (1, 5, 2), (2, 5, 1)])
+@pytest.mark.parametrize(("first", "total", "new"), [(1, 3, 1), (1, 5, 2), (2, 5, 1), (1, 3, 3)])
 def test_old_images_that_have_seated_new_servers_give_way_too(servers, first, total, new):
     cluster, old, added, written = grown_and_put_back(servers, first, total, restarts=5, new=new)
     newcomers = range(total, total + new)
@@ -124,23 +192,9 @@ def test_a_member_that_both_sides_name_keeps_its_log_if_it_has_not_gone_back(ser
     assert not has_set_files_aside(cluster, [2, 3, 4])
 
 
-def test_both_sides_keep_their_files_if_the_images_have_grown_more(servers):
-    cluster, old, added, written = grown_and_put_back(servers, 1, 3, restarts=5, new=3)
-    seat_newcomers(cluster, old, range(3, 6))
-    cluster.start(*added)
-    eventually(lambda: "run another history" in cluster.log(0) and "run another" in cluster.log(1))
-    eventually(lambda: not status_at(cluster.addresses[0])["healthy"])
-    assert not has_set_files_aside(cluster, cluster.all)
-
-    cluster.kill(0, 3, 4, 5)
-    cluster.wipe(0, 3, 4, 5)
-    cluster.start(0, 3, 4, 5)
-    eventually(lambda: read(cluster, [0]) == written)
-
-
 @pytest.mark.parametrize("are_paused", [False, True])
 def test_members_keep_their_logs_if_the_image_has_been_seated_anew(servers, are_paused):
-    cluster, _ = grown_from_one(servers, 3, new=3)
+    cluster, written = grown_from_one(servers, 3, new=3)
     (cluster.pause if are_paused else cluster.kill)(1, 2)
     cluster.kill(0)
     put_back_image(cluster.folder / "image", cluster.data(0))
@@ -152,9 +206,7 @@ def test_members_keep_their_logs_if_the_image_has_been_seated_anew(servers, are_
     eventually(lambda: "role=Follower" in cluster.log(0).rpartition("listening")[2])
     eventually(lambda: (status_at(cluster.addresses[3]) or {}).get("healthy"))
     (cluster.resume if are_paused else cluster.start)(1, 2)
-    eventually(
-        lambda: "run another history" in cluster.log(1) or has_set_files_aside(cluster, [1, 2])
-    )
+    eventually(lambda: read(cluster, [0]) == written)
     assert not has_set_files_aside(cluster, [1, 2])
 
 
@@ -163,7 +215,9 @@ def test_servers_that_an_image_has_seated_follow_it_although_they_were_down(serv
     seat_newcomers(cluster, old, [5, 6])
     cluster.kill(5, 6)
     cluster.start(*added)
-    eventually(lambda: read(cluster, old) == written)
+    eventually(lambda: read(cluster, added) == written)
+    # The two are a majority of the image's members, and may have acknowledged a write.
+    assert not has_set_files_aside(cluster, old)
     cluster.start(5, 6)
     eventually(lambda: all(has_set_files_aside(cluster, [server]) for server in (5, 6)))
     eventually(lambda: is_whole(cluster))
@@ -222,7 +276,7 @@ def test_servers_without_a_seat_do_not_join_old_images_of_a_minority(servers):
     put_back_image(cluster.folder / "image", cluster.data(0))
 
     cluster.start(0, 5, 6)
-    warning = "runs a catalog from before some servers joined"
+    warning = "runs another history"
     eventually(lambda: all(warning in cluster.log(server) for server in (5, 6)))
     assert len(eventually(lambda: status_at(cluster.addresses[0]))["servers"]) == 1
     cluster.start(*range(1, 5))
@@ -231,7 +285,7 @@ def test_servers_without_a_seat_do_not_join_old_images_of_a_minority(servers):
 
 
 @pytest.mark.parametrize(("first", "total"), [(1, 2), (2, 4)])
-def test_the_status_names_the_servers_that_images_of_half_have_forgotten(servers, first, total):
+def test_images_of_half_the_members_stop_for_the_others(servers, first, total):
     cluster, old, added = servers(total, founders=first), range(first), range(first, total)
     cluster.up(*old).load(100, 300).kill(*old)
     for server in old:
@@ -246,21 +300,11 @@ def test_the_status_names_the_servers_that_images_of_half_have_forgotten(servers
     for server in old:
         put_back_image(cluster.folder / f"image-{server}", cluster.data(server))
     cluster.up(*old).start(*added)
-
-    def names_them():
-        status = status_at(addresses(cluster, old))
-        problems = " ".join(status["problems"])
-        return not status["healthy"] and all(cluster.addresses[it] in problems for it in added)
-
-    eventually(names_them)
+    await_stop(cluster, *cluster.all)
     assert not has_set_files_aside(cluster, cluster.all)
 
-    # What the status advises brings the later write back.
-    cluster.kill(*old)
-    cluster.wipe(*old)
-    cluster.start(*old)
-    if total > 2:
-        eventually(lambda: cluster.command("restore", "--yes").returncode == 0)
+    # Only one side has a write of its own, so there is nothing to choose.
+    restore(cluster)
     assert eventually(lambda: read(cluster, cluster.all))[0] == written
 
 
@@ -300,7 +344,10 @@ def test_an_image_of_the_only_member_does_not_lead_beside_running_members(server
     assert not has_set_files_aside(cluster, cluster.all)
 
 
-def test_an_only_member_keeps_its_log_for_the_image_of_a_server_that_it_replaced(servers):
+@pytest.mark.parametrize("has_moved", [False, True])
+def test_an_only_member_keeps_its_log_for_the_image_of_a_server_that_it_replaced(
+    servers, has_moved
+):
     cluster = servers(4, founders=1).up(0)
     cluster.kill(0)
     shutil.copytree(cluster.data(0), cluster.folder / "image")
@@ -310,13 +357,19 @@ def test_an_only_member_keeps_its_log_for_the_image_of_a_server_that_it_replaced
     eventually(
         lambda: (status_at(cluster.addresses[1]) or {}).get("catalog", {}).get("members") == [1]
     )
+    written = write(cluster.load(100, 300).connect(), 1)
     cluster.kill(0, 1)
     (cluster.data(0) / "graphs").mkdir(exist_ok=True)
     put_back_image(cluster.folder / "image", cluster.data(0))
     cluster.start(0)
     seat_newcomers(cluster, [0], [2, 3])
-    cluster.start(1)
-    eventually(lambda: "run another history" in cluster.log(1) or has_set_files_aside(cluster, [1]))
+    if has_moved:
+        remove = ["server", "remove", cluster.addresses[0], "--cluster", cluster.addresses[2]]
+        assert command(*remove).returncode == 0
+    cluster.start(1, cluster=cluster.address)
+    assert eventually(lambda: read(cluster, [1])) == written
+    time.sleep(12)
+    assert read(cluster, [1]) == written
     assert not has_set_files_aside(cluster, [1])
 
 

@@ -11,7 +11,7 @@ import pytest
 import shoal
 from cluster import PATIENCE, eventually
 from hazards import Links
-from restores import restore
+from restores import restore, write_nodes
 from servers import command
 from test_backups import LARGER, SMALLER
 from test_outcomes import cut_off, freeze, two_graphs
@@ -61,14 +61,13 @@ def test_a_renewal_from_the_export_of_an_earlier_release_is_guarded(servers, tmp
     old.write(src=[1], dst=[2])
     tables = export(cluster, out)
     about = json.loads((out / "export.json").read_text())
-    del about["graph"], about["history"]
+    del about["graph"], about["history"], about["writes"]
     (out / "export.json").write_text(json.dumps(about))
     if is_missed:
         old.write(src=[1], dst=[3])
-    # The catalog knows of no export from before an upgrade, so the file's epoch must count.
-    export(cluster, tmp_path / "backup")
+    # Such an export has no proof, so it makes no difference whether it lacks a write.
     cluster.must("import", *tables, "--graph", "next")
-    assert is_swap_refused(cluster) == is_missed
+    assert is_swap_refused(cluster)
 
 
 @pytest.mark.parametrize("then", ["a backup", "a write to the copy"])
@@ -105,7 +104,8 @@ def test_other_data_replaces_an_exported_graph_when_forced(servers, tmp_path):
     cluster.connect().write(src=[1], dst=[3])
     assert is_swap_refused(cluster)
     cluster.must("swap", "default", "next", "--force")
-    cluster.must("drop", "next")
+    assert "writes would be lost" in cluster.command("drop", "next").stderr
+    cluster.must("drop", "next", "--force")
 
 
 def test_an_empty_graph_counts_as_a_copy_only_once_the_export_is_ingested(servers, tmp_path):
@@ -201,6 +201,8 @@ def test_a_renewal_from_the_export_of_a_relative_is_guarded(servers, tmp_path, s
         write()
     if source != "earlier twin":
         load(backup, "next")
+    assert is_swap_refused(cluster)
+    cluster.connect(graph="next").write(src=[1], dst=[2], bookmark=("feed", "", "1"))
     assert is_swap_refused(cluster) == is_missed
 
 
@@ -237,10 +239,10 @@ def test_no_series_of_renewals_takes_a_write_out_of_service(servers, tmp_path, s
             cluster.must(action, *options[action])
     assert "writes would be lost" in cluster.command("swap", "default", last).stderr
     cluster.must("swap", "default", last, "--force")
-    cluster.must("drop", last)
+    cluster.must("drop", last, "--force")
 
 
-def test_the_graph_of_two_renewals_ago_is_not_dropped_with_a_write(servers, tmp_path):
+def test_the_graph_of_two_renewals_ago_takes_no_write(servers, tmp_path):
     cluster = servers(1).up().load(100, 500)
     first = cluster.connect()
     for name in ("first", "second"):
@@ -248,8 +250,9 @@ def test_the_graph_of_two_renewals_ago_is_not_dropped_with_a_write(servers, tmp_
         cluster.must("import", "--graph", name, *tables, "--scratch", tmp_path)
         cluster.must("swap", "default", name)
     cluster.must("drop", "second")
-    first.write(src=[1], dst=[2])
-    assert "writes would be lost" in cluster.command("drop", "first").stderr
+    with pytest.raises(shoal.InvalidArgument, match="swapped out"):
+        first.write(src=[1], dst=[2])
+    cluster.must("drop", "first")
 
 
 def printed_import(cluster, folder):
@@ -271,7 +274,7 @@ def test_no_writer_finds_an_imported_graph_without_its_bookmarks(servers, tmp_pa
     assert [new.bookmark(name) for name in names[-2:]] == [b"1", b"2"]
 
 
-def test_an_ingested_export_brings_its_bookmarks_if_they_were_asked_for(servers, tmp_path):
+def test_an_ingested_export_brings_its_bookmarks(servers, tmp_path):
     cluster, out = servers(1).up().load(100, 500), tmp_path / "renewal"
     cluster.connect().write(src=[1], dst=[2], bookmark=("feed", "", "1"))
     # The old graph has had an ingest under the very name that will load the new one.
@@ -283,7 +286,7 @@ def test_an_ingested_export_brings_its_bookmarks_if_they_were_asked_for(servers,
     assert not cluster.connect(graph="next").bookmark("feed")
     early = cluster.command("ingest", "--graph", "next", "--name", "feed", input="")
     assert "ingest that export first" in early.stderr
-    for graph, bookmark in [("next", b"1"), ("next", b"1"), ("plain", b"")]:
+    for graph, bookmark in [("next", b"1"), ("next", b"1"), ("plain", b"1")]:
         assert "602 records" in cluster.must("ingest", "--graph", graph, "--name", "load", *tables)
         assert cluster.connect(graph=graph).bookmark("feed") == bookmark
 
@@ -354,7 +357,9 @@ def test_the_graph_of_one_export_does_not_pass_for_the_empty_graph_of_another(se
 def test_the_export_of_a_directed_graph_does_not_lose_its_direction_in_silence(servers, tmp_path):
     cluster = servers(1).up().load(100, 500, 4, "--directed")
     run = ["import", *export(cluster, tmp_path / "backup"), "--graph"]
-    assert "add --directed" in cluster.command(*run, "other").stderr
+    refused = cluster.command(*run, "other")
+    assert (refused.returncode, "add --directed" in refused.stderr) == (1, True)
+    cluster.must(*run, "other", "--undirected")
     assert "warning" not in cluster.command(*run, "same", "--directed").stderr
 
 
@@ -373,7 +378,7 @@ def test_bare_frames_from_before_an_earlier_renewal_are_guarded(servers, tmp_pat
     assert is_swap_refused(cluster)
 
 
-def test_a_copy_that_was_in_service_for_a_while_is_not_dropped_with_a_write(servers, tmp_path):
+def test_a_copy_that_was_in_service_for_a_while_takes_no_write(servers, tmp_path):
     cluster = servers(1).up().load(100, 500)
     tables = export(cluster, tmp_path / "renewal")
     for name in ("first", "second"):
@@ -382,8 +387,9 @@ def test_a_copy_that_was_in_service_for_a_while_is_not_dropped_with_a_write(serv
     for name in ("first", "first", "second"):
         cluster.must("swap", "default", name)
     cluster.must("drop", "second")
-    writer.write(src=[1], dst=[2])
-    assert "writes would be lost" in cluster.command("drop", "first").stderr
+    with pytest.raises(shoal.InvalidArgument, match="swapped out"):
+        writer.write(src=[1], dst=[2])
+    cluster.must("drop", "first")
 
 
 def test_a_feed_that_lies_beside_an_export_does_not_pass_for_it(servers, tmp_path):
@@ -394,7 +400,7 @@ def test_a_feed_that_lies_beside_an_export_does_not_pass_for_it(servers, tmp_pat
     (feed := out / "payments.csv").write_text("src,dst\n" + "3,4\n" * 501)
     cluster.must("ingest", "--graph", "next", "--name", "feed", "--edges", feed)
     assert is_swap_refused(cluster)
-    cluster.must("drop", "next")
+    cluster.must("drop", "next", "--force")
     cluster.must("import", "--graph", "next", "--edges", feed)
     assert is_swap_refused(cluster)
 
@@ -428,7 +434,7 @@ def test_a_restore_that_gives_up_an_exported_epoch_remembers_the_export(servers,
         eventually(lambda: f"({down}), silent: true" in "".join(map(cluster.log, cluster.all)))
         shoal.import_graph(cluster.address, *frames, name="next", partitions=1)
     if before == "swap":
-        cluster.must("swap", "default", "next")
+        cluster.must("swap", "default", "next", "--force")
     cluster.kill(*lost)
     cluster.wipe(*lost)
     cluster.start(down, *lost)
@@ -477,3 +483,49 @@ def test_a_graph_that_was_empty_at_an_export_is_presumed_to_be_loaded_with_it(se
     )
     cluster.connect().write(src=[1], dst=[2])
     assert is_swap_refused(cluster)
+
+
+def test_an_import_takes_the_bookmarks_and_the_proof_by_itself(servers, tmp_path):
+    cluster, feed = servers(1).up().load(100, 500), ["ingest", "--name", "feed"]
+    line = '{"src": 1, "dst": 2}\n'
+    cluster.connect().write(src=[1], dst=[3])
+    cluster.must(*feed, input=line * 2)
+    tables = export(cluster, tmp_path / "renewal")
+    cluster.must(*feed, input=line * 50)
+    cluster.must("import", *tables, "--graph", "next")
+    assert is_swap_refused(cluster)
+    cluster.must(*feed, "--graph", "next", input=line * 60)
+
+    # The edges alone have the export's bookmarks too, but not its rows.
+    cluster.must("import", *tables[2:], "--graph", "edges")
+    assert "58 of them new" in cluster.must(*feed, "--graph", "edges", input=line * 60)
+    assert "writes would be lost" in cluster.command("swap", "default", "edges").stderr
+
+    assert not is_swap_refused(cluster)
+    cluster.must("drop", "next")
+    assert cluster.connect().num_edges == 561
+
+
+def test_a_restore_that_loses_all_trace_of_an_export_does_not_end_the_guard(servers, tmp_path):
+    cluster, out = servers(3).up().load(100, 500, 4, "--partitions", 1), tmp_path / "renewal"
+    cluster.kill(0)
+    write_nodes(cluster.connect(), range(5000, 5020))
+    tables = export(cluster, out)
+    cluster.kill(1, 2)
+    cluster.wipe(1, 2)
+    cluster.start(*cluster.all)
+    restore(cluster)
+    write_nodes(cluster.connect(), [7777])
+    frames = [pq.read_table(out / table) for table in ("nodes", "edges")]
+    shoal.import_graph(cluster.address, *frames, name="next")
+    assert is_swap_refused(cluster)
+    cluster.must("drop", "next")
+    cluster.must("import", *tables, "--graph", "next")
+    assert is_swap_refused(cluster)
+
+
+@pytest.mark.parametrize("is_directed", [False, True])
+def test_an_export_says_whether_it_keeps_the_ends_of_edges(servers, tmp_path, is_directed):
+    cluster = servers(1).up().load(100, 500, 4, *["--directed"] * is_directed)
+    assert ("other way round" in cluster.must("export", "--out", tmp_path)) != is_directed
+    assert json.loads((tmp_path / "export.json").read_text())["keeps_src_and_dst"] == is_directed

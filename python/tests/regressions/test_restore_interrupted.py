@@ -16,7 +16,7 @@ import pytest
 import shoal
 from cluster import BIN, PATIENCE, eventually
 from hazards import IoErrors, Links
-from restores import holders, members, restore, write_nodes, written_nodes
+from restores import await_stop, holders, keep, members, restore, write_nodes, written_nodes
 from servers import command as run_command
 
 FIRST = 5000
@@ -210,14 +210,9 @@ def test_two_histories_that_have_both_taken_writes_are_both_kept(servers):
     cluster.resume(1, 2)
     write_nodes(connect(1), [FIRST + 1])
     cluster.resume(0, 3)
-    eventually(lambda: all("does not follow the restore" in cluster.log(it) for it in (1, 2)))
-    assert connect(0).features([FIRST]).x.all()
-    assert connect(1).features([FIRST + 1]).x.all()
-
-    # The operator chooses the old history.
-    cluster.kill(0, 3)
-    cluster.wipe(0)
-    assert written_nodes(cluster.up(0), FIRST) == {FIRST + 1}
+    await_stop(cluster, *cluster.all)
+    keep(cluster, 1)
+    assert written_nodes(cluster, FIRST) == {FIRST + 1}
 
 
 @pytest.mark.parametrize("has_rebooted", [False, True])
@@ -233,10 +228,10 @@ def test_writes_after_a_reported_restore_are_kept_by_servers_without_a_majority(
     epochs = write_nodes(cluster.connect(), range(FIRST, FIRST + 10))
     cluster.kill(1, 2)
     if has_rebooted:
-        # A loss of power may take this file, which is never synced.
-        (cluster.data(1) / "last-write").unlink(missing_ok=True)
+        # A loss of power may tear this file.
+        (cluster.data(1) / "catalog/seen").unlink(missing_ok=True)
     cluster.start(0, 1)
-    eventually(lambda: "is given up" in cluster.log(0) or any(cluster.data(1).glob("lost-*")))
+    await_stop(cluster, 0)
     cluster.start(2)
     eventually(cluster.is_healthy)
     assert cluster.connect().history == history
@@ -254,7 +249,7 @@ def test_a_write_after_a_restore_is_kept_by_servers_without_a_seat_that_followed
     cluster.kill(chosen)
     # This leaves the note as a kill just after the acknowledgement does.
     for server in unseated:
-        errors.fail(server, "write", "*/last-write")
+        errors.fail(server, "write", "*/catalog/seen")
     cluster.resume(*others)
     ids = np.arange(FIRST, FIRST + 500)
     cluster.connect().write(ids=ids, x=np.ones((len(ids), 4), np.float32))
@@ -289,29 +284,33 @@ def test_a_write_after_a_restore_is_kept_by_servers_that_died_before_they_noted_
     cluster.kill(0)
     # This leaves the note as a kill just after the acknowledgement does.
     for server in (1, 2):
-        errors.fail(server, "write", "*/last-write")
+        errors.fail(server, "write", "*/catalog/seen")
     cluster.resume(1, 2)
     epochs |= write_nodes(cluster.connect(), [FIRST + 1])
     cluster.kill(1, 2)
     errors.clear()
     cluster.start(0, 1)
-    eventually(lambda: "is given up" in cluster.log(0) or any(cluster.data(1).glob("lost-*")))
+    await_stop(cluster, 0)
     cluster.start(2)
     eventually(cluster.is_healthy)
     assert cluster.connect().history == history
     assert_all_are_there(cluster, epochs)
 
 
-def test_a_majority_that_stopped_before_a_reported_restore_follows_it(servers):
+@pytest.mark.parametrize("count", [0, 10])
+def test_a_majority_that_stopped_before_a_restore_follows_it_only_if_it_loses_nothing(
+    servers, count
+):
     cluster = servers(3).up().load(100, 100, 4, "--partitions", 1)
     history = cluster.connect().history
     cluster.kill(0)
-    write_nodes(cluster.connect(), range(FIRST, FIRST + 10))
+    epochs = write_nodes(cluster.connect(), range(FIRST, FIRST + count))
     cluster.kill(1, 2)
     cluster.start(0)
     restore(cluster, 1, 2)
     cluster.start(1, 2)
-    await_history(cluster, history, is_new=True)
+    await_history(cluster, history, is_new=not epochs)
+    assert_all_are_there(cluster, epochs)
 
 
 @pytest.mark.parametrize("old_writes", [1, 5])
@@ -332,9 +331,9 @@ def test_a_second_restore_loses_the_writes_of_neither_history(servers, old_write
     cluster.resume(1, 2)
     old = write_nodes(connect(1), range(2 * FIRST, 2 * FIRST + old_writes))
     cluster.resume(0, 3)
-    eventually(lambda: all("does not follow the restore" in cluster.log(it) for it in (1, 2)))
-    assert connect(0).features(list(restored)).x.all()
-    assert connect(1).features(list(old)).x.all()
+    await_stop(cluster, *cluster.all)
+    for server, epochs in (0, restored), (1, old):
+        assert connect(server).snapshot(max(epochs.values())).features(list(epochs)).x.all()
 
 
 def restore_onto_new_servers(cluster, *new):
@@ -380,15 +379,16 @@ def test_an_unused_restore_is_given_up_by_members_that_the_old_servers_never_kne
     restore_onto_new_servers(cluster, 3, 4)
     cluster.pause(0, 3, 4)
     cluster.resume(1, 2)
-    write_nodes(shoal.connect(cluster.addresses[1], timeout=PATIENCE), [FIRST])
+    epochs = write_nodes(shoal.connect(cluster.addresses[1], timeout=PATIENCE), [FIRST])
     cluster.resume(0, 3, 4)
-    eventually(lambda: "is given up" in cluster.log(0))
+    eventually(lambda: len(members(cluster)) == 5)
+    assert_all_are_there(cluster, epochs)
 
 
 @pytest.mark.isolated
 def test_a_server_that_lags_does_not_give_up_a_restore_that_has_just_taken_a_write(servers):
     cluster = servers(5, founders=3)
-    errors, links = IoErrors(cluster), Links(cluster)
+    links = Links(cluster)
     restore_onto_new_servers(cluster, 3, 4)
     cluster.pause(0, 3, 4)
     cluster.resume(1, 2)
@@ -398,16 +398,14 @@ def test_a_server_that_lags_does_not_give_up_a_restore_that_has_just_taken_a_wri
     cluster.resume(0, 3, 4)
     # By then all three have heard from a majority again.
     time.sleep(2)
-    # Server 1 is paused after it has found the restore unused, and before it says so.
-    errors.pause_at(1, "rename", "*/rejected*")
-    cluster.resume(1)
-    eventually(lambda: is_paused(cluster, 1))
-    errors.clear()
-    links.cut([0], [3, 4])
+    # The old servers can reach only the one server of the restore that has not heard of its write.
+    links.cut([0, 1, 2], [3, 4])
     write_nodes(shoal.connect(cluster.addresses[3], timeout=PATIENCE), [FIRST])
     cluster.resume(1)
-    eventually(lambda: "does not follow" in cluster.log(1) or "is given up" in cluster.log(0))
-    assert "is given up" not in cluster.log(0)
+    cluster.start(2)
+    eventually(lambda: "runs another history" in cluster.log(0))
+    time.sleep(LAPSE)
+    assert len(list(cluster.data(0).glob("lost-*"))) == 1
 
 
 def test_two_restores_at_once(servers):

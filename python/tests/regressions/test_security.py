@@ -487,7 +487,7 @@ ROUTES = {
     "Graph/SetFeeds": ("write", 64 << 10),
     "Graph/Write": ("write", 256 * MIB),
     **dict.fromkeys(["Graph/MoveClock", "Admin/Change", "Admin/Upgrade"], ("admin", SMALL)),
-    **dict.fromkeys(["Admin/DropGraph", "Admin/SwapGraphs", "Admin/NoteCopy"], ("admin", SMALL)),
+    **dict.fromkeys(["Admin/DropGraph", "Admin/SwapGraphs"], ("admin", SMALL)),
     **dict.fromkeys(["Import/Survey", "Import/Begin"], ("admin", SMALL)),
     **dict.fromkeys(["Import/Commit", "Import/Abort"], ("admin", SMALL)),
     **dict.fromkeys(["Admin/PlanRestore", "Admin/Restore"], ("admin", 4 * MIB)),

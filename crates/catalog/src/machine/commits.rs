@@ -27,6 +27,9 @@ impl Catalog {
             self.arbiter.release(commit.key);
             return Ok(ack);
         }
+        if self.is_swapped_out {
+            return Err(Refusal::SwappedOut);
+        }
         if commit.write.begun < self.state.fence {
             return Err(Refusal::Fenced);
         }

@@ -11,15 +11,14 @@ use std::sync::Arc;
 use bytes::Bytes;
 use shoal_protocol::history::HistoryId;
 use shoal_protocol::limits::COMPANION_PREFIX;
-use shoal_protocol::limits::{MAX_GRAPHS, check_graph_name};
+use shoal_protocol::limits::{DEFAULT_GRAPH, MAX_GRAPHS, check_graph_name};
 use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_types::names::NameTable;
-use shoal_types::{Epoch, GraphId, Schema};
+use shoal_types::{GraphId, Schema};
 
 use super::inheriting::Inheritance;
 use super::{Catalog, invalid};
-use crate::renewals::Renewals;
-use crate::{Command, Entry, Outcome, Refusal, State, States, Verdict};
+use crate::{Command, Commit, Entry, Outcome, Refusal, State, States, Verdict};
 
 /// The most listings of bookmarks that one entry answers. Every member makes each answer, of up to some
 /// megabytes, whenever it applies the entry.
@@ -49,32 +48,15 @@ pub enum Order {
         /// When to refuse.
         conditions: Conditions,
     },
-    /// Exchanges the names of two graphs.
+    /// Exchanges the names of two graphs. The one that goes out of service takes no more writes.
     Swap {
-        /// Their names.
+        /// Their names, of which the one that clients use comes first.
         names: [String; 2],
         /// Chosen at random by the sender and kept in its retries, so that the order takes effect only
         /// once.
         nonce: u64,
         /// When to refuse.
         conditions: Conditions,
-    },
-    /// Says that a graph was imported from an export of another.
-    NoteCopy {
-        /// The name of the imported graph.
-        name: String,
-        /// The graph that was exported. The cluster need not hold it.
-        original: GraphId,
-        /// The epoch that was exported.
-        epoch: Epoch,
-    },
-    /// As [`Order::NoteCopy`], for an export that does not name its graph, as that of an earlier release
-    /// does not.
-    NoteUnnamedCopy {
-        /// The name of the imported graph.
-        name: String,
-        /// The epoch that was exported.
-        epoch: Epoch,
     },
     /// Makes the catalogs what these bytes say, and is alone in its entry. It is never proposed. It stands
     /// for an entry that was logged under other rules than today's, and must have the result that it had then.
@@ -84,7 +66,6 @@ shoal_wire::oneof! {
     Order {
         1: Command(1: a, 2: b), 2: BeginImport { 1: name, 2: schema, 3: fingerprint },
         3: Drop { 1: name, 2: nonce, 3: conditions }, 4: Swap { 1: names, 2: nonce, 3: conditions },
-        5: NoteCopy { 1: name, 2: original, 3: epoch }, 6: NoteUnnamedCopy { 1: name, 2: epoch },
         15: Become(1: result),
     }
 }
@@ -95,7 +76,7 @@ pub struct Conditions {
     /// The history that the operator saw under each name. If a name has another by now, the order is
     /// refused. So an order that arrives late cannot undo the one that was given in its place.
     pub histories: BTreeMap<String, HistoryId>,
-    /// Whether to go ahead although a graph has writes that its renewed copy lacks.
+    /// Whether to go ahead although writes or pins may be lost.
     pub force: bool,
 }
 shoal_wire::message! { Conditions { 1: histories, 2: force } }
@@ -125,9 +106,8 @@ impl Order {
 pub struct Catalogs {
     root: Catalog,
     graphs: BTreeMap<GraphId, Catalog>,
-    renewals: Option<Renewals>,
 }
-shoal_wire::message! { Catalogs { 1: root, 2: graphs, 3: renewals } }
+shoal_wire::message! { Catalogs { 1: root, 2: graphs } }
 
 impl Catalogs {
     /// The part that servers mirror.
@@ -154,8 +134,8 @@ impl Catalogs {
         Some(all)
     }
 
-    /// The root's state after a snapshot and these entries, as far as its revision, its leaders and the
-    /// addresses on its roster go. That takes far less time and memory than applying the entries does.
+    /// The root's state after a snapshot and these entries, as far as its revision and its leaders
+    /// go. That takes far less time and memory than applying the entries does.
     pub fn outline(
         snapshot: Option<&[Bytes]>,
         entries: impl Iterator<Item = Entry<Order>>,
@@ -169,10 +149,7 @@ impl Catalogs {
                 root = Self { root, ..Self::default() }.becoming(result).root;
                 continue;
             }
-            let joins = |it: &&Command| matches!(it, Command::Found { .. } | Command::Add { .. });
-            let commands =
-                orders.iter().filter_map(Order::command).filter(joins).cloned().collect();
-            root.apply(&Entry { elapsed, retention, leader, commands });
+            root.apply(&Entry { elapsed, retention, leader, commands: Vec::new() });
         }
         Some(root.state)
     }
@@ -222,33 +199,31 @@ impl Catalogs {
                 order => naming.push((at, order)),
             }
         }
-        if self.renewals.is_none() {
-            let newest = self.graphs.iter().map(|(&id, graph)| (id, graph.state.newest()));
-            self.renewals = Some(Renewals::after(newest));
-        }
-        let mut exports = Vec::new();
         for (id, graph) in &mut self.graphs {
             let (places, commands) = by_graph.remove(id).unwrap_or_default();
             let entry = Entry { elapsed, retention, leader, commands };
+            let (before, position) = (graph.state.newest(), graph.position);
             let answers = graph.apply(&entry);
-            if let Some(renewals) = &mut self.renewals {
-                let answered = entry.commands.iter().zip(&answers);
-                if let Some(epoch) = answered.filter_map(epoch_of_plain_write).max() {
-                    renewals.note_plain_write(*id, epoch);
-                }
+            // An epoch in which only an idle feed has let the clock go on was acknowledged to nobody.
+            if graph.position != position || entry.commands.iter().zip(&answers).any(is_change) {
+                self.root.note_change();
             }
-            exports.extend(entry.commands.iter().filter_map(epoch_of_export).map(|it| (*id, it)));
+            let is_untraced = |(command, verdict): (&Command, &Verdict)| {
+                matches!(verdict, Ok(Outcome::Committed(ack)) if ack.epoch > before)
+                    && command.commit().is_some_and(Commit::leaves_no_trace)
+            };
+            if entry.commands.iter().zip(&answers).any(is_untraced) {
+                graph.bookmarks.note_write(&graph.state);
+            }
             places.into_iter().zip(answers).for_each(|(at, answer)| verdicts[at] = answer);
-        }
-        for (id, epoch) in exports {
-            let empty = self.graphs.iter().filter(|(_, graph)| is_empty(graph)).map(|(&id, _)| id);
-            if let Some(renewals) = &mut self.renewals {
-                renewals.note_export(id, epoch, empty);
-            }
         }
         self.forget_aborted_imports();
         for (at, order) in naming {
+            let renames = matches!(order, Order::Drop { .. } | Order::Swap { .. });
             verdicts[at] = self.change_names(order);
+            if renames && verdicts[at].is_ok() {
+                self.root.note_change();
+            }
         }
         verdicts
     }
@@ -270,12 +245,6 @@ impl Catalogs {
                 .values()
                 .try_for_each(|graph| graph.allows_standing(server, standing).map(drop))?;
         }
-        if let (Command::Restore { nonce, .. }, Some(renewals)) = (command, &mut self.renewals)
-            && self.root.decided.get(*nonce).is_none()
-        {
-            let newest = self.graphs.iter().map(|(&id, graph)| (id, graph.state.newest()));
-            renewals.note_restore(&newest.collect());
-        }
         let outcome = self.root.execute(command)?;
         for graph in self.graphs.values_mut() {
             if matches!(command, Command::Restore { .. }) {
@@ -290,10 +259,6 @@ impl Catalogs {
         let nonce = match &order {
             Order::BeginImport { schema, .. } => schema.graph.0,
             Order::Drop { nonce, .. } | Order::Swap { nonce, .. } => *nonce,
-            Order::NoteCopy { name, original, epoch } => {
-                return self.note_copy(name, *original, *epoch);
-            }
-            Order::NoteUnnamedCopy { name, epoch } => return self.note_unnamed_copy(name, *epoch),
             Order::Become(_) => return invalid("this order must be alone in its entry"),
             Order::Command(..) => unreachable!("commands change no names"),
         };
@@ -306,16 +271,8 @@ impl Catalogs {
             }
             Order::Drop { name, conditions, .. } => self.drop_graph(&name, &conditions),
             Order::Swap { names, conditions, .. } => self.swap(&names, &conditions),
-            Order::Command(..)
-            | Order::Become(_)
-            | Order::NoteCopy { .. }
-            | Order::NoteUnnamedCopy { .. } => {
-                unreachable!("it has no nonce")
-            }
+            Order::Command(..) | Order::Become(_) => unreachable!("it has no nonce"),
         };
-        if let Some(renewals) = &mut self.renewals {
-            renewals.retain(|id| self.graphs.contains_key(id));
-        }
         self.root.decided.note(nonce, verdict)
     }
 
@@ -331,7 +288,9 @@ impl Catalogs {
         }
         let mut graph = known.and_then(|id| self.graphs.remove(&id)).unwrap_or_else(|| {
             let mut graph = Catalog { state: self.root.state.clone(), ..Catalog::default() };
+            graph.begun = graph.state.revision;
             graph.edit().names.clear();
+            graph.edit().overruled.clear();
             graph
         });
         let verdict = graph.begin_import(schema, fingerprint);
@@ -341,7 +300,6 @@ impl Catalogs {
             self.graphs.insert(id, graph);
             if known != Some(id) {
                 self.root.edit().names.insert(name, id);
-                self.renewals.iter_mut().for_each(|it| it.note_import(id));
             }
         }
         verdict
@@ -382,24 +340,6 @@ impl Catalogs {
         }
     }
 
-    fn note_copy(&mut self, name: &str, original: GraphId, epoch: Epoch) -> Verdict {
-        let copy = self.id_of(name)?;
-        if let Some(renewals) = self.renewals.as_mut().filter(|_| original != copy) {
-            renewals.note_copy(original, copy, epoch);
-        }
-        Ok(Outcome::Done)
-    }
-
-    fn note_unnamed_copy(&mut self, name: &str, epoch: Epoch) -> Verdict {
-        let copy = self.id_of(name)?;
-        if let Some(renewals) = &mut self.renewals {
-            for &original in self.graphs.keys().filter(|&&id| id != copy) {
-                renewals.presumptions.note_copy(original, copy, epoch);
-            }
-        }
-        Ok(Outcome::Done)
-    }
-
     /// Refuses if a name is no longer that of the graph which the operator meant.
     fn require_histories(&self, conditions: &Conditions) -> Result<(), Refusal> {
         for (name, &meant) in &conditions.histories {
@@ -413,31 +353,14 @@ impl Catalogs {
         Ok(())
     }
 
-    /// Refuses if the graph `original` has writes that its renewed `copy` will never get.
-    fn require_writes(&self, original: &str, copy: &str) -> Result<(), Refusal> {
-        let ids = (self.id_of(original)?, self.id_of(copy)?);
-        match self.renewals.as_ref().and_then(|it| it.missing(ids.0, ids.1)) {
-            None => Ok(()),
-            Some(epoch) => invalid(format!(
-                "nothing was changed, since writes would be lost: {original:?} took writes without a \
-                 bookmark after epoch {epoch}, or was imported with such writes, and nothing shows that {copy:?} has them. \
-                 Stop those writers, and renew the graph again with the export's export.json as its \
-                 bookmarks. If {copy:?} does have those writes, add --force"
-            )),
-        }
-    }
-
     fn drop_graph(&mut self, name: &str, conditions: &Conditions) -> Verdict {
-        let id = self.id_of(name)?;
+        let graph = self.named(name)?;
         self.require_histories(conditions)?;
-        if let Some(renewals) = self.renewals.as_ref().filter(|_| !conditions.force) {
-            let names = self.root.state.layout.names.iter();
-            let copies = names.filter(|(_, other)| renewals.is_successor(id, **other));
-            // It is enough that one of them has the writes.
-            copies
-                .map(|(copy, _)| self.require_writes(name, copy))
-                .reduce(Result::or)
-                .transpose()?;
+        if !conditions.force && !name.starts_with(COMPANION_PREFIX) && graph.require_graph().is_ok()
+        {
+            let others = self.root.state.layout.names.iter().filter(|(other, _)| *other != name);
+            let others = others.map(|(other, id)| (other.as_str(), &self.graphs[id]));
+            graph.require_heir(name, others.filter(|(_, it)| it.require_graph().is_ok()))?;
         }
         if let Some(owner) = name.strip_prefix(COMPANION_PREFIX)
             && self.named(owner).is_ok_and(|graph| name_table(graph).is_some())
@@ -460,15 +383,23 @@ impl Catalogs {
             }
         }
         self.require_histories(conditions)?;
+        // The names may come in either order if that leaves no doubt about which is in service.
+        let service = |name: &str| Ok((!self.named(name)?.is_swapped_out, name == DEFAULT_GRAPH));
+        let order = service(first)?.cmp(&service(second)?);
+        let (live, next) = if order.is_lt() { (second, first) } else { (first, second) };
+        let (old, new) = (self.named(live)?, self.named(next)?);
         if !conditions.force {
-            self.require_writes(first, second)?;
-            self.require_writes(second, first)?;
+            if order.is_eq() && new.begun < old.begun {
+                return invalid(format!(
+                    "nothing was changed, since {next:?} is the older graph: give the name that clients \
+                     use first. If that is {live:?}, add --force"
+                ));
+            }
+            old.require_heir(live, [(next.as_str(), new)])?;
         }
-        let newest = |name| Ok((self.id_of(name)?, self.named(name)?.state.newest()));
-        let (one, other) = (newest(first)?, newest(second)?);
-        self.renewals
-            .iter_mut()
-            .for_each(|renewals| renewals.note_swap(one, other, conditions.force));
+        for (id, is_swapped_out) in [(self.id_of(live)?, true), (self.id_of(next)?, false)] {
+            self.graphs.entry(id).and_modify(|graph| graph.is_swapped_out = is_swapped_out);
+        }
         let names = &mut self.root.edit().names;
         for pair in [[first.clone(), second.clone()], [companion(first), companion(second)]] {
             let ids = [names.remove(&pair[1]), names.remove(&pair[0])];
@@ -490,25 +421,16 @@ fn no_graph(name: &str) -> Refusal {
     Refusal::Invalid(shoal_protocol::Error::no_graph(name).to_string())
 }
 
-/// The epoch of a command's write, if it was committed, holds any data and moves no bookmark.
-fn epoch_of_plain_write((command, verdict): (&Command, &Verdict)) -> Option<Epoch> {
-    let (Some(commit), Ok(Outcome::Committed(ack))) = (command.commit(), verdict) else {
-        return None;
-    };
-    (commit.bookmark.is_none() && commit.partitions.iter().next().is_some()).then_some(ack.epoch)
-}
-
-/// The epoch that a command pins for an export.
-fn epoch_of_export(command: &Command) -> Option<Epoch> {
-    let Command::Pin { name, epoch, .. } = command else { return None };
-    // A refused pin counts too. That is what becomes of it if a restore gives up the exported epoch.
-    name.starts_with(EXPORT_PIN_PREFIX).then_some(*epoch)
-}
-
-/// Whether a graph was imported without nodes, and has taken no write.
-fn is_empty(graph: &Catalog) -> bool {
-    graph.state.newest() == Epoch::IMPORT
-        && graph.state.schema().is_some_and(|it| it.imported_nodes() == 0)
+/// Whether a command other than a write has [changed](crate::histories) its graph.
+fn is_change((command, verdict): (&Command, &Verdict)) -> bool {
+    verdict.is_ok()
+        && match command {
+            Command::Pin { name, .. } => !name.starts_with(EXPORT_PIN_PREFIX),
+            Command::CommitImport { .. } | Command::MoveClock { .. } | Command::SetFeeds { .. } => {
+                true
+            }
+            _ => false,
+        }
 }
 
 fn name_table(graph: &Catalog) -> Option<NameTable> {

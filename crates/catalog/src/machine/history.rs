@@ -1,9 +1,12 @@
 //! Keeping track of which history the catalog is in. See [`shoal_protocol::history`].
 
+use std::collections::BTreeMap;
+
 use shoal_protocol::history::{HistoryId, Lineage};
 use shoal_types::{Epoch, GraphId, mix};
 
 use super::Catalog;
+use crate::histories::Point;
 use crate::{ClusterId, Outcome, Verdict};
 
 /// The cluster's catalog remembers this many of its latest leaders. A member or a mirror is known to
@@ -28,6 +31,12 @@ impl Catalog {
         }
     }
 
+    /// Notes that the entry which is being applied has [changed](crate::histories) some graph.
+    pub(super) fn note_change(&mut self) {
+        let (revision, leader) = (self.state.revision, self.state.layout.leader());
+        self.state.last_change = Point { revision, leader };
+    }
+
     /// Begins the history of a graph whose import is being committed.
     pub(super) fn begin_history(&mut self, graph: GraphId) {
         let leader = self.state.layout.leader();
@@ -43,14 +52,17 @@ impl Catalog {
         }
     }
 
-    pub(super) fn restore(&mut self, nonce: u64, cluster: Option<ClusterId>) -> Verdict {
+    pub(super) fn restore(
+        &mut self,
+        cluster: ClusterId,
+        overruled: &BTreeMap<ClusterId, Vec<String>>,
+    ) -> Verdict {
         let graph = self.state.schema().map(|schema| schema.graph);
         let layout = self.edit();
-        if cluster.is_some() && cluster != layout.cluster {
-            layout.predecessors.extend(std::mem::replace(&mut layout.cluster, cluster));
-        }
-        if let Some(graph) = graph {
-            layout.lineage.restore(history_id(graph, nonce));
+        layout.predecessors.extend(layout.cluster.replace(cluster));
+        match graph {
+            Some(graph) => layout.lineage.restore(history_id(graph, cluster.0)),
+            None => layout.overruled.extend(overruled.clone()),
         }
         Ok(Outcome::Done)
     }

@@ -14,6 +14,7 @@ mod import;
 mod inheriting;
 mod moves;
 mod pins;
+mod proof;
 mod roster;
 mod saves;
 
@@ -60,11 +61,16 @@ pub struct Catalog {
     /// Settles the races over which of a write's nodes exist.
     arbiter: Arbiter,
     withdrawals: Withdrawals,
+    /// The root's revision at which the graph's import was begun.
+    begun: u64,
+    /// Whether another graph has taken this one's name. It then takes no writes.
+    is_swapped_out: bool,
 }
 shoal_wire::message! {
     Catalog {
         1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
-        8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals
+        8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals,
+        20: begun, 21: is_swapped_out
     }
 }
 
@@ -124,8 +130,8 @@ impl Catalog {
     fn execute(&mut self, command: &Command) -> Verdict {
         match command {
             Command::Found { cluster, addresses } => self.found(*cluster, addresses),
-            Command::Restore { nonce, cluster } => {
-                self.once(*nonce, |this| this.restore(*nonce, *cluster))
+            Command::Restore { cluster, overruled } => {
+                self.once(cluster.0, |this| this.restore(*cluster, overruled))
             }
             Command::Add { address } => self.add(address),
             Command::Start { server, after, zone, versions } => {

@@ -14,6 +14,7 @@ use crate::rig::*;
 struct Cluster {
     catalogs: Catalogs,
     mirror: States,
+    leader: u64,
 }
 
 impl Cluster {
@@ -32,8 +33,12 @@ impl Cluster {
 
     fn send(&mut self, order: Order) -> Verdict {
         let (elapsed, commands) = (Duration::ZERO, vec![order]);
-        let mut verdicts =
-            self.catalogs.apply(Entry { elapsed, retention: RETENTION, leader: 1, commands });
+        let mut verdicts = self.catalogs.apply(Entry {
+            elapsed,
+            retention: RETENTION,
+            leader: self.leader + 1,
+            commands,
+        });
         let states = self.catalogs.states();
         assert!(self.mirror.absorb(states.updates_for(&self.mirror.cursors()).unwrap()));
         assert_eq!(self.mirror, states);
@@ -178,71 +183,118 @@ fn a_swap_that_arrives_late_does_not_undo_the_one_that_was_given_in_its_place() 
     assert_eq!(cluster.names(), [("a", 2), ("b", 1)]);
 }
 
-#[test]
-fn a_write_that_a_copy_lacks_stops_a_swap_in_either_direction_and_after_a_snapshot() {
-    let mut cluster = Cluster::holding(&["a", "b"]);
-    let copy = Order::NoteCopy { name: "b".into(), original: GraphId(1), epoch: Epoch::IMPORT };
-    cluster.send(copy).unwrap();
-    cluster.write(1).unwrap();
-    cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
-    assert!(
-        cluster
-            .send(Order::Swap {
-                names: ["b".into(), "a".into()],
-                nonce: 100,
-                conditions: Conditions::default()
-            })
-            .is_err()
-    );
-    assert!(cluster.send(swap_if(101, Conditions::default())).is_err());
-    cluster.send(swap_if(102, Conditions { force: true, ..Conditions::default() })).unwrap();
-
-    cluster.write(2).unwrap();
-    assert!(cluster.send(swap_if(103, Conditions::default())).is_err(), "the old graph lacks it");
-    cluster
-        .send(Order::Drop { name: "b".into(), nonce: 104, conditions: Conditions::default() })
-        .unwrap();
-    assert_eq!(cluster.names(), [("a", 2)]);
-}
-
-#[test]
-fn a_copy_is_not_taken_to_have_the_epochs_that_a_restore_gives_out_again() {
-    for was_swapped in [false, true] {
-        // The restore has taken the commits of the exported epochs out of the log.
-        let mut cluster = Cluster::holding(&["a", "b"]);
-        let copy = Order::NoteCopy { name: "b".into(), original: GraphId(1), epoch: Epoch(20) };
-        cluster.send(copy).unwrap();
-        if was_swapped {
-            cluster.send(swap_if(100, Conditions::default())).unwrap();
-        }
-        cluster.send(Order::for_cluster(Command::Restore { nonce: 7, cluster: None })).unwrap();
-        assert_eq!(cluster.write(1), Ok(Epoch(2)));
-        let next = match was_swapped {
-            true => Order::Drop { name: "b".into(), nonce: 101, conditions: Conditions::default() },
-            false => swap_if(101, Conditions::default()),
+impl Cluster {
+    fn export(&mut self, graph: u64) -> Vec<(String, Vec<u8>)> {
+        let Ok(Outcome::Bookmarks(_, all)) = self.command(graph, Command::ListBookmarks) else {
+            panic!()
         };
-        assert!(cluster.send(next).is_err());
+        all.into_iter().collect()
+    }
+
+    /// Imports the graph "b" with these bookmarks.
+    fn import_copy(&mut self, bookmarks: Vec<(String, Vec<u8>)>) {
+        let (name, schema) = ("b".into(), Box::new(schema(2, 3)));
+        self.send(Order::BeginImport { name, schema, fingerprint: 1 }).unwrap();
+        self.command(2, Command::ImportBookmarks(bookmarks)).unwrap();
+        self.command(2, Rig::imported(3, 3).import(2, &[0, 1, 2])).unwrap();
+        self.catalogs = Catalogs::from_snapshot(&self.catalogs.snapshot()).unwrap();
+    }
+
+    /// Commits a new write, which may move the bookmark "feed" from one value to another.
+    fn write_anew(&mut self, graph: u64, feed: Option<(&[u8], &[u8])>) -> Verdict {
+        let key = Digest::of(&self.mirror.root.revision.to_le_bytes());
+        let bookmark = feed.map(|(from, to)| BookmarkMove {
+            name: "feed".into(),
+            from: from.into(),
+            to: to.into(),
+        });
+        let stored = Rig::imported(3, 3).stored(&[0], &[0, 1]);
+        self.command(graph, Command::Commit(Commit { layout: u64::MAX, key, bookmark, ..stored }))
+    }
+
+    fn swaps(&mut self, first: &str, second: &str) -> bool {
+        let (names, nonce) = ([first.into(), second.into()], 100 + self.mirror.root.revision);
+        self.send(Order::Swap { names, nonce, conditions: Conditions::default() }).is_ok()
+    }
+
+    fn drops(&mut self, name: &str) -> bool {
+        let (name, nonce) = (name.into(), 100 + self.mirror.root.revision);
+        self.send(Order::Drop { name, nonce, conditions: Conditions::default() }).is_ok()
     }
 }
 
 #[test]
-fn a_graph_of_unknown_origin_is_presumed_to_be_a_copy_of_an_export() {
-    let mut cluster = Cluster::holding(&["a"]);
-    let export = Command::Pin { name: "export to /renewal".into(), epoch: Epoch::IMPORT, nonce: 9 };
-    cluster.command(1, export).unwrap();
-    cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
-    let (name, schema) = ("b".into(), Box::new(schema(2, 3)));
-    cluster.send(Order::BeginImport { name, schema, fingerprint: 1 }).unwrap();
-    cluster.command(2, Rig::imported(3, 3).import(2, &[0, 1, 2])).unwrap();
-    cluster.catalogs = Catalogs::from_snapshot(&cluster.catalogs.snapshot()).unwrap();
+fn a_write_that_a_copy_lacks_stops_a_swap_in_either_direction_and_a_drop() {
+    for has_proof_of_the_first in [false, true] {
+        let mut cluster = Cluster::holding(&["a"]);
+        cluster.write_anew(1, None).unwrap();
+        let exported = if has_proof_of_the_first { cluster.export(1) } else { Vec::new() };
+        cluster.write_anew(1, None).unwrap();
+        cluster.import_copy(exported);
+        assert!(!cluster.swaps("a", "b") && !cluster.swaps("b", "a") && !cluster.drops("a"));
+        assert!(cluster.drops("b"), "the original has all that the copy has");
+    }
+}
 
-    cluster.send(swap_if(100, Conditions::default())).unwrap();
+#[test]
+fn a_graph_that_is_swapped_out_takes_no_write_until_it_is_swapped_back() {
+    let mut cluster = Cluster::holding(&["a"]);
     cluster.write(1).unwrap();
+    let exported = cluster.export(1);
+    cluster.import_copy(exported);
+    assert!(cluster.swaps("a", "b"));
     assert!(
-        cluster
-            .send(Order::Drop { name: "b".into(), nonce: 101, conditions: Conditions::default() })
-            .is_err()
+        cluster.write_anew(1, None).is_err() && cluster.write_anew(1, Some((b"", b"1"))).is_err()
     );
+    assert_eq!(cluster.write(1), Ok(Epoch(2)), "a write that is sent again is still recalled");
+
+    assert!(cluster.swaps("b", "a"));
+    assert!(cluster.write_anew(2, None).is_err() && cluster.write_anew(1, None).is_ok());
+    assert!(!cluster.swaps("a", "b"));
+}
+
+#[test]
+fn a_copy_must_have_reached_every_bookmark() {
+    let ingested = |records: u64| [&[2][..], &records.to_le_bytes(), &[0; 8]].concat();
+    let other = |count: u64| count.to_string().into_bytes();
+    for (original, copy, is_proved) in [
+        (ingested(5), ingested(4), false),
+        (ingested(5), ingested(5), true),
+        (ingested(5), ingested(300), true),
+        (other(5), other(5), true),
+        (other(5), other(6), false),
+    ] {
+        let mut cluster = Cluster::holding(&["a", "b"]);
+        cluster.write_anew(1, Some((b"", &original))).unwrap();
+        cluster.write_anew(2, Some((b"", &copy))).unwrap();
+        assert_eq!(cluster.swaps("a", "b"), is_proved);
+    }
+    let mut cluster = Cluster::holding(&["a", "b"]);
+    cluster.write_anew(1, Some((b"", b"1"))).unwrap();
+    cluster.write_anew(1, Some((b"1", b""))).unwrap();
+    assert!(!cluster.swaps("a", "b"), "the writes of a bookmark outlast it");
+}
+
+#[test]
+fn a_copy_is_not_taken_to_have_the_epochs_that_a_restore_gives_out_again() {
+    let [mut lost, mut restored] = [1, 2].map(|_| Cluster::holding(&["a"]));
+    (0..2).for_each(|_| drop(lost.write_anew(1, None).unwrap()));
+    restored.leader = 1;
+    restored.write_anew(1, None).unwrap();
+    restored.import_copy(lost.export(1));
+    assert!(!restored.swaps("a", "b") && !restored.drops("a") && !restored.drops("b"));
+}
+
+#[test]
+fn a_pin_stops_a_swap_and_a_drop() {
+    let mut cluster = Cluster::holding(&["a", "b"]);
+    let name = String::from("model");
+    cluster
+        .command(1, Command::Pin { name: name.clone(), epoch: Epoch::IMPORT, nonce: 9 })
+        .unwrap();
+    assert!(!cluster.swaps("a", "b") && !cluster.drops("a"));
+    cluster.command(1, Command::Unpin { name, nonce: 10 }).unwrap();
+    assert!(cluster.swaps("a", "b") && cluster.drops("b"));
 }
 
 #[test]

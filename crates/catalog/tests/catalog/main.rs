@@ -8,6 +8,7 @@ mod commits;
 mod feed;
 mod forgetting;
 mod graphs;
+mod histories;
 mod import;
 mod model;
 mod moves;

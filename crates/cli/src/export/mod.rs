@@ -16,6 +16,7 @@ use shoal_client::{
 };
 use shoal_import::source::DESCRIPTION;
 use shoal_protocol::Dialer;
+use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_protocol::status::{EXPORT_PIN_PREFIX, halt_pin};
 
 use self::collisions::Collisions;
@@ -40,10 +41,15 @@ enum Bookmarks {
 impl Bookmarks {
     fn of_older_epoch(client: &Client) -> Self {
         match client.bookmarks(&briefly(client)) {
-            Ok((_, all)) if all.is_empty() => Self::NoneAtAll,
+            Ok((_, all)) if all.keys().all(|it| is_proof(it)) => Self::NoneAtAll,
             _ => Self::Unknown,
         }
     }
+}
+
+/// Whether a bookmark is no writer's, and only proves which other writes the export has.
+fn is_proof(name: &str) -> bool {
+    name.starts_with(WRITES_PREFIX)
 }
 
 #[derive(clap::Args)]
@@ -92,6 +98,9 @@ pub fn run(args: Args) -> Result<()> {
 
     let (schema, [nodes_at, edges_at]) =
         (client.schema(), [NODES, EDGES].map(|it| args.out.join(it)));
+    if !schema.directed() {
+        println!("The graph is undirected, so an edge's src and dst may be the other way round.");
+    }
     println!(
         "Wrote {nodes} {} and {edges} edges of epoch {}. Import them with:",
         if schema.timed.is_some() { "versions of nodes" } else { "nodes" },
@@ -99,7 +108,7 @@ pub fn run(args: Args) -> Result<()> {
     );
     // If bookmarks are missing, the import stops at this option, and says what leaving it out means.
     let is_needed = match bookmarks {
-        Bookmarks::Exact(all) => !all.is_empty(),
+        Bookmarks::Exact(all) => !all.keys().all(|it| is_proof(it)),
         Bookmarks::NoneAtAll => false,
         Bookmarks::Unknown => true,
     };
@@ -154,7 +163,9 @@ fn choose_epoch(client: &Client, args: &Args) -> Result<(Snapshot, Bookmarks)> {
         }
         Err(error) => {
             eprintln!("warning: the export will not record the graph's bookmarks: {error}");
-            Ok((snapshot(At::Newest)?, Bookmarks::Unknown))
+            // Servers that have stopped for another history answer only for a given epoch.
+            let last = |error| status.map_or(Err(error), |it| snapshot(At::Epoch(it.epoch)));
+            Ok((snapshot(At::Newest).or_else(last)?, Bookmarks::Unknown))
         }
     }
 }
@@ -240,13 +251,16 @@ fn write(snapshot: &Snapshot, bookmarks: &Bookmarks, out: &Folder) -> Result<[u6
         writer.names.iter().for_each(|names| writer.collisions.note_dropped(names));
     }
     let colliding = writer.names.map(|names| writer.collisions.in_order(&names)).transpose()?;
-    let bookmarks = if let Bookmarks::Exact(all) = bookmarks { Some(all) } else { None };
+    let all = if let Bookmarks::Exact(all) = bookmarks { Some(all) } else { None };
+    let parted = all.map(|all| all.iter().partition::<BTreeMap<_, _>, _>(|it| is_proof(it.0)));
+    let (writes, bookmarks) = parted.unzip();
     let about = serde_json::json!({
         "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
         "dim": schema.dim(), "dtype": schema.dtype(), "directed": schema.directed(), "repeats": schema.repeats(),
         "time": schema.timed, "clock": clock, "edge_dim": schema.attr_dim(), "edge_ids": schema.edge_ids(),
         "feature_columns": schema.group().columns.named(), "edge_attr_columns": schema.relation().attributes.named(),
-        "bookmarks": bookmarks, "colliding_ids": colliding.unwrap_or_default(),
+        "keeps_src_and_dst": schema.directed(),
+        "bookmarks": bookmarks, "writes": writes, "colliding_ids": colliding.unwrap_or_default(),
         "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });
     out.finish(&format!("{about:#}\n"))?;

@@ -14,13 +14,13 @@ use shoal_generated::{Generated, GeneratedWithTimes};
 use shoal_import::partition::{self, Balanced, Partitioner};
 use shoal_import::source::{Columns, Origin, Source, Tables};
 use shoal_import::{Options, Share};
-use shoal_types::{Dtype, Epoch, Repeats, TimeUnit};
+use shoal_types::{Dtype, Repeats, TimeUnit};
 use shoal_workload::{Graph, Shape, Spec};
 
-use crate::bookmarks::Bookmarks;
+use crate::bookmarks::Export;
 use crate::cluster::{Cluster, GraphName};
+use crate::columns;
 use crate::generator::WithTimes;
-use crate::{columns, origin};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -72,11 +72,11 @@ pub struct Args {
     /// Import no records. The graph gets the columns of the files, for `shoal ingest` or writes to fill.
     #[arg(long, conflicts_with = "generate")]
     empty: bool,
-    /// The export.json of the export that is being imported. The new graph gets that export's
-    /// bookmarks, so that each ingest resumes with the first record that the export lacks. With
-    /// --empty, it gets them once `shoal ingest` has loaded that export.
+    /// The export.json of the export that the tables were made from [default: the one beside them]. The
+    /// new graph gets its bookmarks, so that each ingest resumes with the first record that the export
+    /// lacks. With --empty, no other ingest is taken until one has loaded that export.
     #[arg(long, value_name = "FILE", conflicts_with = "generate")]
-    bookmarks: Option<PathBuf>,
+    bookmarks: Option<String>,
     // JSON is for scripts, and no gain was measured. It is off because people read text more
     // easily. Turn it on when a program reads the output. It has no journal entry.
     /// Print the report as JSON.
@@ -209,22 +209,6 @@ impl Args {
         Ok(tables)
     }
 
-    /// If the input is an export, which graph it is of, and at which epoch.
-    fn origin(&self) -> anyhow::Result<Option<Origin>> {
-        let of_tables = match self.generate {
-            Some(_) => None,
-            None => Origin::of_tables(self.nodes.as_deref(), &self.edges)?,
-        };
-        let Some(description) = &self.bookmarks else { return Ok(of_tables) };
-        let named = Origin::read(&description.to_string_lossy())?;
-        anyhow::ensure!(
-            of_tables.zip(named.as_ref()).is_none_or(|it| it.0.is_same(it.1)),
-            "--bookmarks is of another export than the edges, so feeds would skip or repeat records: \
-             give the export.json that lies beside the edges"
-        );
-        Ok(named)
-    }
-
     fn options(&self) -> Options {
         let build = partition::Options {
             directed: self.directed,
@@ -262,12 +246,16 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let read_bookmarks = |path| Bookmarks::read(path, args.empty);
-    let bookmarks = args.bookmarks.as_deref().map(read_bookmarks).transpose()?;
+    let export = match args.generate {
+        Some(_) => None,
+        None => Export::of(args.nodes.as_deref(), &args.edges, args.bookmarks.as_deref())?,
+    };
+    let bookmarks = export.as_ref().map(|it| it.first_bookmarks(args.empty)).transpose()?;
     let bars = bars::Bars::new();
-    let origin = args.origin()?;
-    let (source, options) = (args.source(origin.as_ref())?, args.options());
-    origin.iter().for_each(|it| origin::check_direction(it, args.directed));
+    let (source, options) = (args.source(export.as_ref().map(|it| &it.origin))?, args.options());
+    if !args.directed && !args.undirected {
+        export.iter().try_for_each(|it| it.check_direction(false))?;
+    }
     let options = Options {
         dialer: shoal_protocol::Dialer::from_environment()?,
         bookmarks: bookmarks.as_ref().map(|it| it.0.clone()).unwrap_or_default(),
@@ -278,11 +266,6 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if let Ok(imported) = &imported
         && imported.committed
     {
-        if let Some(origin) = origin {
-            // An empty graph has none of the export's writes until `shoal ingest` has loaded them.
-            let origin = if args.empty { Origin { epoch: Epoch(0), ..origin } } else { origin };
-            origin::record(origin, &args.cluster.addresses, &options.graph, options.patience)?;
-        }
         settle::wait(&args.cluster.addresses, &options.graph)?;
         if let Some(bookmarks) = bookmarks.filter(|_| !imported.has_set_bookmarks) {
             bookmarks.set(&args.cluster.addresses, &options.graph, options.patience)?;

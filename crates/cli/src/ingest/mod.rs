@@ -33,10 +33,10 @@ use self::files::Files;
 use self::names::Registrar;
 use self::progress::{Backlog, Progress, Start};
 use self::saved::Saved;
-use crate::bookmarks::Bookmarks;
+use crate::bookmarks::{Bookmarks, Export};
 use crate::cluster::{Cluster, GraphName};
 use crate::patience::{is_passing, patiently};
-use crate::{columns, origin, tables};
+use crate::{columns, tables};
 
 /// About how many bytes of the input are read ahead. It is turned into a number of records by assuming
 /// that each is a row.
@@ -169,14 +169,14 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
 
-    let origin = edges.as_deref().map(|it| Origin::of_tables(nodes.as_deref(), it));
-    let origin = origin.transpose()?.flatten();
-    origin.iter().for_each(|it| origin::check_direction(it, ingest.client.schema().directed()));
+    let export = edges.as_deref().map(|it| Export::of(nodes.as_deref(), it, None));
+    let export = export.transpose()?.flatten();
+    export.iter().try_for_each(|it| it.check_direction(ingest.client.schema().directed()))?;
     let has_nodes = nodes.as_deref().map(|it| Origin::of_table(it, "nodes"));
     let has_nodes = has_nodes.transpose()?.flatten().is_some();
     let is_early = !has_nodes && Bookmarks::are_awaited(&ingest.client, patience)?;
     ensure!(
-        !is_early || origin.is_some(),
+        !is_early || export.is_some(),
         "this graph was made to be loaded with an export and its bookmarks: ingest that export first, \
          from its own folders `nodes` and `edges`, or import the graph again without --bookmarks"
     );
@@ -216,12 +216,9 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(clock) = last_clock.filter(|&clock| clock > last) {
         ingest.move_clock(last, clock)?;
     }
-    if let Some(origin) = origin {
-        if let Some(exported) = &origin.bookmarks {
-            let is_own = |name: &str| name == ingest.name || name.starts_with(&ingest.prefix());
-            Bookmarks::set_if_awaited(&ingest.client, exported, is_own, patience)?;
-        }
-        origin::record(origin, &cluster.addresses, &options.graph, patience)?;
+    if let Some(export) = export {
+        let is_own = |name: &str| name == ingest.name || name.starts_with(&ingest.prefix());
+        export.finish_ingest(&ingest.client, is_own, patience)?;
     }
     println!(
         "{all} records of {:?} are in the graph, {} of them new.",

@@ -31,6 +31,7 @@ pub struct Progress {
 }
 
 impl Progress {
+    /// The catalog reads the count too: see [`shoal_protocol::bookmarks::ingested_records`].
     pub fn encode(self) -> Vec<u8> {
         let last_page = (self.last_page != 0).then_some(self.last_page);
         let fields = [self.records, self.digest].into_iter().chain(last_page);

@@ -14,6 +14,7 @@ use std::time::Instant;
 
 use anyhow::{Context, Result};
 use shoal_client::{Bookmark, Call, Error, Write};
+use shoal_protocol::bookmarks::FILES_PREFIX;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::Ingest;
@@ -150,6 +151,6 @@ impl Ingest {
     }
 
     pub(super) fn prefix(&self) -> String {
-        format!("files of ingest {:016x}, ", xxh3_64(self.name.as_bytes()))
+        format!("{FILES_PREFIX}{:016x}, ", xxh3_64(self.name.as_bytes()))
     }
 }

@@ -57,6 +57,15 @@ struct Hearsay {
 }
 
 impl Hearsay {
+    /// Whether a map has the same graph as the answers so far, but in another history.
+    fn is_at_odds_with(&self, other: &ClusterMap) -> bool {
+        let graph = |map: &ClusterMap| map.schema.as_ref().map(|schema| schema.graph);
+        let denies =
+            |a: &ClusterMap, b: &ClusterMap| a.lineage.contradicts(b.lineage.mark(b.newest));
+        let own = self.newest.as_ref().map(|it| &it.map).filter(|own| graph(own) == graph(other));
+        own.is_some_and(|own| denies(own, other) || denies(other, own))
+    }
+
     fn add(&mut self, answer: UnconfirmedMap) {
         self.since.get_or_insert_with(Instant::now);
         self.servers.insert(answer.server);
@@ -165,6 +174,13 @@ pub fn discover(
             let (at, link) = &mut asking[place];
             problems[*at] = match reply(link) {
                 Ok(None) => continue,
+                // Whoever gives the addresses of one side of a fork gets that side.
+                Ok(Some(Reply::Unconfirmed(answer)))
+                    if hearsay.is_at_odds_with(&answer.map)
+                        && !given.contains(&&*addresses[*at]) =>
+                {
+                    "is in another history".to_owned()
+                }
                 Ok(Some(Reply::Unconfirmed(answer))) => {
                     for address in answer.map.servers.values() {
                         if !addresses.contains(address) {

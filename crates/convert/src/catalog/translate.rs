@@ -9,7 +9,8 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use shoal_types::Epoch;
+use shoal_protocol::bookmarks::writes_of;
+use shoal_types::{Epoch, GraphId};
 use shoal_wire::{Wire, put_nested};
 
 use crate::old::catalog::keys::{Keys, Known, Remembered, Segment};
@@ -47,7 +48,7 @@ shoal_wire::message! {
 /// The parts of a snapshot. Those that hold the keys of writes have the same bytes as before.
 pub fn snapshot(old: &mut Catalogs) -> Vec<Bytes> {
     let keys = Vec::from_iter(old.graphs.values_mut().flat_map(|graph| graph.keys.seal()));
-    [catalogs(old).into()].into_iter().chain(keys).collect()
+    [catalogs(old, old.root.state.layout.leader()).into()].into_iter().chain(keys).collect()
 }
 
 /// An entry with the one order `Become`, which takes the catalogs from `before` to `after`.
@@ -60,10 +61,10 @@ pub fn entry(before: &Catalogs, after: &Catalogs) -> Bytes {
         inherited
             .insert(id, (leave_out_the_same(before.graphs.get(&id).unwrap_or(&none), graph), keys));
     }
-    let result = shoal_wire::encode(&(catalogs(&news), inherited));
+    let leader = after.root.state.layout.leader();
+    let result = shoal_wire::encode(&(catalogs(&news, leader), inherited));
     let commands = vec![shoal_catalog::Order::Become(result.into())];
     let (elapsed, retention) = Default::default();
-    let leader = after.root.state.layout.leader();
     shoal_wire::encode(&shoal_catalog::Entry { elapsed, retention, leader, commands }).into()
 }
 
@@ -92,27 +93,25 @@ fn leave_out_the_same(before: &Catalog, after: &mut Catalog) -> Vec<Range<Epoch>
     kept
 }
 
-fn catalogs(old: &Catalogs) -> Vec<u8> {
+/// `leader` is the tag of the leader that made the last entry.
+fn catalogs(old: &Catalogs, leader: u64) -> Vec<u8> {
     let mut out = Vec::new();
-    put_nested(1, &mut out, |out| catalog(&old.root, out));
+    put_nested(1, &mut out, |out| catalog(&old.root, None, leader, out));
     for (id, graph) in &old.graphs {
         put_nested(2, &mut out, |out| {
             id.put_field(1, out);
-            put_nested(2, out, |out| catalog(graph, out));
+            put_nested(2, out, |out| catalog(graph, Some(*id), leader, out));
         });
     }
-    let renewals = old
-        .renewals
-        .clone()
-        .map(|it| (it.last_plain, it.copied, (it.presumptions.exported, it.presumptions.copied)));
-    renewals.put_field(3, &mut out);
     out
 }
 
-fn catalog(old: &Catalog, out: &mut Vec<u8>) {
+fn catalog(old: &Catalog, id: Option<GraphId>, leader: u64, out: &mut Vec<u8>) {
     let state = &old.state;
     put_nested(1, out, |out| {
         state.revision.put_field(1, out);
+        // Nobody noted which entry last changed a graph, so it may have been the very last.
+        (state.revision, leader).put_field(16, out);
         state.now.put_field(2, out);
         state.fence.put_field(3, out);
         state.horizon.put_field(4, out);
@@ -126,7 +125,11 @@ fn catalog(old: &Catalog, out: &mut Vec<u8>) {
     old.clock.map(|clock| (clock, clock)).put_field(3, out);
     old.keys.put_field(4, out);
     put_nested(5, out, |out| old.register.rows.put_field(1, out));
-    old.bookmarks.0.put_field(6, out);
+    // Any graph may hold writes without a bookmark. Only an export from now on proves that it has them.
+    let mut bookmarks = old.bookmarks.0.clone();
+    let unknown = format!("all until revision {} of leader {leader:x}", state.revision);
+    bookmarks.extend(id.map(|id| (writes_of(id), unknown.into_bytes())));
+    bookmarks.put_field(6, out);
 
     let ages = old.ages.marks.iter().rev().step_by(old.ages.marks.len() / MOST_AGES + 1).rev();
     put_nested(7, out, |out| Vec::from_iter(ages.copied()).put_field(1, out));

@@ -5,12 +5,10 @@
 //! synced itself, so that a commit waits for the disk only once. It may therefore lag behind the log or
 //! be missing, but it is never ahead.
 //!
-//! It also repeats the member's vote, which damage to the log could take without a trace, and says when
-//! the log last grew. Both are written before the member tells anyone of the vote or of the entries.
+//! It also repeats the member's vote, which damage to the log could take without a trace. It is
+//! written before the member tells anyone of the vote or of the entries.
 
 use std::io;
-
-use bytes::Bytes;
 
 use super::contents::Contents;
 use super::format;
@@ -23,10 +21,8 @@ const END: &str = "end";
 #[derive(Clone, Default)]
 pub struct End {
     pub reach: Reach,
-    /// The [`Disk::now`] at which the log last grew. It is empty if that is not known.
-    pub grown: Bytes,
 }
-shoal_wire::message! { End { 1: reach, 2: grown } }
+shoal_wire::message! { End { 1: reach } }
 
 /// A log's last entry, and the ballot of its vote.
 #[derive(Clone, Copy, Default, PartialEq)]
@@ -66,7 +62,7 @@ impl EndFile {
     /// Must succeed before the log is changed to this `reach`, since Raft may have taken entries back.
     pub async fn before_write(&mut self, disk: &dyn Disk, reach: Reach) -> io::Result<()> {
         if let Some(noted) = self.noted.as_mut().filter(|it| reach.last < it.reach.last) {
-            let blank = End { reach: Reach { last: None, ..noted.reach }, ..noted.clone() };
+            let blank = End { reach: Reach { last: None, ..noted.reach } };
             disk.overwrite(END, format::frame(&blank), true).await?;
             *noted = blank;
         }
@@ -75,14 +71,10 @@ impl EndFile {
 
     /// Notes that the log durably has this `reach`.
     pub async fn after_write(&mut self, disk: &dyn Disk, reach: Reach) {
-        let grown = match &self.noted {
-            // A process first writes back the entries that it has found.
-            None => read(disk).await.unwrap_or_default().grown,
-            Some(noted) if reach == noted.reach => return,
-            Some(noted) if reach.last == noted.reach.last => noted.grown.clone(),
-            Some(_) => disk.now(),
-        };
-        let end = self.noted.insert(End { reach, grown });
+        if self.noted.as_ref().is_some_and(|noted| noted.reach == reach) {
+            return;
+        }
+        let end = self.noted.insert(End { reach });
         // After a failure the file merely lags behind.
         disk.overwrite(END, format::frame(end), false).await.ok();
     }

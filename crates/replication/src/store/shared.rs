@@ -135,11 +135,6 @@ impl Store {
         Ok((remains, known.reach.last))
     }
 
-    /// The [`Disk::now`] at which the log last grew, or nothing if that is not known.
-    pub async fn last_growth(&self) -> io::Result<Bytes> {
-        Ok(end::read(&*self.0.disk).await?.grown)
-    }
-
     /// Takes these contents in place of the damaged files, which the next write replaces.
     pub fn replace_damaged(&self, contents: Contents) {
         let mut state = self.0.state.lock();

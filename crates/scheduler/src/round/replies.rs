@@ -79,6 +79,7 @@ impl Round {
         ask.refused = true;
         match why {
             Refusal::Expired => self.fail(Error::expired(self.terms.epoch)),
+            Refusal::Stopped => self.fail(Error::unavailable(format!("server {server} {why}"))),
             Refusal::TooLarge => self.fail(Error::too_large()),
             Refusal::NoRoom => {
                 self.set_back(partition, server, Cause::Refused(why), cx.now);

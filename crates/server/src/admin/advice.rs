@@ -31,9 +31,8 @@ pub(super) fn status(survey: &Survey) -> ClusterStatus {
 }
 
 fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
-    let mut problems = Vec::new();
+    let mut problems = Vec::from_iter(survey.histories.clone());
     problems.extend((!status.catalog.majority).then(|| of_catalog(status, survey)));
-    problems.extend(of_forgotten(&survey.forgotten));
     problems.extend(of_partitions(&status.partitions));
     problems.extend(of_moves(&status.partitions, survey));
     problems.extend(status.servers.iter().filter_map(|server| of_server(server, status, survey)));
@@ -122,19 +121,6 @@ fn of_catalog(status: &ClusterStatus, survey: &Survey) -> String {
         "the catalog has no majority, so writes fail, reads stay at the last epoch, and this status may be \
          out of date. {remedy}"
     )
-}
-
-/// The advice for a catalog that has gone on from old disks, while servers that joined later still run.
-fn of_forgotten(addresses: &[String]) -> Option<String> {
-    (!addresses.is_empty()).then(|| {
-        format!(
-            "the catalog has gone back to old disks, and does not know these servers, which may hold \
-             later writes: {}. Stop the writers and start every other server. If this lasts, choose a \
-             side, stop all the servers of the other, and start them on empty folders. Then run \
-             `shoal restore` if the catalog has no majority",
-            listed(addresses)
-        )
-    })
 }
 
 /// Names the partitions that have no majority, and the servers that would give them one.

@@ -14,12 +14,11 @@ use shoal_catalog::{Command, Order, Outcome, Standing};
 use shoal_protocol::proto::admin_server::Admin;
 use shoal_protocol::proto::change_request::Change;
 use shoal_protocol::proto::{
-    ChangeReply, ChangeRequest, DropReply, DropRequest, NoteCopyReply, NoteCopyRequest,
-    PlanRestoreReply, PlanRestoreRequest, RestoreReply, RestoreRequest, StatusReply, StatusRequest,
-    SwapReply, SwapRequest, UpgradeReply, UpgradeRequest,
+    ChangeReply, ChangeRequest, DropReply, DropRequest, PlanRestoreReply, PlanRestoreRequest,
+    RestoreReply, RestoreRequest, StatusReply, StatusRequest, SwapReply, SwapRequest, UpgradeReply,
+    UpgradeRequest,
 };
 use shoal_protocol::{Error, ServerId};
-use shoal_types::{Epoch, GraphId};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status};
 
@@ -63,20 +62,6 @@ impl Admin for Server {
         Ok(Response::new(SwapReply {}))
     }
 
-    async fn note_copy(
-        &self,
-        request: Request<NoteCopyRequest>,
-    ) -> Result<Response<NoteCopyReply>, Status> {
-        let (deadline, NoteCopyRequest { name, original, epoch }) =
-            (deadline(&request), request.into_inner());
-        let order = match (original.map(GraphId), Epoch(epoch)) {
-            (Some(original), epoch) => Order::NoteCopy { name, original, epoch },
-            (None, epoch) => Order::NoteUnnamedCopy { name, epoch },
-        };
-        self.proposer.order(order, deadline).await.map_err(Error::from)?;
-        Ok(Response::new(NoteCopyReply {}))
-    }
-
     async fn change(
         &self,
         request: Request<ChangeRequest>,
@@ -113,18 +98,19 @@ impl Admin for Server {
         &self,
         request: Request<PlanRestoreRequest>,
     ) -> Result<Response<PlanRestoreReply>, Status> {
-        let PlanRestoreRequest { addresses, probe } = request.into_inner();
+        let PlanRestoreRequest { addresses, probe, keep } = request.into_inner();
         if probe {
             return Ok(Response::new(PlanRestoreReply::default()));
         }
-        Ok(Response::new(Server::plan_restore(self, addresses).await?))
+        Ok(Response::new(Server::plan_restore(self, addresses, keep).await?))
     }
 
     async fn restore(
         &self,
         request: Request<RestoreRequest>,
     ) -> Result<Response<RestoreReply>, Status> {
-        let done = Server::restore(self, request.into_inner().addresses).await?;
+        let RestoreRequest { addresses, keep } = request.into_inner();
+        let done = Server::restore(self, addresses, keep).await?;
         Ok(Response::new(RestoreReply { done: Some(done) }))
     }
 }

@@ -4,7 +4,6 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Layout, Placement, Standing, State, repair};
@@ -17,7 +16,6 @@ use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::time::{Instant, timeout};
 
 use super::Report;
-use crate::catalog::Past;
 use crate::catalog::wire::Request;
 use crate::replicas::ReplicaReport;
 use crate::server::Server;
@@ -27,9 +25,6 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// A replica is not keeping up if it has yet to apply an epoch that was committed this long ago, or
 /// if its server has not heard for this long whether there is such an epoch.
 pub(super) const BEHIND: Duration = Duration::from_secs(3);
-
-/// A server that has claimed this one within this time is taken to be still running.
-const CLAIMED_LATELY: Duration = Duration::from_secs(10);
 
 /// All that a status is made from.
 #[derive(Clone)]
@@ -43,9 +38,8 @@ pub(crate) struct Survey {
     /// The catalog's members according to the mirror, in case no leader answers.
     members: Vec<String>,
     leader: Option<String>,
-    /// The addresses of running servers that belong to this cluster, but that its catalog has never heard
-    /// of. They joined after the time to which the members' disks have gone back.
-    pub forgotten: Vec<String>,
+    /// What to do, if this server has stopped because the cluster has two histories.
+    pub histories: Option<String>,
     /// Each server's report, with the replicas of this graph alone.
     pub reports: BTreeMap<ServerId, Report>,
     full_reports: Arc<BTreeMap<ServerId, Report>>,
@@ -110,13 +104,10 @@ impl Server {
             servers = (0..).map(ServerId).zip(founders.iter().cloned()).collect();
         }
         let wanted = chosen.map(|id| (id, state.newest()));
-        // Each request says which history this server is in. A server that has yet to learn of a
-        // restore is in another one, and must not count as healthy even if it sees nothing wrong with
-        // itself.
-        let past = Past::encode(&self.mirror.state(), majority);
+        let request = Request::Report(wanted);
         let reports = servers.iter().map(|(&id, address)| {
-            let report = timeout(PATIENCE, self.ask_for_report(past.clone(), address, wanted));
-            async move { Some((id, report.await.ok()??)) }
+            let report = timeout(PATIENCE, self.peers.ask::<Report>(address, &request));
+            async move { Some((id, report.await.ok()?.ok()?)) }
         });
         let (mut asked, mut full_reports) = (FuturesUnordered::from_iter(reports), BTreeMap::new());
         while let Some(answer) = asked.next().await {
@@ -128,9 +119,6 @@ impl Server {
         drop(asked);
         let full_reports = Arc::new(full_reports);
         let (leader, members) = (seats.leader.filter(|_| majority), seats.members);
-        let (root, mut forgotten) =
-            (self.mirror.state(), self.peers.claimants_within(CLAIMED_LATELY));
-        forgotten.retain(|address| majority && root.layout.server_at(address).is_none());
         let reports = BTreeMap::new();
         let all = Survey {
             state,
@@ -139,21 +127,12 @@ impl Server {
             servers,
             members,
             leader,
-            forgotten: Vec::from_iter(forgotten),
+            histories: self.trouble_with_histories(),
             reports,
             full_reports,
             graphs,
         };
         all.of_graph(all.state.clone())
-    }
-
-    async fn ask_for_report(
-        &self,
-        past: Bytes,
-        address: &str,
-        wanted: Option<(GraphId, Epoch)>,
-    ) -> Option<Report> {
-        self.peers.ask_within(past, address, &Request::Report(wanted)).await.ok()
     }
 }
 
@@ -189,7 +168,7 @@ impl Survey {
             nodes,
             edges,
             healthy: self.majority
-                && self.forgotten.is_empty()
+                && self.histories.is_none()
                 && replicas_well
                 && all_take_writes
                 && self.short_of_replicas() == 0

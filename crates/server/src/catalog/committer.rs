@@ -93,13 +93,8 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
         if since.is_none() {
             leader = rand::random();
         }
-        let (mut commands, answers): (Vec<_>, Vec<_>) =
+        let (commands, answers): (Vec<_>, Vec<_>) =
             batch.into_iter().map(|one| (one.command, one.answer)).unzip();
-        if group.was_put_back() {
-            tracing::warn!("every member's folder is a copy, so a new history begins");
-            commands.push(Order::for_cluster(Command::Restore { nonce: leader, cluster: None }));
-        }
-
         let entry = Entry { elapsed, retention, leader, commands };
         let applied = group.propose(wire::encode(&entry)).await;
         let mut verdicts = applied.map(|applied| {

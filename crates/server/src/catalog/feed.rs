@@ -13,13 +13,13 @@ use futures::stream::BoxStream;
 use rand::seq::{IteratorRandom, SliceRandom};
 use shoal_catalog::States;
 use shoal_protocol::hedging::Hedged;
+use shoal_replication::Group;
 use tokio::time::{sleep, timeout};
 
 use super::member::BEAT;
 use super::moment::Moment;
-use super::seniority::{Seniority, Side};
 use super::wire::{Feed, STALE};
-use super::{Mirror, Peers, Recollection};
+use super::{Mirror, Peers};
 
 const LATE: Duration = BEAT.saturating_mul(2);
 /// How long to wait after every member has been asked, before asking them all again.
@@ -36,8 +36,7 @@ pub(crate) struct Feeder {
     pub own: String,
     /// Whom to ask when no known member answers.
     pub contacts: Vec<String>,
-    pub seniority: Seniority,
-    pub recollection: Recollection,
+    pub group: Group,
 }
 
 /// A stream that has brought its first message.
@@ -52,53 +51,21 @@ struct Source {
 type Last = Option<(String, bool)>;
 
 impl Feeder {
-    /// Feeds the mirror. It returns only if the catalog has lost entries that the mirror has seen.
+    /// Feeds the mirror, for ever.
     pub async fn run(self) {
-        tokio::select! {
-            () = self.feed() => {}
-            () = self.meet_strangers() => {}
-        }
-    }
-
-    /// While this server is the catalog's only member, looks at the logs of servers that claim it although
-    /// it has never heard of them. It may run on an image from before it lost its seat, and the real leader
-    /// then sends it no Raft message. This never returns.
-    async fn meet_strangers(&self) {
-        loop {
-            sleep(GRACE).await;
-            let (root, claimants) = (self.mirror.state(), self.peers.claimants_within(3 * GRACE));
-            let strangers = claimants.into_iter().filter(|it| root.layout.server_at(it).is_none());
-            let is_alone = self.mirror.seats().borrow().members == [self.own.as_str()];
-            let stranger = strangers.choose(&mut rand::rng()).filter(|_| is_alone);
-            let Some(address) = stranger else { continue };
-            let first = async {
-                self.peers.feed(&address, States::default().cursors()).await.ok()?.next().await
-            };
-            if let Ok(Some(first)) = timeout(GRACE, first).await {
-                self.seniority.meet(&first.rank, is_fresh(&first), false);
-            }
-        }
-    }
-
-    async fn feed(&self) {
-        let (mut state, mut last, mut changed) = (States::default(), None, Moment::now());
-        let mut failures = 0;
-        self.seniority.known().await;
+        let (mut state, mut last, mut failures) = (States::default(), None, 0);
+        // The member's log says which history this server is in.
+        drop(self.group.watch().wait_for(|status| status.has_tried_disk).await);
         loop {
             if failures > 1 {
                 sleep(self.retry_pause()).await;
             }
             failures += 1;
-            match self.connect(self.candidates(last.take()), &state, changed).await {
-                Some(source) if source.first.update.is_none() => return,
+            match self.connect(self.candidates(last.take()), &state).await {
                 Some(source) => {
-                    let (address, revision) = (source.address.clone(), state.root.revision);
-                    let was_fresh = is_fresh(&source.first);
-                    failures = if was_fresh { 1 } else { failures };
+                    let address = source.address.clone();
+                    failures = if is_fresh(&source.first) { 1 } else { failures };
                     last = Some((address, self.absorb_stream(source, &mut state).await));
-                    if state.root.revision != revision {
-                        changed = Moment::now();
-                    }
                 }
                 None => sleep(BEAT).await,
             }
@@ -119,6 +86,7 @@ impl Feeder {
         loop {
             let (fresh, Some(update)) = (is_fresh(&feed), feed.update) else { return false };
             if state.absorb(update) && state.root.revision > self.mirror.state().revision {
+                self.peers.known().advance_to(state.root.clone());
                 self.mirror.show(state);
             }
             if let Some(confirmed) = feed.confirmed
@@ -142,10 +110,6 @@ impl Feeder {
     fn candidates(&self, last: Last) -> Vec<String> {
         let seats = self.mirror.seats().borrow().clone();
         let mut members = seats.members;
-        if self.mirror.state().revision == 0 {
-            let recalled = self.recollection.members().iter().filter(|it| !members.contains(it));
-            members.extend(Vec::from_iter(recalled.cloned()));
-        }
         members.shuffle(&mut rand::rng());
         members.sort_by_key(|member| {
             let did_well = last.as_ref().filter(|(last, _)| last == member).map(|&(_, well)| well);
@@ -168,15 +132,9 @@ impl Feeder {
         members
     }
 
-    /// Returns the first stream that brings an update, or proof that the catalog has lost part of
-    /// `state`. `changed` is when `state` last changed.
-    async fn connect(
-        &self,
-        candidates: Vec<String>,
-        state: &States,
-        changed: Moment,
-    ) -> Option<Source> {
-        let open = |address| self.open(address, state, changed);
+    /// Returns the first stream that brings an update.
+    async fn connect(&self, candidates: Vec<String>, state: &States) -> Option<Source> {
+        let open = |address| self.open(address, state);
         let mut calls = Hedged::new(candidates.into_iter().map(open), LATE, GRACE);
         loop {
             match calls.next().await? {
@@ -186,26 +144,13 @@ impl Feeder {
         }
     }
 
-    async fn open(&self, address: String, state: &States, changed: Moment) -> Option<Source> {
+    async fn open(&self, address: String, state: &States) -> Option<Source> {
         let sent = Moment::now();
         let stream = self.peers.feed(&address, state.cursors()).await;
         let mut rest =
             stream.inspect_err(|error| tracing::debug!(address, %error, "no feed")).ok()?;
         let first = rest.next().await?;
-        if self.seniority.meet(&first.rank, is_fresh(&first), false) == Side::Outranked {
-            tracing::debug!(address, "its log has not gone on from this server's");
-            return None;
-        }
-        if state.root.revision == 0
-            && first.update.is_some()
-            && !self.recollection.admits(&address, first.rank.servers(), is_fresh(&first))
-        {
-            return None;
-        }
-        let went_back = first.confirmed.as_ref().is_some_and(|confirmed| {
-            confirmed.newest.revision < state.root.revision && confirmed.asked(sent) > Some(changed)
-        });
-        if first.update.is_none() && !(is_fresh(&first) && (first.diverged || went_back)) {
+        if first.update.is_none() {
             self.mirror.hear_of(first.seats, false);
             return None;
         }

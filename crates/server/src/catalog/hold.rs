@@ -5,17 +5,21 @@
 //! then no time ends it. The server that makes the restore may be away for long and come back with it
 //! made, and whatever the old group had acknowledged meanwhile would be lost. For the same reason
 //! the server keeps a seal in its folder, and starts with it.
+//!
+//! When two histories meet, the members of one are *paused* while its servers decide whether to give way. If
+//! neither can give way, they are *stopped* until they change history.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use parking_lot::Mutex;
+use shoal_catalog::histories::Side;
 use tokio::time::Instant;
 use tonic::Status;
 
 /// A restore is named by its random number. Clones share the hold.
 #[derive(Clone, Default)]
-pub(crate) struct Hold(Arc<Mutex<Holders>>);
+pub(crate) struct Hold(Arc<Mutex<Holders>>, Arc<OnceLock<Side>>);
 
 #[derive(Default)]
 struct Holders {
@@ -25,6 +29,7 @@ struct Holders {
     seal: Option<(u64, String)>,
     /// Whether the server is leaving its history, so that the hold lasts as long as the process.
     is_closed: bool,
+    paused_until: Option<Instant>,
 }
 
 impl Holders {
@@ -37,9 +42,30 @@ impl Hold {
     /// How long a lease lasts.
     pub const LEASE: Duration = Duration::from_secs(5);
 
-    /// A hold with the seal that the server's previous process left, if any.
-    pub fn with_seal(seal: Option<(u64, String)>) -> Self {
-        Self(Arc::new(Mutex::new(Holders { lease: None, seal, is_closed: false })))
+    /// A hold with the seal and the stop that the server's previous process left, if any.
+    pub fn recall(seal: Option<(u64, String)>, rival: Option<Side>) -> Self {
+        let stop = rival.map(OnceLock::from).unwrap_or_default();
+        Self(Arc::new(Mutex::new(Holders { seal, ..Holders::default() })), stop.into())
+    }
+
+    /// Holds the member for as long as a lease would, but without keeping a restore away.
+    pub fn pause(&self) {
+        self.0.lock().paused_until = Some(Instant::now() + Self::LEASE);
+    }
+
+    pub fn stop_for(&self, rival: Side) {
+        self.1.get_or_init(|| rival);
+    }
+
+    /// The other history for which this server has stopped, if it has.
+    pub fn stopped_for(&self) -> Option<&Side> {
+        self.1.get()
+    }
+
+    /// Whether the server is leaving its history, or has promised to if a restore is made.
+    pub fn is_leaving(&self) -> bool {
+        let holders = self.0.lock();
+        holders.is_closed || holders.seal.is_some()
     }
 
     /// Begins a lease. It fails if another restore has one. A seal is no obstacle, so that the cluster
@@ -94,9 +120,14 @@ impl Hold {
     }
 
     /// Fails while the member is held.
-    pub(super) fn check(&self) -> Result<(), Status> {
+    pub fn check(&self) -> Result<(), Status> {
+        if self.stopped_for().is_some() {
+            return Err(Status::unavailable("the cluster has stopped, since it has two histories"));
+        }
         let holders = self.0.lock();
-        match holders.lessee().is_some() || holders.seal.is_some() || holders.is_closed {
+        let is_paused = holders.paused_until.is_some_and(|until| Instant::now() < until);
+        match is_paused || holders.lessee().is_some() || holders.seal.is_some() || holders.is_closed
+        {
             true => Err(Status::unavailable("a restore is under way")),
             false => Ok(()),
         }

@@ -9,7 +9,7 @@ use shoal_replication::{LogIndex, StateMachine};
 use tokio::sync::watch;
 
 use super::agreement::Recent;
-use super::seniority::Seniority;
+use super::past::Known;
 use super::wire;
 
 /// Applies Raft entries, and publishes each new state to this member's other tasks.
@@ -17,19 +17,19 @@ pub(super) struct Machine {
     catalog: Catalogs,
     shown: watch::Sender<Arc<States>>,
     recent: Recent,
-    seniority: Seniority,
+    known: Known,
 }
 
 impl Machine {
-    pub fn new(recent: Recent, seniority: Seniority) -> (Self, watch::Receiver<Arc<States>>) {
+    pub fn new(recent: Recent, known: Known) -> (Self, watch::Receiver<Arc<States>>) {
         let (shown, state) = watch::channel(Arc::default());
-        (Self { catalog: Catalogs::default(), shown, recent, seniority }, state)
+        (Self { catalog: Catalogs::default(), shown, recent, known }, state)
     }
 
     fn show(&self) {
         let states = self.catalog.states();
         self.recent.note(&states);
-        self.seniority.note_applied(states.root.clone());
+        self.known.advance_to(states.root.clone());
         self.shown.send_replace(Arc::new(states));
     }
 }
@@ -60,7 +60,7 @@ impl StateMachine for Machine {
     fn preview(&self, snapshot: Option<&[Bytes]>, commands: &[Bytes]) {
         let entries = commands.iter().map_while(|command| wire::decode(command).ok());
         if let Some(root) = Catalogs::outline(snapshot, entries) {
-            self.seniority.advance_to(Arc::new(root));
+            self.known.advance_to(Arc::new(root));
         }
     }
 }

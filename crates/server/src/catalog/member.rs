@@ -20,11 +20,11 @@ use tonic::Status;
 use super::Peers;
 use super::agreement::{self, LogEnd, Recent};
 use super::committer::Committer;
-use super::fence::{Fence, Past};
+use super::fence::Fence;
 use super::hold::Hold;
 use super::machine::Machine;
 use super::moment::Moment;
-use super::seniority::{Rank, Seniority};
+use super::past::Past;
 use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
@@ -56,14 +56,11 @@ impl Member {
         peers: &Peers,
         hold: Hold,
     ) -> (Self, impl Future<Output = ()> + use<>) {
-        let (recent, seniority) = (Recent::default(), Seniority::default());
-        let (machine, state) = Machine::new(recent.clone(), seniority.clone());
-        let round = watch::Sender::default();
-        let fence = Fence { peers: peers.apart(), state, round, hold, seniority };
+        let (recent, round) = (Recent::default(), watch::Sender::default());
+        let (machine, state) = Machine::new(recent.clone(), peers.known().clone());
+        let fence = Fence { peers: peers.apart(), hold };
         let group = Group::start(config, disk, fence.clone(), machine);
-        fence.seniority.follow(&group);
         let (committer, committing) = Committer::new(group.clone(), retention);
-        let Fence { state, round, .. } = fence.clone();
         let comparing = agreement::keep_comparing(group.clone(), state.clone(), peers.clone());
         let member = Self { group, state, recent, committer, round, fence };
         let confirming = member.clone().keep_confirming(peers.clone());
@@ -85,19 +82,15 @@ impl Member {
         if is_waiting && request.cluster.is_none() && Group::is_admission(&request.body) {
             return Err(Status::failed_precondition("this server's cluster exists already"));
         }
-        let applied = Past::revision_in(&request);
-        let reply = self.group.handle(self.fence.unseal_request(request)?).await;
+        let past = Past::of(&request);
+        let reply = self.group.handle(self.fence.unseal(request)?).await;
         // A restore that began meanwhile may have read the log before this message's entries came.
         self.fence.hold.check()?;
-        Ok(self.fence.seal(reply, applied))
+        Ok(self.fence.seal(reply, past?.trail.revision))
     }
 
     pub fn hold(&self) -> &Hold {
         &self.fence.hold
-    }
-
-    pub fn seniority(&self) -> &Seniority {
-        &self.fence.seniority
     }
 
     /// What this member has applied.
@@ -111,11 +104,6 @@ impl Member {
         let mut states = self.state.clone();
         drop(timeout(agreement::PATIENCE, states.wait_for(|it| it.root.revision >= at.0)).await);
         self.recent.at(at)
-    }
-
-    /// Returns if this member finds that it has applied entries which the leader has lost.
-    pub async fn divergence(&self) {
-        self.seniority().has_given_way().await;
     }
 
     /// Whether the graph is replicated but the catalog is on one disk, as it is just after a restore.
@@ -143,6 +131,7 @@ impl Member {
     /// Has a majority confirm the newest epochs. It fails unless this member leads.
     pub async fn confirm(&self) -> Led<Newest> {
         self.group.read_index().await?;
+        self.hold().check().map_err(|status| Undecided::Declined(status.message().to_owned()))?;
         let state = self.state();
         let epochs = state.graphs.iter().map(|(&id, graph)| (id, graph.newest())).collect();
         Ok(Newest { revision: state.root.revision, leader: state.root.layout.leader(), epochs })
@@ -155,21 +144,23 @@ impl Member {
         self.round.borrow().clone().map(|round| Confirmed::new(round, arrived))
     }
 
-    /// The stream of updates for a mirror at `cursor`. It is `None` if this server is not a member
-    /// of the group.
-    pub fn feed(&self, cursor: Cursors) -> Option<impl Stream<Item = Feed> + use<>> {
-        let (member, arrived) = (self.clone(), Moment::now());
-        let rank = self.seniority().rank();
-        let messages = futures::stream::unfold((Some(cursor), rank), move |(cursor, rank)| {
+    /// The stream of updates for a mirror at `cursor`, whose server knows of this `past`. It is `None` if
+    /// this server is not a member of the group, or is not proved to be in that history.
+    pub fn feed(&self, cursor: Cursors, past: &Past) -> Option<impl Stream<Item = Feed> + use<>> {
+        let (member, arrived, root) = (self.clone(), Moment::now(), self.state().root.clone());
+        // A cursor says which history it is in, unless its mirror is still empty.
+        let is_proved = cursor.root.revision > 0
+            || (root.revision >= past.trail.revision && !past.has_parted_from(&root));
+        let messages = futures::stream::unfold(Some(cursor), move |cursor| {
             let member = member.clone();
             async move {
                 let cursor = cursor.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
                 let feed = member.next_message(&cursor, arrived).await;
                 let cursor = feed.update.as_ref().map(|update| update.advance(&cursor));
-                Some((Feed { rank, ..feed }, (cursor, Rank::default())))
+                Some((feed, cursor))
             }
         });
-        self.group.status().role.is_serving().then_some(messages)
+        (is_proved && self.group.status().role.is_serving()).then_some(messages)
     }
 
     async fn next_message(mut self, cursor: &Cursors, arrived: Moment) -> Feed {
@@ -181,8 +172,7 @@ impl Member {
         let confirmed = self.round.borrow().clone().map(|round| Confirmed::new(round, arrived));
         let state = self.state();
         let update = state.updates_for(cursor).filter(|_| status.role.is_serving());
-        let diverged = state.root.has_diverged(cursor.root.revision, cursor.root.leader);
-        Feed { seats, update, diverged, confirmed, rank: Default::default() }
+        Feed { seats, update, confirmed }
     }
 
     async fn keep_confirming(self, peers: Peers) {
@@ -216,8 +206,7 @@ impl Member {
         // falls behind then looks stale, and mirrors switch to another.
         let holds = |state: &Arc<States>| state.root.revision >= confirmed.newest.revision;
         self.state.clone().wait_for(holds).await.ok()?;
-        // An old disk image may have taken the leader's place. Which side gives way is decided when they
-        // exchange Raft messages.
+        // An old disk image may have taken the leader's place.
         if self.state().root.has_diverged(confirmed.newest.revision, confirmed.newest.leader) {
             return None;
         }

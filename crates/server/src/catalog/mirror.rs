@@ -115,6 +115,11 @@ impl Mirror {
         self.0.seats.subscribe()
     }
 
+    /// The addresses of those that are thought to be the members.
+    pub fn members(&self) -> Vec<String> {
+        self.0.seats.borrow().members.clone()
+    }
+
     /// Publishes new states. The graphs go first, so that whoever waits for a revision of the root
     /// finds them at that revision too.
     pub(super) fn show(&self, states: &States) {

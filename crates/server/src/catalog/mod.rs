@@ -2,9 +2,8 @@
 //!
 //! Every server runs a [`Member`], but it is idle except on the five servers that are in the Raft
 //! group. The leader gathers commands into entries (`committer`), and monitors the other servers
-//! (`steward`). The members check that their states are the same (`agreement`), and refuse Raft
-//! messages from another history (`fence`) or from old disks of a minority (`seniority`). A
-//! server without a seat keeps away from such disks too (`recollection`).
+//! (`steward`). The members check that their states are the same (`agreement`), and every server refuses
+//! messages from another history (`past`, `fence`).
 //!
 //! The gateway and the replicas never use the server's own member directly. They read the catalog
 //! through a [`Mirror`], which any member keeps up to date, and change it through a [`Proposer`], which
@@ -20,19 +19,17 @@ mod machine;
 mod member;
 mod mirror;
 mod moment;
+mod past;
 mod peers;
 mod proposer;
-mod recollection;
-mod seniority;
 pub(crate) mod steward;
 pub(crate) mod wire;
 
 pub(crate) use feed::Feeder;
-pub(crate) use fence::Past;
 pub(crate) use hold::Hold;
 pub(crate) use member::Member;
 pub(crate) use mirror::Mirror;
+pub(crate) use past::Past;
 pub(crate) use peers::Peers;
 pub use proposer::ProposeError;
 pub(crate) use proposer::Proposer;
-pub(crate) use recollection::Recollection;

@@ -1,6 +1,7 @@
-//! Calls to other servers about the catalog. Each carries this cluster's identity.
+//! Calls to other servers about the catalog. Each carries this cluster's identity, and this server's
+//! [past](super::past).
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap};
 use std::error::Error;
 use std::sync::atomic::{AtomicU8, Ordering};
 use std::sync::{Arc, OnceLock};
@@ -18,9 +19,10 @@ use shoal_protocol::version::Versions;
 use shoal_protocol::{Channel, Dialer};
 use shoal_wire::Wire;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 use tonic::Status;
 
+use super::past::{Known, Past};
 use super::wire::{self, Claim, Feed, Greeting, Request};
 use crate::folder::ClusterIdentity;
 
@@ -42,12 +44,11 @@ pub(crate) struct Peers {
     charter: Arc<OnceLock<ClusterIdentity>>,
     /// The cluster that this server must leave its own for.
     successor: watch::Sender<Option<ClusterIdentity>>,
-    /// A restore gives the cluster a new identity. This is set when a server that has the new one
-    /// answers a greeting or claims this server, to the address of that server and its identity.
-    news: watch::Sender<Option<(String, ClusterIdentity)>>,
-    /// Servers of this cluster that have claimed this one, and when each last did. With an empty folder,
-    /// it may know no others.
-    claimants: Arc<Mutex<BTreeMap<String, Instant>>>,
+    known: Known,
+    /// The address of a server that seems to be in another history of this cluster.
+    news: watch::Sender<Option<String>>,
+    /// Servers of this cluster that have claimed this one. With an empty folder, it may know no others.
+    claimants: Arc<Mutex<BTreeSet<String>>>,
     channels: Arc<Mutex<HashMap<String, Channel>>>,
 }
 
@@ -62,15 +63,24 @@ pub(crate) struct Unanswered {
     /// Whether the call was refused because the two servers differ in their cluster or their format
     /// versions.
     is_refusal: bool,
-    /// Whether the request could not be decoded, as by a release that lacks it.
-    pub is_not_understood: bool,
 }
 
 impl Peers {
     pub fn new(dialer: Dialer, own: &str, name: String) -> Self {
         let (version_in_use, charter, successor, news, claimants, channels) = Default::default();
-        let own = own.into();
-        Self { dialer, own, name, version_in_use, charter, successor, news, claimants, channels }
+        let (own, known) = (own.into(), Known::default());
+        Self {
+            dialer,
+            own,
+            name,
+            version_in_use,
+            charter,
+            successor,
+            known,
+            news,
+            claimants,
+            channels,
+        }
     }
 
     /// A copy that uses separate connections to the same peers.
@@ -81,6 +91,11 @@ impl Peers {
     /// The identity of this server's cluster, once the server knows it.
     pub fn charter(&self) -> Option<&ClusterIdentity> {
         self.charter.get()
+    }
+
+    /// How far this server knows its history.
+    pub fn known(&self) -> &Known {
+        &self.known
     }
 
     /// Records which cluster this server belongs to, unless that is known already.
@@ -111,24 +126,18 @@ impl Peers {
     /// Remembers a server of this cluster that has claimed this one.
     pub fn note_claimant(&self, address: String) {
         let mut claimants = self.claimants.lock();
-        if claimants.len() >= MAX_CLAIMANTS && !claimants.contains_key(&address) {
+        if claimants.len() >= MAX_CLAIMANTS && !claimants.contains(&address) {
             claimants.pop_first();
         }
-        claimants.insert(address, Instant::now());
+        claimants.insert(address);
     }
 
     pub fn claimants(&self) -> BTreeSet<String> {
-        self.claimants_within(Duration::MAX)
-    }
-
-    /// The servers of this cluster that have claimed this one within the last `period`.
-    pub fn claimants_within(&self, period: Duration) -> BTreeSet<String> {
-        let claimants = self.claimants.lock();
-        claimants.iter().filter(|(_, at)| at.elapsed() < period).map(|(it, _)| it.clone()).collect()
+        self.claimants.lock().clone()
     }
 
     async fn greet_with(&self, claim: Bytes, address: &str) -> Option<Greeting> {
-        let hello = Envelope { cluster: None, claim, ..self.seal(wire::encode(&Request::Hello)) };
+        let hello = Envelope { claim, ..self.seal_for_anyone(&Request::Hello) };
         let greeting = timeout(GREETING_TIMEOUT, self.call::<Greeting>(address, hello, true));
         let greeting = greeting.await.ok()?.inspect_err(|error| {
             if error.is_refusal {
@@ -137,21 +146,33 @@ impl Peers {
         });
         let greeting = greeting.ok()?;
         if let (Some(theirs), Some(own)) = (&greeting.charter, self.charter())
-            && (theirs.succeeds(own) || theirs.is_sibling_of(own))
+            && theirs.cluster != own.cluster
+            && theirs.has_the_origin_of(own)
         {
-            self.hear_of_restore(address.to_owned(), theirs.clone());
+            self.hear_of_another_history(address);
         }
         Some(greeting)
     }
 
-    /// Notes that the server at `address` is in a cluster that was restored from this one, or from one
-    /// of its predecessors.
-    pub fn hear_of_restore(&self, address: String, restored: ClusterIdentity) {
-        self.news.send_replace(Some((address, restored)));
+    /// Notes that the server at `address` may be in another history of this cluster.
+    pub fn hear_of_another_history(&self, address: &str) {
+        self.news.send_replace(Some(address.to_owned()));
     }
 
-    /// Waits for what [`Peers::hear_of_restore`] notes, and takes it.
-    pub async fn news_of_a_restore(&self) -> (String, ClusterIdentity) {
+    /// Passes on the outcome of a call to `address`, and notes if it shows another history.
+    pub(super) fn note_refusal<T>(
+        &self,
+        address: &str,
+        outcome: Result<T, Status>,
+    ) -> Result<T, Status> {
+        if outcome.as_ref().is_err_and(|status| status.code() == tonic::Code::Aborted) {
+            self.hear_of_another_history(address);
+        }
+        outcome
+    }
+
+    /// Waits for what [`Peers::hear_of_another_history`] notes, and takes it.
+    pub async fn news_of_another_history(&self) -> String {
         loop {
             drop(self.news.subscribe().wait_for(Option::is_some).await);
             if let Some(news) = self.news.send_replace(None) {
@@ -176,7 +197,7 @@ impl Peers {
     /// Makes one call, with no timeout of its own. `T` must be the type of answer that is documented
     /// for this [`Request`].
     pub async fn ask<T: Wire>(&self, address: &str, request: &Request) -> Result<T, Unanswered> {
-        self.ask_within(Bytes::new(), address, request).await
+        self.call(address, self.seal(wire::encode(request)), false).await
     }
 
     /// As [`Peers::ask`], but the other server may be of another cluster, or of another history.
@@ -185,19 +206,11 @@ impl Peers {
         address: &str,
         request: &Request,
     ) -> Result<T, Unanswered> {
-        let envelope = Envelope { cluster: None, ..self.seal(wire::encode(request)) };
-        self.call(address, envelope, true).await
+        self.call(address, self.seal_for_anyone(request), true).await
     }
 
-    /// As [`Peers::ask`], but the other server refuses if it follows another history than `past`, which
-    /// is an encoded [`Past`](super::Past).
-    pub async fn ask_within<T: Wire>(
-        &self,
-        past: Bytes,
-        address: &str,
-        request: &Request,
-    ) -> Result<T, Unanswered> {
-        self.call(address, Envelope { past, ..self.seal(wire::encode(request)) }, false).await
+    fn seal_for_anyone(&self, request: &Request) -> Envelope {
+        Envelope { cluster: None, past: Bytes::new(), ..self.seal(wire::encode(request)) }
     }
 
     async fn call<T: Wire>(
@@ -210,7 +223,7 @@ impl Peers {
             let reply = self.client(address)?.ask(envelope).await?.into_inner();
             Ok(wire::decode(&self.unseal(reply, greeting)?)?)
         };
-        answer.await.map_err(|status: Status| {
+        self.note_refusal(address, answer.await).map_err(|status| {
             let mut causes = std::iter::successors(status.source(), |&cause| cause.source());
             let maybe_sent = !causes.any(|cause| cause.is::<tonic::ConnectError>());
             Unanswered {
@@ -218,7 +231,6 @@ impl Peers {
                 cause: status.message().to_owned(),
                 maybe_sent,
                 is_refusal: status.code() == tonic::Code::FailedPrecondition,
-                is_not_understood: status.code() == tonic::Code::DataLoss,
             }
         })
     }
@@ -230,9 +242,11 @@ impl Peers {
         cursor: Cursors,
     ) -> Result<BoxStream<'static, Feed>, Status> {
         let (peers, envelope) = (self.clone(), self.seal(wire::encode(&cursor)));
-        let messages = self.client(address)?.feed(envelope).await?.into_inner();
+        let messages = self.note_refusal(address, self.client(address)?.feed(envelope).await)?;
+        let (messages, address) = (messages.into_inner(), address.to_owned());
         let open = move |message: Result<Envelope, Status>| {
-            wire::decode(&peers.unseal(message.ok()?, false).ok()?).ok()
+            let body = peers.note_refusal(&address, peers.unseal(message.ok()?, false));
+            wire::decode(&body.ok()?).ok()
         };
         Ok(messages.scan((), move |(), message| ready(open(message))).boxed())
     }
@@ -256,14 +270,16 @@ impl Peers {
             cluster: self.charter().map(|charter| charter.cluster.0),
             body,
             name: self.name.clone(),
-            past: Bytes::new(),
+            past: self.known.encode(u64::MAX),
             claim: Bytes::new(),
         }
     }
 
     /// Takes a message out of its envelope, which says who sent it. It fails if the sender shares no
-    /// format version with this server, or is from another cluster and the message is not a `greeting`.
+    /// format version with this server, or is from another cluster or history and the message is not a
+    /// `greeting`.
     pub fn unseal(&self, envelope: Envelope, greeting: bool) -> Result<Bytes, Status> {
+        let past = Past::of(&envelope);
         let Envelope { oldest_version, newest_version, cluster, body, name, .. } = envelope;
         let [oldest, newest] =
             [oldest_version, newest_version].map(|it| it.try_into().unwrap_or(u8::MAX));
@@ -286,7 +302,8 @@ impl Peers {
                     self.name
                 )))
             }
-            _ => Ok(body),
+            _ if greeting => Ok(body),
+            _ => self.known.check(&past?).map(|()| body),
         }
     }
 

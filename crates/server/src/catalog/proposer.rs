@@ -227,8 +227,14 @@ impl Proposer {
         }
     }
 
+    /// Whether this server has stopped, because the cluster has two histories.
+    pub fn is_stopped(&self) -> bool {
+        self.own.0.hold().stopped_for().is_some()
+    }
+
     /// Whether a majority of the catalog has been heard from recently.
     pub fn has_majority(&self) -> bool {
-        self.mirror.confirmed(Epoch(u64::MAX)).is_some_and(|asked| asked.elapsed() < LEADERLESS)
+        let asked = self.mirror.confirmed(Epoch(u64::MAX));
+        asked.is_some_and(|asked| asked.elapsed() < LEADERLESS) && !self.is_stopped()
     }
 }

@@ -8,7 +8,6 @@ use shoal_types::{Epoch, GraphId};
 use shoal_wire::Wire;
 
 use super::moment::Moment;
-use super::seniority::Rank;
 
 use crate::folder::ClusterIdentity;
 
@@ -37,8 +36,6 @@ pub(crate) enum Request {
     Report(Option<(GraphId, Epoch)>),
     /// Any server answers with `()` once its mirror shows this revision.
     Reach(u64),
-    /// Any server answers with `Option<(u64, u64)>`: the term and index at which its Raft log ends.
-    LogEnd,
     /// A member answers with `Option<Fingerprints>`: the hashes of its states at this revision, if the
     /// leader with this random tag made it.
     Fingerprints((u64, u64)),
@@ -54,7 +51,7 @@ pub(crate) enum Request {
 shoal_wire::oneof! {
     Request {
         1: Hello, 2: Propose(1: it), 3: Confirm, 4: NextRound, 5: Report(1: it), 6: Reach(1: it),
-        7: LogEnd, 8: Fingerprints(1: it), 9: Restore(1: it), 10: IsRemoved(1: it),
+        8: Fingerprints(1: it), 9: Restore(1: it), 10: IsRemoved(1: it),
         11: HasLeft(1: it),
     }
 }
@@ -97,13 +94,9 @@ pub(crate) struct Feed {
     /// `None` if the sender is not a member, is behind the mirror, or follows another history. The
     /// stream then ends.
     pub update: Option<Updates>,
-    /// The mirror has seen entries that are not in this member's history.
-    pub diverged: bool,
     pub confirmed: Option<Confirmed>,
-    /// What the sender's log holds, if it is a member. Only the first message of a stream says so.
-    pub rank: Rank,
 }
-shoal_wire::message! { Feed { 1: seats, 2: update, 3: diverged, 4: confirmed, 5: rank } }
+shoal_wire::message! { Feed { 1: seats, 2: update, 3: confirmed } }
 
 /// A majority's confirmation of the newest epoch, in a form that can be passed between machines. It
 /// holds only durations, since two machines' clocks run at about the same rate but may show different

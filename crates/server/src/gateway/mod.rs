@@ -437,6 +437,7 @@ impl Gateway {
             };
             let partitions = match &refusal {
                 Refusal::KeyReused
+                | Refusal::SwappedOut
                 | Refusal::Bookmark(_)
                 | Refusal::Time(_)
                 | Refusal::NoMoreRows(_) => {

@@ -30,6 +30,10 @@ pub trait Graphs: Send + Sync + 'static {
     /// Refuses a reader that has `seen` an epoch which the graph has lost, or may have lost. It waits no
     /// later than `until` to find out.
     async fn check_seen(&self, graph: GraphId, seen: Mark, until: Instant) -> Result<(), Refusal>;
+    /// Whether it refuses reads of the live graph, because the cluster has two histories.
+    fn is_stopped(&self) -> bool {
+        false
+    }
     /// What the server holds of a graph, or why it cannot answer for it.
     fn holdings(&self, graph: GraphId) -> Result<Arc<dyn Holdings>, Refusal>;
 }

@@ -127,6 +127,9 @@ impl Piece<'_> {
     async fn view(&self, call: &Call<'_>) -> Result<View, Refusal> {
         let Read { work, epoch, patience, claim, .. } = *call.read;
         let at = match work {
+            Work::Locate { or_newer: true } if call.shared.graphs.is_stopped() => {
+                return Err(Refusal::Stopped);
+            }
             Work::Locate { or_newer: true } => At::AtLeast(epoch),
             _ => At::Exactly(epoch),
         };

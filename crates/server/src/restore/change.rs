@@ -6,15 +6,16 @@
 //! Unfinished work is the exception, so the new history starts without it. Whatever that history does,
 //! the old one can therefore be brought back. Only an operator deletes that folder.
 //!
-//! A server returns to an old history if a restore is given up. It then takes up that history's replicas
+//! A server may return to an old history, or follow a restore of it. It then takes up that history's replicas
 //! and stored parts again, since it may have deleted some that only the old history needs.
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind};
-use std::path::Path;
+use std::path::{Path, PathBuf};
 
 use serde_json::json;
+use shoal_catalog::ClusterId;
 use shoal_replication::durable::sync_parent;
 
 use crate::folder::{ClusterIdentity, DataFolder, Former, Pending, read_sealed, write_sealed};
@@ -26,6 +27,15 @@ const KEPT_PREFIX: &str = "lost-";
 const LEFT: &str = "left";
 
 impl DataFolder {
+    /// The folder in which the server last kept its files of a cluster that it has left.
+    pub(super) fn kept_of(&self, cluster: ClusterId) -> io::Result<Option<PathBuf>> {
+        Ok(self.left()?.get(&cluster.to_string()).map(|name| self.path().join(name)))
+    }
+
+    fn left(&self) -> io::Result<BTreeMap<String, String>> {
+        Ok(read_sealed(&self.path().join(LEFT))?.unwrap_or_default())
+    }
+
     /// Whether the files of an old history are seen to be kept here.
     pub fn keeps_old_history(&self) -> bool {
         let mut entries = fs::read_dir(self.path()).into_iter().flatten().flatten();
@@ -36,7 +46,7 @@ impl DataFolder {
 impl Former {
     pub(super) fn of(charter: &ClusterIdentity) -> Self {
         let kept_in = format!("{KEPT_PREFIX}{}-{:08x}", charter.cluster, rand::random::<u32>());
-        Self { charter: charter.clone(), kept_in }
+        Self { charter: charter.clone(), kept_in, rival: None }
     }
 }
 
@@ -64,22 +74,28 @@ pub(crate) fn complete(
     }
     sync_parent(&kept)?;
     // A cluster that was founded by mistake may use a later version than the servers of the right one.
-    if !charter.is_related_to(&former.charter) {
+    if !charter.has_the_origin_of(&former.charter) {
         folder.forget_version()?;
     }
-    let left_at = folder.path().join(LEFT);
-    let mut left: BTreeMap<String, String> = read_sealed(&left_at)?.unwrap_or_default();
-    let graphs = GraphFolders::new(folder.path());
-    // A member that only sets its log aside stays in its cluster, whose latest files are those in use.
-    let is_moving = charter.cluster != former.charter.cluster;
-    if let Some(kept_in) = left.get(&charter.cluster.to_string()).filter(|_| is_moving) {
-        link_graphs(&GraphFolders::new(&folder.path().join(kept_in)), &graphs)?;
+    let (mut left, graphs) = (folder.left()?, GraphFolders::new(folder.path()));
+    // Of the cluster that the server has been in until now, the latest files are those in use.
+    let line = [Some(charter.cluster), charter.predecessors.last().copied()].into_iter().flatten();
+    let mut others = line.take_while(|&it| it != former.charter.cluster);
+    if let Some(kept) = others.find_map(|it| folder.kept_of(it).transpose()) {
+        link_graphs(&GraphFolders::new(&kept?), &graphs)?;
     }
     left.insert(former.charter.cluster.to_string(), former.kept_in);
-    write_sealed(&left_at, json!(left))?;
+    write_sealed(&folder.path().join(LEFT), json!(left))?;
     graphs.list()?.into_iter().try_for_each(|graph| unlink_unfinished(&graphs.of(graph)))?;
     match pending {
-        Pending::Discard => remove(&folder.catalog())?,
+        Pending::Discard => {
+            remove(&folder.catalog())?;
+            // Otherwise it might join again the history that it has left.
+            if let Some(rival) = &former.rival {
+                fs::create_dir(folder.catalog())?;
+                folder.note_seen(rival)?;
+            }
+        }
         Pending::Refound if has_next => {
             remove(&folder.catalog())?;
             fs::rename(&next, folder.catalog())?;
@@ -97,7 +113,7 @@ pub(crate) fn complete(
 fn former_of_an_earlier_release(new: &ClusterIdentity) -> Former {
     let mut charter = new.clone();
     charter.cluster = charter.predecessors.pop().unwrap_or(new.cluster);
-    Former { kept_in: format!("{KEPT_PREFIX}{}", charter.cluster), charter }
+    Former { kept_in: format!("{KEPT_PREFIX}{}", charter.cluster), charter, rival: None }
 }
 
 /// Makes `kept` a data folder of the cluster `charter`, with all that `folder` holds. It gets its name
@@ -186,7 +202,6 @@ pub(super) fn remove(dir: &Path) -> io::Result<()> {
 
 #[cfg(test)]
 mod tests {
-    use shoal_catalog::ClusterId;
     use shoal_protocol::version::Versions;
 
     use super::*;

@@ -15,11 +15,9 @@ use shoal_catalog::{Catalogs, ClusterId, Command, Entry, Order, Receipt, State, 
 use shoal_protocol::history::{HistoryId, Lineage};
 use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::proto::RestoredGraph;
-use shoal_protocol::status::EXPORT_PIN_PREFIX;
 use shoal_replication::{LogIndex, SavedLog};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
-use super::terms::Epochs;
 use crate::catalog::wire;
 use crate::parts::PartName;
 use crate::replicas::{Inventory, last_shared_epoch};
@@ -125,20 +123,22 @@ pub(super) struct Choice {
     pub graphs: Vec<GraphOutcome>,
     /// The graphs that some server has replicas of, and that the log does not know.
     pub unknown_graphs: BTreeSet<GraphId>,
-    /// The epochs at the end of the old log, and those from which the graphs go on.
-    pub weighed: Epochs,
-    pub kept: Epochs,
 }
 
 impl Choice {
-    /// `cluster` is the cluster's new identity.
-    pub fn make(mut log: SavedLog, found: &Findings, cluster: ClusterId) -> Result<Self, String> {
+    /// `cluster` is the cluster's new identity, and `overruled` is as in [`Command::Restore`].
+    pub fn make(
+        mut log: SavedLog,
+        found: &Findings,
+        cluster: ClusterId,
+        overruled: BTreeMap<ClusterId, Vec<String>>,
+    ) -> Result<Self, String> {
         let whole = Replay::of(&mut log)?;
         let logged = whole.states();
         undo_commits(&mut log, &whole, &entries_to_undo(&whole, found))?;
         let catalogs = Replay::of(&mut log)?.catalogs;
         let mut sequel = Sequel { catalogs, leader: cluster.0, entries: Vec::new() };
-        sequel.add(None, vec![Command::Restore { nonce: cluster.0, cluster: Some(cluster) }]);
+        sequel.add(None, vec![Command::Restore { cluster, overruled }]);
 
         let (states, mut graphs) = (sequel.catalogs.states(), Vec::new());
         for (name, id) in &states.root.layout.names {
@@ -158,8 +158,7 @@ impl Choice {
         graphs.sort_by_key(|graph| graph.name != "default");
         let held = found.stocks.iter().filter(|it| !it.checkpoints.is_empty()).map(|it| it.graph);
         let unknown_graphs = held.filter(|id| !states.graphs.contains_key(id)).collect();
-        let (weighed, kept) = (Epochs::of(&logged), Epochs::of(&states));
-        Ok(Self { log, entries: sequel.entries, graphs, unknown_graphs, weighed, kept })
+        Ok(Self { log, entries: sequel.entries, graphs, unknown_graphs })
     }
 }
 
@@ -202,16 +201,16 @@ fn undo_commits(
         let stays = |(at, order): &(usize, Order)| match order {
             Order::Command(graph, command) => {
                 let is_undone = graph.and_then(|id| from.get(&id)).is_some_and(|&it| it <= index);
-                let is_of_epochs = match &**command {
-                    // The guard of swaps knows an export by its pin, even if that is now refused.
-                    Pin { name, .. } | Unpin { name, .. } => !name.starts_with(EXPORT_PIN_PREFIX),
+                let is_of_epochs = matches!(
+                    **command,
                     Commit(_)
-                    | Settle(..)
-                    | MoveClock(_)
-                    | Checkpointed { .. }
-                    | Command::Save { .. } => true,
-                    _ => false,
-                };
+                        | Settle(..)
+                        | MoveClock(_)
+                        | Checkpointed { .. }
+                        | Command::Save { .. }
+                        | Pin { .. }
+                        | Unpin { .. }
+                );
                 !(is_undone && is_of_epochs)
             }
             // A swap or a drop that was refused for the sake of an undone write must not succeed now.

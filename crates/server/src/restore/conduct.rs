@@ -1,5 +1,8 @@
 //! Runs a restore: it stops the old Raft group, surveys the servers, and lets the one with the longest log
 //! decide. A plan takes the same steps, but stops nothing and changes nothing.
+//!
+//! The servers may be in several histories. The log must then be of one that has the writes of all the others,
+//! or of the one that the operator has said to keep.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
@@ -8,33 +11,36 @@ use std::time::Duration;
 use futures::future::join_all;
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::Mutex;
+use shoal_catalog::histories::Point;
 use shoal_protocol::Error;
 use shoal_protocol::history::AFTER_A_RESTORE_IN_DOUBT;
 use shoal_protocol::proto::{PlanRestoreReply, RestoredGraph};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
-use super::Step;
-use super::copies::Copies;
 use super::decide::{Brief, Decision, Made};
-use super::survey::Account;
-use crate::catalog::Hold;
-use crate::catalog::wire::Request;
+use super::step::{PROMPT, READING, Step};
+use super::survey::{Account, LogSummary};
+use crate::catalog::{Hold, wire};
 use crate::server::Server;
 
-/// How long a server has for a step that takes no work. One that misses it counts as silent.
-const PROMPT: Duration = Duration::from_secs(2);
-/// How long a server has for a step in which it reads its files.
-pub(super) const READING: Duration = Duration::from_secs(120);
 const DECIDING: Duration = Duration::from_secs(300);
 const RENEWAL: Duration = Duration::from_millis(500);
+
+/// Who wants a restore, and from which log.
+#[derive(Clone)]
+pub(super) enum Wish {
+    /// An operator, who may have named a server whose history is to be kept.
+    Operator { keep: Option<String> },
+    /// The members, which all run on copies. This is the term and index at which their longest log ends.
+    Copies { log_end: (u64, u64) },
+}
 
 /// One run of `shoal restore` on the server that it was sent to.
 struct Attempt<'a> {
     server: &'a Server,
     /// The random number of the restore. A plan has none.
     restore: Option<u64>,
-    /// What the members have found, if the restore is automatic.
-    copies: Option<Copies>,
+    wish: Wish,
     /// The servers that it holds out of their Raft group.
     held: Mutex<BTreeSet<String>>,
 }
@@ -51,25 +57,37 @@ impl Server {
     pub(crate) async fn plan_restore(
         &self,
         addresses: Vec<String>,
+        keep: Option<String>,
     ) -> Result<PlanRestoreReply, Error> {
-        let attempt = Attempt { server: self, restore: None, copies: None, held: Mutex::default() };
-        self.attend(attempt.run(addresses)).await.map_err(Error::from)
+        self.attend(self.make_plan(addresses, Wish::Operator { keep })).await
     }
 
     /// Starts a new history, and says where each graph goes on.
-    pub(crate) async fn restore(&self, addresses: Vec<String>) -> Result<PlanRestoreReply, Error> {
-        self.attend(self.make_restore(addresses, None)).await
+    pub(crate) async fn restore(
+        &self,
+        addresses: Vec<String>,
+        keep: Option<String>,
+    ) -> Result<PlanRestoreReply, Error> {
+        self.attend(self.make_restore(addresses, Wish::Operator { keep })).await
     }
 
-    /// As [`Server::restore`]. With `copies` the restore is automatic, and keeps all of their log.
+    pub(super) async fn make_plan(
+        &self,
+        addresses: Vec<String>,
+        wish: Wish,
+    ) -> Result<PlanRestoreReply, Error> {
+        let attempt = Attempt { server: self, restore: None, wish, held: Mutex::default() };
+        Ok(attempt.run(addresses).await?)
+    }
+
     pub(super) async fn make_restore(
         &self,
         addresses: Vec<String>,
-        copies: Option<Copies>,
+        wish: Wish,
     ) -> Result<PlanRestoreReply, Error> {
         let restore = rand::random();
         let attempt =
-            Attempt { server: self, restore: Some(restore), copies, held: Mutex::default() };
+            Attempt { server: self, restore: Some(restore), wish, held: Mutex::default() };
         let done = tokio::select! {
             done = attempt.run(addresses) => done,
             never = attempt.renew_holds(restore) => match never {},
@@ -93,46 +111,37 @@ impl From<Failure> for Error {
 
 impl Attempt<'_> {
     async fn run(&self, addresses: Vec<String>) -> Result<PlanRestoreReply, Failure> {
-        // If the catalog works, this is an entry that it has committed. A member with the log of a lost
-        // history may have a later term than all the others, and must not be chosen for that.
-        let working = match self.copies {
-            None => self.server.proposer.newest_state(Instant::now() + PROMPT).await.ok(),
-            Some(_) => None,
+        let is_automatic = matches!(self.wish, Wish::Copies { .. });
+        let working = match is_automatic {
+            false => self.server.proposer.newest_state(Instant::now() + PROMPT).await.ok(),
+            true => None,
         };
-        let working = working.filter(|root| root.layout.cluster.is_some());
         let (accounts, mut silent) = self.survey(addresses).await.map_err(Failure::Refused)?;
-        let logs = accounts.iter().filter_map(|(address, account)| {
-            let log = account.log.as_ref()?;
-            let works = working.as_ref().is_some_and(|it| log.has(it.revision, it.layout.leader()));
-            Some((works, address, log))
+        let log = self.choose(&accounts).map_err(Failure::Refused)?;
+        let chosen = &log.side.address;
+        let works = working.is_some_and(|root| {
+            let confirmed = Point { revision: root.revision, leader: root.layout.leader() };
+            root.layout.cluster.is_some() && log.side.trail.has(confirmed)
         });
-        // An automatic restore is tried again if it fails, and then perhaps on a server whose disk works.
-        let chance = || self.copies.as_ref().map(|_| rand::random::<u32>());
-        let (works, chosen, log) = logs
-            .max_by_key(|(works, _, log)| (*works, log.end, chance()))
-            .ok_or_else(|| {
-            let remedy = "put back a copy of a member's folder and start that server";
-            Failure::Refused(format!("no server that answers has a copy of the catalog: {remedy}"))
-        })?;
-        silent.retain(|address| !log.has_removed(address));
+        silent.retain(|address| !log.removed.contains(address));
 
         // An automatic restore looks at no replica, and so takes no write out of the log. A partition's
         // only replicas may be on servers that have not started yet.
-        let is_automatic = self.copies.is_some();
         let graphs = |it: &Account| if is_automatic { Vec::new() } else { it.graphs.clone() };
         let servers = accounts.iter().map(|(address, it)| (address.clone(), graphs(it)));
-        let in_doubt = accounts.values().filter_map(|it| it.in_doubt).collect();
-        let brief = Brief {
+        let (origin, charters) =
+            (&accounts[chosen].charter, accounts.values().flat_map(|it| &it.charter));
+        let related =
+            charters.filter(|it| origin.as_ref().is_some_and(|own| own.has_the_origin_of(it)));
+        let in_doubt = accounts.values().filter_map(|it| it.in_doubt);
+        let brief = wire::encode(&Brief {
             restore: self.restore,
             works,
             end: log.end,
             servers: servers.collect(),
-            in_doubt,
+            others: related.map(|it| it.cluster).chain(in_doubt).collect(),
             is_automatic,
-        };
-        if let Some(copies) = &self.copies {
-            copies.check_chosen(chosen, log.end).map_err(Failure::Refused)?;
-        }
+        });
         let decision = match self.server.ask_step(chosen, Step::Decide(brief), DECIDING).await {
             Ok(decision) => decision.map_err(Failure::Refused)?,
             Err(why) if self.restore.is_some() => return Err(Failure::InDoubt(why)),
@@ -142,11 +151,11 @@ impl Attempt<'_> {
         match made {
             Made::No => {}
             Made::InDoubt(why) => return Err(Failure::InDoubt(format!("{chosen}: {why}"))),
-            Made::Yes(charter, terms) => {
+            Made::Yes(charter) => {
                 // This server is told last, since it restarts a moment later.
                 let is_own = |address: &String| *address == self.server.address;
                 let (own, others): (BTreeSet<_>, _) = accounts.keys().cloned().partition(is_own);
-                let follow = || Step::Follow(charter.clone(), terms.clone());
+                let follow = || Step::Follow(charter.clone());
                 self.tell(&others, follow).await;
                 self.tell(&own, follow).await;
             }
@@ -159,12 +168,75 @@ impl Attempt<'_> {
             damaged: accounts
                 .values()
                 .filter(|it| it.is_damaged)
-                .map(|it| it.address.clone())
+                .map(|it| it.side.address.clone())
                 .collect(),
             answering: accounts.keys().cloned().collect(),
             graphs,
             unknown_graphs: unknown_graphs.iter().map(|id| format!("{:016x}", id.0)).collect(),
         })
+    }
+
+    /// The log to go on from.
+    fn choose<'a>(
+        &self,
+        accounts: &'a BTreeMap<String, Account>,
+    ) -> Result<&'a LogSummary, String> {
+        let logs = || accounts.values().filter_map(|it| it.log.as_ref());
+        if logs().next().is_none() {
+            let remedy = "put back a copy of a member's folder and start that server";
+            return Err(format!("no server that answers has a copy of the catalog: {remedy}"));
+        }
+        match &self.wish {
+            Wish::Operator { keep: Some(address) } => {
+                let kept =
+                    accounts.get(address).map(|it| &it.side).filter(|it| it.cluster.is_some());
+                let kept = kept.ok_or_else(|| {
+                    format!(
+                        "no server with a history answers as {address}: `shoal status` lists them"
+                    )
+                })?;
+                let fitting = logs().filter(|log| !log.side.has_parted_from(kept));
+                let best =
+                    fitting.max_by_key(|log| (log.side.trail.has(kept.last_change), log.end));
+                best.ok_or_else(|| {
+                    format!("no server that answers has a log of the history of {address}")
+                })
+            }
+            Wish::Operator { keep: None } => {
+                let rival_of = |log: &LogSummary| {
+                    logs()
+                        .find(|it| it.side.has_parted_from(&log.side) && !log.side.covers(&it.side))
+                };
+                let best = logs().filter(|log| rival_of(log).is_none()).max_by_key(|log| log.end);
+                best.ok_or_else(|| {
+                    let pair = logs().take(1).flat_map(|log| [Some(log), rival_of(log)]).flatten();
+                    let pair = Vec::from_iter(pair.map(|log| &*log.side.address)).join(" and ");
+                    format!(
+                        "{pair} are in two histories, and each has writes that the other lacks: say \
+                         which is to go on with --keep ADDRESS"
+                    )
+                })
+            }
+            Wish::Copies { log_end } => {
+                // It is tried again if it fails, and then perhaps on a server whose disk works.
+                let best = logs().max_by_key(|log| (log.end, rand::random::<u32>()));
+                let best = best.filter(|log| log.end >= *log_end);
+                let best = best.ok_or("the members with the longest log do not answer")?;
+                let mut sides = accounts.values().map(|it| &it.side);
+                let later = sides.find(|side| !best.side.covers(side));
+                match later.or((best.end > *log_end).then_some(&best.side)) {
+                    _ if accounts.values().any(|it| it.is_attended) => {
+                        Err("`shoal restore` is being run".into())
+                    }
+                    Some(later) => Err(format!(
+                        "{} has more of the catalog's log, or later writes, than they have; if the \
+                         cluster does not go on from that, run `shoal restore`",
+                        later.address
+                    )),
+                    None => Ok(best),
+                }
+            }
+        }
     }
 
     /// Asks these servers, all that this one knows of, and all that those who answer know of. Returns
@@ -183,7 +255,7 @@ impl Attempt<'_> {
             let account = account?;
             heard_of = account.as_ref().map(|it| it.known.clone()).unwrap_or_default();
             match account {
-                Some(account) => drop(accounts.insert(account.address.clone(), account)),
+                Some(account) => drop(accounts.insert(account.side.address.clone(), account)),
                 None => silent.push(address),
             }
         }
@@ -208,17 +280,15 @@ impl Attempt<'_> {
         };
         match account.await {
             Ok(account) => account.map(Some),
-            Err(why) if self.answers(address).await => {
-                Err(with_remedy(format!("{why}; it may run an earlier release")))
-            }
+            Err(why) if self.answers(address).await => Err(with_remedy(why)),
             Err(_) => Ok(None),
         }
     }
 
-    /// Every release answers this question at once, but only to a server of its own cluster.
+    /// Whether the server is up, and is concerned with this restore.
     async fn answers(&self, address: &str) -> bool {
-        let answer = self.server.peers.ask::<Option<(u64, u64)>>(address, &Request::LogEnd);
-        matches!(timeout(PROMPT, answer).await, Ok(Ok(_)))
+        let step = Step::IsConcerned(self.server.peers.charter().cloned());
+        matches!(self.server.ask_step(address, step, PROMPT).await, Ok(Ok(true)))
     }
 
     /// It waits for the hold of a restore that was interrupted to run out.

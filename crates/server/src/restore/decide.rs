@@ -16,12 +16,9 @@ use tokio::task::spawn_blocking;
 
 use super::change::remove;
 use super::choice::{Choice, Findings, GraphOutcome, Replay, Stock};
-use super::conduct::READING;
-use super::last_write::Uptime;
+use super::step::{INTERRUPTED, READING, Step};
 use super::survey::PAGE_PARTS;
-use super::terms::Terms;
-use super::{INTERRUPTED, Step};
-use crate::catalog::Hold;
+use crate::catalog::{Hold, wire};
 use crate::folder::{ClusterIdentity, Former, Pending};
 use crate::replicas::Inventory;
 use crate::server::Server;
@@ -36,13 +33,14 @@ pub(crate) struct Brief {
     pub(super) end: (u64, u64),
     /// The servers that answer, and the graphs that each has a folder for.
     pub(super) servers: Vec<(String, Vec<GraphId>)>,
-    /// The earlier restores that may have been made, by servers that have been silent since.
-    pub(super) in_doubt: Vec<ClusterId>,
-    /// See [`Terms::is_automatic`].
+    /// The other histories that it ends: those of the servers that answer, and earlier restores that may
+    /// have been made by servers that have been silent since.
+    pub(super) others: BTreeSet<ClusterId>,
+    /// Whether the servers make it by themselves, so that no operator has agreed to lose any write.
     pub(super) is_automatic: bool,
 }
 shoal_wire::message! {
-    Brief { 1: restore, 2: works, 3: end, 4: servers, 5: in_doubt, 6: is_automatic }
+    Brief { 1: restore, 2: works, 3: end, 4: servers, 5: others, 6: is_automatic }
 }
 
 pub(super) struct Decision {
@@ -56,15 +54,16 @@ shoal_wire::message! { Decision { 1: graphs, 2: unknown_graphs, 3: made } }
 pub(super) enum Made {
     /// It was only a plan.
     No,
-    Yes(ClusterIdentity, Box<Terms>),
+    Yes(ClusterIdentity),
     /// The identity could be neither replaced nor put back, for this reason.
     InDoubt(String),
 }
-shoal_wire::oneof! { Made { 1: No, 2: Yes(1: a, 2: b), 3: InDoubt(1: it) } }
+shoal_wire::oneof! { Made { 1: No, 2: Yes(1: it), 3: InDoubt(1: it) } }
 
 impl Server {
     /// If it fails, nothing was changed.
-    pub(super) async fn decide(&self, brief: Brief) -> Result<Decision, String> {
+    pub(super) async fn decide(&self, brief: &[u8]) -> Result<Decision, String> {
+        let mut brief: Brief = wire::decode(brief).map_err(|error| error.to_string())?;
         let log = self.own_log().await?.filter(|log| log.end() >= brief.end);
         let log = log.ok_or("its log has changed; try again")?;
         // Nobody is told what an automatic restore would lose, so it must have seen every member's log.
@@ -77,27 +76,30 @@ impl Server {
             Some(charter) => (charter.clone(), log),
             None => self.charter_in(log).await?,
         };
-        // A server that comes back with an earlier restore made must follow this one.
-        let replaces = [&brief.in_doubt[..], &[old.cluster]].concat();
-        let mut predecessors = [&old.predecessors[..], &replaces].concat();
-        predecessors.dedup();
+        // The last predecessor is the one whose log goes on.
+        brief.others.remove(&old.cluster);
+        let replaces = Vec::from_iter(brief.others.iter().copied().chain([old.cluster]));
+        let earlier = old.predecessors.iter().filter(|it| !replaces.contains(it));
+        let predecessors = earlier.chain(&replaces).copied().collect();
         let cluster = ClusterId(brief.restore.unwrap_or_default());
         let charter = ClusterIdentity { cluster, founders: old.founders.clone(), predecessors };
         let stocks = brief.servers.iter().map(async |(address, graphs)| {
             let mut stocks = Vec::new();
             for &graph in graphs {
-                let inventory = self.inventory_of(address, graph).await?;
+                let inventory = self.inventory_of(address, old.cluster, graph).await?;
                 stocks.push(Stock::new(address.clone(), graph, inventory));
             }
             Ok::<_, String>(stocks)
         });
         let stocks = Vec::from_iter(try_join_all(stocks).await?.into_iter().flatten());
-        let answering = brief.servers.iter().map(|(address, _)| address.clone()).collect();
+        let answering = Vec::from_iter(brief.servers.iter().map(|(address, _)| address.clone()));
+        let overruled = replaces.into_iter().filter(|_| !brief.is_automatic);
+        let overruled = overruled.map(|it| (it, answering.clone())).collect();
         let is_running = brief.works && brief.restore.is_none();
         let found = Findings { answering, stocks, is_running };
-        let choose = move || Choice::make(log, &found, cluster);
+        let choose = move || Choice::make(log, &found, cluster, overruled);
         let choice = spawn_blocking(choose).await.map_err(|panic| panic.to_string())??;
-        let Choice { log, entries, graphs, unknown_graphs, weighed, kept } = choice;
+        let Choice { log, entries, graphs, unknown_graphs } = choice;
         let Some(restore) = brief.restore else {
             return Ok(Decision { graphs, unknown_graphs, made: Made::No });
         };
@@ -109,18 +111,6 @@ impl Server {
         }
         let next = self.folder.next_catalog();
         let disk = remove(&next).and_then(|()| Folder::open(&next)).map_err(cannot_write)?;
-        let terms = Terms {
-            restore: cluster,
-            replaces,
-            reached: brief.servers.iter().map(|(address, _)| address.clone()).collect(),
-            made: Uptime::now(),
-            log_end: log.end(),
-            weighed,
-            kept,
-            is_reported: false,
-            is_automatic: brief.is_automatic,
-        };
-        terms.save(&next).map_err(cannot_write)?;
         log.refound(disk, &self.address, entries).await.map_err(cannot_write)?;
         let seals = brief.servers.iter().map(async |(address, _)| {
             let seal = Step::Seal(restore, self.address.clone());
@@ -133,7 +123,7 @@ impl Server {
         if !(brief.is_automatic && is_own_sealed && 2 * sealed > seats.len()) {
             seals.into_iter().try_for_each(|seal| seal.map(drop))?;
         }
-        let made = self.change_identity(&old, charter, terms).map_err(cannot_write)?;
+        let made = self.change_identity(&old, charter).map_err(cannot_write)?;
         if let Made::Yes(..) = made {
             for GraphOutcome { name, epoch, .. } in &graphs {
                 tracing::warn!(graph = name, %epoch, "restored");
@@ -167,10 +157,15 @@ impl Server {
         spawn_blocking(replay).await.map_err(|panic| panic.to_string())?
     }
 
-    async fn inventory_of(&self, address: &str, graph: GraphId) -> Result<Inventory, String> {
+    async fn inventory_of(
+        &self,
+        address: &str,
+        cluster: ClusterId,
+        graph: GraphId,
+    ) -> Result<Inventory, String> {
         let mut parts = Vec::new();
         loop {
-            let step = Step::Inventory(graph, parts.len());
+            let step = Step::Inventory(cluster, graph, parts.len());
             let mut page: Inventory = self.ask_step(address, step, READING).await??;
             let is_last = page.parts.len() < PAGE_PARTS;
             parts.append(&mut page.parts);
@@ -180,16 +175,11 @@ impl Server {
         }
     }
 
-    fn change_identity(
-        &self,
-        old: &ClusterIdentity,
-        new: ClusterIdentity,
-        terms: Terms,
-    ) -> io::Result<Made> {
+    fn change_identity(&self, old: &ClusterIdentity, new: ClusterIdentity) -> io::Result<Made> {
         let change = Some((Pending::Refound, &Former::of(old)));
         let Err(error) = self.folder.claim(&self.address, &new, change) else {
             self.restoring.notify_one();
-            return Ok(Made::Yes(new, terms.into()));
+            return Ok(Made::Yes(new));
         };
         // The new identity may be on the disk all the same. Either of these makes it void.
         let unprepared = remove(&self.folder.next_catalog());

@@ -22,21 +22,19 @@ impl Catalog for Server {
         &self,
         request: tonic::Request<Envelope>,
     ) -> Result<Response<Self::FeedStream>, Status> {
+        let past = Past::of(request.get_ref());
         let cursor = wire::decode(&self.peers.unseal(request.into_inner(), false)?)?;
-        let messages = self.member.feed(cursor).map(StreamExt::boxed).unwrap_or_else(|| {
-            let seats = self.mirror.seats().borrow().clone();
-            let rank = Default::default();
-            let feed = Feed { seats, update: None, diverged: false, confirmed: None, rank };
-            stream::iter([feed]).boxed()
-        });
+        let messages =
+            self.member.feed(cursor, &past?).map(StreamExt::boxed).unwrap_or_else(|| {
+                let seats = self.mirror.seats().borrow().clone();
+                let feed = Feed { seats, update: None, confirmed: None };
+                stream::iter([feed]).boxed()
+            });
         let peers = self.peers.clone();
         Ok(Response::new(messages.map(move |feed| Ok(peers.seal(wire::encode(&feed)))).boxed()))
     }
 
     async fn ask(&self, request: tonic::Request<Envelope>) -> Result<Response<Envelope>, Status> {
-        if let Some(past) = Past::if_foreign(request.get_ref(), &self.mirror.state()) {
-            return Err(past.refusal());
-        }
         let claim = self.peers.claim_in(request.get_ref());
         let request = self.peers.unseal(request.into_inner(), false)?;
         // A server of another format version is told so, and not that its claim is malformed.
@@ -62,7 +60,6 @@ impl Catalog for Server {
             Request::Restore(step) => self.take_step(wire::decode(&step)?).await,
             Request::IsRemoved(address) => wire::encode(&self.is_removed(&address).await),
             Request::HasLeft(cluster) => wire::encode(&self.folder.has_left(cluster)),
-            Request::LogEnd => wire::encode(&self.log_end()),
             Request::Report(epoch) => wire::encode(&self.report_at(epoch).await),
         };
         Ok(Response::new(self.peers.seal(reply)))

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use shoal_catalog::{Command, Digest, Outcome, Refusal, State};
+use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::{
     DEFAULT_GRAPH, GATEWAY_HEADER, MAP_HEADER, MAX_FEEDS, MAX_NAME_BYTES,
@@ -114,8 +115,9 @@ impl Graph for Server {
         };
         match listed.map_err(Error::from)? {
             Outcome::Bookmarks(epoch, all) => {
-                let bookmarks = all.into_iter().map(|(name, value)| (name, value.into())).collect();
-                Ok(Response::new(ListBookmarksReply { epoch: epoch.0, bookmarks }))
+                let all = all.into_iter().map(|(name, value)| (name, value.into()));
+                let (writes, bookmarks) = all.partition(|it| it.0.starts_with(WRITES_PREFIX));
+                Ok(Response::new(ListBookmarksReply { epoch: epoch.0, bookmarks, writes }))
             }
             other => unreachable!("a list of bookmarks was answered with {other:?}"),
         }

@@ -62,7 +62,6 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Admin/Change", Admin, Small),
     route("/shoal.v1.Admin/DropGraph", Admin, Small),
     route("/shoal.v1.Admin/SwapGraphs", Admin, Small),
-    route("/shoal.v1.Admin/NoteCopy", Admin, Small),
     route("/shoal.v1.Admin/Upgrade", Admin, Small),
     route("/shoal.v1.Admin/PlanRestore", Admin, Bulk),
     route("/shoal.v1.Admin/Restore", Admin, Bulk),

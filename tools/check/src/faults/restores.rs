@@ -75,10 +75,10 @@ impl Rig<'_> {
         if fault == Fault::Restore {
             let mut plan = None;
             self.wait_until("every server to answer", |rig| {
-                plan = rig.admin.plan_restore().ok().filter(|plan| plan.silent.is_empty());
+                plan = rig.admin.plan_restore(None).ok().filter(|plan| plan.silent.is_empty());
                 plan.is_some()
             })?;
-            Admin::restore(&plan.unwrap_or_default(), &Dialer::from_environment()?)?;
+            Admin::restore(&plan.unwrap_or_default(), None, &Dialer::from_environment()?)?;
         }
         self.recover()
     }

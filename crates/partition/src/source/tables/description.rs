@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Deserialize;
 use serde_json::Value;
-use shoal_types::{Column, Epoch, GraphId, Time, TimeUnit};
+use shoal_types::{Column, Epoch, Time, TimeUnit};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::files;
@@ -88,42 +88,29 @@ impl Description {
 }
 
 /// The graph and the epoch that were exported.
+#[derive(Deserialize)]
 pub struct Origin {
-    /// The graph's id, which it keeps whatever its name. The export of an earlier release has neither
-    /// this nor the history.
-    pub graph: Option<GraphId>,
-    /// The graph's history at the time, as the status shows it.
+    /// The graph's history at the time, as the status shows it. The export of an earlier release has none.
     pub history: Option<String>,
     /// The export has the writes up to this epoch of that history.
     pub epoch: Epoch,
     /// The value of each bookmark at that epoch, in hexadecimal, if the export could record them.
     pub bookmarks: Option<BTreeMap<String, String>>,
+    /// The same for the bookmarks that prove which other writes the export has.
+    #[serde(default)]
+    pub writes: Option<BTreeMap<String, String>>,
+    /// How many rows its table of nodes has.
+    pub nodes: Option<u64>,
     /// Whether the graph was directed.
     pub directed: Option<bool>,
+    #[serde(rename = "dtype")]
+    _dtype: Value,
 }
 
 impl Origin {
     /// Reads the description at `place`. It is `None` if there is none, or if the file is another program's.
     pub fn read(place: &str) -> Result<Option<Self>> {
-        #[derive(Deserialize)]
-        struct Named {
-            graph: Option<String>,
-            history: Option<String>,
-            epoch: Epoch,
-            bookmarks: Option<BTreeMap<String, String>>,
-            directed: Option<bool>,
-            #[serde(rename = "dtype")]
-            _dtype: Value,
-        }
-        let text = files::read_if_there(place)?;
-        let named = text.and_then(|text| serde_json::from_slice::<Named>(&text).ok());
-        Ok(named.map(|it| Self {
-            graph: it.graph.and_then(|id| id.parse().ok()).map(GraphId),
-            history: it.history,
-            epoch: it.epoch,
-            bookmarks: it.bookmarks,
-            directed: it.directed,
-        }))
+        Ok(files::read_if_there(place)?.and_then(|text| serde_json::from_slice(&text).ok()))
     }
 
     /// The export whose own table `name` this is, or is a link to.
