@@ -101,3 +101,30 @@ def test_all_that_a_release_stored_survives(answers: dict[str, Any], tmp_path: P
         for kind, answered in graphs:
             check_graph(cluster, kind, answered)
             check_export(cluster, tmp_path, kind, answered)
+
+
+def replicas(folder: Path, server: int) -> list[Path]:
+    return sorted(folder.glob(f"data-{server}/graphs/*/replicas/*/[0-9]*"))
+
+
+def test_damaged_old_replicas_are_mended_and_all_get_the_same_files(
+    answers: dict[str, Any], tmp_path: Path
+) -> None:
+    # No server has a whole replica, and no parity is left.
+    for server, kinds in enumerate([["log.*", "versions.*"], ["rows.*"], ["manifest"]]):
+        for replica in replicas(tmp_path, server):
+            for path in (path for kind in kinds for path in replica.glob(kind)):
+                path.write_bytes(bytes(path.stat().st_size))
+    for parity in list(tmp_path.glob("data-*/graphs/**/parity.*")):
+        parity.unlink()
+
+    def are_identical() -> bool:
+        with suppress(FileNotFoundError):
+            paths = ([it / "manifest" for it in replicas(tmp_path, server)] for server in range(3))
+            return len({tuple(map(Path.read_bytes, own)) for own in paths}) == 1
+        return False
+
+    with serving(tmp_path, answers["first_port"]) as cluster:
+        eventually(are_identical)
+        for kind in record.KINDS:
+            check_graph(cluster, kind, answers["graphs"][kind.name])

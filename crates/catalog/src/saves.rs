@@ -19,8 +19,8 @@ use crate::Time;
 /// A save is remembered for at least this long, and then for as long as the log has its epoch.
 const LEAST_AGE: Duration = Duration::from_secs(60);
 const MOST_AGE: Duration = Duration::from_secs(20 * 60);
-/// At most this many are remembered, so that a mirror can get them all in one message.
-const MOST_SAVES: usize = 1 << 16;
+/// About this much is remembered at most, so that a mirror can get all of it in one message.
+const MOST_BYTES: usize = 4 << 20;
 
 /// One save of one partition.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -50,6 +50,12 @@ pub struct SaveRecord {
 }
 shoal_wire::message! { SaveRecord { 1: revision, 2: at, 3: epoch, 4: horizon, 5: pins, 6: saves } }
 
+impl SaveRecord {
+    fn bytes(&self) -> usize {
+        32 + 8 * self.pins.len() + self.saves.iter().map(|save| 16 + save.work.len()).sum::<usize>()
+    }
+}
+
 /// The recent saves of a graph. A clone is cheap.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct Saves {
@@ -57,6 +63,7 @@ pub struct Saves {
     records: Vector<Arc<SaveRecord>>,
     /// Each save's record and its place there, by partition and number.
     index: OrdMap<(PartitionId, u64), (Arc<SaveRecord>, usize)>,
+    bytes: usize,
 }
 
 impl Saves {
@@ -70,14 +77,15 @@ impl Saves {
         for (at, save) in record.saves.iter().enumerate() {
             self.index.insert((save.partition, save.number), (record.clone(), at));
         }
+        self.bytes += record.bytes();
         self.records.push_back(record);
     }
 
     /// Forgets the old saves. `base` is that of the log.
     pub(crate) fn expire(&mut self, now: Time, base: Epoch) {
-        self.forget_while(|record, count| {
+        self.forget_while(|record, bytes| {
             let kept_for = if record.epoch < base { LEAST_AGE } else { MOST_AGE };
-            now.since(record.at) > kept_for || count > MOST_SAVES
+            now.since(record.at) > kept_for || bytes > MOST_BYTES
         });
     }
 
@@ -94,16 +102,17 @@ impl Saves {
         records.into_iter().filter(|it| it.revision > known).for_each(|record| self.push(record));
     }
 
-    /// `is_old` is given the oldest record and the number of saves. The records of one revision go together.
+    /// `is_old` is given the oldest record and the size of all. The records of one revision go together.
     fn forget_while(&mut self, is_old: impl Fn(&SaveRecord, usize) -> bool) {
         let mut revision = None;
         while let Some(record) = self.records.front()
-            && (revision == Some(record.revision) || is_old(record, self.index.len()))
+            && (revision == Some(record.revision) || is_old(record, self.bytes))
         {
             revision = Some(record.revision);
             for save in &record.saves {
                 self.index.remove(&(save.partition, save.number));
             }
+            self.bytes -= record.bytes();
             self.records.pop_front();
         }
     }

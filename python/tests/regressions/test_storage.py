@@ -282,7 +282,7 @@ def save_in_different_steps(cluster):
     """
     cluster.up().load(1000, 5000, 4, "--partitions", 1)
     for away in cluster.all:
-        # A server that was away saves in one step what its peers saved in two.
+        # A server that was away must save in the same steps as its peers.
         cluster.kill(away)
         for value in (2 * away, 2 * away + 1):
             ack = write_rows(cluster, value, NODES + 1000 * value)
@@ -309,22 +309,21 @@ def test_one_replicas_lists_are_joined_with_anothers_rows(servers):
     check()
 
 
-def test_rows_are_salvaged_from_files_that_are_damaged_on_every_server(servers):
+def test_rows_are_mended_from_files_that_are_damaged_on_every_server(servers):
     cluster = servers(3, "--retention", "1s")
     check = save_in_different_steps(cluster)
     for server in cluster.all:
         for path in cluster.data(server).glob("graphs/**/parity.versions.*"):
             path.unlink()
-        # Each value is lost on two servers, and is left on one.
+        # Each page is lost on two servers, and is left on one.
         for path in files(cluster, server, "versions"):
-            contents = path.read_bytes()
-            for value in (value for value in range(6) if value % 3 != server):
-                contents = contents.replace(np.full(4, value, np.float32).tobytes(), b"?" * 16)
-            path.write_bytes(contents)
+            contents = np.fromfile(path, np.uint8)
+            contents[np.arange(len(contents)) // 4096 % 3 != server] = ord("?")
+            contents.tofile(path)
     check()
 
 
-def test_rows_are_salvaged_from_files_that_are_lost_with_their_tables_of_contents(servers):
+def test_files_of_rows_that_are_lost_with_their_companions_on_two_servers_are_mended(servers):
     cluster = servers(3, "--retention", "1s")
     cluster.up().load(1000, 5000, 4, "--partitions", 1)
 
@@ -333,8 +332,7 @@ def test_rows_are_salvaged_from_files_that_are_lost_with_their_tables_of_content
             int(it.name.split(".")[1]) >= ack.epoch for it in files(cluster, server, "versions")
         )
 
-    # A server that was away saves two writes in a file that no other server has. Each write
-    # replaces some rows of the one before.
+    # Each write replaces some rows of the one before.
     counts, lost = {1: 1000, 2: 250, 3: 60, 4: 15}, []
     for away, written in [(1, [1, 2]), (2, [3, 4])]:
         cluster.kill(away)
@@ -378,7 +376,7 @@ def write_edges(cluster, src, dst, **more):
     return eventually(attempt)
 
 
-def test_two_logs_that_are_damaged_in_different_places_are_spliced(servers):
+def test_two_logs_that_are_damaged_in_different_pages_make_a_whole_one(servers):
     cluster = servers(3, "--retention", "1s")
     graph = cluster.up().load(1000, 5000, 4, "--partitions", 1).connect()
     ack = graph.write(src=np.resize(NODES, 20_000), dst=np.arange(20_000) // 20)
@@ -391,14 +389,14 @@ def test_two_logs_that_are_damaged_in_different_places_are_spliced(servers):
     assert np.array_equal(after.edge_index, before.edge_index)
 
 
-def test_stripes_of_different_epochs_that_are_damaged_on_every_server_are_mended(servers):
+def test_merged_stripes_that_are_damaged_on_every_server_are_mended(servers):
     cluster = servers(3, "--retention", "1s")
     cluster.up().load(1000, 5000, 4, "--partitions", 1)
 
     def has_merged(server):
         return all(".1." not in path.name for path in files(cluster, server, "neighbors"))
 
-    # The server that was away merges the large write together with the next.
+    # The server that was away must merge at the same epoch as the others.
     cluster.kill(2)
     write_edges(cluster, *np.random.default_rng(0).integers(0, 1000, (2, 300_000)))
     eventually(lambda: has_merged(0) and has_merged(1))
@@ -414,7 +412,7 @@ def test_stripes_of_different_epochs_that_are_damaged_on_every_server_are_mended
     assert np.array_equal(after.edge_index, before.edge_index)
 
 
-def test_a_log_is_salvaged_after_the_slots_of_dropped_nodes_were_used_again(servers):
+def test_a_log_is_mended_after_the_slots_of_dropped_nodes_were_used_again(servers):
     cluster = servers(3, "--retention", "1s")
     nodes = {"id": NODES, "x": np.zeros((1000, 4), np.float32)}
     edges = {"src": NODES, "dst": (NODES + 1) % 1000, "t": NODES * 0}
@@ -432,7 +430,7 @@ def test_a_log_is_salvaged_after_the_slots_of_dropped_nodes_were_used_again(serv
         with suppress(FileNotFoundError):
             return [it.stat().st_size for it in files(cluster, server, "names")] == [32 * count]
 
-    # The server that is away usually creates nodes before it drops any, in other slots.
+    # The server that is away must put the new nodes in the same slots.
     cluster.kill(0)
     write(np.array([5000]))
     eventually(lambda: has_saved(1, 1) and has_saved(2, 1))
@@ -443,7 +441,7 @@ def test_a_log_is_salvaged_after_the_slots_of_dropped_nodes_were_used_again(serv
     ack = write(new)
     before = cluster.connect().sample(new, [10], seed=0)
     stop_without_parts(cluster, ack)
-    # Only the first keeps its rows, so it must translate the log of a peer.
+    # Only the first keeps its rows, so they must fit the log of a peer.
     for path in files(cluster, 0, "log") + files(cluster, 2, "log"):
         destroy(path)
     for server in (1, 2):
@@ -452,6 +450,74 @@ def test_a_log_is_salvaged_after_the_slots_of_dropped_nodes_were_used_again(serv
     after = cluster.up().connect().sample(new, [10], seed=0)
     assert np.array_equal(after.n_id, before.n_id)
     assert np.array_equal(after.edge_index, before.edge_index)
+
+
+def manifests(cluster):
+    """The contents of each server's manifests."""
+    with suppress(FileNotFoundError):
+        paths = (cluster.data(it).glob("graphs/*/replicas/*/[0-9]*/manifest") for it in cluster.all)
+        return {tuple(path.read_bytes() for path in sorted(own)) for own in paths}
+    return set()
+
+
+def test_files_of_rows_that_have_lost_their_parity_and_another_key_on_each_server(servers):
+    cluster = servers(3, "--retention", "1s")
+    nodes = {"id": NODES, "x": np.zeros((1000, 4), np.float32)}
+    edges = {"src": NODES, "dst": (NODES + 1) % 1000, "t": NODES * 0}
+    how = {"time": "t", "window": 1000, "partitions": 1, "scratch": cluster.folder}
+    shoal.import_graph(cluster.up().address, nodes, edges, **how)
+    written = [100_000 * (value + 1) + np.arange(16384 >> 2 * value) for value in range(6)]
+    for away in cluster.all:
+        cluster.kill(away)
+        for ids in written[2 * away : 2 * away + 2]:
+            for some in (ids, ids[:1]):
+                x = np.ones((len(some), 4), "f4")
+                ack = write_edges(cluster, some[:1], some[-1:], ids=some, x=x, time=100)
+            time.sleep(4)
+        cluster.up(away)
+    stop_without_parts(cluster, ack)
+    for server in cluster.all:
+        for path in files(cluster, server, "versions"):
+            size = path.stat().st_size
+            if size >= 56 * 8:
+                # A file ends with keys of 24 bytes.
+                destroy(path, (size - 24 * (server + 2) + 0.5) / size, 24)
+            for companion in ("parity", "pages"):
+                path.with_name(f"{companion}.{path.name}").write_bytes(b"")
+    assert values(cluster.up(), ack, np.concatenate(written)) == {1}
+
+
+def test_random_damage_to_all_replicas_is_mended_if_each_page_is_intact_on_one(servers):
+    cluster, random = servers(3, "--retention", "1s"), np.random.default_rng(0)
+    cluster.up().load(20_000, 200_000, 4, "--partitions", 1)
+    nodes = np.arange(20_000)
+    # These writes bring merges of the lists, saves of the nodes and rewrites of the rows.
+    for value in range(12):
+        if value % 4 == 1:
+            cluster.kill(value // 4)
+        write_rows(cluster, value, np.arange(20_000 + 3000 * value))
+        ack = write_edges(cluster, *random.integers(0, 20_000, (2, 100_000)))
+        time.sleep(1)
+        if value % 4 == 3:
+            cluster.up(value // 4)
+    before = cluster.connect().sample(nodes, [1000], seed=0)
+    eventually(lambda: not any(cluster.data(0).glob("graphs/*/parts/*")))
+    eventually(lambda: len(manifests(cluster)) == 1)
+    stop_without_parts(cluster, ack)
+    assert not any("its files differ" in cluster.log(it) for it in cluster.all)
+    assert ".1." not in files(cluster, 0, "neighbors")[0].name
+
+    folders = [files(cluster, it, "neighbors")[0].parent for it in cluster.all]
+    for parity in list(cluster.folder.glob("data-*/graphs/**/parity.*")):
+        parity.unlink()
+    for name in (it.name.removeprefix("pages.") for it in files(cluster, 0, "pages")):
+        sound = np.fromfile(folders[0] / name, np.uint8)
+        spared = random.integers(0, 3, len(sound) // 4096 + 1).repeat(4096)[: len(sound)]
+        for server, folder in enumerate(folders):
+            np.where(spared == server, sound, ~sound).tofile(folder / name)
+    after = cluster.up().connect(cache_bytes=0).sample(nodes, [1000], seed=0)
+    assert np.array_equal(after.edge_index, before.edge_index)
+    assert np.array_equal(after.x, before.x)
 
 
 @pytest.mark.isolated

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Command, State, States};
-use shoal_types::GraphId;
+use shoal_catalog::{Command, Save, State, States};
+use shoal_types::{GraphId, PartitionId};
 
 use crate::rig::Rig;
 
@@ -41,6 +41,34 @@ fn a_mirror_follows_through_writes_pins_and_cuts() {
     }
     assert_eq!(rig.state().log.base().0, 37);
     follow(&mut State::default(), rig.state());
+}
+
+#[test]
+fn the_first_proposal_of_a_save_counts_and_mirrors_have_it_until_it_is_forgotten() {
+    let (mut rig, mut mirror, partition) = (Rig::imported(3, 1), State::default(), PartitionId(0));
+    for number in 1..6 {
+        let epoch = rig.write(0);
+        let propose = |server| Command::Save {
+            by: rig.receipt(server),
+            saves: vec![Save { partition, number, work: vec![server as u8] }],
+        };
+        let mut commands = Vec::from([2, 1].map(propose));
+        commands.insert(0, Command::Commit(rig.stored(&[0], &[0, 1])));
+        rig.entry(Duration::ZERO, commands);
+        follow(&mut mirror, rig.state());
+        let (record, save) = mirror.saves.after(partition, number - 1).unwrap();
+        assert_eq!(
+            (record.epoch, &save.work[..], mirror.newest()),
+            (epoch, &[2][..], epoch.next())
+        );
+        rig.checkpoint(0, if number < 3 { &[0, 1, 2] } else { &[0, 1] }, epoch.next());
+        rig.wait(100);
+    }
+    follow(&mut mirror, rig.state());
+    follow(&mut State::default(), rig.state());
+    // A replica has yet to make the third.
+    assert_eq!(mirror.saves.after(partition, 0).unwrap().1.number, 3);
+    assert_eq!(shoal_wire::decode::<State>(&shoal_wire::encode(&mirror)).unwrap(), mirror);
 }
 
 #[test]

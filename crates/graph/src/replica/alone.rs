@@ -4,8 +4,8 @@
 //! later copies a peer's files. Benchmarks and tests of one replica have no log, and always save alone.
 
 use super::Replica;
-use super::compact::Pacer;
 use super::round::Round;
+use super::saver::Pacer;
 use super::schedule::Work;
 use crate::StoreError;
 use crate::retention::Retention;

@@ -3,8 +3,8 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::Replica;
-use super::compact::{Pacer, Saver};
-use super::orders::Pending;
+use super::pending::Pending;
+use super::saver::{Pacer, Saver};
 use super::schedule::Work;
 use crate::archive::{Added, Archive};
 use crate::state::State;

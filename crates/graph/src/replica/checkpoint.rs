@@ -8,8 +8,8 @@
 use std::sync::Arc;
 
 use super::Replica;
-use super::compact::{Pacer, Saver};
-use super::orders::Pending;
+use super::pending::Pending;
+use super::saver::{Pacer, Saver};
 use super::scrub::changed_in_memory;
 use crate::disk::folder::{FileSet, Kind};
 use crate::nodes::life::Readable;

@@ -12,8 +12,8 @@ use std::sync::Arc;
 use parking_lot::MutexGuard;
 
 use super::Replica;
-use super::compact::{Pacer, Saver};
-use super::orders::Pending;
+use super::pending::Pending;
+use super::saver::{Pacer, Saver};
 use crate::disk::folder::{FileSet, Kind};
 use crate::disk::layout::{ListsLayout, Progress};
 use crate::lists::appender::Appender;
@@ -94,17 +94,6 @@ impl Merger for Writing<'_, '_> {
     #[inline]
     fn pace(&mut self, bytes: usize) {
         self.pacer.add(bytes);
-    }
-}
-
-impl Pending {
-    /// How much of the replica's log the files of this order include.
-    pub fn progress(&self) -> Progress {
-        Progress {
-            epoch: self.epoch,
-            logged: self.totals.logged,
-            clock: self.nodes.timeline.last().clock,
-        }
     }
 }
 

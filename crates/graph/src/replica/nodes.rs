@@ -5,8 +5,8 @@ use std::path::Path;
 use zerocopy::IntoBytes;
 
 use super::Replica;
-use super::compact::{Pacer, Saver};
-use super::orders::Pending;
+use super::pending::Pending;
+use super::saver::{Pacer, Saver};
 use crate::disk::folder::Kind;
 use crate::disk::loaded::Loaded;
 use crate::nodes::life::Readable;

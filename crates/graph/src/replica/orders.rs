@@ -8,17 +8,12 @@
 //! must not depend on timing, on memory, on readers, or on whether the replica has been opened again. Which work
 //! is [due](super::schedule) may depend on anything, since one replica decides that for all.
 
-use std::collections::VecDeque;
 use std::sync::Arc;
 
-use super::compact::{Pacer, Saver};
+use super::pending::Pending;
+use super::saver::{Pacer, Saver};
 use super::schedule::Work;
 use super::{Applier, Replica};
-use crate::disk::layout::Totals;
-use crate::disk::manifest::SaveMark;
-use crate::lists::tails::Filled;
-use crate::nodes::Nodes;
-use crate::nodes::frozen::Frozen;
 use crate::retention::Retention;
 use crate::{Epoch, StoreError};
 
@@ -45,40 +40,6 @@ pub struct NextStep {
     /// Whether a later order waits for it.
     pub is_awaited: bool,
 }
-
-/// An order that has yet to be carried out, with what the replica held at its epoch.
-#[derive(Clone)]
-pub(super) struct Pending {
-    /// A save that the replica makes [alone](super::alone) has none.
-    pub number: Option<u64>,
-    pub epoch: Epoch,
-    pub wanted: Retention,
-    pub work: Option<Work>,
-    /// Whether its checkpoint has been made.
-    pub is_saved: bool,
-    pub totals: Totals,
-    pub nodes: Nodes,
-    pub frozen: Arc<Frozen>,
-    /// How far the tails of the present stripes were filled. A merge keeps this up to date.
-    pub filled: Vec<Filled>,
-    /// The memory of the records since the order before, and a digest of their rows.
-    pub unsaved_bytes: u64,
-    pub unsaved_rows_digest: u64,
-}
-
-impl Pending {
-    fn frees_slots(&self) -> bool {
-        self.nodes.drops_idle && self.work == Some(Work::Nodes)
-    }
-
-    /// The mark of the manifest that follows one with the mark `last`.
-    pub fn mark(&self, last: SaveMark, is_done: bool) -> SaveMark {
-        self.number.map_or(last, |number| SaveMark { number, has_work_left: !is_done })
-    }
-}
-
-/// The orders that have yet to be carried out, oldest first.
-pub(super) type Orders = VecDeque<Pending>;
 
 impl Replica {
     /// The number of the last order that it has been given, or that its files have had.

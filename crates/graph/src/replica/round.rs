@@ -1,7 +1,7 @@
 //! Lists every piece of work in turn, due or not, for a server that must free all that it can.
 
 use super::Replica;
-use super::compact::Pacer;
+use super::saver::Pacer;
 use super::schedule::Work;
 
 /// A place in a full compaction. Afterwards the only data of expired epochs on disk are the imported rows of a

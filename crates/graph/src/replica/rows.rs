@@ -1,8 +1,8 @@
 //! The upkeep of a replica's feature rows: their memory, and the files of their versions.
 
 use super::Replica;
-use super::compact::{Pacer, Saver};
-use super::orders::Pending;
+use super::pending::Pending;
+use super::saver::{Pacer, Saver};
 use super::schedule::Work;
 use crate::rows::RowStore;
 use crate::{Damage, Epoch, RowMemory, StoreError, Time};

@@ -41,6 +41,8 @@ const RETRY: Duration = Duration::from_millis(100);
 const RETRY_FOR_ROOM: Duration = Duration::from_secs(1);
 /// A replica that has this much unsaved, and no order, saves alone.
 const MOST_UNSAVED_BYTES: u64 = 1 << 30;
+/// So does one that has had no room for its next epoch for this long.
+const ALONE_AFTER: Duration = Duration::from_secs(1);
 
 const NO_ROOM: &str = "it falls behind until the server has room";
 
@@ -62,6 +64,8 @@ pub(super) struct Follower<'a> {
     /// Whether a problem may have been noted for `shoal status` that applying the next epoch would
     /// clear.
     was_stuck: bool,
+    /// The last epoch at which it found no room, and since when.
+    without_room: Option<(Epoch, Instant)>,
 }
 
 impl<'a> Follower<'a> {
@@ -74,6 +78,7 @@ impl<'a> Follower<'a> {
             overdraft: 0,
             helper: None,
             was_stuck: true,
+            without_room: None,
         }
     }
 
@@ -115,13 +120,16 @@ impl<'a> Follower<'a> {
     }
 
     async fn hand_over(&self, record: &SaveRecord, save: &Save) {
-        // A replica that leaves work undone only ends up with other files, and then copies a peer's.
-        let work = shoal_wire::decode(&save.work).unwrap_or_default();
+        // A replica that leaves work undone keeps every write, and only ends up with other files.
+        let work = shoal_wire::decode(&save.work).unwrap_or_else(|error| {
+            tracing::error!(partition = %self.slot.partition, %error, "passing over unknown compaction");
+            None
+        });
         let order =
             Order { number: save.number, horizon: record.horizon, pins: record.pins.clone(), work };
         let replica = self.replica.clone();
         self.replicas.ports.disk.run(move || replica.order(order)).await;
-        self.replicas.wakers.to_step.send_replace(());
+        self.replicas.wakers.wake_lanes();
     }
 
     /// Applies what it can of the next step, up to the epoch `last`, or else fetches the parts that it lacks. If only a copy of
@@ -138,9 +146,7 @@ impl<'a> Follower<'a> {
         let (next, writes) = step.first()?;
         if !self.await_parts(writes).await {
             if self.is_overdrawn() {
-                self.was_stuck = true;
-                self.slot.note(Some(NO_ROOM.to_owned()));
-                sleep(RETRY).await;
+                self.wait_for_room(RETRY).await;
                 return None;
             }
             let checkpoint = self.fetch(state, &step).await?;
@@ -159,9 +165,7 @@ impl<'a> Follower<'a> {
             Ok(Some(Shortage::Busy | Shortage::Rows))
             | Err(ApplyError::Disk(StoreError::InUse)) => {}
             Ok(Some(_)) | Err(ApplyError::Disk(StoreError::NoMemory(_))) => {
-                self.was_stuck = true;
-                self.slot.note(Some(NO_ROOM.to_owned()));
-                sleep(RETRY_FOR_ROOM).await;
+                self.wait_for_room(RETRY_FOR_ROOM).await;
             }
             Ok(None) => {
                 if std::mem::take(&mut self.was_stuck) {
@@ -179,6 +183,21 @@ impl<'a> Follower<'a> {
         }
         sleep(RETRY).await;
         None
+    }
+
+    /// Pauses for lack of memory or disk. If that lasts, the replica cannot get to the order that would free
+    /// some, and so saves alone.
+    async fn wait_for_room(&mut self, pause: Duration) {
+        let (applied, now) = (self.replica.applied(), Instant::now());
+        let since = self.without_room.filter(|it| it.0 == applied).map_or(now, |it| it.1);
+        self.without_room = Some((applied, since));
+        if now >= since + ALONE_AFTER {
+            self.replicas.save_alone(self.slot).await;
+            self.without_room = None;
+        }
+        self.was_stuck = true;
+        self.slot.note(Some(NO_ROOM.to_owned()));
+        sleep(pause).await;
     }
 
     fn next_step(&self, state: &State, last: Epoch) -> Step {
@@ -262,8 +281,7 @@ impl<'a> Follower<'a> {
         let epoch = step[0].0;
         self.was_stuck = true;
         if lacks_room {
-            self.slot.note(Some(NO_ROOM.to_owned()));
-            sleep(RETRY_FOR_ROOM).await;
+            self.wait_for_room(RETRY_FOR_ROOM).await;
             return None;
         }
         self.slot.note(Some(format!("waiting for a peer that has the writes of epoch {epoch}")));
@@ -304,12 +322,6 @@ fn apply(
         let (sealed, room) = match read_parts(replicas, replica, unsaved, writes) {
             Ok(Some(read)) => read,
             Ok(None) => return Ok(None),
-            // The next order may be further on than this server's memory reaches.
-            Err(Shortage::Full(_))
-                if replica.unsaved_bytes() >= replicas.budget.unsaved_bytes() =>
-            {
-                return Ok(spill(replica).map(|()| None)?);
-            }
             Err(shortage) => return Ok(Some(shortage)),
         };
         let mut parts = Vec::with_capacity(writes.len());
@@ -347,20 +359,14 @@ fn make_room(replicas: &Replicas, slot: &Slot, replica: &Replica) -> Result<(), 
         replicas.wakers.to_propose.notify_one();
         match replica.next_step().map_or(Ok(false), |_| replica.take_step(&mut |_| ())) {
             Ok(true) => free_saved(replica)?,
-            Ok(false) if replica.unsaved_bytes() >= MOST_UNSAVED_BYTES => spill(replica)?,
+            Ok(false) if replica.unsaved_bytes() >= MOST_UNSAVED_BYTES => {
+                replica.save_alone(None, &mut |_| ())?
+            }
             Err(error) if is_full() => return Err(error),
             _ => break,
         }
     }
     Ok(())
-}
-
-/// Carries out a replica's next step, or saves it alone if it has no order. Blocks.
-fn spill(replica: &Replica) -> Result<(), StoreError> {
-    if !replica.take_step(&mut |_| ())? {
-        replica.save_alone(replica.due_merge(true), &mut |_| ())?;
-    }
-    free_saved(replica)
 }
 
 fn free_saved(replica: &Replica) -> Result<(), StoreError> {

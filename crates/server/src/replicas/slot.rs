@@ -232,9 +232,9 @@ impl Slot {
         self.tenant.lock().as_ref()?.halted.clone()
     }
 
-    /// The replica, if its files may be rewritten.
+    /// The replica, if its files may be rewritten. They must not get ahead of a copy that is to replace them.
     pub fn compactable(&self) -> Option<Arc<Replica>> {
-        self.replica().filter(|_| self.halted().is_none())
+        self.replica().filter(|_| self.halted().is_none() && self.saving.lock().model.is_none())
     }
 
     /// Returns the replica's checkpoint, and keeps its files for a while so that a peer can copy them.

@@ -3,7 +3,9 @@
 use std::fs;
 use std::sync::Arc;
 
-use shoal_graph::{PAGE_BYTES, Replica};
+use shoal_catalog::{Command, Receipt, Save};
+use shoal_graph::{PAGE_BYTES, Replica, Work};
+use shoal_protocol::ServerId;
 use tokio::time::sleep;
 
 use crate::disk::files_under;
@@ -16,6 +18,13 @@ impl World {
         let first = 100 * self.state().newest().0 as i64;
         let edges = Vec::from_iter((0..edges).map(|at| (at % 16, at / 16 % 16)));
         self.write(A, &self.compose(&edges, &Vec::from_iter(first..first + 200))).await.unwrap();
+    }
+
+    async fn order(&self, number: u64, work: Work) {
+        let server = ServerId(A as _);
+        let by = Receipt { server, incarnation: self.state().layout.servers[&server].incarnation };
+        let save = Save { partition: ONLY, number, work: shoal_wire::encode(&Some(work)) };
+        self.decide(Command::Save { by, saves: vec![save] }).await.unwrap();
     }
 
     fn replicas(&self) -> Vec<Arc<Replica>> {
@@ -166,18 +175,37 @@ fn a_replica_that_has_missed_forgotten_orders_gets_the_same_files() {
         world.write_much(100).await;
         world.settle().await;
         world.kill(C);
-        let server = shoal_protocol::ServerId(A as _);
-        let by = shoal_catalog::Receipt {
-            server,
-            incarnation: world.state().layout.servers[&server].incarnation,
-        };
-        let work = shoal_wire::encode(&Some(shoal_graph::Work::Nodes));
-        let save = shoal_catalog::Save { partition: ONLY, number: 7, work };
-        world.decide(shoal_catalog::Command::Save { by, saves: vec![save] }).await.unwrap();
+        world.order(7, Work::Nodes).await;
         sleep(21 * 60 * SECOND).await;
         assert!(world.state().saves.after(ONLY, 0).is_none());
         world.heal().await;
         world.until_identical().await;
         assert_eq!(world.replicas()[C].last_order(), 8);
+    });
+}
+
+#[test]
+fn the_replicas_take_turns_at_a_large_merge() {
+    simulate(0, 3, schema(1), async |world| {
+        world.import(None).await;
+        world.write_much(1_000_000).await;
+        world.settle().await;
+        let replicas = world.replicas();
+        // Each job takes a random time, so the shortest of many shows how long a replica waits.
+        let mut least_ms = [u32::MAX; 3];
+        for number in 100..112 {
+            world.order(number, Work::Stripes { slot: 0 }).await;
+            let mut waited_ms = [0; 3];
+            for _ in 0..2000 {
+                for (waited, replica) in waited_ms.iter_mut().zip(&replicas) {
+                    *waited += u32::from(replica.next_step().is_some_and(|step| step.is_work));
+                }
+                sleep(SECOND / 1000).await;
+            }
+            least_ms = std::array::from_fn(|id| least_ms[id].min(waited_ms[id]));
+        }
+        // The stripe has 8 MB, which take 60 ms at the rate of compaction.
+        least_ms.sort();
+        assert!(least_ms.is_sorted_by(|first, next| first + 60 <= *next), "{least_ms:?}");
     });
 }

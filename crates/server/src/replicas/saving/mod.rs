@@ -12,7 +12,7 @@ mod steps;
 
 use std::sync::Arc;
 
-use tokio::sync::{Notify, watch};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 
 use self::steps::Lane;
@@ -25,8 +25,15 @@ const BYTES_PER_S: u64 = 128 << 20;
 pub(super) struct Wakers {
     /// A replica may need a save.
     pub to_propose: Notify,
+    /// One for each [`Lane`].
+    lanes: [Notify; 3],
+}
+
+impl Wakers {
     /// A replica may have a step to take.
-    pub to_step: watch::Sender<()>,
+    pub fn wake_lanes(&self) {
+        self.lanes.iter().for_each(Notify::notify_one);
+    }
 }
 
 impl Replicas {

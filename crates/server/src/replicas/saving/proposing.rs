@@ -22,6 +22,8 @@ const TIMEOUT: Duration = Duration::from_secs(5);
 /// A replica is checkpointed this soon after a write if the server has no room for the log. So is one that a peer
 /// wants to copy, since the peer accepts no checkpoint that is older than its own.
 const EARLY_CHECKPOINT_AGE: Duration = Duration::from_secs(2);
+/// Saving less than this is not worth having other files than the peers.
+const LEAST_ALONE_BYTES: u64 = 1 << 20;
 
 /// The save that a replica may propose now, unless it has an order to carry out first.
 pub(super) fn next_save(
@@ -48,8 +50,10 @@ impl Replicas {
             let state = self.ports.state();
             let saves =
                 Vec::from_iter(self.slots().iter().filter_map(|it| self.due_save(&state, it)));
-            if !saves.is_empty() && !self.propose(saves).await {
-                self.spill().await;
+            if !saves.is_empty() && !self.propose(saves).await && self.headroom.wants_rows_gone() {
+                for slot in self.slots() {
+                    self.save_alone(&slot).await;
+                }
             }
         }
     }
@@ -97,15 +101,16 @@ impl Replicas {
             || self.moving_since(state, slot).is_some_and(|e| checkpointed < e && e <= applied)
     }
 
-    /// While the catalog has no majority, saves alone the replicas whose memory is needed for reads.
-    async fn spill(&self) {
-        for slot in self.slots() {
-            let is_large = |it: &Replica| it.unsaved_bytes() >= self.budget.unsaved_bytes();
-            if let Some(replica) =
-                slot.compactable().filter(|it| is_large(it) && self.holds_wanted_memory(it))
-            {
-                self.attempt(&slot, &replica, |replica, pace| replica.save_alone(None, pace)).await;
-            }
+    /// Frees what it can of a replica's memory and disk without an order, unless one is pending. This is for a
+    /// replica that has no room to reach its next order, or whose catalog has no majority.
+    pub(in crate::replicas) async fn save_alone(&self, slot: &Slot) {
+        let work = |replica: &Replica| replica.due_rewrite().or_else(|| replica.due_merge(true));
+        if let Some(replica) = slot.compactable().filter(|it| it.next_step().is_none())
+            && (replica.unsaved_bytes() >= LEAST_ALONE_BYTES
+                || replica.wants_checkpoint()
+                || work(&replica).is_some())
+        {
+            self.attempt(slot, &replica, move |it, pace| it.save_alone(work(it), pace)).await;
         }
     }
 }

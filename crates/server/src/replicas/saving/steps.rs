@@ -29,8 +29,6 @@ const RETRY: Duration = Duration::from_secs(1);
 const MOST_FAILURES: u32 = 4;
 const AFTER_GIVING_UP: Duration = Duration::from_secs(5);
 
-type Job = fn(&Replica, &mut dyn FnMut(u64)) -> Result<(), StoreError>;
-
 /// Each kind of step has a loop of its own, so that one replica's checkpoint does not wait for another's merge.
 #[derive(Clone, Copy, PartialEq)]
 pub(super) enum Lane {
@@ -55,13 +53,13 @@ impl Lane {
 impl Replicas {
     pub(super) async fn take_steps(self: Arc<Self>, lane: Lane) {
         let at_once = if lane == Lane::Small { SMALL_JOBS } else { 1 };
-        let (mut news, this) = (self.wakers.to_step.subscribe(), &self);
+        let (news, this) = (&self.wakers.lanes[lane as usize], &self);
         loop {
             sleep(REST).await;
             let turns = self.slots().into_iter().filter_map(|slot| slot.saving.lock().turn);
             let until =
                 turns.filter(|_| lane == Lane::Work).fold(Instant::now() + TICK, Instant::min);
-            let _ = timeout_at(until, news.changed()).await;
+            let _ = timeout_at(until, news.notified()).await;
             let visit = |slot: Arc<Slot>| async move { this.visit(&slot, lane).await };
             stream::iter(self.slots()).for_each_concurrent(at_once, visit).await;
         }
@@ -83,22 +81,22 @@ impl Replicas {
             }
             return;
         };
-        let job: Job = |replica, pace| {
+        let job = |replica: &Replica, pace: &mut dyn FnMut(u64)| {
             replica.take_step(pace)?;
             if replica.wants_tidying() { replica.tidy(pace) } else { Ok(()) }
         };
         let has_failed = !self.attempt(slot, &replica, job).await;
         drop(place);
-        let failures = if has_failed && step.is_work { slot.saving.lock().failures + 1 } else { 0 };
+        let failures = if has_failed { slot.saving.lock().failures + 1 } else { 0 };
         slot.saving.lock().failures = failures;
-        if failures >= MOST_FAILURES {
+        if step.is_work && failures >= MOST_FAILURES {
             slot.saving.lock().rests_until = Some(Instant::now() + AFTER_GIVING_UP);
             self.ports.disk.run(move || replica.forgo_work()).await;
         }
         if has_failed {
             sleep(RETRY).await;
         } else {
-            self.wakers.to_step.send_replace(());
+            self.wakers.wake_lanes();
             self.wakers.to_propose.notify_one();
         }
     }
@@ -125,7 +123,12 @@ impl Replicas {
 
     /// Runs a job on a replica, deals with its error, and returns whether there was none. The job's rate is
     /// limited only until applying has to wait for it.
-    pub(super) async fn attempt(&self, slot: &Slot, replica: &Arc<Replica>, job: Job) -> bool {
+    pub(super) async fn attempt(
+        &self,
+        slot: &Slot,
+        replica: &Arc<Replica>,
+        job: impl FnOnce(&Replica, &mut dyn FnMut(u64)) -> Result<(), StoreError> + Send + 'static,
+    ) -> bool {
         let (own, budget) = (replica.clone(), self.budget.clone());
         let job = move |pace: &mut dyn FnMut(u64)| {
             let is_awaited = || own.next_step().is_some_and(|step| step.is_awaited);

@@ -5,7 +5,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use super::Replica;
-use super::orders::Pending;
+use super::pending::Pending;
 use crate::disk::folder::{FileSet, Folder, Kind};
 use crate::disk::layout::ListsLayout;
 use crate::nodes::life::Readable;

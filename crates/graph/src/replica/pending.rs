@@ -1,0 +1,55 @@
+//! What a replica must remember of an epoch to save it later.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use super::schedule::Work;
+use crate::disk::layout::{Progress, Totals};
+use crate::lists::tails::Filled;
+use crate::nodes::Nodes;
+use crate::nodes::frozen::Frozen;
+use crate::retention::Retention;
+use crate::{Epoch, SaveMark};
+
+/// An order that has yet to be carried out, with what the replica held at its epoch.
+#[derive(Clone)]
+pub(super) struct Pending {
+    /// A save that the replica makes [alone](super::alone) has none.
+    pub number: Option<u64>,
+    pub epoch: Epoch,
+    pub wanted: Retention,
+    pub work: Option<Work>,
+    /// Whether its checkpoint has been made.
+    pub is_saved: bool,
+    pub totals: Totals,
+    pub nodes: Nodes,
+    pub frozen: Arc<Frozen>,
+    /// How far the tails of the present stripes were filled. A merge keeps this up to date.
+    pub filled: Vec<Filled>,
+    /// The memory of the records since the order before, and a digest of their rows.
+    pub unsaved_bytes: u64,
+    pub unsaved_rows_digest: u64,
+}
+
+impl Pending {
+    /// How much of the replica's log the files of this order include.
+    pub fn progress(&self) -> Progress {
+        Progress {
+            epoch: self.epoch,
+            logged: self.totals.logged,
+            clock: self.nodes.timeline.last().clock,
+        }
+    }
+
+    pub fn frees_slots(&self) -> bool {
+        self.nodes.drops_idle && self.work == Some(Work::Nodes)
+    }
+
+    /// The mark of the manifest that follows one with the mark `last`.
+    pub fn mark(&self, last: SaveMark, is_done: bool) -> SaveMark {
+        self.number.map_or(last, |number| SaveMark { number, has_work_left: !is_done })
+    }
+}
+
+/// The orders that have yet to be carried out, oldest first.
+pub(super) type Orders = VecDeque<Pending>;
