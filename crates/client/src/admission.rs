@@ -8,14 +8,19 @@
 //!
 //! A job's trainers all start together, with empty caches, so their first batches are the slowest that
 //! they will ever ask for. A process's first batch therefore goes alone, and fills the cache for the rest.
+//!
+//! A loader's batch is *patient*. While it waits, here or for the cluster's [turn](shoal_protocol::turns),
+//! its time starts afresh at every sign that the cluster works.
 
 use std::num::NonZero;
 use std::sync::{Condvar, Mutex, PoisonError};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
+use shoal_protocol::turns::Verdict;
 
 use crate::options::Deadline;
+use crate::pacing::Pacing;
 use crate::process::lock;
 
 /// Batches of fewer nodes are never held back.
@@ -45,6 +50,18 @@ struct State {
     shape: Option<u64>,
     mean_s: f32,
     deviation_s: f32,
+    /// The shape of the last batch that might have been large, and was not.
+    small_shape: Option<u64>,
+    pacing: Pacing,
+    /// When the cluster was last seen to work.
+    progress: Option<Instant>,
+}
+
+impl State {
+    fn renewed<'a>(&self, deadline: Deadline<'a>) -> Deadline<'a> {
+        let later = self.progress.filter(|&it| deadline.is_patient && it > deadline.began);
+        later.map_or(deadline, |it| deadline.counted_from(it))
+    }
 }
 
 /// How far the process's first batch that might be large has come.
@@ -64,7 +81,8 @@ pub struct Admitted<'a> {
     admission: &'a Admission,
     shape: u64,
     counted: bool,
-    began: Instant,
+    pub began: Instant,
+    was_queued: bool,
 }
 
 impl Default for Admission {
@@ -101,11 +119,29 @@ impl Admission {
         }
     }
 
+    /// Whether a batch of about `likely_nodes` must also wait for the cluster's turn.
+    pub fn needs_turn(&self, shape: u64, likely_nodes: usize) -> bool {
+        let state = lock(&self.state);
+        let may_be_large = likely_nodes >= LARGE_BATCH && state.small_shape != Some(shape);
+        (may_be_large || state.shape == Some(shape)) && state.pacing.needs_turn()
+    }
+
+    /// Notes a sign that the cluster works.
+    pub fn note_progress(&self) {
+        lock(&self.state).progress = Some(Instant::now());
+    }
+
+    /// A patient deadline, counted from the last sign that the cluster works.
+    pub fn renewed<'a>(&self, deadline: Deadline<'a>) -> Deadline<'a> {
+        lock(&self.state).renewed(deadline)
+    }
+
     /// Waits until a batch may start. `shape` is the same for batches that should take about
     /// equally long.
     pub fn admit(&self, shape: u64, deadline: &Deadline) -> Result<Admitted<'_>, Error> {
         loop {
             let mut state = lock(&self.state);
+            let deadline = state.renewed(*deadline);
             let counted = state.shape == Some(shape);
             let needed = Duration::from_secs_f32(state.mean_s + DEVIATIONS * state.deviation_s);
             // The estimate is capped. Otherwise, after slow batches during a fault, even a batch that
@@ -121,7 +157,8 @@ impl Admission {
             }
             if !(counted && full) {
                 state.in_flight += usize::from(counted);
-                return Ok(Admitted { admission: self, shape, counted, began: Instant::now() });
+                let began = Instant::now();
+                return Ok(Admitted { admission: self, shape, counted, began, was_queued: false });
             }
             let wait = Deadline::TICK.min(deadline.left());
             drop(self.freed.wait_timeout(state, wait).unwrap_or_else(PoisonError::into_inner));
@@ -138,17 +175,31 @@ impl Drop for First<'_> {
 }
 
 impl Admitted<'_> {
-    /// Records that the batch was delivered with this many nodes.
-    pub fn delivered(self, nodes: usize) {
+    /// Records that the batch has waited for the cluster's turn until now.
+    pub fn was_queued(&mut self) {
+        (self.began, self.was_queued) = (Instant::now(), true);
+    }
+
+    /// Records that the batch was unavailable.
+    pub fn failed(self) -> Option<Verdict> {
+        lock(&self.admission.state).pacing.failed(self.began.elapsed())
+    }
+
+    /// Records that the batch, which had this timeout, was delivered with this many nodes.
+    pub fn delivered(self, nodes: usize, timeout: Duration) -> Verdict {
+        let (mut state, took) = (lock(&self.admission.state), self.began.elapsed());
         if nodes < LARGE_BATCH {
-            return;
+            state.small_shape = Some(self.shape);
+            return Verdict::Fair;
         }
-        let (mut state, took_s) = (lock(&self.admission.state), self.began.elapsed().as_secs_f32());
+        state.progress = Some(Instant::now());
+        let took_s = took.as_secs_f32();
         if state.shape.replace(self.shape) != Some(self.shape) {
             (state.mean_s, state.deviation_s) = (took_s, 0.0);
         }
         state.deviation_s += GAIN * ((took_s - state.mean_s).abs() - state.deviation_s);
         state.mean_s += GAIN * (took_s - state.mean_s);
+        state.pacing.delivered(self.shape, took, timeout, self.was_queued)
     }
 }
 

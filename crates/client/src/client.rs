@@ -177,7 +177,14 @@ impl Client {
         call: &Call,
         read: impl Fn(Reader, Wanted) -> Result<T, Error>,
     ) -> Result<T, Error> {
-        let deadline = self.deadline(call);
+        self.read_newest_until(self.deadline(call), read)
+    }
+
+    pub(crate) fn read_newest_until<T: Answer>(
+        &self,
+        deadline: Deadline,
+        read: impl Fn(Reader, Wanted) -> Result<T, Error>,
+    ) -> Result<T, Error> {
         let reader = |deadline| self.reader_until(deadline);
         let (ids, too_new) = match read(reader(deadline), Wanted::Newest(self.seen())) {
             Err(Error::UnknownNode { ids, too_new }) => (ids, too_new),

@@ -43,6 +43,7 @@ mod loader;
 mod names;
 mod net;
 mod options;
+mod pacing;
 mod process;
 mod progress;
 mod read;

@@ -81,6 +81,8 @@ pub(crate) struct Deadline<'a> {
     pub began: Instant,
     /// A little before the timeout is up, so that the error reaches the caller within it.
     pub at: Instant,
+    /// Whether time that is spent in a queue that moves does not count.
+    pub is_patient: bool,
     interrupted: Option<&'a dyn Fn() -> bool>,
 }
 
@@ -96,7 +98,7 @@ impl<'a> Deadline<'a> {
         let timeout = call.timeout.unwrap_or(options.timeout).min(Self::LONGEST);
         let began = Instant::now();
         let at = began + timeout - (timeout / 20).min(Self::MARGIN);
-        Self { timeout, began, at, interrupted: call.interrupted }
+        Self { timeout, began, at, is_patient: false, interrupted: call.interrupted }
     }
 
     pub fn left(&self) -> Duration {
@@ -125,6 +127,15 @@ impl<'a> Deadline<'a> {
     #[inline]
     pub fn check_at(&self, step: usize) -> Result<(), Error> {
         if step.is_multiple_of(Self::STEPS) { self.check() } else { Ok(()) }
+    }
+
+    pub fn patient(self) -> Self {
+        Self { is_patient: true, ..self }
+    }
+
+    /// The deadline of the same call, had it been made at another time.
+    pub fn counted_from(self, began: Instant) -> Self {
+        Self { began, at: began + (self.at - self.began), ..self }
     }
 
     /// The same, but no more than `span` from now.

@@ -20,6 +20,7 @@ pub mod reads;
 pub mod status;
 pub mod suspension;
 pub mod tls;
+pub mod turns;
 pub mod urgency;
 pub mod version;
 

@@ -2,7 +2,8 @@
 //!
 //! Each batch in flight has its own thread, which makes one ordinary call and then holds the result
 //! until it is taken. So a loader holds no more batches than were requested, and each deadline starts
-//! at the request. The caller decides which seeds make a batch.
+//! at the request, or when an overloaded cluster gives the batch its turn.
+//! The caller decides which seeds make a batch.
 //!
 //! Batches that are in flight together [choose](choices) their epochs so that a later batch never has
 //! an earlier one. But a fault can still make a read fall back to an older epoch, a batch grows stale
@@ -193,13 +194,13 @@ impl Loader {
             drop(result);
             let (sample, call) = self.shared.request(&order, interrupted);
             // The time that the caller has already waited counts against its deadline.
-            let timeout = call.timeout.unwrap_or(client.options().timeout);
-            let rest = || Call { timeout: Some(timeout.saturating_sub(began.elapsed())), ..call };
-            let level = || client.reader(&rest()).sample(&sample, Wanted::Exactly(self.min_epoch));
+            let deadline = client.deadline(&call).patient().counted_from(began);
+            let exactly = Wanted::Exactly(self.min_epoch);
+            let level = || client.reader_until(deadline).sample(&sample, exactly);
             let mut batch = match (!needs_newest).then(level) {
                 Some(Ok(batch)) if !is_stale(&batch) => batch,
                 None | Some(Ok(_) | Err(Error::EpochExpired(_) | Error::UnknownNode { .. })) => {
-                    client.sample(&sample, &rest())?
+                    client.read_newest_until(deadline, |it, wanted| it.sample(&sample, wanted))?
                 }
                 Some(Err(error)) => return Err(error),
             };
@@ -230,10 +231,13 @@ impl Shared {
     fn fetch_ahead(&self, order: &Order) -> Result<Batch, Error> {
         let stopped = || self.stopped.load(Ordering::Relaxed);
         let (sample, call) = self.request(order, &stopped);
-        let Source::Live(client) = &self.source else { return self.source.sample(&sample, &call) };
         let agree = |wanted| lock(&self.choices).agree(order.number, wanted);
-        let reader = client.reader(&call).agreeing(&agree);
-        client.hand_over(reader.sample(&sample, Wanted::Newest(order.min_epoch))?)
+        let client = self.source.client();
+        let reader = client.reader_until(client.deadline(&call).patient());
+        if let Source::Snapshot(snapshot) = &self.source {
+            return reader.sample(&sample, Wanted::Exactly(snapshot.epoch()));
+        }
+        client.hand_over(reader.agreeing(&agree).sample(&sample, Wanted::Newest(order.min_epoch))?)
     }
 
     fn look_for_limit(&self, batch: &Batch) {

@@ -4,10 +4,12 @@ mod discover;
 mod link;
 mod pool;
 mod successor;
+mod ticket;
 mod warm_up;
 
 pub use self::discover::{Found, Proof, discover};
 pub use self::link::{Link, Straggler, wait};
 pub use self::pool::{Connections, Lease};
 pub use self::successor::has_successor;
+pub use self::ticket::Ticket;
 pub use self::warm_up::warm_up;

@@ -162,7 +162,8 @@ impl Connections {
         if opens { Location::Local } else { Location::Remote }
     }
 
-    fn open(&self, server: ServerId, map: &ClusterMap, dialer: &Dialer) -> io::Result<Link> {
+    /// A new connection to a server, which is not part of the pool.
+    pub fn open(&self, server: ServerId, map: &ClusterMap, dialer: &Dialer) -> io::Result<Link> {
         if let Some(link) = self.open_local(server) {
             return Ok(link);
         }

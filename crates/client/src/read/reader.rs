@@ -2,7 +2,6 @@
 
 use std::hash::BuildHasher;
 use std::sync::{Arc, Mutex};
-use std::time::Instant;
 
 use foldhash::fast::FixedState;
 use shoal_protocol::Error;
@@ -14,6 +13,7 @@ use shoal_types::{Dtype, Epoch, Fanout, Handle, PartitionId, Time};
 use super::session::{Session, Stop};
 use super::steps::{Scratch, Steps};
 use super::times::{ROWS_ALONE, check_request, require_times};
+use super::turn::wait_for_turn;
 use crate::batch::{Batch, Rows, Sample, Subgraphs};
 use crate::buffer::Pool;
 use crate::cluster::{Cluster, Process};
@@ -25,6 +25,9 @@ use crate::process::{PerProcess, lock};
 const MAX_IDLE_WORKSPACES: usize = 64;
 /// A workspace is given back to the system after a hop whose answers were larger than this.
 const MAX_KEPT_DRAW_BYTES: usize = 32 << 20;
+
+/// To estimate the size of a batch before it is drawn, no node is taken to have more neighbors than this.
+const LIKELY_DEGREE: u32 = 25;
 
 /// The working memory of past reads, kept for the next ones.
 #[derive(Default)]
@@ -66,7 +69,7 @@ impl<'a> Reader<'a> {
         Self { agree: Some(agree), ..self }
     }
 
-    pub fn sample(self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
+    pub fn sample(mut self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
         let fanouts = checked_fanouts(sample.fanouts)?;
         match sample.subgraphs {
             Subgraphs::Shared => check_distinct(sample.seeds)?,
@@ -83,15 +86,33 @@ impl<'a> Reader<'a> {
             sample.features,
             kind,
         ));
-        let expand = |nodes: usize, fanout: &Fanout| nodes.saturating_mul(1 + fanout.0 as usize);
-        let most_nodes = fanouts.iter().fold(sample.seeds.len(), expand);
-        let _first = process.admission.ramp_up(most_nodes, &self.deadline)?;
-        let admitted = process.admission.admit(shape, &self.deadline)?;
-        let began = Instant::now();
-        self.read(sample.seeds, wanted, |steps| steps.sample(sample, &fanouts)).inspect(|batch| {
-            admitted.delivered(batch.n_id.len());
-            lock(&process.health).delivered(batch.n_id.len(), began.elapsed());
-        })
+        let nodes = |most: u32| {
+            let widths = fanouts.iter().map(|fanout| 1 + fanout.0.min(most) as usize);
+            widths.fold(sample.seeds.len(), usize::saturating_mul)
+        };
+        let _first = process.admission.ramp_up(nodes(u32::MAX), &self.deadline)?;
+        let mut admitted = process.admission.admit(shape, &self.deadline)?;
+        let mut turn = None;
+        if process.admission.needs_turn(shape, nodes(LIKELY_DEGREE)) {
+            let look_up = |deadline| {
+                let reader = Reader::new(self.cluster, self.workspaces, self.dtype, deadline);
+                reader.handles(sample.seeds, wanted).map(drop)
+            };
+            turn = wait_for_turn(self.cluster, &process, &mut admitted, self.deadline, look_up)?;
+        }
+        self.deadline = process.admission.renewed(self.deadline);
+        let timeout = self.deadline.timeout;
+        let outcome = self.read(sample.seeds, wanted, |steps| steps.sample(sample, &fanouts));
+        let verdict = match &outcome {
+            Ok(batch) => {
+                lock(&process.health).delivered(batch.n_id.len(), admitted.began.elapsed());
+                Some(admitted.delivered(batch.n_id.len(), timeout))
+            }
+            Err(Error::Unavailable { .. }) => admitted.failed(),
+            Err(_) => None,
+        };
+        turn.into_iter().zip(verdict).for_each(|(turn, verdict)| turn.end(verdict));
+        outcome
     }
 
     pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {

@@ -6,7 +6,7 @@
 //! ([`admission`]). It then samples or gathers one [`chunk`] of nodes after another, and sends each
 //! while its bytes are still in the CPU cache. When it has to wait, it gives up its thread unless the
 //! pool can spare one, so a slow or paused client holds up nobody else. The oldest batches get most of
-//! the network [`link`].
+//! the network [`link`]. Under overload, whole batches wait for their [`turns`].
 //!
 //! Reads change nothing and take no part in replication. They reach the rest of the server only
 //! through [`Holdings`] and its budget of memory.
@@ -25,6 +25,7 @@ mod pool;
 mod shared;
 mod socket;
 mod stream;
+mod turns;
 
 use std::io;
 use std::net::TcpStream;
@@ -70,6 +71,7 @@ impl Reads {
             keys,
             admission: Admission::new(budget, memory_bytes),
             calls: Default::default(),
+            turns: Default::default(),
             link: Default::default(),
             host_pace: Default::default(),
             local_socket: Default::default(),

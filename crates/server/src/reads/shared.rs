@@ -12,6 +12,7 @@ use super::closer::Closer;
 use super::holdings::Graphs;
 use super::link::Link;
 use super::local_socket::Destinations;
+use super::turns::Turns;
 use crate::keys::Keys;
 
 /// How many sets of buffers are kept for later calls, and how large one may be.
@@ -24,6 +25,7 @@ pub struct Shared {
     pub admission: Admission,
     /// The calls that are running or waiting for their turn.
     pub calls: Gauge,
+    pub turns: Turns,
     pub link: Link,
     pub host_pace: Mutex<HostPace>,
     /// The Unix socket, while it is open.

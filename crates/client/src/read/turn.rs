@@ -1,0 +1,72 @@
+//! Waits for a batch's [turn](shoal_protocol::turns).
+
+use std::time::{Duration, Instant};
+
+use shoal_protocol::Error;
+use shoal_protocol::turns::Standing;
+
+use crate::admission::Admitted;
+use crate::cluster::{Cluster, Process};
+use crate::net::Ticket;
+use crate::options::Deadline;
+use crate::process::lock;
+
+/// If no server answers within this share of the batch's timeout, or within this time, it goes without.
+const SILENCE: (u32, Duration) = (4, Duration::from_secs(2));
+/// It also goes without once this many servers in a row have been asked in vain.
+const MOST_DIALS: u32 = 8;
+
+/// Returns the batch's turn, or `None` if it should go without one.
+///
+/// A queue may stand still because the cluster is down, and the batch must then fail within its deadline,
+/// with the real cause. So an ordinary batch leaves such a queue. A patient one calls `look_up`, a cheap
+/// read of its seeds, and waits on if that succeeds.
+pub fn wait_for_turn<'a>(
+    cluster: &Cluster,
+    process: &Process,
+    admitted: &mut Admitted,
+    deadline: Deadline<'a>,
+    look_up: impl Fn(Deadline<'a>) -> Result<(), Error>,
+) -> Result<Option<Ticket>, Error> {
+    let Deadline { timeout, is_patient, .. } = deadline;
+    let silence = (timeout / SILENCE.0).min(SILENCE.1);
+    let (mut ticket, began) = (Ticket::new(timeout), Instant::now());
+    let (mut dials, mut is_queued, mut has_moved) = (0, false, false);
+    while dials < MOST_DIALS && (is_queued || began.elapsed() < silence) {
+        let dial = || {
+            dials += 1;
+            let (map, health) = (cluster.map.load_full(), lock(&process.health));
+            let picks = (0..3).filter_map(|_| fastrand::choice(map.servers.keys().copied()));
+            let server = picks.min_by_key(|&server| health.avoids(server, Instant::now()))?;
+            drop(health);
+            process.connections.open(server, &map, &cluster.dialer).ok()
+        };
+        let standing = ticket.listen(Deadline::TICK.min(timeout / 16), dial);
+        if is_queued {
+            admitted.was_queued();
+        }
+        match standing {
+            Some(Standing::Given) => return Ok(Some(ticket)),
+            Some(Standing::Queued { is_moving }) => {
+                (dials, is_queued, has_moved) = (0, true, has_moved || is_moving);
+                is_moving.then(|| process.admission.note_progress());
+            }
+            None => {}
+        }
+        deadline.check_interrupted()?;
+        let deadline = process.admission.renewed(deadline);
+        let share_left = deadline.left().div_duration_f32(timeout);
+        if is_patient && share_left < 0.6 {
+            look_up(deadline)?;
+            process.admission.note_progress();
+        } else if !has_moved && share_left < 0.6 {
+            break;
+        } else if share_left < 0.3 {
+            return Err(Error::unavailable(format!(
+                "the cluster is overloaded, and this batch did not get its turn in time to end within \
+                 {timeout:?}: allow it longer, use a loader, which waits, or add servers"
+            )));
+        }
+    }
+    Ok(None)
+}

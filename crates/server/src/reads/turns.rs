@@ -1,0 +1,157 @@
+//! Gives large batches their [turns](shoal_protocol::turns), in the order in which they asked.
+//!
+//! A batch's work is spread over the whole cluster, so a server cannot tell from its own load how many
+//! turns to give. It learns that from the batches' verdicts, as TCP learns its window.
+
+use std::collections::BTreeMap;
+use std::num::NonZero;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use shoal_protocol::turns::{Standing, Verdict};
+use tokio::sync::Notify;
+
+/// The limit is learned anew after this long without a turn, since the next job may have larger batches.
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(30);
+
+pub struct Turns(Mutex<Queue>);
+
+struct Queue {
+    /// How many turns may be held at once. It is at least 1.
+    limit: f32,
+    first_limit: f32,
+    held: usize,
+    /// Those who wait, by the number of their ticket.
+    waiting: BTreeMap<u64, Arc<Notify>>,
+    tickets: u64,
+    delivered: u64,
+    last_used: Instant,
+}
+
+/// A place in the queue, and then a turn, until it is dropped.
+pub struct Ticket<'a> {
+    turns: &'a Turns,
+    number: u64,
+    given: Arc<Notify>,
+    /// How many batches had been delivered at the last standing.
+    delivered: u64,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        Self::new(std::thread::available_parallelism().map_or(1, NonZero::get).max(2))
+    }
+}
+
+impl Turns {
+    fn new(limit: usize) -> Self {
+        Self(Mutex::new(Queue {
+            limit: limit as f32,
+            first_limit: limit as f32,
+            held: 0,
+            waiting: BTreeMap::new(),
+            tickets: 0,
+            delivered: 0,
+            last_used: Instant::now(),
+        }))
+    }
+
+    pub fn ask(&self) -> Ticket<'_> {
+        let (mut queue, given) = (self.0.lock(), Arc::<Notify>::default());
+        if queue.held == 0 && queue.last_used.elapsed() > FORGOTTEN_AFTER {
+            queue.limit = queue.first_limit;
+        }
+        queue.tickets += 1;
+        let number = queue.tickets;
+        queue.waiting.insert(number, given.clone());
+        queue.give();
+        Ticket { turns: self, number, given, delivered: queue.delivered }
+    }
+}
+
+impl Queue {
+    fn give(&mut self) {
+        self.last_used = Instant::now();
+        while self.held < self.limit as usize
+            && let Some((_, given)) = self.waiting.pop_first()
+        {
+            self.held += 1;
+            given.notify_one();
+        }
+    }
+
+    /// In the time that one batch takes, about `limit` verdicts arrive.
+    fn learn(&mut self, verdict: Verdict) {
+        let change = match verdict {
+            Verdict::Quick | Verdict::Fair if self.waiting.is_empty() => 0.0,
+            Verdict::Quick => 0.5,
+            Verdict::Fair => 0.25 / self.limit,
+            Verdict::Slow => -0.33,
+            Verdict::Late => -0.5,
+        };
+        self.limit = (self.limit + change).max(1.0);
+        self.delivered += u64::from(verdict != Verdict::Late);
+    }
+}
+
+impl Ticket<'_> {
+    pub fn standing(&mut self) -> Standing {
+        let queue = self.turns.0.lock();
+        let is_moving = std::mem::replace(&mut self.delivered, queue.delivered) != queue.delivered;
+        match queue.waiting.contains_key(&self.number) {
+            true => Standing::Queued { is_moving },
+            false => Standing::Given,
+        }
+    }
+
+    /// Waits until the turn is given.
+    pub async fn given(&self) {
+        self.given.notified().await;
+    }
+
+    pub fn end(self, verdict: Verdict) {
+        self.turns.0.lock().learn(verdict);
+    }
+}
+
+impl Drop for Ticket<'_> {
+    fn drop(&mut self) {
+        let mut queue = self.turns.0.lock();
+        if queue.waiting.remove(&self.number).is_none() {
+            queue.held -= 1;
+            queue.give();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::VecDeque;
+
+    use super::*;
+
+    #[test]
+    fn turns_go_in_order_and_pass_over_those_who_leave() {
+        let turns = Turns::new(1);
+        let [first, second, mut third, mut fourth] = [(); 4].map(|()| turns.ask());
+        drop(second);
+        assert_eq!(third.standing(), Standing::Queued { is_moving: false });
+        first.end(Verdict::Slow);
+        assert_eq!(third.standing(), Standing::Given);
+        assert_eq!(fourth.standing(), Standing::Queued { is_moving: true });
+    }
+
+    #[test]
+    fn the_limit_follows_the_verdicts_and_never_reaches_zero() {
+        let turns = Turns::new(2);
+        let mut tickets = VecDeque::from_iter((0..200).map(|_| turns.ask()));
+        let mut given_after = |verdict| {
+            tickets.drain(..40).for_each(|ticket| ticket.end(verdict));
+            tickets.iter_mut().map(Ticket::standing).filter(|&it| it == Standing::Given).count()
+        };
+        assert_eq!(given_after(Verdict::Quick), 22);
+        assert!(given_after(Verdict::Slow) < 11);
+        assert_eq!(given_after(Verdict::Late), 1);
+    }
+}
