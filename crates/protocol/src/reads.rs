@@ -16,6 +16,7 @@ use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId};
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 pub use crate::local_socket::{LocalSocket, Pass};
+use crate::turns::{Standing, Verdict};
 use crate::urgency::{Pace, Urgency};
 use crate::{ClusterMap, ServerId, handles};
 
@@ -46,8 +47,17 @@ pub enum Request {
     Map(String, Option<HistoryId>),
     /// The body is each piece's nodes in turn, as [`handles::put_piece`] writes them.
     Read(Read),
+    /// Asks for a batch's [turn](crate::turns).
+    Turn {
+        /// How long the batch may take once it has its turn.
+        timeout: Duration,
+    },
+    /// Ends the turn that was given on this connection.
+    EndTurn(Verdict),
 }
-shoal_wire::oneof! { Request { 1: Map(1: a, 2: b), 2: Read(1: it) } }
+shoal_wire::oneof! {
+    Request { 1: Map(1: a, 2: b), 2: Read(1: it), 3: Turn { 1: timeout }, 4: EndTurn(1: it) }
+}
 
 /// One call.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -200,11 +210,13 @@ pub enum Reply {
     /// Answers a [`Request::Map`] by name, if the catalog's majority did not confirm in time that the
     /// server knows the graphs' present names.
     Unconfirmed(UnconfirmedMap),
+    /// Answers a [`Request::Turn`], again and again until the turn is given.
+    Turn(Standing),
 }
 shoal_wire::oneof! {
     Reply {
         1: Map(1: it), 2: Chunk(1: it), 3: Refused(1: a, 2: b), 4: Done(1: it),
-        5: Unauthorized(1: it), 6: Changes(1: it), 7: Unconfirmed(1: it),
+        5: Unauthorized(1: it), 6: Changes(1: it), 7: Unconfirmed(1: it), 8: Turn(1: it),
     }
 }
 

@@ -20,5 +20,6 @@ mod same_host;
 mod serve;
 mod small_memory;
 mod transfer;
+mod turns;
 mod up;
 mod upgrade;

@@ -36,6 +36,7 @@ mod steps;
 mod subgraphs;
 mod task;
 mod times;
+mod turn;
 
 pub use shoal_scheduler::Wanted;
 

@@ -390,8 +390,8 @@ impl<'a> Session<'a> {
                         self.cluster.offer_map(map);
                         self.map = self.cluster.map.load_full();
                     }
-                    Reply::Unconfirmed(_) => {
-                        return Err(io::Error::other("a map that was not asked for"));
+                    Reply::Unconfirmed(_) | Reply::Turn(_) => {
+                        return Err(io::Error::other("a reply that was not asked for"));
                     }
                     Reply::Unauthorized(why) => {
                         self.read.round().denied(server, &why, &self.map);

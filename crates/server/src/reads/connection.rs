@@ -70,6 +70,9 @@ async fn give_turn(shared: &Shared, stream: &mut Stream, timeout: Duration) -> i
         if stream.is_closed() {
             return Ok(());
         }
+        if shared.calls.enter().others == 0 {
+            shared.turns.unblock();
+        }
         let standing = ticket.standing();
         send(stream, &Reply::Turn(standing), Instant::now() + STANDING_EVERY).await?;
         if standing == Standing::Given {

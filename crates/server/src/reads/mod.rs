@@ -12,10 +12,12 @@
 //! through [`Holdings`] and its budget of memory.
 
 mod admission;
+mod answer;
 mod call;
 mod chunk;
 mod closer;
 mod connection;
+mod destinations;
 mod greeting;
 mod holdings;
 mod link;
@@ -82,7 +84,8 @@ impl Reads {
         let strangers = Room::new(Kind::LocalStrangers, memory_bytes);
         let reads = Self { shared, pool: Pool::start(timers.handle().clone())?, strangers };
         timers.spawn(local_socket::serve(reads.clone(), local_socket::open(&reads.shared)));
-        timers.spawn(local_socket::sweep(reads.shared.clone()));
+        let shared = reads.shared.clone();
+        timers.spawn(async move { destinations::sweep(&shared.destinations).await });
         let shared = reads.shared.clone();
         timers.spawn(async move { shared.admission.follow_limit().await });
         let keep_time = || timers.block_on(std::future::pending::<()>());

@@ -33,6 +33,8 @@ use slab::Slab;
 use super::socket::Descriptor;
 use crate::priority;
 
+/// After working for this long, a call lets others have its thread.
+pub const TIME_SLICE: Duration = Duration::from_millis(1);
 /// The pool starts with this many threads. While all are busy it adds up to one more for each core.
 const FIRST_THREADS: usize = 2;
 /// The server has *few* connections if there are at most this many for each core, and at most

@@ -9,9 +9,9 @@ use shoal_types::Handle;
 
 use super::admission::{Admission, Gauge};
 use super::closer::Closer;
+use super::destinations::Destinations;
 use super::holdings::Graphs;
 use super::link::Link;
-use super::local_socket::Destinations;
 use super::turns::Turns;
 use crate::keys::Keys;
 

@@ -12,8 +12,7 @@ use rustix::event::{PollFd, PollFlags, Timespec};
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use shoal_protocol::tls::TlsStream;
 
-use super::call::TIME_SLICE;
-use super::pool::Watch;
+use super::pool::{TIME_SLICE, Watch};
 use super::socket::Socket;
 
 pub struct Stream {

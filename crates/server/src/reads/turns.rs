@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use shoal_protocol::turns::{Standing, Verdict};
+use shoal_protocol::turns::{STANDING_EVERY, Standing, Verdict};
 use tokio::sync::Notify;
 
 /// The limit is learned anew after this long without a turn, since the next job may have larger batches.
@@ -26,7 +26,7 @@ struct Queue {
     waiting: BTreeMap<u64, Arc<Notify>>,
     tickets: u64,
     delivered: u64,
-    last_used: Instant,
+    last_moved: Instant,
 }
 
 /// A place in the queue, and then a turn, until it is dropped.
@@ -53,13 +53,23 @@ impl Turns {
             waiting: BTreeMap::new(),
             tickets: 0,
             delivered: 0,
-            last_used: Instant::now(),
+            last_moved: Instant::now(),
         }))
+    }
+
+    /// Gives one more turn if the queue has stood still. A server calls this while it has nothing to do, since
+    /// those who hold the turns are then frozen, or busy with their own work.
+    pub fn unblock(&self) {
+        let mut queue = self.0.lock();
+        if !queue.waiting.is_empty() && queue.last_moved.elapsed() > STANDING_EVERY {
+            queue.limit += 1.0;
+            queue.give();
+        }
     }
 
     pub fn ask(&self) -> Ticket<'_> {
         let (mut queue, given) = (self.0.lock(), Arc::<Notify>::default());
-        if queue.held == 0 && queue.last_used.elapsed() > FORGOTTEN_AFTER {
+        if queue.held == 0 && queue.last_moved.elapsed() > FORGOTTEN_AFTER {
             queue.limit = queue.first_limit;
         }
         queue.tickets += 1;
@@ -72,11 +82,10 @@ impl Turns {
 
 impl Queue {
     fn give(&mut self) {
-        self.last_used = Instant::now();
         while self.held < self.limit as usize
             && let Some((_, given)) = self.waiting.pop_first()
         {
-            self.held += 1;
+            (self.held, self.last_moved) = (self.held + 1, Instant::now());
             given.notify_one();
         }
     }

@@ -1,0 +1,166 @@
+//! One call: it waits for memory, its request is read, and each [piece](super::piece) is answered. The
+//! reply ends with a *report* of the epochs that this server holds.
+
+use std::io;
+use std::time::Instant;
+
+use shoal_protocol::frames::{self, Malformed};
+use shoal_protocol::handles;
+use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
+use shoal_protocol::urgency::send_buffer_bytes;
+use shoal_types::{NodeId, Schema};
+
+use super::admission;
+use super::call::Call;
+use super::holdings::Holdings;
+use super::piece::{EPOCH_WAIT, FLUSH_IN_PLACE_BYTES, Piece};
+use super::shared::Buffers;
+use crate::meters::METERS;
+
+/// A call for the rows of more nodes than this lets other calls go first.
+const BULK_NODES: usize = 1024;
+
+impl Call<'_> {
+    /// Answers a request whose body has not been read yet. After an error the connection must close.
+    pub async fn answer(mut self, body_bytes: usize) -> io::Result<()> {
+        let (shared, read) = (self.shared, self.read);
+        if read.pieces.len().max(read.changes_since.len()) > Schema::MAX_PARTITIONS as usize {
+            return Err(Malformed("too many pieces").into());
+        }
+        if repeats_a_partition(read) {
+            return Err(Malformed("a partition with two pieces").into());
+        }
+        let counted = shared.calls.enter();
+        let nodes: usize = read.pieces.iter().map(|piece| piece.1 as usize).sum();
+        let is_bulk = matches!(read.work, Work::Rows | Work::RowsInPlace) && nodes > BULK_NODES;
+        self.stream.watch.set_bulk(is_bulk);
+
+        let holdings = shared.graphs.holdings(read.graph);
+        let newest_map = || holdings.as_ref().ok().map(|holdings| holdings.map());
+        let schema = newest_map().and_then(|map| map.schema.clone());
+        if self.stream.is_local() {
+            read.urgency.pace.inspect(|&pace| shared.host_pace.lock().observe(pace, self.began));
+        } else if let Some(schema) = schema.as_ref().filter(|_| is_bulk) {
+            let row_bytes = schema.row_bytes_as(read.dtype);
+            let answer_bytes = nodes.saturating_mul(size_of::<NodeId>() + row_bytes);
+            self.share = Some(shared.link.join(read.urgency, answer_bytes, self.began));
+        } else {
+            let calls = counted.others as usize + 1;
+            self.stream.set_send_buffer(send_buffer_bytes(1.0 / calls as f64, calls, 0))?;
+        }
+        let bytes = admission::call_bytes(read, body_bytes, schema.as_ref());
+        let admitted = shared.admission.call(bytes, self.wait_limit()).await;
+        let mut buffers = shared.take_buffers();
+        let mut body = std::mem::take(&mut buffers.body);
+        self.receive(&mut body, body_bytes, admitted.is_ok()).await?;
+        let array =
+            self.stream.take_file().map(|file| shared.destinations.get(file)).transpose()?;
+
+        let until = self.began + read.patience.min(EPOCH_WAIT);
+        let seen = shared.graphs.check_seen(read.graph, read.claim.seen, until).await;
+        let map = newest_map();
+        if let Some(map) = &map
+            && (map.version > read.map_version || map.lineage.last() != read.claim.last)
+        {
+            frames::put(&mut buffers.out, &Reply::Map((**map).clone()), |_| ());
+        }
+        let graph = holdings.clone().and_then(|holdings| {
+            let map = map.as_ref().ok_or(Refusal::NotServing)?;
+            let schema = map.schema.as_ref().ok_or(Refusal::NotServing)?;
+            let is_foreign =
+                map.lineage.contradicts(read.claim.seen) || seen == Err(Refusal::OtherGraph);
+            if is_foreign { Err(Refusal::OtherGraph) } else { Ok((holdings, schema)) }
+        });
+        let mut rest = &body[..body_bytes.min(body.len())];
+        for &(partition, count) in &read.pieces {
+            let refusal = match (&admitted, &graph, &seen) {
+                (Err(refusal), ..) | (_, Err(refusal), _) | (.., Err(refusal)) => {
+                    Some(refusal.clone())
+                }
+                (_, Ok((holdings, schema)), _) => {
+                    let Buffers { nodes, places, seeds, times, out, .. } = &mut buffers;
+                    nodes.clear();
+                    let place = (partition, schema.partitions);
+                    handles::take_piece(&mut rest, place, count as usize, nodes)?;
+                    places.clear();
+                    if read.work == Work::RowsInPlace {
+                        let sent = frames::take_array(&mut rest, count as usize)?;
+                        places.extend(sent.iter().map(|place| u32::from_le_bytes(*place)));
+                    }
+                    let mut column = |is_sent: bool| {
+                        frames::take_array(&mut rest, if is_sent { count as usize } else { 0 })
+                    };
+                    seeds.clear();
+                    seeds.extend(
+                        column(read.per_node.seeds)?.iter().map(|it| u64::from_le_bytes(*it)),
+                    );
+                    times.clear();
+                    times.extend(
+                        column(read.per_node.times)?.iter().map(|it| i64::from_le_bytes(*it)),
+                    );
+                    let (holdings, array) = (&**holdings, array.as_deref());
+                    let piece =
+                        Piece { holdings, partition, schema, array, nodes, places, seeds, times };
+                    piece.answer(&mut self, out).await?.err()
+                }
+            };
+            if let Some(refusal) = refusal {
+                METERS.refused(&refusal);
+                frames::put(&mut buffers.out, &Reply::Refused(partition, refusal), |_| ());
+            }
+            // A piece without chunks can add to the reply too.
+            if buffers.out.len() >= FLUSH_IN_PLACE_BYTES {
+                self.flush(&mut buffers.out).await?;
+            }
+        }
+        let report = self.report(graph.as_ref().ok().map(|graph| &*graph.0), counted.others);
+        // The report may name an epoch that a new leader of the catalog committed during this call. The
+        // client must know of that leader to tell which history the epoch is in, so it is sent the
+        // newer cluster map first.
+        if let Some((newer, map)) = newest_map().zip(map)
+            && newer.lineage.last() != map.lineage.last()
+        {
+            frames::put(&mut buffers.out, &Reply::Map((*newer).clone()), |_| ());
+        }
+        frames::put(&mut buffers.out, &Reply::Done(report), |_| ());
+        METERS.read(self.began.elapsed());
+        self.flush(&mut buffers.out).await?;
+        self.stream.watch.set_bulk(false);
+        // Decide whether this connection is worth a thread of its own. A Unix socket is not, since it
+        // carries few bytes. Nor is any while descriptors are short, since a connection that has a
+        // thread cannot be closed to make room.
+        let is_regular = !self.stream.is_local() && !shared.admission.is_crowded();
+        self.stream.watch.set_regular(is_regular);
+        shared.keep_buffers(Buffers { body, ..buffers });
+        Ok(())
+    }
+
+    /// The report that ends a call. It lists no replicas if the client is reading another graph.
+    fn report(&self, holdings: Option<&dyn Holdings>, busy: u32) -> Report {
+        let held = holdings.map(Holdings::held).unwrap_or_default();
+        let asked = |partition| self.read.pieces.iter().any(|piece| piece.0 == partition);
+        let newest = held.iter().filter(|held| asked(held.0)).map(|held| held.1).min();
+        let lag = |epoch| Some(holdings?.confirmed(epoch)?.elapsed());
+        let (local_socket, pass) = self.shared.local_socket.lock().unzip();
+        Report {
+            server: self.shared.graphs.server(),
+            lag: lag(self.read.epoch),
+            newest_lag: newest.and_then(lag),
+            newest,
+            held,
+            start_epoch: holdings.map(Holdings::start_epoch).unwrap_or_default(),
+            busy,
+            local_socket,
+            host_pace: self.shared.host_pace.lock().at(Instant::now()),
+            is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
+            pass,
+        }
+    }
+}
+
+/// A reply tells pieces apart by their partitions, so no correct client names one twice.
+fn repeats_a_partition(read: &Read) -> bool {
+    let mut partitions = Vec::from_iter(read.pieces.iter().map(|piece| piece.0));
+    partitions.sort_unstable();
+    partitions.windows(2).any(|pair| pair[0] == pair[1])
+}
