@@ -61,7 +61,7 @@ fn a_queued_loader_fails_if_the_cluster_is_down() {
     let _frozen = frozen_trainers(&service, 200);
     let mut loader = waiting_loader(&service);
     std::thread::sleep(2 * STANDING_EVERY);
-    service.cluster.kill(0).unwrap();
+    service.cluster.kill(0);
     let error = loader.take(&|| false).err().unwrap();
     assert!(matches!(error, Error::Unavailable { ref partitions, .. } if !partitions.is_empty()));
 }
