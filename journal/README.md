@@ -76,6 +76,8 @@ in the history, at the commit that its entry names.
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |
 | [export-and-ingest](export-and-ingest.md) | An export reads as a trainer does, and an ingest keeps its place in the catalog. |
+| [forks](forks.md) | When two histories meet, one gives way only if it loses nothing. Otherwise both stop. |
+| [swaps](swaps.md) | A swap or a drop is refused unless bookmarks prove that no write is lost. |
 | [history](history.md) | A restore begins a new history, and clients, caches and replicas all check which one they are in. |
 | [write-keys](write-keys.md) | The keys of an hour's writes, in segments that are saved once. |
 | [named-graphs](named-graphs.md) | Each graph has a whole catalog of its own. |

@@ -1,5 +1,5 @@
 # A history that was saved as text does not protect an epoch from disk images
-**Status:** open. No fix keeps all three of the premises below. Giving up the first was tried and undone. Giving up the second was built in two ways, and neither keeps every promise.
+**Status:** fixed. The last section says how. The rest is from when it was open.
 
 **Found by.** An independent review of earlier fixes.
 
@@ -83,3 +83,7 @@ Neither attempt ran out of time. No fix is known that keeps every promise. Two c
   which clients of 3343da7 would not translate. Programs that hold an epoch in 32 bits would break at the first restart, and those that read JSON numbers as doubles after a few.
 
 A small random gap would protect recent images of running servers, and for other images would put off the wrong answer or avoid it by luck. It was not kept, because it changes the numbering at every cold start and leaves the bug.
+
+## The fix
+
+`history=` refuses a bare name. Results also have a `stamp`, one string with the epoch and the mark, so that there is no second value to forget. Both are tested in `test_history.py`.

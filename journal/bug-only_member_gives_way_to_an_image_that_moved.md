@@ -1,6 +1,6 @@
 # A catalog's only member gives up its log for an image whose own server has been removed again
 
-**Status:** open
+**Status:** fixed. The last section says how. The rest is from when it was open.
 
 **Found by.** A tester of the latest fixes.
 
@@ -18,3 +18,7 @@ should tell the two apart.
 **Cost.** None.
 
 **Review.** There is no fix to review. The tester saw it in two of two runs, and not in a control.
+
+## The fix
+
+[No side gives way if it would lose a write](forks.md). See `test_old_images.py::test_an_only_member_keeps_its_log_for_the_image_of_a_server_that_it_replaced`.

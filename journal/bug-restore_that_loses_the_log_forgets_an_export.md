@@ -1,6 +1,6 @@
 # A restore that loses the end of the log forgets an export, and the swap of its data frames can lose a write
 
-**Status:** open
+**Status:** fixed. The last section says how. The rest is from when it was open.
 
 **Found by.** A tester of the latest fixes.
 
@@ -17,3 +17,7 @@ unless the swap was forced, and the audit does just that. The catalog sees the s
 **Cost.** None, since nothing was kept.
 
 **Review.** A tester found it by attacking the commit that undid the fix.
+
+## The fix
+
+[A swap needs proof](swaps.md), so there is nothing to forget. See `test_renewals.py::test_a_restore_that_loses_all_trace_of_an_export_does_not_end_the_guard`.

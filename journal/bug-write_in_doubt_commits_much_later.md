@@ -19,3 +19,5 @@ So docs/writing.md now says that the minute counts only time with a majority. Th
 **Cost.** The promise is weaker than the page said.
 
 **Review.** An independent review checked the argument and agrees: B, D and E cannot tell the two runs apart, even with perfect clocks, so no limit in real time can be kept without losing an acknowledged write. It also confirmed by reading that the fence and the keys expire in catalog time.
+
+**The script is gone.** It tested the sentence "now or within a minute", which docs/writing.md no longer has. No answer was wrong, and no promise is broken.

@@ -1,6 +1,6 @@
 # Writes that old images take before the other servers return are set aside
 
-**Status:** shown impossible if both sides have taken writes. If only the images have, a fix is conceivable and was not tried.
+**Status:** fixed. The last section says how. The rest is from when it was open.
 
 **Found by.** A developer, while fixing a related bug.
 
@@ -20,3 +20,7 @@ must take writes. Both sides then have acknowledged writes under the same epoch 
 **Review.** A tester reran the case, read the argument, and agrees that the lone server must take the write, and that no fix is possible once both sides have taken
 writes. But in the test the other two take none after the image, so there the argument does not apply. They could give way without losing a write, as a restore that has
 taken no write does, and that was not tried.
+
+## The fix
+
+The reviewer was right. [The side without writes gives way, and if both have some, both stop](forks.md). `test_old_images.py` has both cases.

@@ -7,13 +7,9 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [cut_off_image_answers_new_clients_stale](bug-cut_off_image_answers_new_clients_stale.md) | An image that is cut off from the other servers gives new clients old data with a false lag | yes |
-| [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | yes |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | yes |
-| [only_member_gives_way_to_an_image_that_moved](bug-only_member_gives_way_to_an_image_that_moved.md) | A catalog's only member gives up its log for an image whose own server has been removed again | yes |
 | [restart_of_several_partitions_stops_writes](bug-restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions can refuse writes after a restart | yes |
-| [restore_that_loses_the_log_forgets_an_export](bug-restore_that_loses_the_log_forgets_an_export.md) | A restore that loses the end of the log forgets an export, and the swap of its data frames can lose a write | yes |
 | [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
@@ -23,7 +19,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [ranks_that_take_turns_are_refused](bug-ranks_that_take_turns_are_refused.md) | Ranks that take turns at a pass are refused as if only one used the loader | yes |
 | [write_in_doubt_commits_much_later](bug-write_in_doubt_commits_much_later.md) | A write in doubt was committed after more than a minute | yes |
-| [writes_to_old_images_are_set_aside](bug-writes_to_old_images_are_set_aside.md) | Writes that old images take before the other servers return are set aside | yes |
 
 ## Fixed
 
@@ -51,6 +46,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | yes |
 | [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | yes |
 | [csv_value_loses_a_byte_order_mark](bug-csv_value_loses_a_byte_order_mark.md) | A value of a CSV file could lose a leading byte order mark | yes |
+| [cut_off_image_answers_new_clients_stale](bug-cut_off_image_answers_new_clients_stale.md) | An image that is cut off from the other servers gives new clients old data with a false lag | no |
 | [damaged_checkpoints_lose_writes_that_are_still_stored](bug-damaged_checkpoints_lose_writes_that_are_still_stored.md) | Damage to the latest checkpoints lost a partition whose writes were all still stored | yes |
 | [damaged_lineage_sets_replicas_aside](bug-damaged_lineage_sets_replicas_aside.md) | A damaged record of the lineage set every replica aside | yes |
 | [damaged_logs_are_not_pieced_together](bug-damaged_logs_are_not_pieced_together.md) | Damage in every member's log stops the cluster, although each entry is intact elsewhere | yes |
@@ -118,6 +114,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [hidden_file_is_imported](bug-hidden_file_is_imported.md) | A hidden file was imported | yes |
 | [hints_are_dropped_when_the_leader_loses_links](bug-hints_are_dropped_when_the_leader_loses_links.md) | Hints were dropped while the catalog's leader could not reach a partition's servers | yes |
 | [hints_are_dropped_with_a_short_timeout](bug-hints_are_dropped_with_a_short_timeout.md) | Hints were dropped for good when a look-up was slow | yes |
+| [history_saved_as_text_gets_a_second_content](bug-history_saved_as_text_gets_a_second_content.md) | A history that was saved as text does not protect an epoch from disk images | no |
 | [holders_without_a_seat_follow_a_restore](bug-holders_without_a_seat_follow_a_restore.md) | Servers without a seat followed a restore, and deleted the only parts of a later write | yes |
 | [hub_is_unreadable_while_memory_is_full](bug-hub_is_unreadable_while_memory_is_full.md) | Every neighbor of a very large hub could not be read while memory was full | yes |
 | [hub_with_attributes_cannot_be_exported](bug-hub_with_attributes_cannot_be_exported.md) | A hub with wide attributes could not be exported | yes |
@@ -155,6 +152,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [labels_follow_the_callers_array](bug-labels_follow_the_callers_array.md) | A loader copied its seeds but not their labels | yes |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
+| [last_founder_cannot_be_replaced_as_documented](bug-last_founder_cannot_be_replaced_as_documented.md) | The documented steps could not replace the last founder | no |
 | [late_piece_cuts_a_snapshot_short](bug-late_piece_cuts_a_snapshot_short.md) | A late piece cut a snapshot of the catalog short | yes |
 | [late_server_undoes_a_restored_clusters_writes](bug-late_server_undoes_a_restored_clusters_writes.md) | After more than 64 elections, a server that was not put back could undo later writes | yes |
 | [layerwise_inference_fails_a_bare_assert](bug-layerwise_inference_fails_a_bare_assert.md) | `model.inference(loader)` failed an assertion | no |
@@ -221,6 +219,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [one_write_jumps_the_memory_reserve](bug-one_write_jumps_the_memory_reserve.md) | A write of 3 MB took 600 MB | yes |
 | [one_write_kills_every_server](bug-one_write_kills_every_server.md) | One write that creates its nodes killed every server | yes |
 | [only_member_gives_way_to_an_image_that_grew](bug-only_member_gives_way_to_an_image_that_grew.md) | A catalog's only member gave up its log for an image that had grown | yes |
+| [only_member_gives_way_to_an_image_that_moved](bug-only_member_gives_way_to_an_image_that_moved.md) | A catalog's only member gives up its log for an image whose own server has been removed again | no |
 | [overloaded_reads_are_thrown_away_and_misnamed](bug-overloaded_reads_are_thrown_away_and_misnamed.md) | Overloaded reads were started again too late, and blamed a missing majority | yes |
 | [padding_hides_a_real_seed](bug-padding_hides_a_real_seed.md) | Padding hid a real seed | yes |
 | [parity_is_not_counted_in_claims](bug-parity_is_not_counted_in_claims.md) | A copy or an import was promised no room for its parity | yes |
@@ -228,6 +227,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [passing_error_strands_a_replica_short_of_memory](bug-passing_error_strands_a_replica_short_of_memory.md) | A passing read error kept a replica closed while memory was tight | yes |
 | [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | yes |
 | [pickle_holds_the_token](bug-pickle_holds_the_token.md) | A pickled graph held its token | no |
+| [power_cut_after_a_move_loses_the_graph](bug-power_cut_after_a_move_loses_the_graph.md) | A power cut soon after a move lost the graph | no |
 | [pyg_node_loader_refuses_repeated_seeds](bug-pyg_node_loader_refuses_repeated_seeds.md) | PyG's `NodeLoader` failed on a repeated seed | no |
 | [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | yes |
 | [pyg_workers_hide_their_lag](bug-pyg_workers_hide_their_lag.md) | PyG's workers handed over stale batches with a false lag | yes |
@@ -249,6 +249,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [refused_bookmark_write_is_committed](bug-refused_bookmark_write_is_committed.md) | A write that was refused for its bookmark was committed later | yes |
 | [refused_write_ends_in_doubt](bug-refused_write_ends_in_doubt.md) | With one server paused, a write that should be refused ended in doubt | yes |
 | [rehearsed_restore_takes_over_the_live_cluster](bug-rehearsed_restore_takes_over_the_live_cluster.md) | A backup that was tried out on the retired founders took over the live cluster | yes |
+| [removal_as_a_third_server_joins_never_ends](bug-removal_as_a_third_server_joins_never_ends.md) | A removal never ended if a third server was just joining | no |
 | [remove_hangs_on_an_abandoned_import](bug-remove_hangs_on_an_abandoned_import.md) | A drain waited for ever for an unfinished import | yes |
 | [removed_server_changes_its_log](bug-removed_server_changes_its_log.md) | The refused start of a removed server changes its folder | yes |
 | [renewal_doubles_every_edge](bug-renewal_doubles_every_edge.md) | A renewal doubled every edge of a feed | yes |
@@ -275,6 +276,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [restore_prefers_the_empty_catalog](bug-restore_prefers_the_empty_catalog.md) | A restore preferred an empty catalog to a backup | yes |
 | [restore_prints_too_late_an_epoch](bug-restore_prints_too_late_an_epoch.md) | A restore printed too late an epoch | yes |
 | [restore_sets_aside_replicas_seconds_ahead](bug-restore_sets_aside_replicas_seconds_ahead.md) | A restore could not use replicas that were seconds ahead | yes |
+| [restore_that_loses_the_log_forgets_an_export](bug-restore_that_loses_the_log_forgets_an_export.md) | A restore that loses the end of the log forgets an export, and the swap of its data frames can lose a write | no |
 | [retired_founders_stop_restarts](bug-retired_founders_stop_restarts.md) | Servers could not start once the founders were retired | yes |
 | [retries_outlive_their_key](bug-retries_outlive_their_key.md) | A committed write was refused until its key expired | yes |
 | [returning_replica_shares_its_folder](bug-returning_replica_shares_its_folder.md) | A replica that moved away and back shared a folder with its predecessor | yes |
@@ -353,3 +355,4 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [write_that_fits_later_is_refused_for_good](bug-write_that_fits_later_is_refused_for_good.md) | A write was refused for good, and committed ten seconds later | yes |
 | [write_turns_nulls_into_nan](bug-write_turns_nulls_into_nan.md) | A write stored nulls as NaN, and masked values as they lay | yes |
 | [writer_never_learns_of_new_servers](bug-writer_never_learns_of_new_servers.md) | A client that only wrote never learned of new servers | yes |
+| [writes_to_old_images_are_set_aside](bug-writes_to_old_images_are_set_aside.md) | Writes that old images take before the other servers return are set aside | no |

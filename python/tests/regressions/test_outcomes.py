@@ -69,9 +69,8 @@ def test_a_write_by_name_through_a_server_that_missed_a_swap_is_in_the_new_graph
     before = new.degree([1])[0]
 
     cut_off(links, cluster, away)
-    assert (
-        command("swap", "--cluster", cluster.addresses[leader], "default", "next").returncode == 0
-    )
+    swap = ["swap", "--cluster", cluster.addresses[leader], "default", "next", "--force"]
+    assert command(*swap).returncode == 0
     with ThreadPoolExecutor() as pool:
         writing = pool.submit(write, key="after the swap", src=[1], dst=[2])
         time.sleep(0.5)
@@ -173,21 +172,22 @@ def test_a_swap_that_would_lose_a_write_must_be_forced(servers, tmp_path, has_bo
     assert cluster.connect().history == old.history
     cluster.must("swap", "default", "next", "--force")
     assert cluster.connect().history != old.history
-    cluster.must("drop", "next")
+    assert "writes would be lost" in cluster.command("drop", "next").stderr
+    cluster.must("drop", "next", "--force")
 
 
-def test_a_drop_that_would_lose_a_write_since_the_swap_must_be_forced(servers, tmp_path):
+def test_a_renewal_leaves_no_write_behind_in_the_old_graph(servers, tmp_path):
     cluster = servers(1).up().load()
     old = cluster.connect()
     old.write(src=[1], dst=[2])
     renew(cluster, tmp_path, lambda: old.write(src=[1], dst=[3], bookmark=("input", "", "1")))
+    assert "writes would be lost" in cluster.command("swap", "default", "next").stderr
+    cluster.connect(graph="next").write(src=[1], dst=[3], bookmark=("input", "", "1"))
     cluster.must("swap", "default", "next")
 
-    old.write(ids=[5000], x=np.ones((1, 4), np.float32))
-    refused = cluster.command("drop", "next")
-    assert refused.returncode != 0
-    assert "writes would be lost" in refused.stderr
-    cluster.must("drop", "next", "--force")
+    with pytest.raises(shoal.InvalidArgument, match="swapped out"):
+        old.write(ids=[5000], x=np.ones((1, 4), np.float32))
+    cluster.must("drop", "next")
     assert [it["name"] for it in json.loads(cluster.must("graphs", "--json"))] == ["default"]
 
 

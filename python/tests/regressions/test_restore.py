@@ -208,6 +208,15 @@ def test_a_replica_that_was_away_during_the_restore_is_kept_for_another(servers)
     assert len(cluster.connect().features(np.arange(1000)).x) == 1000
 
 
+def test_a_server_that_has_lost_its_catalog_follows_a_restore_that_it_missed(servers):
+    cluster = servers(3).up().load()
+    cluster.kill(2)
+    shutil.rmtree(cluster.data(2) / "catalog")
+    restore(cluster, 2)
+    write_nodes(cluster.connect(), NODES)
+    assert written_nodes(cluster.up(2), FIRST) == set(NODES)
+
+
 def test_a_copy_of_the_catalog_is_preferred_to_none(servers):
     cluster = servers(3).up().load()
     cluster.kill(1)

@@ -63,11 +63,14 @@ impl Server {
         };
         let theirs = ask().await?;
         if ours.cluster != Some(own.cluster) {
-            // Either it has yet to catch up, or its log is that of a Raft group which was founded by mistake.
-            let is_astray =
-                Side { cluster: theirs.cluster, ..ours.clone() }.has_parted_from(&theirs);
-            let may_leave = charter.cluster == own.cluster && theirs.works && theirs.covers(&ours);
-            return Ok((is_astray && may_leave).then_some((charter, Some(theirs))));
+            // It has no history of its cluster to lose. Its log may be that of a Raft group which was founded
+            // by mistake, or it may have lost its catalog's folder and then missed a restore.
+            let is_astray = match charter.cluster == own.cluster {
+                true => Side { cluster: theirs.cluster, ..ours.clone() }.has_parted_from(&theirs),
+                false => charter.succeeds(own) || theirs.roster.contains(&self.address),
+            };
+            let may_leave = is_astray && theirs.works && theirs.covers(&ours);
+            return Ok(may_leave.then_some((charter, Some(theirs))));
         }
         if !ours.meets(&theirs) {
             return Ok(None);
