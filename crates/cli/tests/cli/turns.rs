@@ -31,7 +31,7 @@ fn frozen_trainers(service: &Service, mut queued: u32) -> Vec<TcpStream> {
 }
 
 fn recipe() -> Recipe {
-    Recipe { fanouts: vec![15, 10, 5], timeout: Some(TIMEOUT), ..Recipe::default() }
+    Recipe { fanouts: vec![15, 10, 5], features: true, timeout: Some(TIMEOUT), ..Recipe::default() }
 }
 
 fn waiting_loader(service: &Service) -> Loader {
