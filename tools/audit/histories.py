@@ -533,6 +533,7 @@ def corruptions(config, events):
         "9 a false": [*events, {**read, "error": "OtherHistory", "t0": 0, "t1": 1}],
         "9 histories and": change(new, history=read["history"] + "?"),
         "9 a write of another": change(era, marks=[*era["marks"], ghost["mark"]]),
+        "9 a history that had stopped": change(era, closed=0),
         "9 a restore lost": change(era, marks=era["marks"][1:]),
         "2 an answer": change(new, got={**new["got"], "x": read["got"]["x"]}),
     }

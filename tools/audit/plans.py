@@ -326,7 +326,13 @@ RACES = {
         "kind": "histories",
         "partitions": 5,
         "cast": WANDERERS,
-        "faults": "undeclared undeclared:3 undeclared:1 undeclared undeclared:3 undeclared",
+        "faults": "undeclared undeclared:3 undeclared:1",
+    },
+    "undeclared-again": {
+        "kind": "histories",
+        "partitions": 5,
+        "cast": WANDERERS,
+        "faults": "undeclared undeclared:3 undeclared",
     },
 }
 CONSUMERS = {
