@@ -62,9 +62,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 fn describe(status: &ClusterStatus) -> String {
     let health = match (status.healthy, status.available) {
         (true, _) => "healthy",
-        (false, Some(true)) => "DEGRADED, but all reads and writes work",
-        (false, Some(false)) => "OUTAGE: some reads or writes fail",
-        (false, None) => "NOT HEALTHY",
+        (false, true) => "DEGRADED, but all reads and writes work",
+        (false, false) => "OUTAGE: some reads or writes fail",
     };
     let mut text = labelled("health", health);
     text += &describe_graph(status);

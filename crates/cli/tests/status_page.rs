@@ -74,7 +74,7 @@ fn the_page_draws_zones_servers_partitions_and_what_is_wrong() {
 
 fn wait_until_available(service: &Service) {
     eventually("all reads and writes work", || {
-        service.status().is_some_and(|status| status.available == Some(true))
+        service.status().is_some_and(|status| status.available)
     });
 }
 

@@ -19,9 +19,8 @@ pub struct ClusterStatus {
     pub edges: u64,
     /// Whether every replica and catalog member is up and keeping up.
     pub healthy: bool,
-    /// Whether all reads and writes work, as they do with one server down. False means an outage. A server of
-    /// an earlier release does not say.
-    pub available: Option<bool>,
+    /// Whether all reads and writes work, as they do with one server down. False means an outage.
+    pub available: bool,
     /// What is wrong or under way, and what to do about it.
     pub problems: Vec<String>,
     /// How stale `epoch` may be, in seconds. It includes every write acknowledged longer ago than

@@ -91,7 +91,7 @@ struct Roster {
 
 #[derive(Deserialize)]
 struct Versioned {
-    version: u8,
+    version: Option<u8>,
 }
 
 /// A folder that this process has locked.
@@ -135,7 +135,7 @@ impl DataFolder {
     /// The format version of the folder's files, if it says. It fails if this program lacks that version.
     pub fn version(&self) -> Result<Option<u8>, StartError> {
         let read = |name| match read_sealed(&self.path.join(name)) {
-            Ok(found) => Ok(found.map(|Versioned { version }| version)),
+            Ok(found) => Ok(found.and_then(|Versioned { version }| version)),
             Err(cause) => Err(StartError::Folder { path: self.path.clone(), cause }),
         };
         // Older builds kept the number in `identity`.
@@ -283,7 +283,7 @@ pub(crate) fn with_checksum(json: serde_json::Value) -> String {
 /// Reads what [`write_sealed`] wrote. It is `None` if the file is missing or damaged.
 pub(crate) fn read_sealed<T: DeserializeOwned>(path: &Path) -> io::Result<Option<T>> {
     match fs::read(path) {
-        Ok(contents) => Ok(unseal(&contents).and_then(|json| serde_json::from_str(json).ok())),
+        Ok(contents) => Ok(unseal(&contents).map(serde_json::from_str).transpose()?),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error),
     }

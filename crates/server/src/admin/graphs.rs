@@ -112,7 +112,7 @@ pub(super) fn conditions(given: Option<proto::Conditions>) -> Result<Conditions,
 /// Adds what another graph contributes to the cluster's status.
 fn include(status: &mut ClusterStatus, name: &str, other: ClusterStatus) {
     status.healthy &= other.healthy;
-    status.available = status.available.zip(other.available).map(|(own, other)| own && other);
+    status.available &= other.available;
     for (server, other) in status.servers.iter_mut().zip(other.servers) {
         server.replicas += other.replicas;
         server.disk_bytes += other.disk_bytes;

@@ -174,7 +174,7 @@ impl Survey {
                 && self.short_of_replicas() == 0
                 && !self.lacks_members()
                 && seats.values().all(|&well| well),
-            available: Some(self.can_commit() && partitions.iter().all(|it| self.is_available(it))),
+            available: self.can_commit() && partitions.iter().all(|it| self.is_available(it)),
             problems: Vec::new(),
             lag: self.lag.map(|lag| lag.as_secs_f64()),
             horizon: state.horizon,

@@ -154,7 +154,7 @@ fn read_one(path: &Path) -> io::Result<Option<Lineage>> {
     };
     let intact =
         bytes.split_last_chunk().filter(|(body, sum)| xxh3_64(body).to_le_bytes() == **sum);
-    Ok(intact.and_then(|(body, _)| decode(body).ok()))
+    intact.map(|(body, _)| decode(body).map_err(io::Error::other)).transpose()
 }
 
 fn write(path: &Path, contents: &[u8]) -> io::Result<()> {
