@@ -9,7 +9,7 @@ use std::os::unix::fs::FileExt;
 use std::path::Path;
 
 use shoal_graph::{FileEntry, Span};
-use shoal_types::{Time, mix};
+use shoal_types::{Schema, Time, mix};
 
 use crate::files::{at, if_present};
 
@@ -55,8 +55,16 @@ pub fn times<'a>(
     Ok(Some(firsts.into_iter().map(|(_, time)| time).collect()))
 }
 
+/// The kind and the contents of each file that these times need, if so many nodes were `imported`.
+pub fn files(times: &[Time], schema: &Schema, imported: u64) -> Vec<(&'static str, Vec<u8>)> {
+    let imported = if schema.drops_idle() { 0 } else { times.len().min(imported as usize) };
+    let (imported, others) = times.split_at(imported);
+    let files = [("imported-created", encode(imported)), ("created", encode(others))];
+    files.into_iter().filter(|(_, bytes)| !bytes.is_empty()).collect()
+}
+
 /// The contents of a file of such times, which leaves out those at its end that are [`Time::MIN`].
-pub fn encode(times: &[Time]) -> Vec<u8> {
+fn encode(times: &[Time]) -> Vec<u8> {
     let count = times.iter().rposition(|&time| time != Time::MIN).map_or(0, |last| last + 1);
     times[..count].iter().flat_map(|time| time.to_le_bytes()).collect()
 }

@@ -27,3 +27,4 @@ mod records;
 mod replicas;
 
 pub use folder::convert;
+pub use replicas::resume;

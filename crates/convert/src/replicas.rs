@@ -11,7 +11,8 @@ use std::path::{Path, PathBuf};
 use std::{fs, io};
 
 use shoal_catalog::Digest;
-use shoal_graph::{FileEntry, Span};
+use shoal_graph::{Checkpoint, FileEntry, Span};
+use shoal_replication::durable::replace_file;
 use shoal_types::{Epoch, Schema, TableId, mix};
 use shoal_wire::{Wire, put_nested};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -79,6 +80,30 @@ pub fn add_companions(graph: &Path) -> bool {
     is_done
 }
 
+/// Completes the conversion of a replica whose rows were too damaged to tell when its nodes were created.
+/// `mended` is a folder with those of its files that have since been mended. For any other replica, or if the rows
+/// are still damaged, this does nothing.
+pub fn resume(replica: &Checkpoint, mended: &Path) -> io::Result<()> {
+    let (dir, mut manifest) = (replica.dir(), replica.manifest().clone());
+    let is_unknown = |file: &FileEntry| kind(file) == "created" && file.checksum == 0;
+    let Some(at) = manifest.files.iter().position(is_unknown) else { return Ok(()) };
+    let unknown = manifest.files.remove(at);
+    let rows = manifest.files.iter().filter(|file| matches!(kind(file), "rows" | "versions"));
+    let shape = (manifest.slots(), manifest.schema.row_bytes() as u64);
+    let Some(times) = created::times(mended, rows, shape)? else { return Ok(()) };
+    for (kind, bytes) in created::files(&times, &manifest.schema, manifest.base_size().0) {
+        let name = unknown.name.replace("created", kind);
+        replace_file(&dir.join(&name), &bytes)?;
+        manifest.files.push(FileEntry {
+            name,
+            bytes: bytes.len() as u64,
+            checksum: xxh3_64(&bytes),
+            ..unknown
+        });
+    }
+    replace_file(&dir.join("manifest"), &manifest.encode())
+}
+
 fn generations(graph: &Path) -> io::Result<Vec<PathBuf>> {
     let homes = files::list(&graph.join("replicas"))?;
     Ok(homes.iter().map(|home| files::list(home)).collect::<io::Result<Vec<_>>>()?.concat())
@@ -131,18 +156,14 @@ fn add_created(
     let rows = entries.iter().filter(|file| matches!(kind(file), "rows" | "versions"));
     let name = |kind| format!("{kind}.{}.{}", old.epoch, old.serial);
     let Some(times) = created::times(dir, rows, (old.slots, schema.row_bytes() as u64))? else {
-        tracing::warn!(replica = %dir.display(), "its rows are damaged, so it will be copied from a peer");
+        tracing::warn!(replica = %dir.display(), "its rows are damaged, and must be mended first");
+        // This file does not exist, so the replica cannot be opened before `resume` has replaced it.
         return Ok(vec![entry(old, &(name("created"), 8, 0))]);
     };
-    let imported = if schema.drops_idle() { 0 } else { old.imported.min(old.slots) };
-    let (imported, others) = times.split_at(imported as usize);
-    for (kind, bytes) in
-        [("imported-created", created::encode(imported)), ("created", created::encode(others))]
-    {
+    for (kind, bytes) in created::files(&times, &schema, old.imported.into()) {
         let file = entry(old, &(name(kind), bytes.len() as u64, xxh3_64(&bytes)));
         let (path, key) = (dir.join(&file.name), (0, file.checksum));
         match made.get(&key) {
-            _ if bytes.is_empty() => continue,
             Some((draft, _)) => {
                 fs::hard_link(draft, changes.draft(&path)).map_err(files::at(&path))?
             }

@@ -125,6 +125,11 @@ impl Manifest {
         self.files.iter().map(|file| file.bytes).sum()
     }
 
+    /// How many places for nodes the partition has ever used.
+    pub fn slots(&self) -> u32 {
+        self.lists.totals.slots
+    }
+
     /// The size of an imported partition: its number of nodes, and twice its [share of the
     /// edges](crate::Stats::edge_ends).
     pub fn base_size(&self) -> (u64, u64) {

@@ -307,9 +307,15 @@ impl Copier<'_> {
                 })?;
                 tracing::info!(partition = %self.slot.partition, file.name, "patched a damaged file");
             }
-            staged = self.stage(dir, own.manifest().clone(), donors).await?;
+            staged = self.stage(dir.clone(), own.manifest().clone(), donors).await?;
         }
-        self.complete(staged, &offers, donors).await
+        let completed = self.complete(staged, &offers, donors).await;
+        if completed.is_err() {
+            let own = own.clone();
+            let job = self.turn.admit(move || shoal_convert::resume(&own, &dir)).await;
+            self.replicas.ports.disk.run(job).await.map_err(|error| self.disk_failed(error))?;
+        }
+        completed
     }
 
     /// Copies a peer's checkpoint. The peers that have not failed come first, and among them the one
@@ -406,9 +412,12 @@ impl Copier<'_> {
         let (partition, epoch, files) = (slot.partition, staging.manifest.epoch, lacking.len());
         tracing::info!(%partition, %epoch, files, bytes, "copying a replica");
         let transfer = self.transfer(&staged, offers, donors);
+        // A file that cannot be had yet does not hold up the others, whose only sound copies may be replaced soon.
+        let mut fetched = Ok(());
         for (file, _) in lacking {
-            transfer.run(file, &claim).await?;
+            fetched = fetched.and(transfer.run(file, &claim).await);
         }
+        fetched?;
         let recorded =
             replicas.lineage.record(&replicas.ports.state(), &*replicas.ports.disk).await;
         recorded.map_err(|error| self.disk_failed(error))?;

@@ -21,7 +21,7 @@ const REST: Duration = Duration::from_millis(10);
 /// A step is small if it writes no more than this.
 const SMALL_BYTES: u64 = 1 << 20;
 /// A replica's turn lasts this many times as long as its work should take, up to [`LONGEST_TURN`].
-const TURN_SLACK: f64 = 1.5;
+const TURN_SLACK: f64 = 3.0;
 const LONGEST_TURN: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_secs(1);
 /// Work that has failed this often is given up, since later checkpoints wait for it. The replica then proposes
