@@ -1,6 +1,6 @@
 """A replica is admitted only if the index of its row versions fits in the server's memory.
 
-Each node here has 65 versions, for which the index sets aside 128 records of 24 bytes. So the
+Each node here has 9 versions, whose pages have room for 18 records of 24 bytes. So the
 manifest, which only gives their total, shows about half of what they need.
 """
 
@@ -12,7 +12,7 @@ import shoal
 from cluster import eventually
 from test_budget import MIB, limited, peak_mib
 
-DAYS = 65
+DAYS = 9
 
 
 def import_history(cluster, name, nodes):
@@ -27,21 +27,21 @@ def import_history(cluster, name, nodes):
 
 def test_an_import_is_refused_only_if_its_row_versions_do_not_fit(servers):
     cluster = limited(servers(1), 240).load()
-    refused = import_history(cluster, "large", 60_000)
+    refused = import_history(cluster, "large", 380_000)
     assert refused.returncode != 0
     assert "the graph does not fit" in refused.stderr
 
     cluster.must("drop", "large")
-    accepted = import_history(cluster, "small", 15_000)
+    accepted = import_history(cluster, "small", 95_000)
     assert accepted.returncode == 0, accepted.stderr
     graph = cluster.connect(graph="small")
-    assert graph.features([7]).x[0, 0] == (DAYS - 1) * 15_000 + 7
+    assert graph.features([7]).x[0, 0] == (DAYS - 1) * 95_000 + 7
     assert peak_mib(cluster, 0) <= 240
 
 
 def test_a_server_does_not_open_a_copy_whose_row_versions_do_not_fit(servers):
     cluster = servers(3).up()
-    accepted = import_history(cluster, "default", 60_000)
+    accepted = import_history(cluster, "default", 380_000)
     assert accepted.returncode == 0, accepted.stderr
     eventually(cluster.is_healthy)
     cluster.kill(2)
@@ -56,8 +56,8 @@ def test_a_server_does_not_open_a_copy_whose_row_versions_do_not_fit(servers):
     cluster.up(2)
 
 
-def test_a_restart_gives_histories_room_to_grow_only_if_the_limit_has_it(servers):
-    """With 50 versions of each node the index takes 146 MiB, or twice that with room to grow."""
+def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
+    """With 50 versions of each node the index takes 151 MiB, whatever the limit."""
     cluster, ids, rows = servers(1).up(), np.arange(100_000), np.arange(100_000 * 49)
     versions = {"id": rows % len(ids), "t": rows // len(ids), "x": np.zeros((len(rows), 1), "f4")}
     edges, options = (
@@ -80,4 +80,6 @@ def test_a_restart_gives_histories_room_to_grow_only_if_the_limit_has_it(servers
         return peak_mib(cluster, 0)
 
     assert peak_after_restart(280) <= 280
-    assert 292 < peak_after_restart(520) <= 520
+    for limit_mib in (400, 520):
+        assert peak_after_restart(limit_mib) <= 280
+        cluster.connect().write(src=[0], dst=[1], time=49)
