@@ -8,7 +8,8 @@ use zerocopy::IntoBytes;
 
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
 use crate::disk::layout::{ListsLayout, Progress, Totals};
-use crate::lists::merge::{EntryCount, width_for};
+use crate::lists::count::EntryCount;
+use crate::lists::merge::width_for;
 use crate::lists::stripe::entry_bytes;
 use crate::lists::writer::{ListsWriter, Plan};
 use crate::nodes::created::CreatedWriter;

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use crate::archive::Archive;
 use crate::disk::layout::{ListsLayout, Totals};
 use crate::lists::Lists;
-use crate::lists::merge::EntryCount;
+use crate::lists::count::EntryCount;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;

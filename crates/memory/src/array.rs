@@ -22,6 +22,7 @@ use rustix::fs::{FlockOperation, MemfdFlags, SealFlags};
 use rustix::process::{Flock, FlockType};
 
 use crate::Matrix;
+use crate::limits::Memory;
 use crate::mapping::Mapping;
 
 /// The most shared arrays at once. Each keeps a file open, and a user who keeps many batches must
@@ -77,9 +78,18 @@ impl Array {
     }
 
     /// Moves a shared array to huge pages, as far as it gets while `has_time`.
+    ///
+    /// That takes all its memory, faster than a server in the same container can drop rows to make room. So
+    /// while little is free, this waits, for up to a second in all.
     #[must_use]
     pub fn on_huge_pages(self, has_time: impl Fn() -> bool) -> Self {
-        self.0.mapping.collapse(has_time);
+        let mut pauses = 0..100;
+        self.0.mapping.collapse(|| {
+            while Memory::now().is_nearly_gone() && has_time() && pauses.next().is_some() {
+                std::thread::sleep(std::time::Duration::from_millis(10));
+            }
+            has_time()
+        });
         self
     }
 

@@ -33,6 +33,11 @@ impl Memory {
         reserve.min(self.total_bytes / 2)
     }
 
+    /// Whether half of what feature rows leave free has been taken.
+    pub(crate) fn is_nearly_gone(self) -> bool {
+        self.available_bytes.is_some_and(|bytes| bytes < self.row_reserve_bytes() / 2)
+    }
+
     /// Unlimited memory, for callers whose behaviour must not depend on the machine.
     pub const AMPLE: Self = Self { total_bytes: u64::MAX, available_bytes: Some(u64::MAX) };
 

@@ -69,7 +69,7 @@ impl Mapping {
     /// Asks the kernel to move shared memory to huge pages, which it does not get by default. Every
     /// process that maps it benefits. If the kernel declines, the memory still works but is slower.
     /// That takes about half a second for each gigabyte, so it goes on only while `has_time`.
-    pub fn collapse(&self, has_time: impl Fn() -> bool) {
+    pub fn collapse(&self, mut has_time: impl FnMut() -> bool) {
         for first in (0..self.len).step_by(COLLAPSED_BYTES).take_while(|_| has_time()) {
             let bytes = COLLAPSED_BYTES.min(self.len - first);
             // SAFETY: the pages are within the mapping, and neither call changes their contents.

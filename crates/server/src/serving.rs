@@ -46,6 +46,7 @@ impl Serving {
     pub async fn start(context: Context) -> io::Result<(Self, impl Future<Output = ()>)> {
         let Context { me, data, mirror, proposer, keys, group } = context;
         let budget = Arc::new(Budget::beside(group));
+        crate::budget::rivals::watch(&budget)?;
         let intake = Intake::new(budget.clone());
         let peers = Arc::new(Lines::new(mirror.clone(), keys.dialer(), intake.clone()));
         let (graphs, working) =

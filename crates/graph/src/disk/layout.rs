@@ -6,7 +6,7 @@
 
 use super::folder::FileSetName;
 use crate::lists::begins_bucket;
-use crate::lists::merge::EntryCount;
+use crate::lists::count::EntryCount;
 use crate::lists::stripe::StripeLayout;
 use crate::retention::Retention;
 use crate::{Epoch, Schema, Time};

@@ -10,7 +10,7 @@ use super::entry::{FileEntry, FileSetName, Kind};
 use super::layout::{ListsLayout, Progress, Totals};
 use super::manifest::Manifest;
 use crate::Time;
-use crate::lists::merge::EntryCount;
+use crate::lists::count::EntryCount;
 use crate::lists::stripe::StripeLayout;
 
 struct Section {

@@ -6,7 +6,7 @@
 //! searched, in order of slot.
 
 use super::Lists;
-use super::merge::EntryCount;
+use super::count::EntryCount;
 use crate::nodes::Nodes;
 use crate::record::Record;
 use crate::{Schema, Time};

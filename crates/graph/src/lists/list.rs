@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use super::LiveStripe;
+use super::count::EntryCount;
 use super::cuts::Cut;
-use super::merge::EntryCount;
 use super::search::Search;
 use super::starts::Bounds;
 use super::stripe::Stripe;

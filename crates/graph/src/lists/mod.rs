@@ -24,6 +24,7 @@
 //! | `search` | finding a time in many lists at once |
 
 pub(crate) mod appender;
+pub(crate) mod count;
 pub(crate) mod cuts;
 pub(crate) mod entries;
 pub(crate) mod expiry;

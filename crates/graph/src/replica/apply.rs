@@ -10,7 +10,7 @@ use std::sync::Arc;
 use shoal_types::Position;
 
 use super::{Applier, Replica};
-use crate::lists::merge::EntryCount;
+use crate::lists::count::EntryCount;
 use crate::nodes::When;
 use crate::part::{ListsPart, NodesPart, RowsPart};
 use crate::record::Record;

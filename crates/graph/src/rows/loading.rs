@@ -57,7 +57,9 @@ impl RowStore {
             let mut newest = Epoch::IMPORT;
             for block in file.blocks().filter(|_| has_keys(file, is_timed)) {
                 let keys = file.keys(block.clone())?;
-                self.index.prefetch_histories(keys.iter().map(|key| key.slot));
+                let slots =
+                    Vec::from_iter(keys.chunk_by(|a, b| a.slot == b.slot).map(|it| it[0].slot));
+                self.index.prefetch_histories(slots.iter().copied());
                 for (location, Key { slot, stamp, time }) in block.zip(keys) {
                     let left = vacant.get_mut(slot as usize);
                     let left = left.filter(|left| **left > 0 && stamp.epoch() <= ledger.saved);

@@ -4,7 +4,7 @@
 //! a second, so when the neighbor lists grow, or another program does, rows give way and are read from
 //! disk. Neighbor lists and the tables of node ids must stay in memory. The memory that they can still
 //! grow into is reported to [`Headroom`], which refuses writes before it runs out. Rows also give way
-//! to what it has promised.
+//! to what it has promised, and at once to a program that grows fast ([`rivals`]).
 //!
 //! [`headroom`] refuses what would fill the disk or the memory. A message is charged to it by [`intake`].
 //! Large writes for which there is no room together take [`turns`].
@@ -12,6 +12,7 @@
 pub(crate) mod headroom;
 pub(crate) mod intake;
 mod merging;
+pub(crate) mod rivals;
 pub(crate) mod small_jobs;
 pub(crate) mod turns;
 

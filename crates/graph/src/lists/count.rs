@@ -1,0 +1,30 @@
+//! Counts entries, and the edges that they stand for.
+
+/// A number of entries, and how many of them are self-loops.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct EntryCount {
+    pub entries: u64,
+    pub self_loops: u64,
+}
+
+impl EntryCount {
+    /// Twice the number of edges that these entries stand for. An undirected edge has an entry at each
+    /// end, unless it is a self-loop, and a directed edge has only one.
+    pub fn edge_ends(self, schema: &crate::Schema) -> u64 {
+        self.entries.saturating_add(if schema.directed() { self.entries } else { self.self_loops })
+    }
+
+    pub fn without(self, other: Self) -> Self {
+        Self {
+            entries: self.entries.saturating_sub(other.entries),
+            self_loops: self.self_loops.saturating_sub(other.self_loops),
+        }
+    }
+}
+
+impl std::ops::AddAssign for EntryCount {
+    fn add_assign(&mut self, other: Self) {
+        self.entries = self.entries.wrapping_add(other.entries);
+        self.self_loops = self.self_loops.wrapping_add(other.self_loops);
+    }
+}
