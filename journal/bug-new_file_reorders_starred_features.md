@@ -20,6 +20,6 @@ better, since a graph keeps no names of columns, and import.md now says so.
 every value right. A file that has no rows and sorts first can still stop an ingest, in one case newly. Under a new name, a file with another order is still stored with
 its columns exchanged, without a warning.
 
-A `*` now passes over files without rows, and the test has such a file. The other case [is open](bug-star_takes_another_order_under_a_new_name.md).
+A `*` now passes over files without rows, and the test has such a file. The other case [was fixed later](bug-star_takes_another_order_under_a_new_name.md).
 
 Another tester reran the case of a file without rows, which now passes.

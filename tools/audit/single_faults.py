@@ -14,8 +14,8 @@ from scenario import BaseScenario
 import shoal
 from cluster import CLIENTS
 
-# At 96 bytes each, this many nodes take 18 MiB.
-BALLAST_NODES = 200_000
+# At 64 bytes each, this many nodes take 18 MiB.
+BALLAST_NODES = 300_000
 
 
 class SingleFaults(BaseScenario):

@@ -17,6 +17,8 @@
 //! | `lists` | the neighbor lists with their times and edge data, in stripes |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
+//! | `part`, `record`, `sections` | what a write or an epoch changes, with a section for each table |
+//! | `price` | the terms in which each table says what it takes |
 //! | `machine` | prefetching, and memory that grows without moving |
 //!
 //! Two words are private to the crate. A *slot* is where a replica keeps a node: an index into each of

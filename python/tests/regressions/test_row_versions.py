@@ -4,6 +4,8 @@ Each node here has 9 versions, whose pages have room for 18 records of 24 bytes.
 manifest, which only gives their total, shows about half of what they need.
 """
 
+import time
+
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -11,6 +13,7 @@ import pyarrow.parquet as pq
 import shoal
 from cluster import eventually
 from test_budget import MIB, limited, peak_mib
+from test_merging_hubs import set_limit
 
 DAYS = 9
 
@@ -56,7 +59,7 @@ def test_a_server_does_not_open_a_copy_whose_row_versions_do_not_fit(servers):
     cluster.up(2)
 
 
-def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
+def test_histories_take_the_same_memory_under_any_limit(servers):
     """With 50 versions of each node the index takes 151 MiB, whatever the limit."""
     cluster, ids, rows = servers(1).up(), np.arange(100_000), np.arange(100_000 * 49)
     versions = {"id": rows % len(ids), "t": rows // len(ids), "x": np.zeros((len(rows), 1), "f4")}
@@ -83,3 +86,43 @@ def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
     for limit_mib in (400, 520):
         assert peak_after_restart(limit_mib) <= 280
         cluster.connect().write(src=[0], dst=[1], time=49)
+
+
+def test_a_restart_of_several_partitions_takes_no_room_from_writes(servers):
+    """A restart loads the rows that were evicted, and their checksums take twice what they do."""
+    cluster, hot, cold = limited(servers(1, "--retention", "2s"), 6000), 200_000, 12_000_000
+    ids = np.r_[np.tile(np.arange(hot), 63), np.tile(hot + np.arange(cold), 2)]
+    times = np.r_[np.arange(63).repeat(hot), np.arange(2).repeat(cold)]
+    rows = {"id": ids, "t": times, "x": np.zeros((len(ids), 1), "f4")}
+    options = {"time": "t", "partitions": 4, "partitioner": "hash", "scratch": cluster.folder}
+    graph = shoal.import_graph(cluster.address, rows, {"src": [0], "dst": [1], "t": [0]}, **options)
+    del rows, ids, times
+    for some in np.split(np.arange(hot), 4):
+        graph.write(ids=some, x=np.ones((len(some), 1), "f4"), row_time=64, timeout=30)
+
+    def restart(limit_mib):
+        cluster.kill(0)
+        cluster.wrappers[0] = ["prlimit", f"--rss={limit_mib * MIB}:unlimited"]
+        cluster.start(0)
+        cluster.connect(timeout=120).features(np.arange(100))
+        time.sleep(12)
+
+    def takes_writes():
+        try:
+            return graph.write(src=[0], dst=[1], time=64, timeout=60) is not None
+        except shoal.Error as error:
+            if "memory" not in str(error):
+                raise
+            return False
+
+    time.sleep(8)
+    restart(6000)
+    low, high = peak_mib(cluster, 0) - 300, peak_mib(cluster, 0) + 900
+    while high - low > 12:
+        middle = (low + high) // 2
+        set_limit(cluster, middle)
+        time.sleep(3)
+        low, high = (low, middle) if takes_writes() else (middle, high)
+    for _ in range(4):
+        restart(high + 100)
+        assert takes_writes()

@@ -11,7 +11,7 @@
 //! | module | holds |
 //! | --- | --- |
 //! | `appender` | adding entries to the tails, and dropping repeated edges |
-//! | `expiry` | counting the entries that are in the window |
+//! | `count`, `expiry` | counting the entries, and those that are in the window |
 //! | `merge` | merging tails into stripes |
 //! | `writer` | writing stripes, for an import or a merge |
 //! | `list` | one node's list at one epoch |

@@ -12,7 +12,7 @@ const MAX_CAPACITY: u32 = Frame::MAX - (1 << 26);
 /// Eviction keeps one in this many frames free.
 pub(super) const SLACK: u32 = 32;
 /// The memory of fewer checksums than this is not worth giving back.
-const LEAST_GIVEN_BACK: u32 = 1 << 19;
+pub(super) const LEAST_GIVEN_BACK: u32 = 1 << 19;
 
 pub(super) struct Arena {
     pub frames: Frames,

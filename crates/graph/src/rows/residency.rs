@@ -12,7 +12,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::arena::SLACK;
+use super::arena::{LEAST_GIVEN_BACK, SLACK};
 use super::file::{Cell, Key};
 use super::history::records_for;
 use super::lease::Lease;
@@ -43,6 +43,24 @@ pub struct RowMemory {
     pub index_bytes: u64,
     /// The size of the rows that are not in a checkpoint yet, and so cannot be evicted.
     pub unsaved_bytes: u64,
+    /// Each row in memory has a checksum in the index. Evicting all rows frees at least this much of those.
+    pub checksum_bytes: u64,
+    row_bytes: u64,
+}
+
+impl RowMemory {
+    /// What so many bytes of rows take together with their checksums.
+    pub fn with_checksums(self, bytes: u64) -> u64 {
+        bytes + bytes.checked_div(self.row_bytes).unwrap_or(0) * CHECKSUM_BYTES
+    }
+
+    /// How many bytes of rows fit in so much memory, together with their checksums.
+    pub fn fitting(self, memory: u64) -> u64 {
+        match self.row_bytes {
+            0 => memory,
+            row_bytes => memory / (row_bytes + CHECKSUM_BYTES) * row_bytes,
+        }
+    }
 }
 
 impl RowStore {
@@ -60,6 +78,8 @@ impl RowStore {
                 ledger.heap.records(),
             ) + frames * CHECKSUM_BYTES,
             unsaved_bytes: ledger.unsaved.len() as u64 * self.shape.version_bytes(),
+            checksum_bytes: frames.saturating_sub(LEAST_GIVEN_BACK.into()) * CHECKSUM_BYTES,
+            row_bytes,
         }
     }
 

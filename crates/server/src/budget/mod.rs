@@ -297,13 +297,15 @@ impl Budget {
 
         let rows: Vec<_> = replicas.iter().map(|replica| replica.row_memory()).collect();
         let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
-        let spare = available_bytes.saturating_add(used);
+        // What is free for writes must not depend on how many rows happen to be in memory.
+        let checksums: u64 = rows.iter().map(|rows| rows.checksum_bytes).sum();
+        let spare = available_bytes.saturating_add(used + checksums);
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
-        let wanted: Vec<_> = rows.iter().map(|rows| rows.wanted_bytes).collect();
-        for (replica, bytes) in replicas.iter().zip(shares(budget, &wanted)) {
-            replica.limit_row_memory(bytes);
+        let wanted: Vec<_> = rows.iter().map(|it| it.with_checksums(it.wanted_bytes)).collect();
+        for ((replica, rows), bytes) in replicas.iter().zip(&rows).zip(shares(budget, &wanted)) {
+            replica.limit_row_memory(rows.fitting(bytes));
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
@@ -315,7 +317,8 @@ impl Budget {
             true => available_bytes.saturating_sub(reserve / 3 + merging.pending),
             false => u64::MAX,
         };
-        let (fixed, settled) = (sum(Replica::fixed_bytes), sum(Replica::settled_bytes));
+        let fixed = u64::saturating_sub(sum(Replica::fixed_bytes), checksums);
+        let settled = sum(Replica::settled_bytes);
         let largest = replicas.iter().map(|it| it.largest_merge_bytes()).max().unwrap_or(0);
         let owed = owed + merging.pending;
         let for_merging = merging.kept_bytes(largest, memory.write_reserve_bytes(fixed));
