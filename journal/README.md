@@ -61,7 +61,12 @@ in the history, at the commit that its entry names.
 | [slowest-trainer](slowest-trainer.md) | The oldest batch gets most of each link, and a host whose trainers are behind serves less. |
 | [ranks](ranks.md) | Each rank has the same seeds in every pass. What needs one pass on all ranks takes it from `set_epoch` or `in_step`. |
 | [balance](balance.md) | Slow ranks leave some of each step's seeds to the others, by how long their batches take to fetch. |
-| [time](time.md) | A late edge gets the time at which it arrived, so the past never changes, and each version of a row is fetched once. |
+| [time](time.md) | A late edge counts from its arrival, so the past never changes, and each version of a row is fetched once. |
+| [late-edges](late-edges.md) | A late edge keeps its own time in a sparse column beside its list. |
+| [feeds](feeds.md) | The clock follows the slowest feed, and edges that are ahead of it wait beside their lists, where reads find them. |
+| [superseded-rows](superseded-rows.md) | Replicas leave out a row that is older than its node's, and the gateway asks them for the count. |
+| [wrong-times](wrong-times.md) | Times from the future or in another unit are refused by default. |
+| [sorted-ingest](sorted-ingest.md) | An ingest sorts each run's new files, and remembers each file by its digest so that it may be deleted. |
 | [loader](loader.md) | How a loader fetches ahead, how far, and how it never goes back. |
 | [read-kernels](read-kernels.md), [read-path](read-path.md) | The inner loops, and where a batch's CPU goes. |
 | [bytes](bytes.md) | Where a batch's bytes go, and why few more can be saved. |

@@ -31,6 +31,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [all_null_ids_are_dropped](bug-all_null_ids_are_dropped.md) | Rows whose ids were all null were dropped | yes |
 | [audit_blames_a_write_for_a_later_owner](bug-audit_blames_a_write_for_a_later_owner.md) | The audit blamed a write for where its node lay later | yes |
 | [audit_raises_false_alarms_after_images](bug-audit_raises_false_alarms_after_images.md) | The audit called right answers wrong after disk images went back | yes |
+| [backfill_overwrites_current_row](superseded-rows.md) | A backfill replaced a node's current features | no |
 | [backup_copied_in_place_keeps_the_history](bug-backup_copied_in_place_keeps_the_history.md) | A backup that was copied into the folders kept the history | yes |
 | [backup_from_before_an_upgrade_keeps_the_history](bug-backup_from_before_an_upgrade_keeps_the_history.md) | A backup from before an upgrade kept the history when it was synced into the folders | yes |
 | [backup_of_one_server_gives_a_false_other_history](bug-backup_of_one_server_gives_a_false_other_history.md) | A read that could have waited was told that its history was gone | yes |
@@ -43,6 +44,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [checkpoint_keeps_activity_of_lost_epochs](bug-checkpoint_keeps_activity_of_lost_epochs.md) | A checkpoint held activity of later epochs | yes |
 | [checkpoints_use_up_descriptors](bug-checkpoints_use_up_descriptors.md) | Checkpoints of many partitions used up a server's file descriptors | yes |
 | [clock_fails_on_a_slow_link](bug-clock_fails_on_a_slow_link.md) | `graph.clock` failed on a slow link | yes |
+| [clock_move_back_silent](wrong-times.md) | Moving the clock back seemed to succeed | no |
 | [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | yes |
 | [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | yes |
 | [csv_value_loses_a_byte_order_mark](bug-csv_value_loses_a_byte_order_mark.md) | A value of a CSV file could lose a leading byte order mark | yes |
@@ -100,6 +102,8 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [frozen_sender_holds_up_large_writes](bug-frozen_sender_holds_up_large_writes.md) | A frozen sender stopped the large writes of the whole cluster | yes |
 | [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | yes |
 | [full_window_never_frees_itself](bug-full_window_never_frees_itself.md) | A full graph with a window stayed full for ever | yes |
+| [future_row_at_import_makes_edges_late](wrong-times.md) | An imported row with a later date made new edges late | no |
+| [future_write_poisons_clock](wrong-times.md) | One payment that was dated six days ahead made all others late | no |
 | [going_back_two_renewals_drops_writes](bug-going_back_two_renewals_drops_writes.md) | Going back to the graph of two renewals ago lost writes | yes |
 | [greatest_index_in_a_snapshot_stops_a_member](bug-greatest_index_in_a_snapshot_stops_a_member.md) | A snapshot that ended at the greatest index made a starting member panic | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
@@ -137,10 +141,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
 | [ingest_ignores_a_missing_time_column](bug-ingest_ignores_a_missing_time_column.md) | Rows whose column of times was missing got the clock's time | yes |
 | [ingest_ignores_column_options_on_stdin](bug-ingest_ignores_column_options_on_stdin.md) | An ingest of standard input ignored the names of its fields | yes |
+| [ingest_spark_parts_rewrites_times](sorted-ingest.md) | Eight sorted files of one day kept 107 of their 800 times | no |
 | [ingest_stops_before_the_bad_record](bug-ingest_stops_before_the_bad_record.md) | An ingest left out good records before a bad one | yes |
+| [ingest_stops_when_old_file_expires](sorted-ingest.md) | A feed stopped for good when a file that it had finished was deleted | no |
 | [ingest_takes_timestamps_for_integer_times](bug-ingest_takes_timestamps_for_integer_times.md) | An ingest wrote timestamps into a graph whose times are integers | yes |
 | [ingest_writes_a_cut_line](bug-ingest_writes_a_cut_line.md) | An ingest wrote a line that was cut off | yes |
 | [ingested_export_loses_its_bookmarks](bug-ingested_export_loses_its_bookmarks.md) | An export that was ingested lost its bookmarks | yes |
+| [input_time_wrong_unit](wrong-times.md) | An `input_time` in the wrong unit read the future | no |
 | [interrupt_repeats_a_batch](bug-interrupt_repeats_a_batch.md) | An interrupt repeated a batch | yes |
 | [interrupted_restore_loses_later_writes](bug-interrupted_restore_loses_later_writes.md) | A restore that was interrupted lost writes that were acknowledged after it | yes |
 | [kept_examples_spoil_the_state](bug-kept_examples_spoil_the_state.md) | An iterator that was kept for examples took over the loader's state | yes |
@@ -205,6 +212,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [old_image_seats_a_server_and_overrules_the_majority](bug-old_image_seats_a_server_and_overrules_the_majority.md) | An old image that seats another server overruled the majority, and writes were lost | yes |
 | [old_images_of_a_grown_cluster_overrule_the_majority](bug-old_images_of_a_grown_cluster_overrule_the_majority.md) | Old images from before the cluster grew overruled the majority | yes |
 | [old_snapshot_answers_after_an_image](bug-old_snapshot_answers_after_an_image.md) | An old snapshot goes on answering after all disks went back to images | yes |
+| [one_bad_time_empties_a_window](wrong-times.md) | One integer time in the wrong unit emptied the window | no |
 | [one_extra_loop_splits_the_ranks](bug-one_extra_loop_splits_the_ranks.md) | One rank's extra loop put the ranks in different passes | yes |
 | [one_full_disk_keeps_a_moved_cluster_down](bug-one_full_disk_keeps_a_moved_cluster_down.md) | One full disk kept a moved cluster down | yes |
 | [one_full_gateway_refuses_for_all](bug-one_full_gateway_refuses_for_all.md) | One gateway that lacked memory refused a large write for the whole cluster | yes |
@@ -228,6 +236,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | yes |
 | [pickle_holds_the_token](bug-pickle_holds_the_token.md) | A pickled graph held its token | no |
 | [power_cut_after_a_move_loses_the_graph](bug-power_cut_after_a_move_loses_the_graph.md) | A power cut soon after a move lost the graph | no |
+| [plain_number_as_time_window](wrong-times.md) | A window in seconds was taken for milliseconds | no |
 | [pyg_node_loader_refuses_repeated_seeds](bug-pyg_node_loader_refuses_repeated_seeds.md) | PyG's `NodeLoader` failed on a repeated seed | no |
 | [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | yes |
 | [pyg_workers_hide_their_lag](bug-pyg_workers_hide_their_lag.md) | PyG's workers handed over stale batches with a false lag | yes |

@@ -5,6 +5,8 @@ keeps one clock for each graph, and whatever is late gets the clock as its time.
 **The result.** The same nodes, edges and attributes as PyG's temporal sampler, at 2.3 to 2.6 times its batches a second. That was 46 to 60% of the plain job's nodes a second, and is 56 to 63% with [the staged kernels](read-kernels.md), against
 the 60% that we wanted. `git show f4dec0a:benchmarks/time/README.md` has the runs, and [docs/time.md](../docs/time.md) the rules.
 
+Later decisions changed some of this. What this page calls a late edge's time is now its `known_at`: see [late-edges](late-edges.md), [feeds](feeds.md) and [wrong-times](wrong-times.md).
+
 ## Where a late edge gets its time
 
 A write's parts are stored before it commits, so the gateway cannot know the clock. The parts keep the writer's own times. The catalog records the clock before each write, and each

@@ -28,6 +28,7 @@ def random_graph(address, name, rng, spell):
     nodes = {"id": spell(ids), "time": times, "x": np.c_[ids, times].astype(np.float32)}
     edges = {"src": spell(src), "dst": spell(dst), "time": rng.integers(SPAN // 2, SPAN, EDGES)}
     options = {"time": "time", "window": WINDOW, "drop_idle": True, "partitions": 4}
+    options["max_jump"] = 2 * WINDOW
     shoal.import_graph(address, nodes, edges, name=name, **options)
     return shoal.connect(address, PATIENCE, graph=name)
 
@@ -95,7 +96,7 @@ def test_when_a_node_was_created_does_not_depend_on_compaction(address):
 def test_a_negative_that_went_idle_and_came_back_is_not_drawn_from_before(address):
     nodes = {"id": [0, 1, 2], "time": [0, 0, 0], "x": np.zeros((3, 1), np.float32)}
     edges = {"src": [0, 0], "dst": [1, 2], "time": [1, 1]}
-    options = {"time": "time", "window": 100, "drop_idle": True}
+    options = {"time": "time", "window": 100, "drop_idle": True, "max_jump": 200}
     graph = shoal.import_graph(address, nodes, edges, name="back", **options)
     loader = LinkNeighborLoader(
         graph,

@@ -22,8 +22,9 @@ use crate::edge_data::EdgeData;
 use crate::packed::columns;
 use crate::{Epoch, Handle, Schema, Time};
 
-/// How many epochs keep their [`Waiting`] for further reads.
+/// How many epochs keep their [`Waiting`] for further reads. Only two do if those have many entries.
 const INDEXED_EPOCHS: usize = 8;
+const MANY_ENTRIES: usize = 1 << 17;
 
 /// Some entries, each with the slot of its list.
 #[derive(Clone, Default, Hash)]
@@ -145,10 +146,21 @@ impl Ahead {
         let found = indexed.iter().position(|it| it.0 == epoch).and_then(|at| indexed.remove(at));
         let lazy = found.unwrap_or_default().1;
         indexed.push_front((epoch, lazy.clone()));
-        let _oldest = indexed.remove(INDEXED_EPOCHS);
+        let is_large =
+            |(_, it): &(_, Lazy)| it.get().is_some_and(|it| it.entries.len() > MANY_ENTRIES);
+        let kept = if indexed.iter().any(is_large) { 2 } else { INDEXED_EPOCHS };
+        let _oldest = Vec::from_iter(indexed.iter().skip(kept).cloned());
+        indexed.truncate(kept);
         drop(indexed);
         let runs = || runs().map(|run| run.entries.clone()).collect();
         Some(lazy.get_or_init(|| Arc::new(Waiting::new(runs(), clock))).clone())
+    }
+
+    /// How many entries are later than `clock`.
+    pub fn count_after(&self, clock: Time) -> u64 {
+        self.beyond(clock)
+            .map(|run| (run.entries.lists.len() - run.entries.count_by(clock)) as u64)
+            .sum()
     }
 
     /// The slot and the neighbor of every entry that is later than `clock`.

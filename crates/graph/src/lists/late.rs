@@ -49,41 +49,50 @@ impl Late {
 
     /// Whether each mark has its time.
     pub fn is_sound(&self) -> bool {
-        let counted = (0..).map_while(|block| self.block(block)).try_fold(0, |count, it| {
-            let [bits, before] = it;
-            (before == count).then(|| count + u64::from(bits.count_ones()))
-        });
+        let counted =
+            self.marks.numbers().iter().map(words).try_fold(0, |count, [bits, before]| {
+                (before == count).then(|| count + u64::from(bits.count_ones()))
+            });
         counted == Some(self.count())
     }
 
-    /// The address of the mark that [`Late::find`] reads, for a prefetch.
+    /// Where the mark of the entry at a position is, unless it comes after the last late one.
     #[inline(always)]
-    pub fn mark(&self, position: u64) -> Option<&[u8; BLOCK_BYTES]> {
-        self.marks.numbers().get((position / BLOCK_ENTRIES) as usize)
-    }
-
-    /// Where the own time of the entry at a position is, if it is late. This does not read that time.
-    #[inline(always)]
-    pub fn find(&self, position: u64) -> Option<&[u8; 8]> {
-        let ([bits, before], bit) =
-            (self.block(position / BLOCK_ENTRIES)?, 1 << (position % BLOCK_ENTRIES));
-        let index = before + u64::from((bits & (bit - 1)).count_ones());
-        self.times.numbers().get(index as usize).filter(|_| bits & bit != 0)
+    pub fn mark(&self, position: u64) -> Option<Mark<'_>> {
+        let block = self.marks.numbers().get((position / BLOCK_ENTRIES) as usize)?;
+        Some(Mark { block, bit: 1 << (position % BLOCK_ENTRIES), times: &self.times })
     }
 
     /// The late entries among some positions, each as its distance from the first position and its time.
     pub fn within(&self, positions: Range<u64>) -> impl Iterator<Item = (u64, Time)> {
         let marked = self.marks.numbers::<BLOCK_BYTES>().len() as u64 * BLOCK_ENTRIES;
-        (0..)
-            .zip(positions.start..positions.end.min(marked))
-            .filter_map(|(at, position)| Some((at, Time::from_le_bytes(*self.find(position)?))))
+        (0..).zip(positions.start..positions.end.min(marked)).filter_map(|(at, position)| {
+            Some((at, Time::from_le_bytes(*self.mark(position)?.time()?)))
+        })
     }
+}
 
+/// The address of an entry's mark. Making one does not read the mark, so it can be prefetched first.
+pub(crate) struct Mark<'a> {
+    pub block: &'a [u8; BLOCK_BYTES],
+    bit: u64,
+    times: &'a Loaded,
+}
+
+impl<'a> Mark<'a> {
+    /// Where the entry's own time is, if it is late. This does not read that time.
     #[inline(always)]
-    fn block(&self, block: u64) -> Option<[u64; 2]> {
-        let words = u128::from_le_bytes(*self.marks.numbers().get(block as usize)?);
-        Some([words as u64, (words >> 64) as u64])
+    pub fn time(&self) -> Option<&'a [u8; 8]> {
+        let [bits, before] = words(self.block);
+        let index = (bits & self.bit != 0).then(|| (bits & (self.bit - 1)).count_ones())?;
+        self.times.numbers().get(before as usize + index as usize)
     }
+}
+
+#[inline(always)]
+fn words(block: &[u8; BLOCK_BYTES]) -> [u64; 2] {
+    let both = u128::from_le_bytes(*block);
+    [both as u64, (both >> 64) as u64]
 }
 
 /// Writes the columns of a [`Late`].

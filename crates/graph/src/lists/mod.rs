@@ -76,6 +76,8 @@ pub(crate) struct LiveStripe {
 /// All the stripes, in order of slot. The last one also takes the nodes that are created later.
 pub(crate) struct Lists {
     pub stripes: Vec<LiveStripe>,
+    /// Whether any stripe has a late entry.
+    pub has_late: bool,
     stripe_of_bucket: Box<[u16; BUCKETS]>,
 }
 
@@ -86,7 +88,8 @@ impl Lists {
         for (index, live) in stripes.iter().enumerate() {
             stripe_of_bucket[bucket_of(live.stripe.layout.first)..].fill(index as u16);
         }
-        Self { stripes, stripe_of_bucket }
+        let has_late = stripes.iter().any(|live| live.stripe.late.count() > 0);
+        Self { stripes, has_late, stripe_of_bucket }
     }
 
     /// The same lists, with a run of stripes replaced by others for the same slots.

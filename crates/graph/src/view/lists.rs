@@ -79,7 +79,7 @@ impl View {
         let expected = nodes.len().saturating_mul(fanout.0 as usize);
         let waiting = self.waiting(until);
         let waiting = waiting.as_deref();
-        let mut picks = Picks::new(&self.state.schema, waiting, expected, neighbors, edges);
+        let mut picks = Picks::new(&self.state, waiting, expected, neighbors, edges);
         let (mut spans, mut room) = (Spans::new(self, waiting, until, window)?, limit);
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
@@ -141,7 +141,7 @@ impl View {
             degree = block[0].len;
             let count = degree.saturating_sub(from).min(limit as u64) as usize;
             let mut picks =
-                Picks::new(&self.state.schema, waiting, count, neighbors, edges.as_deref_mut());
+                Picks::new(&self.state, waiting, count, neighbors, edges.as_deref_mut());
             let position = |at| block[0].first + from + at as u64;
             picks.add(block, 0, count, position);
             picks.read(block);

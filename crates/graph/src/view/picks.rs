@@ -13,6 +13,7 @@ use crate::lists::entries::Entry;
 use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
+use crate::state::State;
 use crate::{EdgeData, Handle, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
@@ -39,12 +40,13 @@ pub(super) struct Picks<'a> {
     entries: Vec<Entry<'a>>,
     count: usize,
     /// The first `noted_count` of these are the picks that need a second look: those in tails, or all
-    /// of them if attributes or edge ids are wanted or their stripe has late entries.
+    /// of them if attributes or edge ids are wanted or they `may_be_late`.
     noted: Vec<Pick>,
     noted_count: usize,
     wants_values: bool,
-    /// Whether one of the waiting picks is of a stripe that has late entries.
+    /// Whether times are wanted, and some stripe has late entries.
     may_be_late: bool,
+    notes_all: bool,
     /// For each pick in a tail, its index among the waiting picks, and where its entry is.
     in_tails: Vec<(u16, &'a Tails, u64)>,
 }
@@ -52,7 +54,7 @@ pub(super) struct Picks<'a> {
 impl<'a> Picks<'a> {
     /// `expected` is about how many entries will be picked in all.
     pub fn new(
-        schema: &'a Schema,
+        State { schema, lists, .. }: &'a State,
         waiting: Option<&'a Waiting>,
         expected: usize,
         neighbors: &'a mut Vec<Handle>,
@@ -61,6 +63,7 @@ impl<'a> Picks<'a> {
         let (edges, room) = (edges.filter(|_| schema.has_edge_data()), expected.clamp(1, CAPACITY));
         let (entries, noted) = (vec![Entry::NONE; room], vec![Pick::default(); room]);
         let (wants_values, in_tails) = (edges.is_some() && data_bytes(schema) > 0, Vec::new());
+        let may_be_late = edges.is_some() && lists.has_late;
         Self {
             schema,
             waiting,
@@ -71,7 +74,8 @@ impl<'a> Picks<'a> {
             noted,
             noted_count: 0,
             wants_values,
-            may_be_late: false,
+            may_be_late,
+            notes_all: wants_values || may_be_late,
             in_tails,
         }
     }
@@ -105,9 +109,7 @@ impl<'a> Picks<'a> {
     ) {
         let (entry_at, start, in_stripe) =
             (list.stripe.entries.finder(), list.start, list.in_stripe);
-        let has_late = list.stripe.late.count() > 0;
-        self.may_be_late |= has_late;
-        let noted_from = if self.wants_values | has_late { 0 } else { in_stripe };
+        let noted_from = if self.notes_all { 0 } else { in_stripe };
         let (noted, mut more) = (&mut self.noted[self.noted_count..][..count], 0);
         for (at, entry) in self.entries[self.count..][..count].iter_mut().enumerate() {
             let position = position(at);
@@ -144,7 +146,7 @@ impl<'a> Picks<'a> {
             &mut edges.times[start..]
         });
 
-        if std::mem::take(&mut self.may_be_late) && !times.is_empty() {
+        if self.may_be_late {
             read_own_times(block, noted, times);
         }
 
@@ -189,20 +191,19 @@ impl<'a> Picks<'a> {
 /// Gives the picks that are late entries of stripes their own times.
 #[inline(never)]
 fn read_own_times(block: &[Span], picks: &[Pick], times: &mut [Time]) {
-    let entry_of = |pick: &Pick| {
-        let list = &block[usize::from(pick.span)].list;
-        (pick.position < list.in_stripe).then_some((&list.stripe.late, list.start + pick.position))
-    };
-    let own_time = |pick: &Pick| entry_of(pick).and_then(|(late, position)| late.find(position));
+    let (mut marks, mut late) = (Vec::with_capacity(CAPACITY / 4), Vec::new());
     for group in picks.chunks(CAPACITY / 4) {
-        prefetch_all(group, |pick, fetch| {
-            fetch.add(entry_of(pick).and_then(|(late, position)| late.mark(position)));
-        });
-        prefetch_all(group, |pick, fetch| fetch.add(own_time(pick)));
         for pick in group {
-            if let Some(&time) = own_time(pick) {
-                times[usize::from(pick.place)] = Time::from_le_bytes(time);
+            let list = &block[usize::from(pick.span)].list;
+            if pick.position < list.in_stripe
+                && let Some(mark) = list.stripe.late.mark(list.start + pick.position)
+            {
+                marks.push((pick.place, mark));
             }
         }
+        prefetch_all(&marks, |(_, mark), fetch| fetch.add(Some(mark.block)));
+        late.extend(marks.drain(..).filter_map(|(place, mark)| Some((place, mark.time()?))));
+        prefetch_all(&late, |&(_, time), fetch| fetch.add(Some(time)));
+        late.drain(..).for_each(|(at, &time)| times[usize::from(at)] = Time::from_le_bytes(time));
     }
 }

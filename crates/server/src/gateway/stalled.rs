@@ -9,8 +9,8 @@
 //! Edges that have left the window never come back, so it is careful in three ways. A single
 //! refusal moves nothing. The clock goes only to the *earliest* time in the writes that
 //! were refused, so one with a wrong time does not count beside others, and none of them becomes late.
-//! And it never goes further at once than two windows, unless the graph has a `--max-jump`. Then it follows
-//! only a write that keeps to that limit, since any other could not have been committed.
+//! And it follows only a write that keeps to `--max-jump` and `--max-future`, since any other could not have
+//! been committed.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -28,7 +28,6 @@ use crate::ports::real_time;
 const LASTING: Duration = Duration::from_secs(5);
 /// Refusals that are further apart than this have nothing to do with each other.
 const FORGOTTEN: Duration = Duration::from_secs(120);
-const MOST_WINDOWS: i64 = 2;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The writes with times that a gateway has refused since it last committed one.
@@ -86,15 +85,11 @@ impl Gateway {
     /// Notes that a write with these `times` has found no room.
     pub(crate) fn note_refusal(&self, times: RangeInclusive<Time>) {
         if let Some(rules) = self.ports().state().schema().and_then(|schema| schema.timed)
-            && let Some(window) = rules.window
+            && let Some(max_jump) = rules.window.and(rules.max_jump)
             && rules.check_future(*times.end(), real_time()).is_ok()
             && let Some((first, last)) = self.stall.lock().refuse(times, Instant::now())
         {
-            let least = match rules.max_jump {
-                Some(max_jump) => last.saturating_sub(max_jump),
-                None => first.saturating_sub(window.saturating_mul(MOST_WINDOWS)),
-            };
-            self.follow(least..first);
+            self.follow(last.saturating_sub(max_jump)..first);
         }
     }
 
