@@ -22,6 +22,9 @@ Nothing else depends on the time of day, and a server whose clock jumps must not
 | The catalog leader's | If its clock jumped back, every write would be refused. |
 | **The gateway's, and before it refuses, the median of up to five servers'** | It costs nothing for a good write. A bad time passes only if the gateway's own clock is ahead too. |
 
+A full graph's clock follows the writes that it refuses, so that old edges can leave. With the new default it stopped following a feed that was more than half a window ahead, and such a graph
+stayed full. It now follows as far as it did, two windows, but only if the refused writes have advancing times. One write that is sent again and again still keeps to the limit.
+
 Existing graphs get the new defaults when they are converted, but for an integer graph without a window: its imported span is not known, and a jump deletes nothing there.
 A graph that was imported without edges has no clock yet, so its first integer time is not limited.
 

@@ -179,6 +179,10 @@ impl Clock {
         self.has_had_feeds |= !names.is_empty();
     }
 
+    pub fn keep_feeds_until(&mut self, until: crate::Time) {
+        self.feeds.values_mut().for_each(|feed| feed.active = until);
+    }
+
     /// Lets catalog time pass, in which feeds may go idle.
     pub fn tick(&mut self, at: crate::Time) {
         if at.since(self.period) >= LATELY {

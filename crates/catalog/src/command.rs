@@ -267,6 +267,9 @@ pub enum Command {
     },
     /// Changes nothing. Gives [`Outcome::ClockStatus`].
     ReadClock,
+    /// Keeps every feed from going idle until the next restore. A restore puts this in place of the first
+    /// epoch that it gives up, so that the rest of the old log cannot make an epoch by moving the clock.
+    PauseFeeds,
 }
 shoal_wire::oneof! {
     Command {
@@ -286,7 +289,7 @@ shoal_wire::oneof! {
         27: Admit { 1: key, 2: call, 3: write }, 28: Prolong { 1: key }, 29: CutLog { 1: through },
         30: ImportBookmarks(1: it),
         50: SetFeeds { 1: names, 2: idle_after, 3: nonce }, 51: Retry { 1: bookmark, 2: latest },
-        52: ReadClock,
+        52: ReadClock, 53: PauseFeeds,
     }
 }
 

@@ -106,7 +106,7 @@ impl TimeOptions {
         let default_limit = unit.map(|_| DEFAULT_LIMIT);
         let window = count("--window", self.window, 1)?;
         let week = count("--max-jump", default_limit, 1)?;
-        let default_jump = week.into_iter().chain(window.map(|window| (window / 2).max(1))).min();
+        let default_jump = week.into_iter().chain(window.map(Timed::max_jump_within)).min();
         if unit.is_none() && self.max_future.is_some() {
             let problem =
                 "the times are plain integers, which cannot be compared with the real time";

@@ -59,6 +59,11 @@ impl Timed {
     /// The default of `max_future`. It allows for writers whose clocks are a little fast.
     pub const MAX_FUTURE: Duration = Duration::from_secs(5 * 60);
 
+    /// The default of `max_jump` for a window, with which one wrong time cannot make all edges expire.
+    pub fn max_jump_within(window: i64) -> i64 {
+        (window / 2).max(1)
+    }
+
     /// Says what is wrong with a timestamp that is too far ahead of `now`, the real time since 1970.
     pub fn check_future(&self, time: Time, now: Duration) -> Result<(), String> {
         let now = self.unit.and_then(|unit| unit.count(now));

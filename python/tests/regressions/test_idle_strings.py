@@ -18,7 +18,7 @@ TWINS = ["jjmagdlpjokahfoe", "nabaanpbaanlhnkc"]
 def idle_graph(cluster):
     edges = {"src": ["imported"], "dst": ["too"], "t": [0]}
     rules = {"time": "t", "window": 10, "drop_idle": True, "scratch": cluster.folder}
-    shoal.import_graph(cluster.address, edges=edges, **rules)
+    shoal.import_graph(cluster.address, edges=edges, max_jump=1000, **rules)
     return cluster.connect()
 
 

@@ -79,7 +79,8 @@ def test_the_clock_follows_writes_whose_times_no_server_has_read(servers, write)
 @pytest.mark.parametrize("form", ["lines", "files"])
 def test_the_clock_follows_an_ingest_of_new_strings(servers, form, tmp_path):
     cluster = servers(1)
-    graph, pid = windowed(cluster, lambda ids: ids.astype(str)), cluster.processes[0].pid
+    graph = windowed(cluster, lambda ids: ids.astype(str), max_jump=2000)
+    pid = cluster.processes[0].pid
     edges = [("old", 15), ("after-the-gap", 1500), ("later", 1600)]
 
     def ingest(count):

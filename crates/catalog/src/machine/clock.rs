@@ -33,6 +33,12 @@ impl Catalog {
         clock.admit(bookmark, latest, partitions, now).map(|()| Outcome::Done)
     }
 
+    /// Counts every feed's idleness from this catalog time.
+    pub(super) fn keep_feeds_until(&mut self, until: crate::Time) -> Verdict {
+        self.clock.iter_mut().for_each(|clock| clock.keep_feeds_until(until));
+        Ok(Outcome::Done)
+    }
+
     pub(super) fn read_clock(&mut self) -> Verdict {
         let now = self.state.now;
         Ok(Outcome::ClockStatus(self.require_clock()?.status(now)))

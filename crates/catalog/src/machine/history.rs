@@ -7,7 +7,7 @@ use shoal_types::{Epoch, GraphId, mix};
 
 use super::Catalog;
 use crate::histories::Point;
-use crate::{ClusterId, Outcome, Verdict};
+use crate::{ClusterId, Verdict};
 
 /// The cluster's catalog remembers this many of its latest leaders. A member or a mirror is known to
 /// follow another history if it disagrees about which leader made an entry, so that cannot be told of one
@@ -64,7 +64,7 @@ impl Catalog {
             Some(graph) => layout.lineage.restore(history_id(graph, cluster.0)),
             None => layout.overruled.extend(overruled.clone()),
         }
-        Ok(Outcome::Done)
+        self.keep_feeds_until(self.state.now)
     }
 }
 

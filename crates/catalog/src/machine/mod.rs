@@ -180,6 +180,7 @@ impl Catalog {
             }
             Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
             Command::ReadClock => self.read_clock(),
+            Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
             // This entry's writes are committed later, so they are in neither the epoch nor the bookmarks.
             Command::ListBookmarks => {

@@ -149,3 +149,18 @@ fn a_feed_that_is_far_ahead_waits_and_is_not_idle_and_the_slowest_never_waits() 
     assert_eq!(feed(&mut rig, "b", [200, 201], 1), Err(Refusal::Ahead("a".into())));
     assert_eq!(feed(&mut rig, "a", [150, 160], 1).unwrap().clock, Some(150));
 }
+
+#[test]
+fn paused_feeds_make_no_epoch_until_a_restore_has_given_them_their_time_again() {
+    let mut rig = with_feeds();
+    let epoch = feed(&mut rig, "a", [110, 150], 1).unwrap().epoch;
+    let restore = Command::Restore { cluster: ClusterId(77), overruled: Default::default() };
+    for command in [Command::PauseFeeds, restore] {
+        rig.must(command);
+        for _ in 0..IDLE_AFTER.as_secs() {
+            assert_eq!(rig.state().newest(), epoch);
+            rig.entry(Duration::from_secs(1), Vec::new());
+        }
+    }
+    assert_eq!(status(&mut rig).time, Some(150));
+}

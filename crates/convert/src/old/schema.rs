@@ -79,7 +79,7 @@ impl From<Timed> for shoal_types::Timed {
         let Timed { window, row_step, drop_idle, unit, max_late, max_jump, first_clock } = old;
         let unit = unit.map(shoal_types::TimeUnit::from);
         // The graph gets today's defaults, but for the one that depends on the span of the imported times.
-        let max_jump = max_jump.or(window.map(|window| (window / 2).max(1)));
+        let max_jump = max_jump.or(window.map(Self::max_jump_within));
         let max_future = unit.and_then(|unit| unit.count(Self::MAX_FUTURE));
         let last_time = Some(first_clock).filter(|&time| Self::is_valid(time));
         Self {

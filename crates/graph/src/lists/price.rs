@@ -33,7 +33,10 @@ pub(crate) fn cost(schema: &Schema, nodes: u64, entries: u64) -> Cost {
         (12 + times + data_bytes(schema) as u64, entry_bytes(schema, NARROW_BYTES) + 4);
     let seen = if schema.repeats() == Repeats::Merge { 40 + logged } else { 0 };
     // An entry is in a tail whose last block may be empty, and in the stripe that compaction builds beside it.
-    let entry = Cost::new(2 * Tails::entry_bytes(schema) + stripe + seen, 36, stripe);
+    // Only the commit shows whether it is late, and so has its own time in both.
+    let own = times / 2;
+    let entry =
+        Cost::new(2 * (Tails::entry_bytes(schema) + own) + stripe + own + seen, 36, stripe + own);
     // A list that gets an entry may begin a tail, whose first block has room for four.
     let tail = Tails::RECORD_BYTES + 2 * Tails::entry_bytes(schema) + list_bytes(schema);
     let lines = entries.min(nodes.div_ceil(8));

@@ -93,7 +93,11 @@ impl Replica {
             Owed { memory: unsaved + manifest.bytes_of(&[Kind::Log]) + 2 * largest, disk: unsaved };
         // A run of string ids is deleted only once all of it has been merged into the archive's stripes.
         let archive = Owed { memory: 0, disk: manifest.bytes_of(&[Kind::NewStrings]) };
+        // Entries that are ahead of the clock have yet to be appended, by an epoch that brings no room for that.
+        let ahead = state.nodes.ahead.count_after(state.nodes.timeline.last().clock);
+        let ahead = crate::lists::price::cost(&self.schema, state.totals.slots.into(), ahead);
         log + archive
+            + Owed { memory: ahead.lasting_memory, disk: ahead.disk }
             + state.nodes.owed(manifest.bytes_of(&[Kind::Slots, Kind::Names]))
             + self.rows.owed()
             + state.lists.owed(&self.schema, &state.filled, state.totals.slots)

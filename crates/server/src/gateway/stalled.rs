@@ -10,7 +10,8 @@
 //! refusal moves nothing. The clock goes only to the *earliest* time in the writes that
 //! were refused, so one with a wrong time does not count beside others, and none of them becomes late.
 //! And it follows only a write that keeps to `--max-jump` and `--max-future`, since any other could not have
-//! been committed.
+//! been committed. The default `--max-jump` of plain integers is only meant to stop a single wrong time. So on
+//! such a graph it also follows writes whose times advance, by up to two windows.
 
 use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
@@ -18,7 +19,7 @@ use std::time::Duration;
 use shoal_catalog::{Ack, Command, Outcome, WriteTimes};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{CLOCK_FOLLOWS, NEARLY_FULL};
-use shoal_types::{Schema, Time};
+use shoal_types::{Schema, Time, Timed};
 use tokio::time::Instant;
 
 use super::Gateway;
@@ -28,6 +29,7 @@ use crate::ports::real_time;
 const LASTING: Duration = Duration::from_secs(5);
 /// Refusals that are further apart than this have nothing to do with each other.
 const FORGOTTEN: Duration = Duration::from_secs(120);
+const MOST_WINDOWS: i64 = 2;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The writes with times that a gateway has refused since it last committed one.
@@ -43,21 +45,24 @@ struct Refusals {
     last: Instant,
     /// The first and the last time in the write that begins earliest.
     earliest: (Time, Time),
+    /// Whether some write began after that one had ended.
+    do_advance: bool,
 }
 
 impl Stall {
-    /// Notes a refusal. If they have lasted, it returns the earliest write's times and begins anew.
-    fn refuse(&mut self, times: RangeInclusive<Time>, now: Instant) -> Option<(Time, Time)> {
-        let earliest @ (_, latest) = times.into_inner();
+    /// Notes a refusal. If they have lasted, it returns them and begins anew.
+    fn refuse(&mut self, times: RangeInclusive<Time>, now: Instant) -> Option<Refusals> {
+        let earliest @ (start, latest) = times.into_inner();
         // Such a write would not have moved the clock, and does not hold it back either.
         if Some(latest) <= self.clock {
             return None;
         }
         self.refusals.take_if(|it| now - it.last > FORGOTTEN);
-        let new = Refusals { first: now, last: now, earliest };
+        let new = Refusals { first: now, last: now, earliest, do_advance: false };
         let refusals = self.refusals.get_or_insert(new);
         (refusals.last, refusals.earliest) = (now, refusals.earliest.min(earliest));
-        self.refusals.take_if(|it| now - it.first >= LASTING).map(|it| it.earliest)
+        refusals.do_advance |= start > refusals.earliest.1;
+        self.refusals.take_if(|it| now - it.first >= LASTING)
     }
 }
 
@@ -85,11 +90,18 @@ impl Gateway {
     /// Notes that a write with these `times` has found no room.
     pub(crate) fn note_refusal(&self, times: RangeInclusive<Time>) {
         if let Some(rules) = self.ports().state().schema().and_then(|schema| schema.timed)
-            && let Some(max_jump) = rules.window.and(rules.max_jump)
+            && let Some(window) = rules.window
             && rules.check_future(*times.end(), real_time()).is_ok()
-            && let Some((first, last)) = self.stall.lock().refuse(times, Instant::now())
+            && let Some(refusals) = self.stall.lock().refuse(times, Instant::now())
         {
-            self.follow(last.saturating_sub(max_jump)..first);
+            let Refusals { earliest: (first, last), do_advance, .. } = refusals;
+            let default = Timed::max_jump_within(window);
+            let max_jump = rules.max_jump.unwrap_or(default);
+            let least = match do_advance && rules.unit.is_none() && max_jump == default {
+                true => first.saturating_sub(window.saturating_mul(MOST_WINDOWS)),
+                false => last.saturating_sub(max_jump),
+            };
+            self.follow(least..first);
         }
     }
 
@@ -128,13 +140,16 @@ mod tests {
     fn the_clock_follows_the_earliest_of_lasting_refusals() {
         let (mut stall, began) = (Stall { clock: Some(10), refusals: None }, Instant::now());
         let mut refuse = |second, earliest, latest| {
-            stall.refuse(earliest..=latest, began + Duration::from_secs(second))
+            stall
+                .refuse(earliest..=latest, began + Duration::from_secs(second))
+                .map(|it| (it.earliest, it.do_advance))
         };
         assert_eq!(refuse(0, 900, 900), None);
         assert_eq!(refuse(500, 900, 900), None, "the first was given up long ago");
         assert_eq!(refuse(501, 20, 30), None);
         assert_eq!(refuse(506, 5, 10), None, "it has no time after the clock");
-        assert_eq!(refuse(507, 900, 900), Some((20, 30)));
+        assert_eq!(refuse(507, 900, 900), Some(((20, 30), true)));
         assert_eq!(refuse(508, 900, 900), None);
+        assert_eq!(refuse(513, 900, 900), Some(((900, 900), false)));
     }
 }

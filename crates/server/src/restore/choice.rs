@@ -208,6 +208,8 @@ fn undo_commits(
                         | MoveClock(_)
                         | Checkpointed { .. }
                         | Command::Save { .. }
+                        | Command::SetFeeds { .. }
+                        | Command::Retry { .. }
                         | Pin { .. }
                         | Unpin { .. }
                 );
@@ -219,6 +221,8 @@ fn undo_commits(
         let mut entry = decode(index, bytes)?;
         let orders = entry.commands.into_iter().enumerate().filter(stays);
         entry.commands = orders.map(|(_, order)| order).collect();
+        let cut_here = from.iter().filter(|&(_, &first)| first == index).map(|(&id, _)| Some(id));
+        entry.commands.extend(cut_here.map(|id| Order::Command(id, Command::PauseFeeds.into())));
         *bytes = wire::encode(&entry);
     }
     Ok(())
