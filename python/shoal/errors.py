@@ -27,9 +27,16 @@ class Unavailable(Error):
     partitions: list[int]
     """The partitions that could not answer. Empty if the trouble was elsewhere."""
 
-    def __init__(self, message: str, partitions: Iterable[int] = ()) -> None:
+    lack: str | None
+    """`"memory"` or `"disk"` if a write found that nearly full, and `"busy"` if too many other
+    writes were ahead of it."""
+
+    def __init__(
+        self, message: str, partitions: Iterable[int] = (), lack: str | None = None
+    ) -> None:
         super().__init__(message)
         self.partitions = list(partitions)
+        self.lack = lack
 
 
 class WriteInDoubt(Error):

@@ -219,7 +219,8 @@ class Graph(Reader):
             # If new strings find no room, the write is never sent, and no server sees its times.
             dated = {"time": time, "row_time": row_time}
             known = [times(name, it, np.size(it)) for name, it in dated.items() if it is not None]
-            self._client.note_refusal(str(error), b"".join(known))
+            if error.lack in ("memory", "disk"):
+                self._client.note_refusal(b"".join(known))
             raise
         if len(src) != len(dst):
             raise InvalidArgument(f"src has {len(src)} ids and dst {len(dst)}: they must pair up")

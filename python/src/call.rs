@@ -8,7 +8,7 @@ use pyo3::exceptions::{PyKeyboardInterrupt, PyValueError};
 use pyo3::import_exception;
 use pyo3::panic::PanicException;
 use pyo3::prelude::*;
-use shoal_client::{Call, Error};
+use shoal_client::{Call, Error, Lack, Resource};
 
 import_exception!(shoal.errors, EpochExpired);
 import_exception!(shoal.errors, InvalidArgument);
@@ -92,16 +92,21 @@ pub fn interruptibly<T: Send>(
 pub fn exception(error: Error) -> PyErr {
     let message = error.to_string();
     match error {
-        Error::Unavailable { partitions, .. } => {
+        Error::Unavailable { partitions, lack, .. } => {
             let partitions: Vec<_> = partitions.iter().map(|partition| partition.0).collect();
-            Unavailable::new_err((message, partitions))
+            let lack = lack.map(|lack| match lack {
+                Lack::Busy => "busy",
+                Lack::Full(full) if full.resource == Resource::Memory => "memory",
+                Lack::Full(_) => "disk",
+            });
+            Unavailable::new_err((message, partitions, lack))
         }
         Error::WriteInDoubt { key, .. } => WriteInDoubt::new_err((message, key)),
         Error::ChangeInDoubt(_) => WriteInDoubt::new_err((message, "")),
         Error::UnknownNode { ids, .. } => UnknownNode::new_err((message, ids)),
         Error::EpochExpired(_) => EpochExpired::new_err(message),
         Error::TimeExpired(_) => TimeExpired::new_err(message),
-        Error::InvalidArgument(_) => InvalidArgument::new_err(message),
+        Error::InvalidArgument(_) | Error::TooLarge(_) => InvalidArgument::new_err(message),
         Error::OtherHistory(_) => OtherHistory::new_err(message),
         Error::Unauthorized(_) => Unauthorized::new_err(message),
         Error::Interrupted => PyKeyboardInterrupt::new_err(message),

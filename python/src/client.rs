@@ -214,10 +214,10 @@ impl Client {
         call(py, timeout, |call| self.0.set_feeds(&names, idle_after, call))
     }
 
-    /// Gives the times of a write whose new string ids have met this refusal.
-    fn note_refusal(&self, py: Python, refusal: &str, times: &[u8]) -> PyResult<()> {
+    /// Gives the times of a write whose new string ids have found no room.
+    fn note_refusal(&self, py: Python, times: &[u8]) -> PyResult<()> {
         call(py, None, |_| {
-            self.0.note_refusal(refusal, call::ids(times).iter());
+            self.0.note_refusal(call::ids(times).iter());
             Ok(())
         })
     }

@@ -157,7 +157,10 @@ pub fn exit_status(outcome: anyhow::Result<()>) -> ExitCode {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
             eprintln!("error: {error:#}");
-            ExitCode::FAILURE
+            match error.downcast_ref() {
+                Some(shoal_server::StartError::Removed(_)) => shoal_local::REMOVED_STATUS.into(),
+                _ => ExitCode::FAILURE,
+            }
         }
     }
 }

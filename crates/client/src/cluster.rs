@@ -53,6 +53,8 @@ pub struct Process {
     pub caching: [Caching; Dtype::ALL.len()],
     pub channels: Channels,
     pub router: Mutex<WriteRouter>,
+    /// What the retries and hedges of writes spend from.
+    pub budget: shoal_protocol::hedging::Budget,
     /// When an acknowledgement last made this process ask for a newer map.
     asked_for_map: Mutex<Option<Instant>>,
 }

@@ -5,6 +5,10 @@
 //! If a copy of a write or pin is never answered, the outcome is in doubt. So any server but the first
 //! must answer a ping before it is sent such a copy. [`Progress`] decides when a call is no longer
 //! worth another copy, and when it is over.
+//!
+//! Copies of writes must not add to an overload. So a server that is slow to answer one is asked whether it
+//! has a backlog, and is waited for if it has. And unless a write is leaving a server that seems dead, each
+//! further copy waits for the process's [`Budget`](shoal_protocol::hedging::Budget).
 
 use std::sync::Arc;
 use std::time::{Duration, Instant};
@@ -149,13 +153,24 @@ impl Cluster {
                 Err(error) => (server, Err(error.into())),
             }
         };
+        let ask_about_backlog = async |server: ServerId, address: String| {
+            let request =
+                self.addressed(proto::BacklogRequest {}, deadline.left(), deadline.left());
+            if let Ok(mut graph) = process.channels.graph(&self.dialer, &address)
+                && graph.backlog(request).await.is_ok_and(|reply| reply.get_ref().is_moving)
+            {
+                lock(&process.router).note_backlog(server, Instant::now());
+            }
+        };
         let strike = |server| lock(&process.health).strike(server, Instant::now());
 
         let mut route = Route::new(&process, &map, gateway);
         let mut attempts = Attempts::new(hedge_delay, Instant::now());
         let mut progress = Progress::new(kind, map.servers.len(), Instant::now(), allowed);
         let (mut pings, mut copies) = (FuturesUnordered::new(), FuturesUnordered::new());
-        let mut has_looked_beyond = false;
+        let (mut questions, mut payment) = (FuturesUnordered::new(), FuturesUnordered::new());
+        let is_write = matches!(kind, Kind::Write { .. });
+        let (mut has_looked_beyond, mut has_paid, mut paid_for) = (false, false, None);
         runtime.block_on(async {
             while !(deadline.passed() || progress.is_over(Instant::now())) {
                 deadline.check_interrupted().map_err(not_sent)?;
@@ -169,8 +184,23 @@ impl Cluster {
                 if route.is_left_behind() {
                     attempts.hurry(now);
                 }
-                let next = attempts.next(now, |silent| {
-                    silent.iter().copied().for_each(strike);
+                if is_write && let Some(holder) = route.wait_for_backlog(&mut attempts, now) {
+                    questions.push(ask_about_backlog(holder, map.servers[&holder].clone()));
+                }
+                let is_due = now >= attempts.next_at() && progress.wants_copy(now);
+                let must_pay = is_write && is_due && !has_paid && route.must_pay(now);
+                if !must_pay {
+                    payment.clear();
+                } else if payment.is_empty() {
+                    progress.was_held_back = true;
+                    payment.push(process.budget.spend());
+                }
+                let choose = |silent: &[ServerId]| {
+                    silent
+                        .iter()
+                        .copied()
+                        .filter(|_| !has_paid || gateway.is_none())
+                        .for_each(strike);
                     let is_wanted = silent.len() < MAX_COPIES && progress.wants_copy(now);
                     let next = is_wanted.then(|| route.next(silent, now))??;
                     // The silence may mean that a firewall has forgotten this process's connections.
@@ -178,8 +208,9 @@ impl Cluster {
                         process.channels.renew(&map.servers[&next], deadline.began);
                     }
                     Some(next)
-                });
-                if let Some(server) = next {
+                };
+                if !must_pay && let Some(server) = attempts.next(now, choose) {
+                    paid_for = std::mem::take(&mut has_paid).then_some(server);
                     if kind.is_change() && attempts.sent() > 1 {
                         pings.push(ping(server, map.servers[&server].clone()));
                     } else {
@@ -188,10 +219,17 @@ impl Cluster {
                     }
                 }
 
-                let wake = attempts.next_at().min(deadline.at).min(now + Deadline::TICK);
+                let wake = deadline.at.min(now + Deadline::TICK);
+                let wake = if must_pay { wake } else { wake.min(attempts.next_at()) };
                 let (server, status) = tokio::select! {
                     Some((server, reply)) = copies.next() => match reply {
-                        Ok(reply) => return Ok((server, reply)),
+                        Ok(reply) => {
+                            if is_write {
+                                let is_busy = lock(&process.router).is_busy(server, Instant::now());
+                                process.budget.earn(is_busy || paid_for == Some(server));
+                            }
+                            return Ok((server, reply));
+                        }
                         Err(status) => (server, status),
                     },
                     Some((server, answer)) = pings.next() => match answer {
@@ -206,11 +244,18 @@ impl Cluster {
                         }
                         Err(status) => (server, status),
                     },
+                    Some(()) = payment.next() => {
+                        has_paid = true;
+                        continue;
+                    }
+                    Some(()) = questions.next() => continue,
                     () = tokio::time::sleep_until(wake.into()) => continue,
                 };
-                if Error::from_status(&status).is_none() {
+                let error = Error::from_status(&status);
+                if error.is_none() {
                     strike(server);
                 }
+                route.failed(server, error.as_ref(), Instant::now());
                 attempts.failed(server, Instant::now());
                 let denials = progress.denials();
                 progress.failed(server, &map.servers[&server], &status, Instant::now());

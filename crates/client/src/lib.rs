@@ -65,7 +65,7 @@ pub use process::prepare_for_forks;
 pub use scan::{EdgePage, NodePage};
 pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};
-pub use shoal_protocol::{Error, ServerId};
+pub use shoal_protocol::{Error, Full, Lack, Resource, ServerId};
 pub use shoal_types::{Dtype, Epoch, PartitionId, Position, Schema, Time, TimeUnit, Timed};
 pub use snapshot::{At, Snapshot};
 pub use source::Source;

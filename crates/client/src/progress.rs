@@ -8,8 +8,7 @@
 use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
-use shoal_protocol::limits::{MEMORY_FULL, NEVER_FITS};
-use shoal_protocol::{Error, ServerId, majority};
+use shoal_protocol::{Error, Full, Lack, Resource, ServerId, majority};
 use tonic::Status;
 
 /// Once a copy is refused, the others are waited for until this long after the call began. A silent
@@ -19,10 +18,11 @@ const WAIT_FOR_CERTAINTY: Duration = Duration::from_millis(2100);
 /// After a late refusal, the other copies still have this long. Gateways that waited for the same
 /// election answer at nearly the same time.
 const WAIT_AFTER_REFUSAL: Duration = Duration::from_millis(300);
-/// If servers say that their memory is full, the client stops sending copies once the call has lasted
-/// this long.
+/// If servers say that their memory is full, the client sends no copy once the call has lasted for the first
+/// of these times, and none that is likely to be refused after the second.
 const WAIT_FOR_MEMORY: Duration = Duration::from_millis(1500);
-/// A gateway that lacks the memory to take a write speaks only for itself, so this many are tried, or a
+const REFUSED_WITHIN: Duration = Duration::from_secs(2);
+/// A gateway that lacks the memory to take a write may speak only for itself, so this many are tried, or a
 /// majority if that is fewer.
 const FULL_GATEWAYS: usize = 3;
 
@@ -49,10 +49,8 @@ impl Kind {
         match (self, refusal) {
             // Another copy may yet succeed: the node may be created a moment later, and the write's
             // condition may come to hold. And a write that is too large now may have fitted just before.
-            (Self::Write { .. }, Error::UnknownNode { .. }) => false,
-            (Self::Write { is_conditional }, Error::InvalidArgument(_)) => {
-                !is_conditional && !never_fits(refusal)
-            }
+            (Self::Write { .. }, Error::UnknownNode { .. } | Error::TooLarge(_)) => false,
+            (Self::Write { is_conditional }, Error::InvalidArgument(_)) => !is_conditional,
             _ => true,
         }
     }
@@ -89,6 +87,10 @@ pub struct Progress {
     deniers: BTreeSet<ServerId>,
     /// The servers that have failed the call for lack of memory, their own or another's.
     full: BTreeSet<ServerId>,
+    /// How often they have done so.
+    times_full: u32,
+    /// Whether a copy has had to wait for the budget.
+    pub was_held_back: bool,
     /// Whether a copy that has failed may have had its effect all the same.
     in_doubt: bool,
 }
@@ -108,6 +110,8 @@ impl Progress {
             foreign,
             deniers: BTreeSet::new(),
             full: BTreeSet::new(),
+            times_full: 0,
+            was_held_back: false,
             in_doubt,
         }
     }
@@ -122,15 +126,16 @@ impl Progress {
         let elapsed = now - self.began;
         let any_failed = self.refusal.is_some() || self.transport.is_some();
         let is_too_late = any_failed && elapsed >= self.allowed - self.allowed / 4;
-        let stays_full = elapsed >= WAIT_FOR_MEMORY && self.is_memory_full();
-        !(self.refused_at.is_some() || is_too_late || stays_full)
+        !(self.refused_at.is_some() || is_too_late || self.stays_full(elapsed))
     }
 
-    /// Whether a partition's replicas lack the memory for the call, or enough gateways do.
-    fn is_memory_full(&self) -> bool {
-        let Some(Error::Unavailable { partitions, message }) = &self.refusal else { return false };
+    /// Whether a partition's replicas lack the memory for the call, or enough gateways do, and it is time to say so.
+    fn stays_full(&self, elapsed: Duration) -> bool {
+        let Some(full) = self.refusal.as_ref().and_then(full_memory) else { return false };
+        let next_refusal = elapsed + elapsed / self.times_full.max(1);
         let tried = self.full.union(&self.holders).count();
-        message.contains(MEMORY_FULL) && (!partitions.is_empty() || self.speak_for_all(tried))
+        (elapsed >= WAIT_FOR_MEMORY || next_refusal >= REFUSED_WITHIN)
+            && (full.is_everywhere || self.speak_for_all(tried))
     }
 
     /// Whether this many gateways that lack memory are enough to give up.
@@ -161,11 +166,15 @@ impl Progress {
     /// Notes that a server has failed to answer its copy, or the ping that comes before a copy.
     pub fn failed(&mut self, server: ServerId, address: &str, status: &Status, now: Instant) {
         let had_copy = self.holders.remove(&server);
-        let is_full = status.message().contains(MEMORY_FULL);
-        self.full.extend(is_full.then_some(server));
+        let error = Error::from_status(status);
+        let full = error.as_ref().and_then(full_memory);
+        self.full.extend(full.map(|_| server));
+        self.times_full += u32::from(full.is_some());
         // An earlier refusal for a passing cause must not hide that memory is full everywhere.
-        let is_decisive = is_full && self.speak_for_all(self.full.len());
-        match Error::from_status(status) {
+        let is_decisive =
+            full.is_some_and(|it| it.is_everywhere || self.speak_for_all(self.full.len()));
+        let has_cause = self.refusal.as_ref().is_some_and(|it| it.lack() != Some(Lack::Busy));
+        match error {
             None => {
                 self.in_doubt |= had_copy && !never_connected(status);
                 self.transport = Some(format!("{address}: {}", status.message()));
@@ -187,7 +196,7 @@ impl Progress {
                 }
             }
             Some(Error::Unavailable { partitions, .. })
-                if partitions.is_empty() && self.refusal.is_some() && !is_decisive => {}
+                if partitions.is_empty() && has_cause && !is_decisive => {}
             Some(error @ Error::Unavailable { .. }) => self.refusal = Some(error),
             Some(error) => (self.refusal, self.refused_at) = (Some(error), Some(now)),
         }
@@ -195,7 +204,15 @@ impl Progress {
 
     /// What the caller is told, after this many tries.
     pub fn conclude(self, tries: usize, timeout: Duration) -> Failed {
-        let error = self.refusal.unwrap_or_else(|| {
+        let held_back = || Error::Unavailable {
+            partitions: Vec::new(),
+            message: format!(
+                "the write was not sent within {timeout:?}, since its server is overloaded with writes: send it again later"
+            ),
+            lack: Some(Lack::Busy),
+        };
+        let refusal = self.refusal.or_else(|| (self.was_held_back && tries == 0).then(held_back));
+        let error = refusal.unwrap_or_else(|| {
             let last = self.transport.map(|last| format!("; the last failure was at {last}"));
             Error::unavailable(format!(
                 "no server answered within {timeout:?} (tries: {tries}{}): run `shoal status` to see why",
@@ -206,9 +223,8 @@ impl Progress {
     }
 }
 
-/// Whether the servers said that they are too small for a write.
-pub(crate) fn never_fits(error: &Error) -> bool {
-    error.to_string().contains(NEVER_FITS)
+fn full_memory(error: &Error) -> Option<Full> {
+    error.full().filter(|full| full.resource == Resource::Memory)
 }
 
 pub(crate) fn never_connected(status: &Status) -> bool {
@@ -223,6 +239,12 @@ mod tests {
     const HOUR: Duration = Duration::from_secs(3600);
     const FIRST: ServerId = ServerId(0);
     const SECOND: ServerId = ServerId(1);
+
+    fn full(is_everywhere: bool) -> Status {
+        let full = Full { resource: Resource::Memory, is_everywhere, clock_follows: false };
+        let lack = Some(shoal_protocol::Lack::Full(full));
+        Error::Unavailable { partitions: Vec::new(), message: String::new(), lack }.into()
+    }
 
     /// A write that the first server has been sent.
     fn write(began: Instant) -> Progress {
@@ -247,7 +269,7 @@ mod tests {
 
     #[test]
     fn a_write_that_is_too_large_is_not_sent_again_and_waits_for_its_other_copy() {
-        let (began, refusal) = (Instant::now(), Error::InvalidArgument(NEVER_FITS.into()).into());
+        let (began, refusal) = (Instant::now(), Error::TooLarge(String::new()).into());
         let (mut progress, at) = (write(began), began + WAIT_AFTER_REFUSAL);
         progress.sent(SECOND);
         progress.failed(FIRST, "first", &refusal, at);
@@ -258,7 +280,7 @@ mod tests {
 
     #[test]
     fn while_memory_stays_full_a_write_waits_only_for_the_servers_that_hold_it() {
-        let (began, full) = (Instant::now(), Error::unavailable(MEMORY_FULL).into());
+        let (began, full) = (Instant::now(), full(false));
         let (mut progress, later) = (write(began), began + WAIT_FOR_MEMORY);
         progress.failed(FIRST, "first", &full, began);
         assert!(progress.wants_copy(began) && !progress.is_over(began));
@@ -271,7 +293,7 @@ mod tests {
 
     #[test]
     fn one_gateway_that_is_slow_to_find_its_memory_full_does_not_end_a_write() {
-        let (began, full) = (Instant::now(), Error::unavailable(MEMORY_FULL).into());
+        let (began, full) = (Instant::now(), full(false));
         let (mut progress, later) = (write(began), began + WAIT_FOR_MEMORY);
         progress.failed(FIRST, "first", &full, later);
         assert!(progress.wants_copy(later));
@@ -279,7 +301,7 @@ mod tests {
 
     #[test]
     fn a_write_that_was_first_refused_as_overloaded_ends_once_enough_gateways_are_full() {
-        let (began, full) = (Instant::now(), Error::unavailable(MEMORY_FULL).into());
+        let (began, full) = (Instant::now(), full(false));
         let (mut progress, later) = (write(began), began + WAIT_FOR_MEMORY);
         progress.failed(FIRST, "first", &Error::unavailable("overloaded").into(), began);
         for server in [SECOND, FIRST] {
@@ -288,6 +310,25 @@ mod tests {
             progress.failed(server, "either", &full, later);
         }
         assert!(progress.is_over(later));
-        assert!(progress.conclude(3, HOUR).error.to_string().contains(MEMORY_FULL));
+        assert!(progress.conclude(3, HOUR).error.full().is_some());
+    }
+
+    #[test]
+    fn a_slow_refusal_that_speaks_for_all_gateways_is_not_followed_by_another() {
+        let began = Instant::now();
+        let (mut progress, later) = (write(began), began + REFUSED_WITHIN / 2);
+        progress.failed(FIRST, "first", &full(true), later);
+        assert!(progress.is_over(later));
+    }
+
+    #[test]
+    fn the_words_of_a_refusal_decide_nothing() {
+        let (began, words) =
+            (Instant::now(), Error::unavailable("the memory is nearly full").into());
+        let (mut progress, later) = (write(began), began + REFUSED_WITHIN);
+        for server in [FIRST, SECOND] {
+            progress.failed(server, "either", &words, later);
+        }
+        assert!(progress.wants_copy(later));
     }
 }

@@ -1,13 +1,17 @@
 //! The servers that one call tries, in turn.
 
 use std::collections::VecDeque;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
-use shoal_protocol::{ClusterMap, ServerId};
+use shoal_protocol::hedging::Attempts;
+use shoal_protocol::{ClusterMap, Error, Lack, ServerId};
 
 use crate::cluster::Process;
 use crate::process::lock;
 use crate::write_router::rank;
+
+/// A server that has a write is asked about its backlog once it has been silent for this long.
+const ASK_AFTER: Duration = Duration::from_millis(250);
 
 /// The servers that a call has yet to try. Those that failed recently come last.
 pub struct Route<'a> {
@@ -18,6 +22,8 @@ pub struct Route<'a> {
     is_routed: bool,
     /// The server that the call was last sent to, and when. Each sending is a *copy* of the call.
     latest: Option<(ServerId, Instant)>,
+    /// Whether a server that is alive has refused the last copy.
+    was_refused: bool,
 }
 
 impl<'a> Route<'a> {
@@ -33,7 +39,13 @@ impl<'a> Route<'a> {
         servers.sort_by_key(|&server| {
             health.avoids(server, now) || (Some(server) != gateway && router.shuns(server, now))
         });
-        Self { process, servers: servers.into(), is_routed: gateway.is_some(), latest: None }
+        Self {
+            process,
+            servers: servers.into(),
+            is_routed: gateway.is_some(),
+            latest: None,
+            was_refused: false,
+        }
     }
 
     /// Chooses the server for the next copy of the call. `holders` are the servers that have a copy and
@@ -42,6 +54,7 @@ impl<'a> Route<'a> {
         let turn = self.servers.iter().position(|server| !holders.contains(server))?;
         let server = self.servers[turn];
         self.servers.rotate_left(turn + 1);
+        self.was_refused = false;
         if let Some((late, _)) = self.latest.replace((server, now))
             && self.is_routed
             && holders.contains(&late)
@@ -49,6 +62,46 @@ impl<'a> Route<'a> {
             lock(&self.process.router).overdue(late, server, now);
         }
         Some(server)
+    }
+
+    /// Postpones a write's next copy for as long as the server that has the latest reports a backlog. Returns
+    /// that server if it is time to ask it.
+    pub fn wait_for_backlog(
+        &self,
+        attempts: &mut Attempts<ServerId>,
+        now: Instant,
+    ) -> Option<ServerId> {
+        let ((holder, sent), mut router) = (self.latest?, lock(&self.process.router));
+        let reported = router.backlog_at(holder);
+        if let Some(then) = reported {
+            attempts.heard_at(then + ASK_AFTER);
+        }
+        let is_due = now >= reported.unwrap_or(sent).max(sent) + ASK_AFTER;
+        (is_due && router.take_turn_to_ask(holder, now)).then_some(holder)
+    }
+
+    /// Notes that a copy has failed, with the server's `error` if it sent one. A small write goes to a busy
+    /// gateway again.
+    pub fn failed(&mut self, server: ServerId, error: Option<&Error>, now: Instant) {
+        self.latest.take_if(|(holder, _)| *holder == server);
+        self.was_refused = matches!(error, Some(Error::Unavailable { .. }));
+        if error.and_then(Error::lack) == Some(Lack::Busy) {
+            lock(&self.process.router).note_busy(server, now);
+            let turn = self.servers.iter().position(|&it| it == server).filter(|_| self.is_routed);
+            self.servers.rotate_left(turn.unwrap_or(0));
+        }
+    }
+
+    /// Whether the next copy of a write could add to an overload, and so must be paid for from the process's
+    /// budget. Leaving a server that shows no sign of life is free.
+    pub fn must_pay(&self, now: Instant) -> bool {
+        let router = lock(&self.process.router);
+        match self.latest {
+            Some(_) => router.is_acknowledged(now),
+            None => {
+                self.was_refused || self.servers.front().is_some_and(|&it| router.is_busy(it, now))
+            }
+        }
     }
 
     /// Returns true, once, if the process's other writes have given up on the server that has the
@@ -83,6 +136,26 @@ mod tests {
             route.next(&[GATEWAY], now)
         };
         assert_eq!((0..20).map(substitute).collect::<BTreeSet<_>>().len(), 1);
+    }
+
+    #[test]
+    fn a_write_that_a_busy_gateway_refuses_goes_to_it_again_and_every_write_then_pays() {
+        let (process, map, now) = (Process::default(), many_servers(), Instant::now());
+        let mut route = Route::new(&process, &map, Some(GATEWAY));
+        assert!(!route.must_pay(now));
+        route.next(&[], now);
+        let busy = Error::Unavailable {
+            partitions: Vec::new(),
+            message: String::new(),
+            lack: Some(Lack::Busy),
+        };
+        route.failed(GATEWAY, Some(&busy), now);
+        assert!(route.must_pay(now) && Route::new(&process, &map, Some(GATEWAY)).must_pay(now));
+        assert_eq!(route.next(&[], now), Some(GATEWAY));
+
+        route.failed(GATEWAY, None, now);
+        assert!(!route.must_pay(now));
+        assert_ne!(route.next(&[], now), Some(GATEWAY));
     }
 
     #[test]

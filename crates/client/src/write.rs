@@ -5,18 +5,16 @@ use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use shoal_protocol::limits::{
-    CLOCK_FOLLOWS, GATEWAY_HEADER, MAP_HEADER, MAX_MESSAGE_BYTES, NEARLY_FULL, new_nodes_in,
-};
+use shoal_protocol::limits::{GATEWAY_HEADER, MAP_HEADER, MAX_MESSAGE_BYTES};
 use shoal_protocol::proto::graph_client::GraphClient;
-use shoal_protocol::{COUNTS_HEADER, Channel, Error, NEW_NODES_HEADER, ServerId, proto};
+use shoal_protocol::{COUNTS_HEADER, Channel, Error, ServerId, proto};
 use shoal_types::{Epoch, Position, Time};
 use tonic::Request;
 
 use crate::control::Plan;
 use crate::options::Deadline;
 use crate::process::lock;
-use crate::progress::{Failed, never_fits};
+use crate::progress::Failed;
 use crate::snapshot::checked_name;
 use crate::write_router::Trip;
 use crate::{Call, Client, Mark};
@@ -182,14 +180,11 @@ impl Client {
         self.catch_up(call)
     }
 
-    /// Tells a server the `times` of a write that has met this `refusal`, if that was for lack of room and
-    /// no server has seen them. The clock of a graph with a window follows such writes, so that old edges
-    /// still expire. [`Client::write`] calls this itself, and [`Names::register`](crate::Names::register)
-    /// does not.
-    pub fn note_refusal<'a>(&self, refusal: &str, times: impl Iterator<Item = &'a Time> + Clone) {
+    /// Tells a server the `times` of a write that has found [no room](Error::full) before any server saw them.
+    /// The clock of a graph with a window follows such writes, so that old edges still expire.
+    /// [`Client::write`] calls this itself, and [`Names::register`](crate::Names::register) does not.
+    pub fn note_refusal<'a>(&self, times: impl Iterator<Item = &'a Time> + Clone) {
         if self.schema().timed.is_some_and(|rules| rules.window.is_some())
-            && refusal.contains(NEARLY_FULL)
-            && !refusal.contains(CLOCK_FOLLOWS)
             && let Some((&earliest, &latest)) = times.clone().min().zip(times.max())
         {
             let request = proto::NoteRefusalRequest { earliest, latest };
@@ -269,18 +264,11 @@ impl Client {
             (router.gateway(bytes), router.overdue_after())
         };
         let plan = Plan::write(is_conditional, bytes, overdue.min(deadline.timeout / 2), planned);
-        let new_nodes = Cell::new(None::<u32>);
         let send = async |mut graph: GraphClient<Channel>, mut request: Request<_>| {
             if let Ok(counts) = format!("{},{}", write.src.len(), write.ids.len()).parse() {
                 request.metadata_mut().insert(COUNTS_HEADER, counts);
             }
-            if let Some(count) = new_nodes.get() {
-                request.metadata_mut().insert(NEW_NODES_HEADER, count.into());
-            }
-            let reply = graph.write(request).await;
-            reply.inspect_err(|refusal| {
-                new_nodes.set(new_nodes_in(refusal.message()).or(new_nodes.get()))
-            })
+            graph.write(request).await
         };
         let (acknowledged_by, reply) = self
             .cluster
@@ -290,10 +278,11 @@ impl Client {
                 // Every server refuses an invalid write that has no condition. After the other refusals
                 // below, an attempt through another server that got no answer may yet be committed, unless
                 // it can be withdrawn.
-                Error::InvalidArgument(_) if !is_conditional && !never_fits(&error) => error,
+                Error::InvalidArgument(_) if !is_conditional => error,
                 Error::Unavailable { .. }
                 | Error::UnknownNode { .. }
                 | Error::InvalidArgument(_)
+                | Error::TooLarge(_)
                 | Error::Unauthorized(_)
                     if in_doubt && !self.withdraw(&key, number, deadline) =>
                 {
@@ -304,7 +293,9 @@ impl Client {
                 _ => error,
             })
             .inspect_err(|error| {
-                self.note_refusal(&error.to_string(), write.time.iter().chain(write.row_time));
+                if error.full().is_some_and(|full| !full.clock_follows) {
+                    self.note_refusal(write.time.iter().chain(write.row_time));
+                }
             })?;
         let hint =
             reply.metadata().get(GATEWAY_HEADER).and_then(|id| id.to_str().ok()?.parse().ok());

@@ -6,6 +6,8 @@
 //! When the gateway stops answering, all writes move to one substitute, which every process chooses
 //! alike. If they scattered, each gateway would make its own calls to every server, just when the
 //! catalog may be busy with an election.
+//!
+//! For the same reason a gateway that is merely busy is waited for, and never left.
 
 use std::time::{Duration, Instant};
 
@@ -16,7 +18,7 @@ use shoal_types::mix;
 /// Only writes up to this size share a gateway. Larger ones cost more in bytes than in calls, so
 /// they are better spread out.
 const SMALL_BYTES: usize = 256 << 10;
-/// How long hints are ignored after their gateway has failed or said that it is busy.
+/// How long hints are ignored after their gateway has failed.
 const DETOUR: Duration = Duration::from_secs(10);
 /// A write is overdue after this many times the usual latency.
 const OVERDUE_FACTOR: u32 = 3;
@@ -25,6 +27,10 @@ const LONGEST_WAIT: Duration = Duration::from_millis(1500);
 /// A gateway that has acknowledged any write within this time counts as alive, however late another
 /// write is.
 const SIGN_OF_LIFE: Duration = Duration::from_millis(500);
+/// A server that has refused a write as busy is taken to be so for this long.
+const BUSY_FOR: Duration = Duration::from_secs(1);
+/// A process asks a server about its backlog this often at most, however many writes wait there.
+const ASK_EVERY: Duration = Duration::from_millis(200);
 
 /// The order in which servers replace a silent gateway. It is a hash and not the order of the ids,
 /// since servers with neighboring ids often fail together.
@@ -43,6 +49,11 @@ pub struct WriteRouter {
     is_untried: bool,
     /// When each gateway was last abandoned for being silent.
     left: HashMap<ServerId, Instant>,
+    /// When each server last refused a write as busy.
+    refused: HashMap<ServerId, Instant>,
+    /// When each server was last asked about its backlog, and when it last said that it is working through one.
+    asked: HashMap<ServerId, Instant>,
+    backlogs: HashMap<ServerId, Instant>,
 }
 
 /// Where one write was sent, and what came back.
@@ -50,7 +61,7 @@ pub struct Trip {
     /// What [`WriteRouter::gateway`] said.
     pub planned: Option<ServerId>,
     pub acknowledged_by: ServerId,
-    /// The gateway that the acknowledgement named. A busy server names none.
+    /// The gateway that the acknowledgement named.
     pub hint: Option<ServerId>,
     pub wait: Duration,
 }
@@ -78,12 +89,44 @@ impl WriteRouter {
     /// Records that a write is overdue at one server and goes to a `substitute`. If that server is
     /// the gateway and has fallen silent, all later writes go to the substitute too.
     pub fn overdue(&mut self, at: ServerId, substitute: ServerId, now: Instant) {
-        let is_silent = self.last_acknowledged.is_none_or(|then| then + SIGN_OF_LIFE <= now);
-        if self.gateway == Some(at) && is_silent {
+        if self.gateway == Some(at) && !self.is_acknowledged(now) {
             (self.gateway, self.detour_until) = (Some(substitute), Some(now + DETOUR));
             self.left.insert(at, now);
             self.is_untried = true;
         }
+    }
+
+    /// Whether this process's writes are being acknowledged.
+    pub fn is_acknowledged(&self, now: Instant) -> bool {
+        self.last_acknowledged.is_some_and(|then| now < then + SIGN_OF_LIFE)
+    }
+
+    /// Records that a server has refused a write because it is busy with others.
+    pub fn note_busy(&mut self, server: ServerId, now: Instant) {
+        self.refused.insert(server, now);
+        self.note_backlog(server, now);
+    }
+
+    /// Whether a server has lately done so.
+    pub fn is_busy(&self, server: ServerId, now: Instant) -> bool {
+        self.refused.get(&server).is_some_and(|&then| now < then + BUSY_FOR)
+    }
+
+    /// Records that a server is working through a backlog of writes.
+    pub fn note_backlog(&mut self, server: ServerId, now: Instant) {
+        self.backlogs.insert(server, now);
+    }
+
+    /// When a server last said so.
+    pub fn backlog_at(&self, server: ServerId) -> Option<Instant> {
+        self.backlogs.get(&server).copied()
+    }
+
+    /// Whether the caller should ask a server about its backlog now, for all of this process's writes.
+    pub fn take_turn_to_ask(&mut self, server: ServerId, now: Instant) -> bool {
+        let is_due = self.asked.get(&server).is_none_or(|&then| then + ASK_EVERY <= now);
+        self.asked.extend(is_due.then_some((server, now)));
+        is_due
     }
 
     /// Whether a server has been abandoned for being silent at any time after `since`.
@@ -117,12 +160,10 @@ impl WriteRouter {
         }
         let was_stood_in_for =
             planned == self.gateway && planned.is_some_and(|it| it != acknowledged_by);
-        if hint.is_none() {
-            (self.gateway, self.detour_until) = (None, Some(now + DETOUR));
-        } else if was_stood_in_for {
+        if was_stood_in_for {
             (self.gateway, self.detour_until) = (Some(acknowledged_by), Some(now + DETOUR));
         } else if self.detour_until.is_none_or(|until| until <= now) {
-            self.gateway = hint;
+            self.gateway = hint.or(self.gateway);
         }
     }
 }
@@ -211,11 +252,11 @@ mod tests {
     }
 
     #[test]
-    fn a_busy_gateway_is_relieved_for_a_while() {
+    fn a_busy_gateway_keeps_the_writes() {
         let (mut router, now) = (WriteRouter::default(), Instant::now());
         after(&mut router, 4, Some(1), now);
-        assert_eq!(after(&mut router, 1, None, now), None);
-        assert_eq!(after(&mut router, 2, Some(1), now + DETOUR / 2), None);
-        assert_eq!(after(&mut router, 3, Some(1), now + DETOUR), Some(1));
+        router.note_busy(ServerId(1), now);
+        assert_eq!(after(&mut router, 1, None, now), Some(1));
+        assert!(router.is_busy(ServerId(1), now) && !router.is_busy(ServerId(1), now + BUSY_FOR));
     }
 }

@@ -87,6 +87,33 @@ pub struct ListsPart {
 }
 columns! { ListsPart { 1: entries; 2: edges } }
 
+impl NodesPart {
+    /// The bytes that a write's parts have for its `new` nodes, and for naming `mentioned` ones.
+    pub fn bytes_for(schema: &Schema, new: usize, mentioned: usize) -> usize {
+        // Half of the mentions may be those of a source, which its owner is told of too.
+        let active = if schema.drops_idle() { mentioned + mentioned / 2 } else { 0 };
+        new * size_of::<(NodeId, NodeId, Handle)>() + active * size_of::<(NodeId, Time)>()
+    }
+}
+
+impl RowsPart {
+    /// The bytes that a write's parts have for this many rows.
+    pub fn bytes_for(schema: &Schema, rows: usize) -> usize {
+        let times = schema.timed.map_or(0, |_| 2 * size_of::<Time>());
+        rows * (size_of::<Handle>() + schema.row_bytes() + times)
+    }
+}
+
+impl ListsPart {
+    /// The bytes that a write's parts have for this many edges.
+    pub fn bytes_for(schema: &Schema, edges: usize) -> usize {
+        let entries = if schema.directed() { edges } else { 2 * edges };
+        let times = schema.timed.map_or(0, |_| 2 * size_of::<Time>());
+        let id = if schema.edge_ids() { size_of::<i64>() } else { 0 };
+        entries * (size_of::<(Handle, Handle)>() + times + id + schema.attr_bytes())
+    }
+}
+
 /// How many items one section of an encoded part has.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Outline {

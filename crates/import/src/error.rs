@@ -37,7 +37,9 @@ impl Error {
 
     /// What a failed call to `address` means: only [`Error::Unavailable`] is worth trying again.
     pub(crate) fn of_call(address: &str, status: &Status) -> Self {
+        let full = shoal_protocol::Error::from_status(status).and_then(|error| error.full());
         match status.code() {
+            _ if full.is_some() => Self::Full(format!("{address}: {}", status.message())),
             Code::InvalidArgument => Self::Refused(status.message().to_owned()),
             Code::Unauthenticated | Code::PermissionDenied => {
                 Self::Unauthorized(status.message().to_owned())

@@ -15,7 +15,6 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use shoal_partition::Built;
-use shoal_protocol::limits::NEARLY_FULL;
 use shoal_protocol::majority;
 use shoal_protocol::proto::{OfferReply, OfferRequest, UploadChunk};
 use tokio::sync::mpsc;
@@ -78,7 +77,7 @@ impl<'a> Uploader<'a> {
                 }
                 // A full server fails the import. If it were skipped, it would only copy the partition
                 // from its peers later.
-                Err(Error::Unavailable(cause)) if cause.contains(NEARLY_FULL) => {
+                Err(Error::Full(cause)) => {
                     let graph = &self.cluster.options.graph;
                     return Err(Error::Full(format!(
                         "the graph does not fit ({cause}). Make room and run the same command \

@@ -1,5 +1,6 @@
 //! `shoal up` and `shoal down`: servers that keep running after the command has returned.
 
+use std::cell::RefCell;
 use std::collections::BTreeMap;
 use std::hash::{BuildHasher, RandomState};
 use std::net::TcpListener;
@@ -21,8 +22,8 @@ const NAME_FLAG: &str = "--cluster-name";
 const GRACE: Duration = Duration::from_secs(15);
 /// How long the other servers are waited for once one has failed to start.
 const STRAGGLERS: Duration = Duration::from_secs(15);
-/// What `shoal serve` says as it ends, if its server has been removed from the cluster.
-const REMOVED: &str = "was removed; run `shoal server add";
+/// The exit status of `shoal serve`, if it cannot start because its server has been removed from the cluster.
+pub const REMOVED_STATUS: u8 = 3;
 const POLL: Duration = Duration::from_millis(10);
 
 /// The options of [`up`]. One that is left out keeps the value saved in the folder, or else the
@@ -87,6 +88,12 @@ pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Started, Error> {
     layout.write(dir)?;
 
     let running = layout.servers.iter().filter(|server| !errors.contains_key(&server.id));
+    let children = RefCell::new(children);
+    let was_removed = |server: &Server| {
+        let mut children = children.borrow_mut();
+        let child = children.iter_mut().find(|child| child.id() == server.pid);
+        child.and_then(|child| child.try_wait().ok()??.code()) == Some(REMOVED_STATUS.into())
+    };
     let grace = |server: &Server| if was_removed(server) { ready::PATIENCE } else { STRAGGLERS };
     let Outcomes { ready, failures } = ready::outcomes(running.collect(), grace);
     let (removed, failures): (Vec<_>, Vec<_>) = failures.into_iter().partition(|(id, error)| {
@@ -97,7 +104,7 @@ pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Started, Error> {
         return Ok(Started { layout, removed: removed.into_iter().map(|(id, _)| id).collect() });
     };
     if is_new && ready == 0 {
-        for mut child in children {
+        for mut child in children.into_inner() {
             let _ = child.kill();
             let _ = child.wait();
         }
@@ -105,11 +112,6 @@ pub fn up(program: &Path, dir: &Path, asked: &Up) -> Result<Started, Error> {
     }
     let (servers, dir) = (layout.servers.len() - removed.len(), dir.to_owned());
     Err(Error::Partly { ready, servers, dir, cause: Box::new(cause) })
-}
-
-/// Whether the last that a stopped server said is that it has been removed from the cluster.
-fn was_removed(server: &Server) -> bool {
-    server.log_tail().lines().last().is_some_and(|line| line.contains(REMOVED))
 }
 
 /// Resolves a folder's path in the same way whether or not it exists yet, since servers are found

@@ -14,7 +14,7 @@ mod process;
 mod ready;
 
 pub use cluster::{Cluster, Plan};
-pub use detached::{Started, Up, down, up};
+pub use detached::{REMOVED_STATUS, Started, Up, down, up};
 pub use error::Error;
 pub use layout::{Layout, Server};
 pub use ports::Port;

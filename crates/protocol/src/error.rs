@@ -5,7 +5,7 @@ use shoal_types::PartitionId;
 use tonic::{Code, Status};
 
 use crate::proto::Failure;
-use crate::proto::failure::Kind;
+use crate::proto::failure::{self, Kind};
 
 /// The most ids that an error message lists.
 const IDS_SHOWN: usize = 5;
@@ -23,6 +23,8 @@ pub enum Error {
         partitions: Vec<PartitionId>,
         /// What happened.
         message: String,
+        /// What there was too little of, if that is why the call failed.
+        lack: Option<Lack>,
     },
     /// The write may or may not have been committed.
     #[error("the outcome of write {key:?} is not known ({cause}): send it again with the same key")]
@@ -52,6 +54,10 @@ pub enum Error {
     /// The request is wrong in itself, and will be wrong again.
     #[error("{0}")]
     InvalidArgument(String),
+    /// The servers would have no room for the write even if they were idle. Over gRPC and in Python, this is
+    /// an invalid argument.
+    #[error("{0}")]
+    TooLarge(String),
     /// The client, or the history that it was given, belongs to a graph that has since been
     /// restored, dropped or replaced.
     #[error("{0}")]
@@ -63,6 +69,38 @@ pub enum Error {
     #[error("the call was interrupted")]
     Interrupted,
 }
+
+/// What a write or an upload found too little of. Programs decide by this, and never by a message's words.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Lack {
+    /// The gateway is committing other writes as fast as it can. The writer should wait for it.
+    Busy,
+    /// A server's graphs have nearly filled its memory or its disk.
+    Full(Full),
+}
+
+/// A refusal for lack of room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Full {
+    /// What is nearly full.
+    pub resource: Resource,
+    /// Whether another gateway would refuse the write too.
+    pub is_everywhere: bool,
+    /// Whether the gateway has noted the write's times, which the clock of a graph with a window follows.
+    pub clock_follows: bool,
+}
+
+/// What a server can run out of.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Resource {
+    /// Memory is not freed soon, so a write does not wait long for it.
+    #[error("the memory")]
+    Memory,
+    /// A write waits for disk space, which is freed once replicas have saved their changes.
+    #[error("the disk")]
+    Disk,
+}
+shoal_wire::oneof! { Resource { 1: Memory, 2: Disk } }
 
 /// The two times, formatted for the user, of a node that was created after the requested time.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -105,7 +143,17 @@ fn some_of(ids: &[i64]) -> String {
 impl Error {
     /// An [`Error::Unavailable`] that names no partition.
     pub fn unavailable(message: impl Into<String>) -> Self {
-        Self::Unavailable { partitions: Vec::new(), message: message.into() }
+        Self::Unavailable { partitions: Vec::new(), message: message.into(), lack: None }
+    }
+
+    /// What there was too little of, if that is why the call failed.
+    pub fn lack(&self) -> Option<Lack> {
+        if let Self::Unavailable { lack, .. } = self { *lack } else { None }
+    }
+
+    /// What is nearly full, if that is why the call failed.
+    pub fn full(&self) -> Option<Full> {
+        if let Some(Lack::Full(full)) = self.lack() { Some(full) } else { None }
     }
 
     /// An [`Error::ChangeInDoubt`], with what the operator should do next.
@@ -152,19 +200,28 @@ impl Error {
     /// The error that a server chose to send, or `None` if the call failed on the way.
     pub fn from_status(status: &Status) -> Option<Self> {
         let failure = Failure::decode(status.details()).ok()?;
-        let kind = failure.kind();
-        let Failure { message, partitions, ids, key, .. } = failure;
+        let (kind, lack) = (failure.kind(), failure.lack());
+        let Failure { message, partitions, ids, key, everywhere, clock_follows, .. } = failure;
+        let full =
+            |resource| Lack::Full(Full { resource, is_everywhere: everywhere, clock_follows });
         Some(match kind {
             Kind::Unspecified => return None,
             Kind::Unavailable => Self::Unavailable {
                 partitions: partitions.into_iter().map(PartitionId).collect(),
                 message,
+                lack: match lack {
+                    failure::Lack::Busy => Some(Lack::Busy),
+                    failure::Lack::Memory => Some(full(Resource::Memory)),
+                    failure::Lack::Disk => Some(full(Resource::Disk)),
+                    failure::Lack::Unspecified | failure::Lack::TooLarge => None,
+                },
             },
             Kind::WriteInDoubt => Self::WriteInDoubt { key, cause: message },
             Kind::ChangeInDoubt => Self::ChangeInDoubt(message),
             Kind::UnknownNode => Self::unknown(ids),
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
+            Kind::InvalidArgument if lack == failure::Lack::TooLarge => Self::TooLarge(message),
             Kind::InvalidArgument => Self::InvalidArgument(message),
             Kind::OtherHistory => Self::OtherHistory(message),
             Kind::Unauthorized => Self::Unauthorized(message),
@@ -176,7 +233,19 @@ impl From<Error> for Status {
     fn from(error: Error) -> Self {
         let mut failure = Failure { message: error.to_string(), ..Failure::default() };
         let (code, kind) = match error {
-            Error::Unavailable { partitions, .. } => {
+            Error::Unavailable { partitions, lack, .. } => {
+                failure.set_lack(match lack {
+                    None => failure::Lack::Unspecified,
+                    Some(Lack::Busy) => failure::Lack::Busy,
+                    Some(Lack::Full(Full { resource: Resource::Memory, .. })) => {
+                        failure::Lack::Memory
+                    }
+                    Some(Lack::Full(Full { resource: Resource::Disk, .. })) => failure::Lack::Disk,
+                });
+                if let Some(Lack::Full(full)) = lack {
+                    failure.everywhere = full.is_everywhere;
+                    failure.clock_follows = full.clock_follows;
+                }
                 failure.partitions = partitions.iter().take(ITEMS_SENT).map(|p| p.0).collect();
                 (Code::Unavailable, Kind::Unavailable)
             }
@@ -192,6 +261,10 @@ impl From<Error> for Status {
             Error::EpochExpired(_) => (Code::OutOfRange, Kind::EpochExpired),
             Error::TimeExpired(_) => (Code::OutOfRange, Kind::TimeExpired),
             Error::InvalidArgument(_) => (Code::InvalidArgument, Kind::InvalidArgument),
+            Error::TooLarge(_) => {
+                failure.set_lack(failure::Lack::TooLarge);
+                (Code::InvalidArgument, Kind::InvalidArgument)
+            }
             Error::OtherHistory(_) => (Code::FailedPrecondition, Kind::OtherHistory),
             Error::Unauthorized(_) => (Code::Unauthenticated, Kind::Unauthorized),
             Error::Interrupted => (Code::Cancelled, Kind::Unspecified),

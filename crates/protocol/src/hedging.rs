@@ -5,14 +5,16 @@
 //! to fetch missing writes and to follow the catalog.
 //!
 //! [`Attempts`] decides when the next copy is due, and does no I/O. [`Hedged`] runs it for the usual case,
-//! where the servers can be listed in advance and each call is a future.
+//! where the servers can be listed in advance and each call is a future. A [`Budget`] keeps the copies from
+//! adding to an overload.
 
 use std::collections::VecDeque;
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use tokio::time::{sleep_until, timeout_at};
+use tokio::sync::{Mutex, Semaphore};
+use tokio::time::{sleep_until, timeout, timeout_at};
 
 /// The pause after a failure doubles from the first of these to the second.
 const PAUSES: (Duration, Duration) = (Duration::from_millis(5), Duration::from_millis(400));
@@ -56,6 +58,11 @@ impl<T: Copy + PartialEq> Attempts<T> {
     /// Makes the next copy due now.
     pub fn hurry(&mut self, now: Instant) {
         self.next_at = now;
+    }
+
+    /// Counts the silence of the servers that have a copy only from `then` on.
+    pub fn heard_at(&mut self, then: Instant) {
+        self.next_at = self.next_at.max(then + self.hedge_delay);
     }
 
     /// If a copy is due, returns the server to send it to. `choose` picks one, given those that are
@@ -139,6 +146,45 @@ impl<F: Future> Hedged<F> {
     }
 }
 
+/// Limits the copies that one process sends to servers that are alive but struggling, in proportion to the
+/// requests that succeed. So the more the servers refuse, the less they are sent.
+#[derive(Debug)]
+pub struct Budget {
+    credit: Semaphore,
+    line: Mutex<()>,
+}
+
+impl Default for Budget {
+    fn default() -> Self {
+        Self { credit: Semaphore::new(Self::MOST), line: Mutex::new(()) }
+    }
+}
+
+impl Budget {
+    /// The credit that one copy costs, and the most that is saved up.
+    const COPY: usize = 10;
+    const MOST: usize = 32 * Self::COPY;
+    /// Without credit, one copy still goes in each such time, so that the process finds out when to go on.
+    const TRICKLE: Duration = Duration::from_millis(50);
+
+    /// Waits until a copy may be sent. Copies go in the order in which they asked.
+    pub async fn spend(&self) {
+        let _first = self.line.lock().await;
+        let credit = self.credit.acquire_many(Self::COPY as u32);
+        if let Ok(Ok(credit)) = timeout(Self::TRICKLE, credit).await {
+            credit.forget();
+        }
+    }
+
+    /// Notes a success, which earns a tenth of a copy. One that `had_to_pay` gets that back and half as much
+    /// again, so the copies in flight multiply for as long as they succeed.
+    pub fn earn(&self, had_to_pay: bool) {
+        let earned = if had_to_pay { Self::COPY * 3 / 2 } else { Self::COPY / 10 };
+        self.credit
+            .add_permits(earned.min(Self::MOST.saturating_sub(self.credit.available_permits())));
+    }
+}
+
 /// The time by tokio's clock, which simulations control.
 fn now() -> Instant {
     tokio::time::Instant::now().into_std()
@@ -195,6 +241,19 @@ mod tests {
         assert_eq!(ends(&[1, 25, 2], false).await, [1, 22, 35, 35]);
         assert_eq!(ends(&[1, 25, 2], true).await, [1, 13, 26, 26]);
         assert_eq!(ends(&[], true).await, [0]);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn copies_that_fail_trickle_and_those_that_succeed_pay_for_the_next() {
+        for (succeed, seconds) in [(false, 10), (true, 0)] {
+            let (budget, began) = (Budget::default(), now());
+            let copy = async |_| {
+                budget.spend().await;
+                succeed.then(|| budget.earn(true))
+            };
+            futures::future::join_all((0..232).map(copy)).await;
+            assert_eq!((now() - began).as_secs(), seconds);
+        }
     }
 
     #[tokio::test(start_paused = true)]

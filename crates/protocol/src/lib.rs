@@ -25,7 +25,7 @@ pub mod urgency;
 pub mod version;
 
 pub use dial::{Channel, Dialer, UNDELIVERED};
-pub use error::{Error, TooNew};
+pub use error::{Error, Full, Lack, Resource, TooNew};
 pub use map::{ClusterMap, ServerId, majority};
 pub use names::Names;
 
@@ -42,9 +42,6 @@ pub const PATIENCE_HEADER: &str = "shoal-patience";
 /// The gRPC header in which a writer may say how many edges and rows its write has, as in `1500,20`. A
 /// server that lacks the memory for those can then refuse the write without reading it.
 pub const COUNTS_HEADER: &str = "shoal-counts";
-/// The gRPC header in which a writer repeats how many nodes its write creates, if a server has
-/// [said so](limits::new_nodes_in) as it refused the write. The next server then need not look them up.
-pub const NEW_NODES_HEADER: &str = "shoal-new-nodes";
 
 /// The messages and services that are generated from `proto/`.
 #[allow(missing_docs, clippy::all, clippy::unwrap_used)]

@@ -31,33 +31,12 @@ pub const MAX_PARTS_MESSAGE_BYTES: usize = 16 * MAX_WRITE_BYTES;
 /// The most bookmarks that an import sends in one call.
 pub const MAX_IMPORTED_BOOKMARKS: usize = 1000;
 
-/// This header of an acknowledgement names the server to which the client should send its small
-/// writes. A server that is already handling too many writes leaves it out.
+/// This header of an acknowledgement names the server to which the client should send its small writes.
 pub const GATEWAY_HEADER: &str = "shoal-gateway";
 
 /// This header of an acknowledgement has the version of the server's [map](crate::ClusterMap). A client
 /// that never reads learns from it that the servers have changed.
 pub const MAP_HEADER: &str = "shoal-map";
-
-/// The words in a refusal for lack of disk or memory, by which gateways and importers recognize it.
-pub const NEARLY_FULL: &str = "is nearly full";
-/// The words in a refusal for lack of memory. A write waits for disk space, which is soon freed once
-/// replicas have saved their changes. Memory is not freed so soon, so a write does not wait for that.
-pub const MEMORY_FULL: &str = "the memory is nearly full";
-/// The end of a refusal for lack of room, if the gateway has noted the write's times. Otherwise the writer
-/// sends them, so that the clock of a graph with a window can follow.
-pub const CLOCK_FOLLOWS: &str = "Old edges leave the window as the clock follows the refused writes, \
-                                 and `shoal clock --move-to` moves it further";
-/// The words in the refusal of a write that a server would have no room for even if it were idle.
-pub const NEVER_FITS: &str = "is too small for this write";
-/// The words in a gateway's refusal for lack of memory that come before the number of the write's new nodes.
-pub const NEW_NODES: &str = "the write's new nodes: ";
-
-/// How many nodes a write creates, if this refusal of it says so.
-pub fn new_nodes_in(refusal: &str) -> Option<u32> {
-    let (_, rest) = refusal.split_once(NEW_NODES)?;
-    rest.split(|it: char| !it.is_ascii_digit()).next()?.parse().ok()
-}
 
 /// The most feeds that a graph may have.
 pub const MAX_FEEDS: usize = 4096;

@@ -28,7 +28,9 @@ fn message(servers_trickle: bool, client_waits: bool) -> String {
                 read.round().waited(if client_waits { TICK } else { Duration::ZERO });
                 called.iter().filter(|_| servers_trickle).for_each(|&it| read.round().heard(it, 1));
             }
-            Action::Finish(Err(Stop::Failed(Error::Unavailable { partitions, message }))) => {
+            Action::Finish(Err(Stop::Failed(Error::Unavailable {
+                partitions, message, ..
+            }))) => {
                 assert_eq!(partitions, [PartitionId(0)]);
                 return message;
             }

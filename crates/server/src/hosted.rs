@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::budget::Budget;
 use crate::budget::headroom::Headroom;
 use crate::catalog::{Mirror, Proposer};
-use crate::gateway::{Gateway, choice};
+use crate::gateway::{Call, Gateway, choice};
 use crate::graph_folders::GraphFolders;
 use crate::meters::METERS;
 use crate::ports::live::Catalog;
@@ -292,12 +292,12 @@ impl reads::Graphs for Graphs {
 }
 
 impl Hosted {
-    pub async fn write(&self, write: WriteRequest, deadline: Instant) -> Result<WriteReply, Error> {
+    pub async fn write(&self, write: WriteRequest, call: Call) -> Result<WriteReply, Error> {
         // The reply counts the times that were earlier than the graph's clock. A write that is sent
         // again has the same times and is told the same clock, so it gets the same count.
         let times = [&write.time[..], &write.row_time].concat();
         let edges = write.time.len();
-        let (ack, superseded) = self.gateway.write(write, deadline).await?;
+        let (ack, superseded) = self.gateway.write(write, call).await?;
         if let Some(clock) = ack.clock {
             let unit = self.mirror.state().schema().and_then(|schema| schema.timed?.unit);
             METERS.wrote_times(&times[..edges], clock, unit, superseded);
@@ -314,13 +314,12 @@ impl Hosted {
         })
     }
 
-    /// Where writers should send their next small writes. It is `None` while this server is busy, so
-    /// that writers spread out.
-    pub fn next_gateway(&self) -> Option<ServerId> {
+    /// Where writers should send their next small writes.
+    pub fn next_gateway(&self) -> ServerId {
         let (leader, state) = (self.mirror.seats().borrow().leader.clone(), self.mirror.state());
         let leader = state.layout.roster().find(|(_, it)| Some(&it.address) == leader.as_ref());
         let leader = leader.map_or(self.replicas.ports().me.server, |(id, _)| id);
-        (!self.gateway.is_busy()).then(|| choice::advise(&state, leader, rand::random()))
+        choice::advise(&state, leader, rand::random())
     }
 
     /// The version of the map that this server gives to the graph's clients.

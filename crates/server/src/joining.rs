@@ -204,6 +204,9 @@ impl Server {
         }
         let server = state.layout.server_at(&self.address);
         let command = match server {
+            Some(server) if state.layout.servers[&server].standing == Standing::Removed => {
+                return Err(StartError::Removed(self.address.clone()));
+            }
             Some(server) => {
                 let after = state.layout.servers[&server].incarnation;
                 Command::Start { server, after, zone: self.zone.clone(), versions: Versions::own() }

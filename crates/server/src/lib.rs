@@ -54,6 +54,7 @@ mod rooms;
 mod routes;
 mod server;
 mod serving;
+mod shortage;
 mod vitals;
 
 pub use allocator::Allocator;
@@ -62,3 +63,4 @@ pub use disk_space::Space;
 pub use error::StartError;
 pub use life::serve;
 pub use priority::be_prompt;
+pub use shortage::{Declined, Shortage};

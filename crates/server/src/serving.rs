@@ -68,7 +68,7 @@ impl Serving {
     }
 
     /// The bytes of disk that are kept free, and why writes are refused if disk or memory is short.
-    pub fn headroom(&self) -> (u64, Option<String>) {
+    pub fn headroom(&self) -> (u64, Option<crate::vitals::Trouble>) {
         let headroom = self.graphs.headroom();
         headroom.map(|it| (it.disk_reserve(), it.shortage())).unwrap_or_default()
     }

@@ -389,7 +389,7 @@ impl From<shoal_protocol::Error> for Failure {
             Error::WriteInDoubt { .. } | Error::ChangeInDoubt(_) => Kind::WriteInDoubt,
             Error::UnknownNode { ids, .. } => Kind::UnknownNode(ids),
             Error::EpochExpired(_) => Kind::EpochExpired,
-            Error::InvalidArgument(_) => Kind::InvalidArgument,
+            Error::InvalidArgument(_) | Error::TooLarge(_) => Kind::InvalidArgument,
             Error::TimeExpired(_) => Kind::TimeExpired,
             Error::OtherHistory(_) | Error::Unauthorized(_) | Error::Interrupted => Kind::Other,
         };

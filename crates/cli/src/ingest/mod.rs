@@ -307,7 +307,10 @@ impl Ingest {
                 Err(error) => error,
             };
             let found = self.progress()?;
-            let is_refused = matches!(error, Error::InvalidArgument(_) | Error::UnknownNode { .. });
+            let is_refused = matches!(
+                error,
+                Error::InvalidArgument(_) | Error::TooLarge(_) | Error::UnknownNode { .. }
+            );
             if found != progress {
                 let (found, present) = self.load()?;
                 is_overtaken |= found.last_page != after.last_page;

@@ -138,7 +138,10 @@ impl Registrar {
                 return Ok(found.map(|(Found::Id(id) | Found::Free(id))| id).collect());
             }
             let ids = self.names.register(&names, &Call::default());
-            ids.inspect_err(|error| self.client.note_refusal(&error.to_string(), next.iter()))
+            if ids.as_ref().is_err_and(|error| error.full().is_some()) {
+                self.client.note_refusal(next.iter());
+            }
+            ids
         })?;
         places.into_iter().zip(ids).for_each(|(place, id)| *place = id);
         Ok(())

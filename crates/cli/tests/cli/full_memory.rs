@@ -10,9 +10,10 @@ use shoal_client::{Call, Client, Options, Source, Write};
 use shoal_injector::set_limit;
 use shoal_local::{Cluster, Plan};
 use shoal_protocol::Error;
-use shoal_protocol::limits::MEMORY_FULL;
 use shoal_protocol::status::ClusterStatus;
 use tempfile::TempDir;
+
+const MEMORY_FULL: &str = "the memory is nearly full";
 
 const LIMIT_BYTES: u64 = 256 << 20;
 const NODES: i64 = 1000;

@@ -34,7 +34,7 @@ impl Round {
                 self.terms.epoch,
                 self.describe(partitions[0], map),
             );
-            return Error::Unavailable { partitions, message };
+            return Error::Unavailable { partitions, message, lack: None };
         }
         let partitions = among(&has_fault);
         if !partitions.is_empty() {
@@ -45,7 +45,7 @@ impl Round {
                 names(&partitions),
                 self.describe(partitions[0], map),
             );
-            return Error::Unavailable { partitions, message };
+            return Error::Unavailable { partitions, message, lack: None };
         }
         let cause = match 2 * waited > timeout {
             true => "so they or the network are overloaded",
@@ -56,7 +56,7 @@ impl Round {
              It waited {waited:.1?} for servers, {cause}: try again, allow longer, or ask for less at \
              a time"
         );
-        Error::Unavailable { partitions: lacking, message }
+        Error::Unavailable { partitions: lacking, message, lack: None }
     }
 
     /// The partitions from which the round still needs something, in ascending order.
@@ -123,7 +123,7 @@ impl Round {
 /// Adds to the error of a timeout which of the servers that it is about have said that they read rows
 /// from disk, since that may be why they were slow.
 pub(super) fn with_shortage_of_memory(mut error: Error, cx: &Context) -> Error {
-    if let Error::Unavailable { partitions, message } = &mut error {
+    if let Error::Unavailable { partitions, message, .. } = &mut error {
         let mut short = Vec::from_iter(partitions.iter().flat_map(|&at| cx.map.replicas(at)));
         short.retain(|&&server| cx.health.is_short_of_memory(server));
         short.sort_unstable();

@@ -10,8 +10,8 @@ use shoal_protocol::status::{
 use shoal_protocol::{ServerId, majority};
 use shoal_replication::needed_for_a_start;
 
-use super::report::UNOPENED;
 use super::survey::Survey;
+use crate::vitals::Cause;
 
 /// The status warns about a server that will be full within this many days.
 const WARNING_DAYS: f64 = 14.0;
@@ -53,7 +53,8 @@ fn problems(status: &ClusterStatus, survey: &Survey) -> Vec<String> {
     }
     let seats = survey.seats();
     for (id, report) in &survey.reports {
-        if let Some(trouble) = report.vitals.disk_trouble().filter(|it| !it.starts_with(UNOPENED)) {
+        if let Some(trouble) = report.vitals.disk_trouble().filter(|it| it.cause != Cause::Unopened)
+        {
             let first = if report.vitals.is_disk_slow() { "check it" } else { "free some space" };
             let remedy = format!("{first}, add servers, or `shoal server drain {id}`");
             problems.push(format!("server {id} cannot write to its disk ({trouble}): {remedy}"));
@@ -227,7 +228,7 @@ fn of_server(server: &ServerStatus, status: &ClusterStatus, survey: &Survey) -> 
     let ServerStatus { id, address, .. } = server;
     let empty = server.replicas == 0 && !status.catalog.members.contains(id);
     let trouble = survey.reports.get(id).and_then(|report| report.vitals.disk_trouble());
-    if let Some(trouble) = trouble.filter(|it| it.starts_with(UNOPENED)) {
+    if let Some(trouble) = trouble.filter(|it| it.cause == Cause::Unopened) {
         return Some(format!(
             "server {id} ({address}) is starting, but {trouble}. It keeps trying: check its disk"
         ));

@@ -8,17 +8,13 @@ use tokio::time::{Instant, sleep};
 
 use super::survey::BEHIND;
 use crate::allocator::resident_bytes;
-use crate::budget::headroom::REFUSED_LATELY;
 use crate::replicas::ReplicaReport;
 use crate::server::Server;
-use crate::vitals::Vitals;
+use crate::vitals::{Cause, Vitals};
 
 /// How long a report waits for this server's replicas to apply the newest epoch, so that the status
 /// counts the nodes and edges of the last write.
 const SETTLE: Duration = Duration::from_millis(200);
-
-/// How the trouble of a server begins, if it cannot start because its disk fails.
-pub(super) const UNOPENED: &str = "it cannot open its graphs";
 
 #[derive(Clone)]
 pub(crate) struct Report {
@@ -56,12 +52,12 @@ impl Server {
         let (reserve_bytes, shortage) =
             self.serving.get().map(|serving| serving.headroom()).unwrap_or_default();
         let mut vitals = self.vitals.lock().clone();
-        let unopened =
-            self.opening_error.lock().as_ref().map(|error| format!("{UNOPENED}: {error}"));
+        let unopened = |error| Cause::Unopened.with(format!("it cannot open its graphs: {error}"));
+        let unopened = self.opening_error.lock().clone().map(unopened);
         vitals.write_trouble = vitals.write_trouble.or(shortage).or(unopened);
         if let Some(trouble) = vitals.disk_trouble().filter(|_| self.folder.keeps_old_history()) {
             let hint = "its data folder keeps an old history in `lost-*`, which you may delete";
-            vitals.write_trouble = Some(format!("{trouble}; {hint}"));
+            vitals.write_trouble = Some(trouble.cause.with(format!("{trouble}; {hint}")));
         }
         let (resident, _) = resident_bytes().unwrap_or_default();
         let rows_on_disk = self.serving.get().map_or(0, |it| it.graphs.budget().lacking_bytes());
@@ -108,7 +104,7 @@ impl Server {
     pub(crate) fn unreadiness(&self) -> Option<String> {
         let (state, report) = (self.mirror.state(), self.report());
         // A writer whose writes are too large must not be able to take the server out of service.
-        let trouble = report.vitals.disk_trouble().filter(|it| !it.starts_with(REFUSED_LATELY));
+        let trouble = report.vitals.disk_trouble().filter(|it| it.cause != Cause::LargeWrite);
         if let Some(trouble) = trouble {
             return Some(format!("the disk takes no writes: {trouble}"));
         }

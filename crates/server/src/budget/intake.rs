@@ -172,10 +172,14 @@ impl Intake {
         Reader::new(body).drain().await.ok();
     }
 
+    /// The decoder gathers a write's message, and copies its numbers to arrays that grow by doubling.
+    pub fn bytes_to_read(length: usize) -> u64 {
+        3 * length as u64
+    }
+
     /// Promises the room to read a write of this length, which may wait for it `until` then.
     pub async fn admit_write(&self, length: usize, until: Instant) -> Result<Arrival, Shortage> {
-        // The decoder gathers the message, and copies its numbers to arrays that grow by doubling.
-        let _room = self.budget.promise(&self.disk, 3 * length as u64, until).await?;
+        let _room = self.budget.promise(&self.disk, Self::bytes_to_read(length), until).await?;
         let bytes = if length > SMALL_BYTES { length } else { 0 };
         let others = self.arriving.fetch_add(bytes, SeqCst);
         let arrival = Arrival { _room, bytes, arriving: self.arriving.clone() };

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 use parking_lot::Mutex;
 use shoal_graph::{Epoch, Memory, MergeRoom, Replica};
-use shoal_protocol::limits::MEMORY_FULL;
+use shoal_protocol::Resource;
 use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
 
@@ -143,11 +143,12 @@ impl Budget {
         if holds_graph && fixed_bytes < GRANTED_BYTES {
             return Ok(());
         }
-        Err(Shortage::Full(format!(
-            "{MEMORY_FULL}: {} MiB are free, and {} MiB must be for the catalog's log",
+        let figures = format!(
+            "{} MiB are free, and {} MiB must be for the catalog's log",
             lack.free_bytes >> 20,
             lack.needed_bytes.div_ceil(1 << 20)
-        )))
+        );
+        Err(Shortage::Full(Resource::Memory, figures))
     }
 
     pub(crate) fn unsaved_bytes(&self) -> u64 {

@@ -10,21 +10,21 @@ use std::collections::HashSet;
 use parking_lot::Mutex;
 use shoal_catalog::Command;
 use shoal_protocol::limits::MAX_FEEDS;
-use shoal_types::Time;
+
+use super::request::Name;
 
 #[derive(Default)]
 pub(super) struct HeldUp(Mutex<HashSet<Option<String>>>);
 
 impl HeldUp {
-    /// What to ask the catalog before a write with this bookmark and this latest time, if anything.
-    pub fn question(&self, bookmark: &Option<String>, latest: Time) -> Option<Command> {
-        self.0
-            .lock()
-            .contains(bookmark)
-            .then(|| Command::Retry { bookmark: bookmark.clone(), latest })
+    /// What to ask the catalog before this write, if anything.
+    pub fn question(&self, name: &Name) -> Option<Command> {
+        let (bookmark, latest) = (writer(name), name.times?.latest);
+        self.0.lock().contains(&bookmark).then_some(Command::Retry { bookmark, latest })
     }
 
-    pub fn note(&self, bookmark: Option<String>, is_held_up: bool) {
+    pub fn note(&self, name: &Name, is_held_up: bool) {
+        let Some(bookmark) = name.times.map(|_| writer(name)) else { return };
         let mut writers = self.0.lock();
         if writers.len() > MAX_FEEDS {
             writers.clear();
@@ -34,4 +34,8 @@ impl HeldUp {
             false => writers.remove(&bookmark),
         };
     }
+}
+
+fn writer(name: &Name) -> Option<String> {
+    name.bookmark.as_ref().map(|bookmark| bookmark.name.clone())
 }

@@ -14,7 +14,7 @@ use tokio::time::sleep;
 use super::{Gateway, no_majority};
 
 /// Why a write gave up its place.
-pub(super) const CROWDED: &str = "too many writes are waiting";
+pub(super) const CROWDED: &str = ", and too many writes are waiting";
 /// How often a waiting write looks whether it must give up its place.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
 
@@ -28,13 +28,16 @@ impl Gateway {
     ) -> Result<T, Error> {
         let hopeless = async {
             loop {
-                let down =
-                    if self.is_busy() { down(&self.ports().state()) } else { BTreeSet::new() };
+                let down = if self.queue.is_crowded() {
+                    down(&self.ports().state())
+                } else {
+                    BTreeSet::new()
+                };
                 if !down.is_empty() {
                     let needed = BTreeSet::from_iter(partitions().filter(|it| down.contains(it)));
                     if !needed.is_empty() {
-                        let problem = format!("most are silent, and {CROWDED}");
-                        return no_majority(needed.into_iter().collect(), Some(problem));
+                        let cause = format!("most are silent{CROWDED}");
+                        return no_majority(needed.into_iter().collect(), None, &cause);
                     }
                 }
                 sleep(CHECK_EVERY).await;

@@ -24,6 +24,7 @@ use super::rounds::{Rounds, Traffic};
 use super::sizes::Sizes;
 use crate::peers::messages::{Activity, Locate, LocateActive, Located};
 use crate::replicas::Replicas;
+use crate::shortage::Problem;
 
 /// A hedge is sent after this many times the usual latency, within these bounds.
 const HEDGE_FACTOR: u32 = 2;
@@ -155,7 +156,7 @@ impl Directory {
             let Ok((server, shards, sent, answer)) = timeout_at(hedge_at.min(deadline), next).await
             else {
                 if Instant::now() >= deadline {
-                    return Err(no_majority(open.into_keys().collect(), problem));
+                    return Err(no_majority(open.into_keys().collect(), problem.as_ref(), ""));
                 }
                 for (&shard, waiting) in &mut open {
                     waiting.asking.iter().for_each(|&server| self.shun(server));
@@ -214,7 +215,7 @@ impl Directory {
         server: ServerId,
         question: Locate,
         with_activity: bool,
-    ) -> Result<Vec<Option<(Located, Option<Activity>)>>, String> {
+    ) -> Result<Vec<Option<(Located, Option<Activity>)>>, Problem> {
         Ok(if with_activity {
             let answers =
                 self.active_rounds.ask(schema.graph, server, LocateActive(question)).await?;

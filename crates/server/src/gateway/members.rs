@@ -10,18 +10,24 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use shoal_catalog::State;
-use shoal_protocol::limits::MEMORY_FULL;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::GraphId;
 use tokio::time::{Instant, timeout};
 
-use super::Gateway;
+use super::attempt::Attempt;
 use super::room::ANSWER_TIME;
+use super::{Gateway, Job};
 use crate::peers::messages::Reserve;
 use crate::replicas::Replicas;
+use crate::shortage::Shortage;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// The memory that each member of the catalog takes to settle one node of a write.
+const SETTLING_BYTES: u64 = 128;
+/// The members are not asked about less than this, which their reserves cover.
+const LEAST_SETTLING_BYTES: u64 = 16 << 20;
 
 /// What a gateway has heard of the members' memory.
 #[derive(Default)]
@@ -44,8 +50,8 @@ impl Gateway {
         if let Some(member) = suspect {
             let patience = ANSWER_TIME.min(deadline.saturating_duration_since(Instant::now()) / 4);
             let answer = timeout(patience, shortage(&self.replicas, graph, member, question()));
-            if let Ok(Some(problem)) = answer.await {
-                return Err(Error::unavailable(refusal(&problem)));
+            if let Ok(Some(shortage @ Shortage::Full(..))) = answer.await {
+                return Err(refusal(member, &shortage));
             }
             self.members.lock().short.take_if(|it| *it == member);
         }
@@ -56,7 +62,9 @@ impl Gateway {
                 let (replicas, heard) = (self.replicas.clone(), self.members.clone());
                 let question = question();
                 tokio::spawn(timeout(ANSWER_TIME, async move {
-                    if shortage(&replicas, graph, member, question).await.is_some() {
+                    if let Some(Shortage::Full(..)) =
+                        shortage(&replicas, graph, member, question).await
+                    {
                         heard.lock().short = Some(member);
                     }
                 }));
@@ -64,27 +72,59 @@ impl Gateway {
         }
         Ok(())
     }
+
+    /// Has the members keep the memory to settle this many of a write's nodes. Each of them must apply the
+    /// catalog's log, so it cannot fall behind as a replica that lacks room does.
+    pub(super) async fn reserve_at_members(
+        &self,
+        job: &Job,
+        attempt: &mut Attempt,
+        nodes: usize,
+    ) -> Result<(), Error> {
+        let (graph, deadline) = (job.schema.graph, job.call.deadline);
+        if nodes > 0 {
+            self.check_members(graph, deadline).await?;
+        }
+        let question = Reserve { write: attempt.write, bytes: nodes as u64 * SETTLING_BYTES };
+        if question.bytes <= LEAST_SETTLING_BYTES {
+            return Ok(());
+        }
+        let members = running(&self.replicas, &attempt.state);
+        attempt.held.extend(members.iter().map(|&member| (member, question.bytes as usize)));
+        // A member that has only just fallen silent must not use up the write's time.
+        let patience = deadline.saturating_duration_since(Instant::now()) / 4;
+        let ask = |&id| timeout(patience, shortage(&self.replicas, graph, id, question));
+        let answers = join_all(Vec::from_iter(members.iter().map(ask))).await;
+        let short = members.into_iter().zip(answers).filter_map(|(id, it)| Some((id, it.ok()??)));
+        let worst = short.min_by_key(|(_, it)| (it.will_pass(), it.full().is_some()));
+        worst.map_or(Ok(()), |(member, shortage)| Err(refusal(member, &shortage)))
+    }
 }
 
-/// What a member says of its memory, if that is too short for more nodes.
+/// What a member says of its memory, if that is too short.
 async fn shortage(
     replicas: &Replicas,
     graph: GraphId,
     member: ServerId,
     question: Reserve,
-) -> Option<String> {
-    let answer = replicas.ask(graph, member, question).await;
-    answer.err().filter(|problem| problem.contains(MEMORY_FULL))
+) -> Option<Shortage> {
+    replicas.ask(graph, member, question).await.err()?.shortage().cloned()
 }
 
 /// The catalog's members that are not known to be silent.
-pub(super) fn running(replicas: &Replicas, state: &State) -> Vec<ServerId> {
+fn running(replicas: &Replicas, state: &State) -> Vec<ServerId> {
     let addresses = replicas.ports().catalog.members();
     let heard = state.layout.roster().filter(|(_, it)| it.silent_since.is_none());
     heard.filter(|(_, it)| addresses.contains(&it.address)).map(|(id, _)| id).collect()
 }
 
-/// The message for a write that a member has refused with this `problem`.
-pub(super) fn refusal(problem: &str) -> String {
-    format!("nothing was written: the catalog lacks room for the new nodes on {problem}")
+/// The error for a write that a member has refused.
+fn refusal(member: ServerId, shortage: &Shortage) -> Error {
+    let message = format!(
+        "nothing was written: the catalog lacks room for the new nodes on server {member}: {shortage}"
+    );
+    match shortage {
+        Shortage::Never { .. } => Error::TooLarge(message),
+        _ => Error::Unavailable { partitions: Vec::new(), message, lack: shortage.lack(true) },
+    }
 }

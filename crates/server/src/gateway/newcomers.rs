@@ -48,7 +48,12 @@ impl Newcomers {
 
     /// Notes the nodes that an acknowledged write was ready to create, and that it gave a row or an
     /// edge.
-    pub fn welcome(&mut self, nodes: &[Unsettled], write: WriteId, ack: Ack) {
+    pub fn welcome<'a>(
+        &mut self,
+        nodes: impl Iterator<Item = &'a Unsettled>,
+        write: WriteId,
+        ack: Ack,
+    ) {
         if self.young.len() >= GENERATION {
             self.old = std::mem::take(&mut self.young);
         }
@@ -56,6 +61,6 @@ impl Newcomers {
             let (home, place) = node.unborn.filter(|_| node.is_refreshed)?;
             Some((node.id, Newcomer { unborn: Handle::unborn(home, place), write, ack }))
         };
-        self.young.extend(nodes.iter().filter_map(newcomer).take(GENERATION));
+        self.young.extend(nodes.filter_map(newcomer).take(GENERATION));
     }
 }

@@ -12,13 +12,82 @@
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
+use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_catalog::{Command, Digest, Homes, Listing, Outcome};
+use shoal_protocol::Error;
 use shoal_types::{NodeId, PartitionId, Schema};
 use tokio::time::Instant;
 
 use super::request::Write;
 use super::resolved::Resolved;
+use super::room::Reservation;
+use super::{Gateway, INLINE_BYTES, Job};
+
+/// A write, and where all its nodes are to live.
+pub(super) struct Placed {
+    pub write: Write,
+    pub resolved: Resolved,
+    /// The partition of each node that it may create.
+    pub homes: Vec<PartitionId>,
+}
+
+impl Gateway {
+    pub(super) async fn place(
+        &self,
+        job: &mut Job,
+        room: &Reservation,
+        mut write: Write,
+        resolved: Resolved,
+    ) -> Result<Placed, Error> {
+        let (schema, deadline) = (job.schema.clone(), job.call.deadline);
+        let sizes = self.directory.sizes.lock().estimate(schema.partitions);
+        let work = move || {
+            write.set_created(&resolved.created[..resolved.created.len() - resolved.zero_rows]);
+            let homes = place(&schema, &write, &resolved, sizes);
+            (write.name(), Placed { write, resolved, homes })
+        };
+        let mut placed;
+        (job.name, placed) = self.compute(room, job.bytes, deadline, work).await?;
+        let Placed { resolved, homes, .. } = &mut placed;
+        // Reserving the new nodes' partitions takes a call to the catalog, so it is done only for a
+        // write that is likely to meet another.
+        if !job.losses.is_empty() || (job.bytes > INLINE_BYTES && !resolved.fading.is_empty()) {
+            self.claim(job.name.key_digest(), resolved, homes, deadline).await?;
+        } else if !homes.is_empty() {
+            self.choices.lock().agree(resolved, homes);
+        }
+        Ok(placed)
+    }
+
+    /// Reserves in the catalog the partitions (`homes`) that were chosen for a write's new nodes. Where
+    /// another write has chosen first, `homes` is changed to agree with it.
+    async fn claim(
+        &self,
+        key: Digest,
+        Resolved { created, looked, .. }: &Resolved,
+        homes: &mut [PartitionId],
+        deadline: Instant,
+    ) -> Result<(), Error> {
+        let mut wanted: Homes = created.iter().copied().zip(homes.iter().copied()).collect();
+        wanted.sort_unstable();
+        let claim =
+            |homes: &[_]| Command::Claim { key, homes: Arc::new(homes.into()), looked: *looked };
+        let claims = wanted.chunks(Listing::COMMAND_NODES).map(claim).collect();
+        let mut changed = HashMap::new();
+        for outcome in self.propose_all(claims, deadline).await? {
+            let Outcome::Homes(homes) = outcome else {
+                unreachable!("a claim was answered with {outcome:?}")
+            };
+            changed.extend(homes);
+        }
+        for (id, home) in created.iter().zip(homes) {
+            *home = changed.get(id).copied().unwrap_or(*home);
+        }
+        Ok(())
+    }
+}
 
 /// A partition is full when it has more nodes than the mean by one part in this many, plus
 /// [`SLACK_NODES`].

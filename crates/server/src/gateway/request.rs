@@ -43,6 +43,7 @@ pub(crate) struct Write {
 
 /// What the catalog is told of a write. It recognizes a write that is sent again by the key that the
 /// writer gave it, and by the digest of its contents.
+#[derive(Clone)]
 pub(crate) struct Name {
     pub key: String,
     /// The number by which the writer may withdraw this call, or zero.

@@ -17,7 +17,7 @@ use super::locate::{Answer, IDS_AT_A_TIME};
 use super::request::Write;
 use super::resolved::Resolved;
 use super::split::Split;
-use super::{Gateway, INLINE_BYTES, store};
+use super::{Gateway, INLINE_BYTES, Job};
 
 /// A node is never moved, so its [hint](Gateway::follow_hints) is given up only if no replica has answered
 /// for it in half of the write's time, and in this long.
@@ -26,17 +26,39 @@ const HINT_PATIENCE: Duration = Duration::from_secs(2);
 /// hint, and an eighth of the write's time.
 const SILENT_PATIENCE: Duration = Duration::from_millis(250);
 
+const NEEDS_NAMES: &str = "this graph has string ids, so a new node needs one: create it from Python or with `shoal ingest`";
+
 impl Gateway {
-    /// Looks up a write's nodes. With `is_retry`, the answers come from the newest epoch, and not from
-    /// a replica that may be behind.
+    /// Looks up the nodes of a write of `bytes`, and checks that it may create those that are missing.
     pub(super) async fn resolve(
         &self,
-        schema: &Schema,
+        job: &Job,
+        write: &Write,
+        bytes: usize,
+    ) -> Result<Resolved, Error> {
+        let is_retry = !job.losses.is_empty();
+        let resolving = async {
+            match self.look_up(job, write, bytes, is_retry).await {
+                // To a replica that is behind, nodes seem new or close to idle that are not. So look again
+                // before refusing.
+                Err(Error::InvalidArgument(_)) if !is_retry => {}
+                outcome => return outcome,
+            }
+            self.look_up(job, write, bytes, true).await
+        };
+        let shards = || write.ids().iter().map(|&id| job.schema.shard_of(id));
+        self.unless_hopeless(shards, resolving).await
+    }
+
+    /// With `is_retry`, the answers come from the newest epoch, and not from a replica that may be behind.
+    async fn look_up(
+        &self,
+        job: &Job,
         write: &Write,
         bytes: usize,
         is_retry: bool,
-        deadline: Instant,
     ) -> Result<Resolved, Error> {
+        let (schema, deadline) = (&job.schema, job.call.deadline);
         let newest = || self.ports().catalog.newest_epoch(deadline);
         let (ids, mut looked) = (write.ids(), if is_retry { newest().await? } else { Epoch(0) });
         let mut answers = self.directory.locate(schema, ids, looked, deadline).await?;
@@ -71,23 +93,20 @@ impl Gateway {
             absent.retain(|&place| answers[place].is_err());
         }
         if !absent.is_empty() {
-            return Err(self
-                .unknown(schema, absent.iter().map(|&at| ids[at]).collect(), deadline)
-                .await);
+            return Err(self.unknown(job, absent.iter().map(|&at| ids[at]).collect()).await);
         }
 
         let active = |answer: &Answer| answer.map_or_else(|it| it.clock, |node| node.active);
-        if let Err(refusal) = write.check_none_goes_idle(schema, answers.iter().map(active)) {
-            // A replica that is behind makes the nodes seem closer to being idle than they are, so look
-            // again at the newest epoch before refusing.
-            if is_retry {
-                return Err(refusal);
-            }
-            return Box::pin(self.resolve(schema, write, bytes, true, deadline)).await;
-        }
+        write.check_none_goes_idle(schema, answers.iter().map(active))?;
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
         let fading = fading::among(schema, &state, clock, ids, &answers, is_quick);
         let zero_rows = (MAX_WRITE_BYTES - bytes) / schema.row_bytes().max(1);
+        let zeros = missing.len().saturating_mul(schema.row_bytes());
+        if zeros > MAX_WRITE_BYTES - bytes {
+            return Err(Error::InvalidArgument(format!(
+                "with {zeros} bytes of rows for its new nodes, this write is over the limit of {MAX_WRITE_BYTES}: split it"
+            )));
+        }
         let renewable = renewable(schema, write, &fading, zero_rows.saturating_sub(missing.len()));
         missing.extend(renewable.iter().filter(|&&id| !write.has_row(id)));
         missing.sort_unstable();
@@ -106,19 +125,17 @@ impl Gateway {
         looked = first_look.unwrap_or(looked);
         let created =
             write.rows().filter(|&place| found[place].is_none() && write.is_first_row(place));
+        let zero_rows = missing.len();
+        let created = Vec::from_iter(created.map(|place| ids[place]).chain(missing));
+        if schema.names().is_some() && !write.ids_have_names && !created.is_empty() {
+            return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
+        }
         let mut near = BTreeMap::new();
         for (place, hint) in write.hints().filter(|&(place, _)| found[place].is_none()) {
             near.entry(ids[place]).or_insert(hint);
         }
-        Ok(Resolved {
-            hints: self.follow_hints(schema, &near, deadline).await?,
-            zero_rows: missing.len(),
-            created: created.map(|place| ids[place]).chain(missing).collect(),
-            looked,
-            active_since,
-            fading,
-            found,
-        })
+        let hints = self.follow_hints(schema, &near, deadline).await?;
+        Ok(Resolved { hints, zero_rows, created, looked, active_since, fading, found })
     }
 
     /// A hint names a node beside which a new node should be stored. This looks up those nodes'
@@ -189,13 +206,11 @@ impl Gateway {
     }
 
     /// The error for ids that the newest epoch does not hold.
-    async fn unknown(&self, schema: &Schema, mut ids: Vec<NodeId>, deadline: Instant) -> Error {
+    async fn unknown(&self, job: &Job, mut ids: Vec<NodeId>) -> Error {
         // Like any other answer, this error is given only if the partitions that were asked have a
         // majority of their replicas up. Storing an empty write checks that.
-        let asked = Split::touching(ids.iter().map(|&id| schema.shard_of(id)));
-        let state = self.ports().state();
-        let name = self.name(&state);
-        if let Err(error) = store::store(self, &state, schema.graph, name, &asked, deadline).await {
+        let asked = Split::touching(ids.iter().map(|&id| job.schema.shard_of(id)));
+        if let Err(error) = Box::pin(self.store(job, &asked)).await {
             return error;
         }
         ids.sort_unstable();

@@ -1,274 +1,236 @@
-//! The memory that each step of a write takes at its gateway, and the room that the write holds at its
-//! replicas.
+//! The memory that a write takes at its gateway.
 //!
-//! A write can grow to forty times its size on its way, mostly for the nodes that it creates. So before
-//! each step, the gateway works out from the write's counts what the step will allocate, and gets a
-//! [`Promise`] of that. The figures err on the high side.
+//! A write can grow to forty times its size on its way, mostly for the nodes that it creates. So it holds one
+//! [`Reservation`] until its parts have been built. That is set from its [`Counts`] of edges and rows, and raised
+//! once if the look-up finds new nodes. Each table says how large its sections of the parts are, and the rest of
+//! the price is the gateway's own. The figures err on the high side.
 
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_catalog::{State, WriteId};
-use shoal_protocol::limits::{MEMORY_FULL, NEVER_FITS, NEW_NODES};
+use shoal_graph::{ListsPart, NodesPart, RowsPart};
 use shoal_protocol::proto::WriteRequest;
-use shoal_protocol::{Error, ServerId};
-use shoal_types::{Epoch, GraphId, Handle, NodeId, Schema};
-use tokio::time::{Instant, timeout};
+use shoal_protocol::{Error, Resource};
+use shoal_types::{Handle, NodeId, Schema};
+use tokio::time::{Instant, sleep, timeout};
 
 use super::locate::IDS_AT_A_TIME;
 use super::request::Write;
 use super::resolved::Resolved;
-use super::rounds::SENT_COPIES;
-use super::split::Split;
-use super::{Gateway, members};
-use crate::budget::headroom::{BUSY, MEMORY, Promise, Shortage};
-use crate::peers::messages::{Capacity, Release, Reserve};
-use crate::replicas::Replicas;
+use super::{Call, Gateway};
+use crate::budget::headroom::Promise;
+use crate::peers::messages::Fits;
+use crate::shortage::{Problem, Shortage};
 
-/// How long a step waits for memory that other writes or feature rows have.
+/// How long a write waits for memory that other writes or feature rows have.
 const PATIENCE: Duration = Duration::from_secs(2);
+/// A write that has been looked up waits for full memory until it is this old. Its writer would send a younger
+/// one again, which would take another look-up.
+const STAYS_FULL: Duration = Duration::from_secs(1);
+const ASK_AGAIN: Duration = Duration::from_millis(200);
 /// How long other servers have to answer a question about their room.
 pub(super) const ANSWER_TIME: Duration = Duration::from_secs(1);
-/// The replicas are not told of the commit of parts that are smaller than this together. Applying them
-/// frees their room, and a replica that does not keeps little, for a minute at most.
-const LEAST_RELEASED_BYTES: usize = 16 << 10;
-/// By this long after a commit, the replicas have heard of it, and the last of them has its parts.
-const AFTER_COMMIT: Duration = Duration::from_secs(1);
-/// The memory that each member of the catalog takes to settle one node of a write.
-const SETTLING_BYTES: u64 = 128;
-/// The members are not asked about less than this, which their reserves cover.
-const LEAST_SETTLING_BYTES: u64 = 16 << 20;
-/// The memory that splitting takes for each time that a write names a new node.
-const UNBORN_BYTES: usize = 48;
+/// A full gateway asks this many others whether they have room for a write, and waits this long for them.
+const NEIGHBORS: usize = 4;
+const NEIGHBORS_TIME: Duration = Duration::from_millis(250);
 
-/// How many edges, rows and new nodes a write has.
-#[derive(Clone, Copy)]
+/// The parts are built, and then encoded to a buffer that is copied as it grows.
+const PART_COPIES: usize = 3;
+/// What the gateway keeps for each row to put them in order, and what its parts note of it besides the row.
+const ROW_ORDER_BYTES: usize = 56;
+const ROW_NOTE_BYTES: usize = 16;
+/// A new node is in a few hash tables and lists.
+const NEW_NODE_BYTES: usize = 128;
+/// So is each mention of a new node, and each node that is close to idle.
+const MENTION_BYTES: usize = 48;
+
+/// The memory that has been promised to a write. Work on another thread holds a clone until it ends.
+pub(super) type Reservation = Arc<Promise>;
+
+/// How much a write has, as far as that is known.
+#[derive(Clone, Copy, Default)]
 pub(crate) struct Counts {
-    pub edges: usize,
-    pub rows: usize,
-    /// How many nodes it is known to create.
-    pub new_nodes: usize,
+    /// Its size as it was sent.
+    pub(super) bytes: usize,
+    edges: usize,
+    rows: usize,
+    hints: usize,
+    zero_rows: usize,
+    new_nodes: usize,
+    mentions: usize,
+    is_resolved: bool,
+}
+
+/// The memory that a write has yet to allocate, and what it holds already.
+#[derive(Clone, Copy)]
+pub(super) struct Price {
+    takes: u64,
+    holds: u64,
+    /// How much of `holds` came out of its reservation.
+    spent: u64,
+}
+
+impl Price {
+    pub fn total(self) -> u64 {
+        self.takes + self.holds
+    }
+}
+
+/// Checking a write of `bytes` copies its ids and its edges' attributes, and sorts its rows.
+pub(super) fn to_check(request: &WriteRequest, bytes: usize) -> Price {
+    let ids = request.src.len() + request.dst.len() + request.ids.len();
+    let takes =
+        ids * size_of::<NodeId>() + request.ids.len() * ROW_ORDER_BYTES + request.edge_attr.len();
+    Price { takes: takes as u64, holds: bytes as u64, spent: 0 }
 }
 
 impl Counts {
-    /// The memory that such a write of this `length` has at its gateway while it is split, if it creates no
-    /// other node. Its ids have been copied and looked up by then, and its rows are still in its message.
-    pub(super) fn least_bytes(self, schema: &Schema, length: usize) -> usize {
-        let ids = 2 * self.edges + self.rows;
-        let message = if self.rows > 0 { length } else { 0 };
-        message
-            + ids * (size_of::<NodeId>() + size_of::<Option<Handle>>())
-            + self.new_nodes * (size_of::<NodeId>() + UNBORN_BYTES)
-            + self.split_bytes(schema)
+    pub fn new(bytes: usize, edges: usize, rows: usize) -> Self {
+        Self { bytes, edges, rows, ..Self::default() }
     }
 
-    /// What splitting it takes, however often it names its new nodes.
-    fn split_bytes(self, schema: &Schema) -> usize {
-        let (ends, rows) = (2 * self.edges, self.rows);
-        let entries = if schema.directed() { ends / 2 } else { ends };
-        let data = schema.attr_bytes()
-            + 8 * (usize::from(schema.timed.is_some()) + usize::from(schema.edge_ids()));
-        entries * (56 + 3 * data)
-            + rows * (48 + 3 * schema.row_bytes())
-            + self.new_nodes * 200
-            + if schema.drops_idle() { (ends + rows) * 80 } else { 0 }
-    }
-}
-
-/// The memory of one step.
-#[derive(Clone, Copy)]
-pub(super) struct Step {
-    /// What it allocates.
-    takes: usize,
-    /// What the write holds at least from its earlier steps.
-    holds: usize,
-}
-
-impl Step {
-    /// Checking a write of `bytes` copies its ids and its edges' attributes, and sorts its rows.
-    pub fn check(request: &WriteRequest, bytes: usize) -> Self {
-        let ends = request.src.len() + request.dst.len();
-        Self { takes: 8 * ends + 64 * request.ids.len() + request.edge_attr.len(), holds: bytes }
+    pub(super) fn of(write: &Write, bytes: usize) -> Self {
+        let counts = Self::new(bytes, write.src().len(), write.rows().len());
+        let mentions = if write.keeps_rows { counts.edges } else { 0 };
+        Self { mentions, hints: write.hints().count(), ..counts }
     }
 
-    /// Each id gets an answer and a handle, and may be listed as missing or as close to idle.
-    pub fn resolve(schema: &Schema, write: &Write, bytes: usize) -> Self {
-        let (ids, each) = (write.ids().len(), if schema.drops_idle() { 176 } else { 64 });
-        let takes = each * ids + 96 * ids.min(IDS_AT_A_TIME) + 160 * write.hints().count();
-        Self { takes, holds: bytes }
-    }
-
-    /// Each new node gets a place in two hash tables, and a list of its neighbors.
-    pub fn place(resolved: &Resolved, bytes: usize) -> Self {
-        let takes = 160 * resolved.created.len() + 16 * unborn(resolved);
-        Self { takes, holds: bytes + size_of_val(&resolved.found[..]) }
-    }
-
-    /// The parts are built and then encoded, to a buffer that is copied as it grows.
-    pub fn split(schema: &Schema, write: &Write, resolved: &Resolved, bytes: usize) -> Self {
-        let (edges, rows) = (write.src().len(), write.rows().len() + resolved.zero_rows);
-        let takes = Counts { edges, rows, new_nodes: resolved.created.len() }.split_bytes(schema)
-            + unborn(resolved) * UNBORN_BYTES
-            + resolved.fading.len() * 48
-            + if write.keeps_rows { edges * 48 } else { 0 };
-        Self { takes, holds: bytes + size_of_val(&resolved.found[..]) }
-    }
-
-    /// The largest call that stores parts on another server. Each call [gets its own
-    /// promise](super::rounds::Rounds::ask), so they go one after another if memory is short.
-    pub fn store(state: &State, split: &Split, me: ServerId) -> Self {
-        let mut sent = BTreeMap::new();
-        for (&partition, part) in &split.parts {
-            let holders = state.placement(partition).into_iter().flat_map(|it| it.holders());
-            for holder in holders.filter(|&holder| holder != me) {
-                *sent.entry(holder).or_default() += part.bytes().len();
-            }
+    /// Adds what the look-up has found.
+    pub(super) fn with(self, resolved: &Resolved) -> Self {
+        let unborn = resolved.found.iter().filter(|found| found.is_none()).count();
+        Self {
+            zero_rows: resolved.zero_rows,
+            new_nodes: resolved.created.len(),
+            mentions: self.mentions + unborn + resolved.fading.len(),
+            is_resolved: true,
+            ..self
         }
-        let takes = SENT_COPIES * sent.into_values().max().unwrap_or(0);
-        Self { takes, holds: split.bytes() + size_of_val(&split.unsettled[..]) }
     }
 
-    /// The nodes that the catalog must settle are copied to commands, and those are encoded.
-    pub fn list(split: &Split) -> Self {
-        let listed = size_of_val(&split.unsettled[..]);
-        Self { takes: 2 * listed, holds: split.bytes() + listed }
+    /// The price of a write that has been checked, from now until it has been split.
+    pub(super) fn price(self, schema: &Schema) -> Price {
+        let (ids, rows) = (2 * self.edges + self.rows, self.rows + self.zero_rows);
+        let parts = ListsPart::bytes_for(schema, self.edges)
+            + RowsPart::bytes_for(schema, rows)
+            + NodesPart::bytes_for(schema, self.new_nodes, ids);
+        let to_split = PART_COPIES * parts
+            + ids * size_of::<Handle>()
+            + rows * ROW_NOTE_BYTES
+            + self.new_nodes * NEW_NODE_BYTES
+            + self.mentions * MENTION_BYTES;
+        // Each id gets an answer, and may be listed as missing or as close to idle. Only its handle is kept.
+        let to_resolve = ids * if schema.drops_idle() { 176 } else { 64 }
+            + 96 * ids.min(IDS_AT_A_TIME)
+            + 160 * self.hints;
+        let handles = ids * size_of::<Option<Handle>>();
+        // The rows stay in the message that brought them.
+        let message = if self.rows > 0 { self.bytes } else { 0 };
+        let checked = message + ids * size_of::<NodeId>();
+        let (takes, spent) = match self.is_resolved {
+            true => (to_split, handles),
+            false => (to_resolve.max(handles + to_split), 0),
+        };
+        Price { takes: takes as u64, holds: (checked + spent) as u64, spent: spent as u64 }
     }
-}
-
-/// Adds to a refusal for lack of memory how many nodes the write creates. The client passes that on, so
-/// that the next gateway can refuse the write unread.
-pub(super) fn with_new_nodes(mut refusal: Error, count: usize) -> Error {
-    if let Error::Unavailable { message, .. } = &mut refusal
-        && message.contains(MEMORY_FULL)
-        && count > 0
-    {
-        *message += &format!(" ({NEW_NODES}{count})");
-    }
-    refusal
-}
-
-/// How many of a write's ids name a node that it may create.
-fn unborn(resolved: &Resolved) -> usize {
-    resolved.found.iter().filter(|found| found.is_none()).count()
 }
 
 impl Gateway {
-    /// Promises the memory for a step, or says why the write cannot go on.
-    pub(super) async fn room_for(&self, step: Step, deadline: Instant) -> Result<Promise, Error> {
-        let (budget, until) = (self.replicas.budget(), deadline.min(Instant::now() + PATIENCE));
-        let shortage = match budget.promise(&self.ports().disk, step.takes as u64, until).await {
-            Ok(promise) => return Ok(promise),
-            Err(shortage) => shortage,
-        };
-        let (needed, most) = ((step.takes + step.holds) as u64, budget.headroom.most_memory());
-        let never = (needed > most).then_some(Shortage::Never { name: MEMORY, needed, most });
-        Err(self.explain(never.unwrap_or(shortage)).await)
-    }
-
-    /// The error for a write that this server lacks the memory to take. It is final only if no other
-    /// server could take it either.
-    pub(crate) async fn explain(&self, shortage: Shortage) -> Error {
-        self.replicas.budget().headroom.note_refusal(&shortage);
-        let problem = format!("nothing was written: server {}: {shortage}", self.ports().me.server);
-        let (Shortage::Never { needed, .. }, state) = (shortage, self.ports().state()) else {
-            return Error::unavailable(problem);
-        };
-        let Some(&Schema { graph, .. }) = state.schema() else {
-            return Error::unavailable(problem);
-        };
-        let running = state.layout.roster().filter(|(_, server)| server.silent_since.is_none());
-        let ask = |(id, _)| timeout(ANSWER_TIME, self.replicas.ask(graph, id, Capacity));
-        let answers = join_all(Vec::from_iter(running.map(ask))).await;
-        match answers.into_iter().all(|answer| matches!(answer, Ok(Ok(most)) if most < needed)) {
-            true => Error::InvalidArgument(problem),
-            false => Error::unavailable(format!("{problem}, or send it to a larger server")),
-        }
-    }
-}
-
-/// One attempt to store and commit a write. When it is dropped, it tells the replicas what became of
-/// it, so that they keep no room for parts that will never be applied.
-pub(super) struct Attempt {
-    replicas: Arc<Replicas>,
-    graph: GraphId,
-    write: WriteId,
-    holders: BTreeSet<ServerId>,
-    is_small: bool,
-    /// As [`Release::decided`], or `None` while a commit is in doubt.
-    pub decided: Option<Epoch>,
-}
-
-impl Attempt {
-    pub fn new(
-        replicas: &Arc<Replicas>,
-        state: &State,
-        graph: GraphId,
-        write: WriteId,
-        split: &Split,
-    ) -> Self {
-        let placements = split.parts.keys().filter_map(|&it| state.placement(it));
-        let holders = placements.flat_map(|placement| placement.holders()).collect();
-        let is_small = split.bytes() < LEAST_RELEASED_BYTES;
-        Self {
-            replicas: replicas.clone(),
-            graph,
-            write,
-            holders,
-            is_small,
-            decided: Some(Epoch(0)),
-        }
-    }
-
-    /// Has the catalog's members keep the memory to settle this many of the write's nodes. Each of them
-    /// must apply the catalog's log, so it cannot fall behind as a replica that lacks room does.
-    pub async fn reserve_at_members(
-        &mut self,
-        state: &State,
-        nodes: usize,
+    /// Reserves a write's memory, or says why the write cannot go on.
+    pub(super) async fn reserve(
+        &self,
+        price: Price,
         deadline: Instant,
-    ) -> Result<(), Error> {
-        let question = Reserve { write: self.write, bytes: nodes as u64 * SETTLING_BYTES };
-        if question.bytes <= LEAST_SETTLING_BYTES {
-            return Ok(());
+    ) -> Result<Reservation, Error> {
+        let until = deadline.min(Instant::now() + PATIENCE);
+        match self.replicas.budget().promise(&self.ports().disk, price.takes, until).await {
+            Ok(promise) => Ok(Arc::new(promise)),
+            Err(shortage) => Err(self.explain(shortage, price.total()).await),
         }
-        let members = members::running(&self.replicas, state);
-        self.holders.extend(&members);
-        // A member that has only just fallen silent must not use up the write's time.
-        let patience = deadline.saturating_duration_since(Instant::now()) / 4;
-        let ask = |id| timeout(patience, self.replicas.ask(self.graph, id, question));
-        let answers = join_all(members.into_iter().map(ask)).await;
-        let problems = Vec::from_iter(answers.into_iter().filter_map(|answer| answer.ok()?.err()));
-        let refusal = |words| {
-            problems.iter().find(|problem| problem.contains(words)).map(|it| members::refusal(it))
-        };
-        if let Some(problem) = refusal(NEVER_FITS) {
-            return Err(Error::InvalidArgument(problem));
-        }
-        refusal(MEMORY_FULL)
-            .or_else(|| refusal(BUSY))
-            .map_or(Ok(()), |it| Err(Error::unavailable(it)))
     }
-}
 
-impl Drop for Attempt {
-    fn drop(&mut self) {
-        let Some(decided) = self.decided.filter(|_| !self.holders.is_empty()) else { return };
-        let Ok(runtime) = tokio::runtime::Handle::try_current() else { return };
-        let (replicas, holders) = (self.replicas.clone(), std::mem::take(&mut self.holders));
-        let (graph, release) = (self.graph, Release { write: self.write, decided });
-        let is_small = self.is_small;
-        runtime.spawn(async move {
-            if decided > Epoch(0) {
-                tokio::time::sleep(AFTER_COMMIT).await;
-                // The acknowledgement may have been that of another copy of the write.
-                if is_small && release.is_committed(&replicas.ports().state()) {
-                    return;
+    /// Makes a reservation large enough for a higher price. It holds nothing while it waits, since two writes
+    /// could otherwise each wait for the other's memory.
+    pub(super) async fn raise(
+        &self,
+        room: Reservation,
+        price: Price,
+        call: Call,
+    ) -> Result<Reservation, Error> {
+        if price.takes + price.spent <= room.memory() {
+            return Ok(room);
+        }
+        drop(room);
+        loop {
+            let room = self.reserve(price, call.deadline).await;
+            let is_full =
+                room.as_ref().is_err_and(|it| it.full().is_some_and(|it| it.is_everywhere));
+            if !is_full
+                || Instant::now() >= (call.began + STAYS_FULL).min(call.deadline - ASK_AGAIN)
+            {
+                return room;
+            }
+            sleep(ASK_AGAIN).await;
+        }
+    }
+
+    /// The error for a write that needs this much memory in all, which this server lacks. It says whether other
+    /// servers lack it too, so that a large write need not be read and looked up by each of them.
+    pub(crate) async fn explain(&self, mut shortage: Shortage, needed: u64) -> Error {
+        let (headroom, me) = (&self.replicas.budget().headroom, self.ports().me.server);
+        if needed > headroom.most_memory() {
+            shortage = Shortage::Never {
+                resource: Resource::Memory,
+                needed,
+                most: headroom.most_memory(),
+            };
+        }
+        headroom.note_refusal(&shortage);
+        let message = format!("nothing was written: server {me}: {shortage}");
+        match shortage {
+            Shortage::Never { .. } => {
+                let (asked, answers) = self.ask_others(needed, usize::MAX, ANSWER_TIME).await;
+                let too_small =
+                    answers.iter().filter(|it| matches!(it, Err(Shortage::Never { .. })));
+                match too_small.count() == asked {
+                    true => Error::TooLarge(message),
+                    false => {
+                        Error::unavailable(format!("{message}, or send it to a larger server"))
+                    }
                 }
             }
-            let calls = holders.iter().map(|&holder| replicas.ask(graph, holder, release));
-            timeout(ANSWER_TIME, join_all(calls)).await.ok();
-        });
+            Shortage::Full(..) => {
+                let (asked, answers) = self.ask_others(needed, NEIGHBORS, NEIGHBORS_TIME).await;
+                let are_full =
+                    answers.iter().all(|it| it.as_ref().is_err_and(Shortage::is_of_memory));
+                let lack = shortage.lack(are_full && 2 * answers.len() >= asked);
+                Error::Unavailable { partitions: Vec::new(), message, lack }
+            }
+            _ => Error::unavailable(message),
+        }
+    }
+
+    /// Asks up to `most` running servers whether they have this much memory. Returns how many were asked, and
+    /// the answers that came in time.
+    async fn ask_others(
+        &self,
+        bytes: u64,
+        most: usize,
+        patience: Duration,
+    ) -> (usize, Vec<Result<(), Shortage>>) {
+        let (state, me) = (self.ports().state(), self.ports().me.server);
+        let running =
+            state.layout.roster().filter(|(id, it)| *id != me && it.silent_since.is_none());
+        let mut others = Vec::from_iter(running.map(|(id, _)| id));
+        others.sort_by_key(|id| id.0.wrapping_sub(me.0));
+        others.truncate(most);
+        let Some(&Schema { graph, .. }) = state.schema() else { return (others.len(), Vec::new()) };
+        let ask = |&id| timeout(patience, self.replicas.ask(graph, id, Fits { bytes }));
+        let answers = join_all(Vec::from_iter(others.iter().map(ask))).await;
+        let of_room = |answer: Result<(), Problem>| match answer {
+            Ok(()) => Some(Ok(())),
+            Err(problem) => problem.shortage().cloned().map(Err),
+        };
+        (others.len(), answers.into_iter().flatten().filter_map(of_room).collect())
     }
 }

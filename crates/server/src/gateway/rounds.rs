@@ -23,9 +23,9 @@ use shoal_types::GraphId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-use crate::budget::headroom::Shortage;
-use crate::peers::messages::{Locate, LocateActive, Question, Store};
+use crate::peers::messages::{Locate, LocateActive, Question, Releases, Store};
 use crate::replicas::Replicas;
+use crate::shortage::{Problem, Shortage};
 
 /// The time between rounds, as a base, an addition for each server, and a maximum. Longer gaps in a
 /// larger cluster hold down a gateway's calls a second.
@@ -112,6 +112,21 @@ impl Shared for Store {
     }
 }
 
+impl Shared for Releases {
+    const ROUNDS_A_GAP: u32 = 1;
+
+    fn bytes(&self) -> usize {
+        size_of_val(&self.attempts[..])
+    }
+
+    fn join(&mut self, other: Self) -> usize {
+        self.attempts.extend(other.attempts);
+        0
+    }
+
+    fn part_with((): &mut (), _: usize) {}
+}
+
 /// The writes that a gateway has under way.
 #[derive(Default)]
 pub(super) struct Traffic {
@@ -151,7 +166,7 @@ impl Drop for UnderWay<'_> {
     }
 }
 
-type Caller<Q> = oneshot::Sender<Result<<Q as Question>::Answer, String>>;
+type Caller<Q> = oneshot::Sender<Result<<Q as Question>::Answer, Problem>>;
 type Queue<Q> = Vec<(Q, Caller<Q>)>;
 
 /// The rounds of one kind of question.
@@ -190,7 +205,7 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
         graph: GraphId,
         to: ServerId,
         question: Q,
-    ) -> Result<Q::Answer, String> {
+    ) -> Result<Q::Answer, Problem> {
         let (ports, bytes) = (self.replicas.ports(), question.bytes());
         let mut _room = None;
         if bytes > SMALL_BYTES && to != ports.me.server {
@@ -200,14 +215,25 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
                 Instant::now(),
             );
             // The caller asks again. Whatever this server lacks, it must not be taken for the other's.
-            _room = Some(
-                room.await
-                    .map_err(|_| format!("server {}: {}", ports.me.server, Shortage::Busy))?,
-            );
+            _room =
+                Some(room.await.map_err(|_| Problem {
+                    server: ports.me.server,
+                    why: Shortage::Busy.into(),
+                })?);
         }
         if self.is_alone() || bytes > SMALL_BYTES {
             return self.replicas.ask(graph, to, question).await;
         }
+        self.join(graph, to, question).await
+    }
+
+    /// Asks in the next round, even if no other write is under way.
+    pub async fn join(
+        self: &Arc<Self>,
+        graph: GraphId,
+        to: ServerId,
+        question: Q,
+    ) -> Result<Q::Answer, Problem> {
         let (caller, answer) = oneshot::channel();
         {
             let mut next = self.next.lock();
@@ -217,7 +243,9 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
             }
             next.questions.entry((graph, to)).or_default().push((question, caller));
         }
-        answer.await.unwrap_or_else(|_| Err("this server is stopping".to_owned()))
+        answer
+            .await
+            .unwrap_or_else(|_| Err(Problem { server: to, why: "its caller is stopping".into() }))
     }
 
     fn is_alone(&self) -> bool {

@@ -5,14 +5,19 @@
 //! case, so they are right either way.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
 
-use shoal_catalog::Unsettled;
+use shoal_catalog::{Listing, Unsettled};
 use shoal_graph::Part;
+use shoal_protocol::Error;
 use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, TableId, Time};
 
+use super::placing::Placed;
 use super::request::Write;
 use super::resolved::Resolved;
+use super::room::Reservation;
 use super::times::last_of;
+use super::{Gateway, Job};
 use crate::parts::SealedPart;
 
 /// A write, ready to be stored.
@@ -28,17 +33,31 @@ pub(super) struct Split {
     /// The rows that the writer gave.
     pub rows: u64,
     /// The nodes that it may create, and those that may be dropped as idle before its commit, by
-    /// ascending id. The catalog decides which of them exist.
-    pub unsettled: Vec<Unsettled>,
+    /// ascending id. The catalog decides which of them exist. Each piece but the last fills a command.
+    pub pieces: Vec<Arc<Vec<Unsettled>>>,
     /// Each unsettled node was looked up at this epoch or a later one.
     pub looked: Epoch,
     /// Every other node has had a row or an edge at this time or later.
     pub active_since: Time,
 }
 
+impl Gateway {
+    /// This ends the write's reservation, since the later steps only send what it builds.
+    pub(super) async fn split(
+        &self,
+        job: &Job,
+        room: Reservation,
+        Placed { write, resolved, homes }: Placed,
+    ) -> Result<(Split, Write), Error> {
+        let schema = job.schema.clone();
+        let work = move || (Split::new(&schema, &write, resolved, &homes), write);
+        self.compute(&room, job.bytes, job.call.deadline, work).await
+    }
+}
+
 impl Split {
     /// `homes` has the partition of each node that the write may create.
-    pub fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
+    fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
         let mut parts = vec![Part::default(); schema.partitions as usize];
@@ -108,6 +127,8 @@ impl Split {
             is_refreshed: refreshed.as_ref().is_none_or(|ends| ends.contains(id)),
         }));
         unsettled.sort_unstable_by_key(|node| node.id);
+        let (whole, rest) = unsettled.as_chunks::<{ Listing::COMMAND_NODES }>();
+        let pieces = whole.iter().map(|it| &it[..]).chain([rest]).filter(|_| !unsettled.is_empty());
         let with_rows = partitions()
             .filter(|it| parts[it.index()].rows.values().any(|rows| !rows.nodes.is_empty()))
             .collect();
@@ -118,15 +139,15 @@ impl Split {
             with_rows,
             edges: write.src().len() as u64,
             rows: write.rows().len() as u64,
-            unsettled,
+            pieces: pieces.map(|piece| Arc::new(piece.to_vec())).collect(),
             looked,
             active_since,
         }
     }
 
-    /// The size of all its parts.
-    pub fn bytes(&self) -> usize {
-        self.parts.values().map(|part| part.bytes().len()).sum()
+    /// The nodes in all its `pieces`.
+    pub fn unsettled(&self) -> impl Iterator<Item = &Unsettled> {
+        self.pieces.iter().flat_map(|piece| piece.iter())
     }
 
     /// An empty write. Storing it only checks that these partitions have a majority of replicas up.

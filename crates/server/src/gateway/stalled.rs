@@ -17,8 +17,7 @@ use std::ops::{Range, RangeInclusive};
 use std::time::Duration;
 
 use shoal_catalog::{Ack, Command, Outcome, WriteTimes};
-use shoal_protocol::Error;
-use shoal_protocol::limits::{CLOCK_FOLLOWS, NEARLY_FULL};
+use shoal_protocol::{Error, Lack};
 use shoal_types::{Schema, Time, Timed};
 use tokio::time::Instant;
 
@@ -31,6 +30,8 @@ const LASTING: Duration = Duration::from_secs(5);
 const FORGOTTEN: Duration = Duration::from_secs(120);
 const MOST_WINDOWS: i64 = 2;
 const CATALOG_TIMEOUT: Duration = Duration::from_secs(5);
+const CLOCK_FOLLOWS: &str = "Old edges leave the window as the clock follows the refused writes, \
+                             and `shoal clock --move-to` moves it further";
 
 /// The writes with times that a gateway has refused since it last committed one.
 #[derive(Default)]
@@ -78,7 +79,8 @@ impl Gateway {
         let Some(times) = times.filter(|_| has_window) else { return outcome };
         match &mut outcome {
             Ok(_) => self.stall.lock().refusals = None,
-            Err(Error::Unavailable { message, .. }) if message.contains(NEARLY_FULL) => {
+            Err(Error::Unavailable { message, lack: Some(Lack::Full(full)), .. }) => {
+                full.clock_follows = true;
                 *message = format!("{message}. {CLOCK_FOLLOWS}");
                 self.note_refusal(times.earliest..=times.latest);
             }

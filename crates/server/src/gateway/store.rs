@@ -21,19 +21,19 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use shoal_catalog::{Receipt, State, WriteId};
-use shoal_protocol::limits::{MEMORY_FULL, NEARLY_FULL, NEVER_FITS};
+use shoal_catalog::{Command, Receipt, State};
 use shoal_protocol::{Error, ServerId, majority};
-use shoal_types::{GraphId, PartitionId};
+use shoal_types::PartitionId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 use xxhash_rust::xxh3::xxh3_64;
 
+use super::attempt::Attempt;
 use super::hopeless::CROWDED;
 use super::split::Split;
-use super::{Gateway, no_majority};
-use crate::budget::headroom::BUSY;
+use super::{Gateway, Job, no_majority};
 use crate::parts::PartName;
 use crate::peers::messages::{Store, Stored};
+use crate::shortage::{Problem, Shortage};
 
 /// How long calls may continue after a majority has answered. A replica that still lacks a part
 /// fetches it later.
@@ -43,6 +43,8 @@ const MAX_RETRY: Duration = Duration::from_millis(320);
 /// A shortage of memory is believed once it has lasted this long. By then the server has measured its
 /// memory again, so the shortage is not just its estimate of a burst of writes.
 const LASTING_SHORTAGE: Duration = Duration::from_millis(550);
+/// A write that has taken this long, as when it had to wait for its turn, believes a shortage at once.
+const LONG_ENOUGH: Duration = Duration::from_millis(1500);
 /// A write that holds room waits for a busy server for between this long and three times that. Writes
 /// differ in it, so that one of those that block each other is left to go on.
 const YIELD_AFTER: Duration = Duration::from_millis(300);
@@ -55,24 +57,44 @@ struct Holder {
     keeping_up: Vec<PartitionId>,
     /// How long the next call to it waits.
     pause: Duration,
-    problem: Option<String>,
-    /// Since when it has answered only that its memory is full.
+    problem: Option<Problem>,
+    /// Since when all its answers have been of this kind of shortage.
     short_since: Option<Instant>,
-    /// Since when it has answered only that other writes have its memory.
-    busy_since: Option<Instant>,
 }
 
-/// Stores a write's parts on the servers that `state` names. Returns their receipts, or an error that
-/// names the partitions without a majority.
-pub(super) async fn store(
+impl Gateway {
+    /// Stores a write's parts under a new name. The error names the partitions without a majority.
+    pub(super) async fn store(&self, job: &Job, split: &Split) -> Result<Attempt, Error> {
+        let (Job { schema, name, .. }, deadline) = (job, job.call.deadline);
+        if !split.pieces.is_empty() {
+            self.check_members(schema.graph, deadline).await?;
+        }
+        let mut attempt = self.begin_attempt(schema.graph);
+        if job.key_was_withdrawn {
+            let admit =
+                Command::Admit { key: name.key_digest(), call: name.call, write: attempt.write };
+            self.ports().catalog.propose(admit, deadline).await?;
+        }
+        for (&partition, part) in &split.parts {
+            for holder in attempt.state.placement(partition).into_iter().flat_map(|it| it.holders())
+            {
+                *attempt.held.entry(holder).or_default() += part.bytes().len();
+            }
+        }
+        let storing = gather_receipts(self, job, &attempt, split);
+        attempt.receipts = self.unless_hopeless(|| split.touched.iter().copied(), storing).await?;
+        Ok(attempt)
+    }
+}
+
+async fn gather_receipts(
     gateway: &Gateway,
-    state: &State,
-    graph: GraphId,
-    write: WriteId,
+    job: &Job,
+    attempt: &Attempt,
     split: &Split,
-    deadline: Instant,
 ) -> Result<Vec<Receipt>, Error> {
     let (rounds, known_full) = (&gateway.stores, &gateway.full);
+    let (state, write, graph) = (&*attempt.state, attempt.write, job.schema.graph);
     let mut holders: BTreeMap<ServerId, Holder> = BTreeMap::new();
     for &partition in &split.touched {
         for server in state.placement(partition).into_iter().flat_map(|placed| placed.holders()) {
@@ -110,54 +132,48 @@ pub(super) async fn store(
         YIELD_AFTER + 2 * YIELD_AFTER * u32::from(xxh3_64(&write.nonce.to_le_bytes()) as u8) / 256;
     let mut waiting: BTreeSet<PartitionId> = split.touched.clone();
     while !waiting.is_empty() {
-        let Ok(Some((server, answer))) = timeout_at(deadline, calls.next()).await else {
+        let Ok(Some((server, answer))) = timeout_at(job.call.deadline, calls.next()).await else {
             let needed = holders.values().filter(|h| h.touched.iter().any(|p| waiting.contains(p)));
             // A full disk or memory is named first, since waiting longer would not cure it.
-            let problems = needed.filter_map(|holder| holder.problem.clone());
-            let problem = problems.min_by_key(|problem| !problem.contains(NEARLY_FULL));
-            return Err(no_majority(waiting.into_iter().collect(), problem));
+            let worst = needed.filter(|it| it.problem.is_some()).min_by_key(|it| !it.is_full());
+            let problem = worst.and_then(|holder| holder.problem.as_ref());
+            return Err(no_majority(waiting.into_iter().collect(), problem, ""));
         };
         let Holder { touched, receipt, .. } = &holders[&server];
         let had_parts = receipt.is_none() && touched.iter().any(|p| split.parts.contains_key(p));
-        let mut asks_all = false;
-        if answer.as_ref().is_err_and(|problem| problem.contains(NEARLY_FULL)) {
+        let (has_stored, mut asks_all) = (answer.is_ok() && had_parts, false);
+        holders.entry(server).and_modify(|holder| holder.hear(server, answer));
+        let holder = &holders[&server];
+        if holder.is_full() {
             known_full.lock().insert(server);
-        } else if answer.is_ok() && had_parts && full.remove(&server) {
+        } else if has_stored && full.remove(&server) {
             known_full.lock().remove(&server);
             asks_all = !needs_any(state, split, &full);
         }
-        holders.entry(server).and_modify(|holder| holder.hear(server, answer));
-        for partition in &holders[&server].touched {
-            if is_ready(state, split, &holders, *partition) {
-                waiting.remove(partition);
-            }
+        for partition in holder.touched.iter().filter(|&&it| is_ready(state, split, &holders, it)) {
+            waiting.remove(partition);
         }
-        if holders[&server].is_too_small()
-            && !starved(state, split, &holders, Holder::is_too_small).is_empty()
+        // Fails if this server lacks room, and some part cannot become durable without those that do.
+        let require = |lacks_room: &dyn Fn(&Holder) -> bool, remark| {
+            let starved = lacks_room(holder).then(|| starved(state, split, &holders, lacks_room));
+            let refusal = |partitions| no_majority(partitions, holder.problem.as_ref(), remark);
+            starved.filter(|it| !it.is_empty()).map(refusal).map_or(Ok(()), Err)
+        };
+        if let (Some(problem), Err(_)) = (&holder.problem, require(&Holder::is_too_small, "")) {
+            return Err(Error::TooLarge(format!("nothing was written: {problem}")));
+        }
+        if holder.has_lacked(Shortage::will_pass, patience)
+            && holders.values().any(|it| it.receipt.is_some())
         {
-            let problem = holders[&server].problem.as_deref().unwrap_or_default();
-            return Err(Error::InvalidArgument(format!("nothing was written: {problem}")));
+            require(&|it| it.receipt.is_none() && it.problem.is_some(), "")?;
         }
-        let is_stuck = |it: &Holder| it.busy_since.is_some_and(|since| since.elapsed() >= patience);
-        if is_stuck(&holders[&server]) && holders.values().any(|it| it.receipt.is_some()) {
-            let blocked =
-                starved(state, split, &holders, |it| it.receipt.is_none() && it.problem.is_some());
-            if !blocked.is_empty() {
-                return Err(no_majority(blocked, holders[&server].problem.clone()));
-            }
+        if holder.is_full() && gateway.queue.is_crowded() {
+            require(&Holder::is_full, CROWDED)?;
         }
-        if holders[&server].is_full() && gateway.is_busy() {
-            let starved = starved(state, split, &holders, Holder::is_full);
-            if !starved.is_empty() {
-                let problem = holders[&server].problem.as_deref().unwrap_or_default();
-                return Err(no_majority(starved, Some(format!("{problem}, and {CROWDED}"))));
-            }
-        }
-        if holders[&server].has_lasting_shortage() {
-            let starved = starved(state, split, &holders, Holder::has_lasting_shortage);
-            if !starved.is_empty() {
-                return Err(no_majority(starved, holders[&server].problem.clone()));
-            }
+        let lasting =
+            if job.call.began.elapsed() < LONG_ENOUGH { LASTING_SHORTAGE } else { Duration::ZERO };
+        if holder.has_lacked(Shortage::is_of_memory, lasting) {
+            require(&|it| it.has_lacked(Shortage::is_of_memory, lasting), "")?;
             // A server that was full may be silent now. The servers that were held back are then asked
             // too, since only their answers can show that the write cannot become durable.
             asks_all |= full.iter().filter_map(|it| holders.get(it)).any(Holder::is_silent);
@@ -185,32 +201,37 @@ impl Holder {
         self.receipt.is_none() && !self.is_full()
     }
 
+    fn shortage(&self) -> Option<&Shortage> {
+        self.problem.as_ref()?.shortage()
+    }
+
     fn is_full(&self) -> bool {
-        self.problem.as_ref().is_some_and(|problem| problem.contains(NEARLY_FULL))
+        matches!(self.shortage(), Some(Shortage::Full(..)))
     }
 
     fn is_too_small(&self) -> bool {
-        self.problem.as_ref().is_some_and(|problem| problem.contains(NEVER_FITS))
+        matches!(self.shortage(), Some(Shortage::Never { .. }))
     }
 
-    fn has_lasting_shortage(&self) -> bool {
-        self.short_since.is_some_and(|since| since.elapsed() >= LASTING_SHORTAGE)
+    /// Whether it has had a shortage of some `kind` for this long.
+    fn has_lacked(&self, kind: fn(&Shortage) -> bool, time: Duration) -> bool {
+        self.shortage().is_some_and(kind) && self.short_since.is_some_and(|it| it.elapsed() >= time)
     }
 
-    fn hear(&mut self, server: ServerId, answer: Result<Stored, String>) {
-        let is_short =
-            answer.as_ref().is_err_and(|it| it.contains(MEMORY_FULL) || it.contains(NEVER_FITS));
-        self.short_since = is_short.then(|| self.short_since.unwrap_or_else(Instant::now));
-        let is_busy = answer.as_ref().is_err_and(|problem| problem.contains(BUSY));
-        self.busy_since = is_busy.then(|| self.busy_since.unwrap_or_else(Instant::now));
+    fn hear(&mut self, server: ServerId, answer: Result<Stored, Problem>) {
+        let kind = |shortage: &Shortage| (shortage.will_pass(), shortage.is_of_memory());
+        let shortage = answer.as_ref().err().and_then(Problem::shortage);
+        if shortage.map(kind) != self.shortage().map(kind) {
+            self.short_since = Some(Instant::now());
+        }
         match answer {
             Ok(Stored { receipt, keeping_up }) => {
                 // Keep the first receipt, which was for the call that carried the parts. A later one
                 // may come from a server that has restarted and lost them.
                 self.receipt.get_or_insert(receipt);
                 let is_behind = !self.touched.iter().all(|at| keeping_up.contains(at));
-                self.problem =
-                    is_behind.then(|| format!("server {server} is overloaded or catching up"));
+                self.problem = is_behind
+                    .then(|| Problem { server, why: "it is overloaded or catching up".into() });
                 self.keeping_up = keeping_up;
             }
             Err(problem) => self.problem = Some(problem),
@@ -223,7 +244,7 @@ fn starved(
     state: &State,
     split: &Split,
     holders: &BTreeMap<ServerId, Holder>,
-    lacks_room: fn(&Holder) -> bool,
+    lacks_room: &dyn Fn(&Holder) -> bool,
 ) -> Vec<PartitionId> {
     let has_room = |server| !lacks_room(&holders[&server]);
     let is_starved =

@@ -10,6 +10,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use parking_lot::Mutex;
 use shoal_catalog::WriteId;
 use shoal_protocol::ServerId;
 use shoal_protocol::limits::LONGEST_WRITE;
@@ -36,7 +37,6 @@ pub(crate) struct Place {
 /// What is known of a write that has not been read.
 pub(crate) struct Outline {
     pub key: String,
-    pub length: usize,
     pub counts: Counts,
 }
 
@@ -47,6 +47,7 @@ struct Asker {
     giver: ServerId,
     write: WriteId,
     share: f32,
+    put_off: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Gateway {
@@ -55,12 +56,12 @@ impl Gateway {
     pub(crate) async fn turn(
         &self,
         share: f32,
-        outline: Option<Outline>,
+        outline: Option<&Outline>,
         deadline: Instant,
     ) -> Result<Option<Place>, Shortage> {
         let place = self.queue(share, deadline).await?;
         let Some(outline) = outline else { return Ok(place) };
-        let Some(shortage) = self.lack_of_room(&outline).await else { return Ok(place) };
+        let Some(shortage) = self.lack_of_room(outline).await else { return Ok(place) };
         drop(place);
         match self.is_committed(&outline.key, deadline).await {
             Some(false) => Err(shortage),
@@ -69,11 +70,21 @@ impl Gateway {
         }
     }
 
+    /// Whether a write is waiting here for its turn.
+    pub(super) fn awaits_turn(&self) -> bool {
+        self.put_off.lock().is_some_and(|at| at.elapsed() < LEASE / 2)
+    }
+
+    /// The memory that a write needs at its gateway, if it creates no node.
+    pub(crate) fn least_bytes(&self, outline: &Outline) -> Option<u64> {
+        Some(outline.counts.price(self.ports().state().schema()?).total())
+    }
+
     /// The shortage for which this server would refuse the write, if its graphs leave too little memory.
-    async fn lack_of_room(&self, Outline { length, counts, .. }: &Outline) -> Option<Shortage> {
-        let bytes = counts.least_bytes(self.ports().state().schema()?, *length) as u64;
+    async fn lack_of_room(&self, outline: &Outline) -> Option<Shortage> {
+        let bytes = self.least_bytes(outline)?;
         let room = self.replicas.budget().promise(&self.ports().disk, bytes, Instant::now()).await;
-        room.err().filter(|shortage| matches!(shortage, Shortage::Full(_)))
+        room.err().filter(|shortage| matches!(shortage, Shortage::Full(..)))
     }
 
     async fn queue(&self, share: f32, deadline: Instant) -> Result<Option<Place>, Shortage> {
@@ -99,7 +110,7 @@ impl Gateway {
         let (giver, _) = state.layout.roster().find(|(_, server)| server.is_available())?;
         let graph = state.schema()?.graph;
         let (replicas, write) = (self.replicas.clone(), self.name(&state));
-        Some(Asker { replicas, graph, giver, write, share })
+        Some(Asker { replicas, graph, giver, write, share, put_off: self.put_off.clone() })
     }
 }
 
@@ -108,6 +119,7 @@ impl Asker {
     async fn keep_asking(&self, give: oneshot::Sender<()>, deadline: Instant) {
         let left = || deadline.saturating_duration_since(Instant::now());
         while self.ask(left()).await == Some(false) {
+            *self.put_off.lock() = Some(Instant::now());
             sleep(ASK_EVERY).await;
         }
         give.send(()).ok();

@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, timeout};
 use super::forecast::{self, Forecast};
 use crate::meters::METERS;
 use crate::server::Server;
-use crate::vitals::{TOO_SLOW, cpu_time};
+use crate::vitals::{Cause, Trouble, cpu_time};
 
 const EVERY: Duration = Duration::from_secs(2);
 /// A disk that takes this long over one small write is as good as broken.
@@ -60,6 +60,8 @@ impl Server {
     }
 
     async fn try_disk(self: &Arc<Self>) {
+        let slower_than =
+            |time: &str| Some(Cause::SlowDisk.with(format!("a write takes over {time}")));
         let mut was_slow = false;
         loop {
             sleep(EVERY).await;
@@ -74,29 +76,29 @@ impl Server {
             let outcome = loop {
                 match timeout(DISK_PATIENCE, &mut trial).await {
                     Ok(outcome) => break outcome.unwrap_or_else(|panic| Err(panic.into())),
-                    Err(_) => self.note_disk(Some(format!("{TOO_SLOW} {DISK_PATIENCE:?}")), true),
+                    Err(_) => self.note_disk(slower_than(&format!("{DISK_PATIENCE:?}")), true),
                 }
             };
             let is_slow = outcome.as_ref().is_ok_and(|&took| took > SLOW_TRIAL);
             match outcome {
-                Err(error) => self.note_disk(Some(error.to_string()), true),
+                Err(error) => self.note_disk(Some(Cause::Disk.with(error)), true),
                 // A slow disk may be busy with a copy, so it is still given replicas.
-                Ok(_) if is_slow && was_slow => {
-                    self.note_disk(Some(format!("{TOO_SLOW} a second")), false)
-                }
+                Ok(_) if is_slow && was_slow => self.note_disk(slower_than("a second"), false),
                 Ok(_) => self.note_disk(None, false),
             }
             was_slow = is_slow;
         }
     }
 
-    fn note_disk(&self, trouble: Option<String>, is_broken: bool) {
+    fn note_disk(&self, trouble: Option<Trouble>, is_broken: bool) {
         let mut vitals = self.vitals.lock();
         vitals.is_disk_broken = is_broken;
         let before = std::mem::replace(&mut vitals.write_trouble, trouble.clone());
         drop(vitals);
         match (before, trouble) {
-            (None, Some(trouble)) => tracing::error!(trouble, "the disk takes no writes"),
+            (None, Some(trouble)) => {
+                tracing::error!(trouble = trouble.text, "the disk takes no writes")
+            }
             (Some(_), None) => tracing::info!("the disk takes writes again"),
             _ => {}
         }

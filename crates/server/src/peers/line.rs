@@ -24,9 +24,11 @@ use tonic::codegen::http;
 use tonic::{Status, async_trait};
 use tower::ServiceExt;
 
+use super::messages::decode;
 use crate::budget::intake::{Admissions, Intake};
 use crate::catalog::Mirror;
 use crate::ports::{Lane, Peers};
+use crate::shortage::Declined;
 
 /// The most unsent questions on a line. Further callers wait, and take their questions with them if
 /// they give up. So little memory is held for a server that is paused.
@@ -39,7 +41,7 @@ const IDLE: Duration = Duration::from_millis(800);
 /// it takes no further question, and is closed when the last has been answered.
 const LARGE_BYTES: usize = 8 << 20;
 
-type Answer = Result<Bytes, String>;
+type Answer = Result<Bytes, Declined>;
 
 /// The open lines, each opened on first use. There are two to each other server, one for writes and one
 /// for repairs: see [`Lane`].
@@ -142,7 +144,7 @@ impl Peers for Lines {
         }
         // If this fails the line is breaking, and the answer will say why.
         let _ = waiting.0.questions.send(ReplicaQuestion { number: waiting.1, body }).await;
-        answer.await.unwrap_or_else(|_| Err("this server is stopping".to_owned()))
+        answer.await.unwrap_or_else(|_| Err("this server is stopping".into()))
     }
 }
 
@@ -191,8 +193,9 @@ impl Line {
             };
             let ReplicaAnswer { number, body, failure } =
                 answer?.ok_or_else(|| Status::unavailable("it hung up"))?;
-            let failure = failure
-                .or(admissions.take().err().map(|it| format!("its answer was dropped, as {it}")));
+            let failure = failure.map(|bytes| decode(&bytes).unwrap_or_else(Declined::Failed));
+            // This server may have had no room for the answer.
+            let failure = failure.or(admissions.take().err().map(Declined::Short));
             let mut calls = self.calls.lock();
             calls.last_answered = calls.last_answered.max(number);
             calls.has_carried_large |= body.len() > LARGE_BYTES;

@@ -51,12 +51,13 @@ questions! {
     5: ReadPages on Repairs gives FoundPages;
     6: Survey on Repairs gives Surveyed;
     7: LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
-    8: Release on Writes gives ();
+    8: Releases on Writes gives ();
     9: Capacity on Writes gives u64;
     10: Reserve on Writes gives ();
     11: HoldLog on Repairs gives ();
     12: Turn on Writes gives bool;
     13: EndLoans on Repairs gives ();
+    14: Fits on Writes gives ();
     20: Compare on Repairs gives Vec<Saved>;
     21: RealTime on Writes gives Duration;
     22: Superseded on Writes gives Vec<(PartitionId, u64)>;
@@ -122,10 +123,22 @@ pub(crate) struct Release {
 }
 shoal_wire::message! { Release { 1: write, 2: decided } }
 
+/// The attempts that have ended at a gateway since its last round.
+pub(crate) struct Releases {
+    pub attempts: Vec<Release>,
+}
+shoal_wire::message! { Releases { 1: attempts } }
+
 /// Asks for the most memory that the server could ever give to one write.
 /// A server that does not answer is taken to have enough.
 pub(crate) struct Capacity;
 shoal_wire::message! { Capacity {} }
+
+/// Asks whether the server could now give this much memory to a write, as its gateway. It keeps none.
+pub(crate) struct Fits {
+    pub bytes: u64,
+}
+shoal_wire::message! { Fits { 1: bytes } }
 
 /// Asks a member of the catalog to keep memory for settling a write's nodes, until the [`Release`].
 /// A server that does not answer is taken to have the room. With

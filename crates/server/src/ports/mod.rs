@@ -22,6 +22,7 @@ use tonic::async_trait;
 
 use crate::Space;
 pub use crate::catalog::ProposeError;
+use crate::shortage::Declined;
 
 /// One server process, with its interfaces to the catalog, its peers and its disk.
 #[derive(Clone)]
@@ -87,7 +88,7 @@ pub enum Lane {
 pub trait Peers: Send + Sync {
     /// Carries a message to [`Replicas::answer`](crate::replicas::Replicas::answer) on another server, and its
     /// answer back. It may never return: callers set their own limits.
-    async fn call(&self, to: ServerId, lane: Lane, message: Bytes) -> Result<Bytes, String>;
+    async fn call(&self, to: ServerId, lane: Lane, message: Bytes) -> Result<Bytes, Declined>;
 }
 
 /// Blocking work. It calls the given function with the number of bytes that it has just moved, and that

@@ -18,10 +18,11 @@ use super::staging::{distinct, import_digest};
 use crate::budget::headroom::Promise;
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{
-    Activity, Addressed, Compare, EndLoans, Fetch, Fetched, FoundPages, HoldLog, Lend, Locate,
-    LocateActive, Located, Question, ReadPages, Request, Store, Stored, Superseded, Surveyed,
-    Upload, decode, encode,
+    Activity, Addressed, Compare, EndLoans, Fetch, Fetched, Fits, FoundPages, HoldLog, Lend,
+    Locate, LocateActive, Located, Question, ReadPages, Request, Store, Stored, Superseded,
+    Surveyed, Upload, decode, encode,
 };
+use crate::shortage::{Declined, Problem, Shortage};
 
 /// A replica that has left an epoch unapplied for longer than this no longer counts towards a
 /// write's majority. This is how slow replicas apply backpressure to writers.
@@ -41,7 +42,7 @@ impl Replicas {
         graph: GraphId,
         to: ServerId,
         question: Q,
-    ) -> Result<Q::Answer, String> {
+    ) -> Result<Q::Answer, Problem> {
         let question = Addressed { graph, to, request: question.into() };
         let answer = if to == self.ports.me.server {
             self.dispatch(question).await
@@ -50,11 +51,11 @@ impl Replicas {
             drop(question);
             self.ports.peers.call(to, Q::LANE, message).await
         };
-        let answer = answer.and_then(|bytes| decode::<(Mark, Q::Answer)>(&bytes));
-        match answer.map_err(|why| format!("server {to}: {why}"))? {
-            (mark, _) if self.is_foreign(mark) => Err(format!("server {to} has another history")),
+        let answer = answer.and_then(|bytes| match decode::<(Mark, Q::Answer)>(&bytes)? {
+            (mark, _) if self.is_foreign(mark) => Err("it has another history".into()),
             (_, answer) => Ok(answer),
-        }
+        });
+        answer.map_err(|why| Problem { server: to, why })
     }
 
     /// Whether another server is known to follow another history. `mark` is its newest epoch, with what
@@ -73,7 +74,7 @@ impl Replicas {
     }
 
     /// Answers a message that another server gave to [`Peers::call`](crate::ports::Peers::call).
-    pub async fn answer(&self, message: Bytes) -> Result<Bytes, String> {
+    pub async fn answer(&self, message: Bytes) -> Result<Bytes, Declined> {
         self.answer_within(message, None).await
     }
 
@@ -82,18 +83,23 @@ impl Replicas {
         &self,
         message: Bytes,
         room: Option<Promise>,
-    ) -> Result<Bytes, String> {
+    ) -> Result<Bytes, Declined> {
         let question = Addressed::decode(&message)?;
         drop((message, room));
         self.dispatch(question).await
     }
 
-    async fn dispatch(&self, Addressed { graph, to, request }: Addressed) -> Result<Bytes, String> {
+    async fn dispatch(
+        &self,
+        Addressed { graph, to, request }: Addressed,
+    ) -> Result<Bytes, Declined> {
         if to != self.ports.me.server {
-            return Err(format!("its address is answered by server {}", self.ports.me.server));
+            return Err(
+                format!("its address is answered by server {}", self.ports.me.server).into()
+            );
         }
         if self.ports.state().schema().is_none_or(|schema| schema.graph != graph) {
-            return Err("it has not heard of this graph".to_owned());
+            return Err("it has not heard of this graph".into());
         }
         Ok(match request {
             Request::Locate(question) => {
@@ -106,16 +112,15 @@ impl Replicas {
                 self.reply(self.locate(question).await)
             }
             Request::Store(question) => self.reply(self.store(question).await?),
-            Request::Release(question) => {
-                self.release(question);
+            Request::Releases(question) => {
+                question.attempts.into_iter().for_each(|attempt| self.release(attempt));
                 self.reply(())
             }
-            Request::Reserve(question) => {
-                self.reply(self.reserve_to_settle(question).await.map_err(|it| it.to_string())?)
-            }
+            Request::Reserve(question) => self.reply(self.reserve_to_settle(question).await?),
             Request::RealTime(_) => self.reply(crate::ports::real_time()),
             Request::Superseded(question) => self.reply(self.superseded(question).await),
             Request::Capacity(_) => self.reply(self.headroom.most_memory()),
+            Request::Fits(Fits { bytes }) => self.reply(self.room(bytes as usize).await.map(drop)?),
             Request::Turn(question) => {
                 self.reply(self.budget.turns.lock().ask(graph, question, Instant::now()))
             }
@@ -141,17 +146,19 @@ impl Replicas {
     }
 
     /// Promises the memory for an answer. If there is none, the asker tries again or elsewhere.
-    async fn room(&self, bytes: usize) -> Result<Promise, String> {
-        let room = self.budget.promise(&self.ports.disk, bytes as u64, Instant::now()).await;
-        room.map_err(|shortage| shortage.to_string())
+    async fn room(&self, bytes: usize) -> Result<Promise, Shortage> {
+        self.budget.promise(&self.ports.disk, bytes as u64, Instant::now()).await
     }
 
-    async fn room_to_locate(&self, Locate { shards }: &Locate) -> Result<Promise, String> {
+    async fn room_to_locate(&self, Locate { shards }: &Locate) -> Result<Promise, Shortage> {
         self.room(shards.iter().map(|(_, ids)| ids.len() * LOCATED_BYTES).sum()).await
     }
 
     /// The parts are read, encoded, and copied to the connection.
-    async fn room_to_fetch(&self, Fetch { partition, writes }: &Fetch) -> Result<Promise, String> {
+    async fn room_to_fetch(
+        &self,
+        Fetch { partition, writes }: &Fetch,
+    ) -> Result<Promise, Shortage> {
         let size = |&write: &_| self.parts.size(PartName { write, partition: *partition });
         let add = |sum, size| if sum < FETCH_BYTES { sum + size } else { sum };
         self.room(3 * writes.iter().filter_map(size).fold(0, add)).await
@@ -182,13 +189,13 @@ impl Replicas {
         counts
     }
 
-    async fn store(&self, Store { parts }: Store) -> Result<Stored, String> {
+    async fn store(&self, Store { parts }: Store) -> Result<Stored, Declined> {
         for (name, part) in &parts {
             let replica = self.slot(name.partition).and_then(|slot| slot.replica());
             admit_rows(replica.map_or(0, |replica| replica.row_versions()), name.partition, part)?;
         }
         if !parts.is_empty() {
-            self.reserve(&parts).await.map_err(|shortage| shortage.to_string())?;
+            self.reserve(&parts).await?;
             let names = Vec::from_iter(parts.iter().map(|&(name, _)| name));
             if let Err(problem) = self.put(parts).await {
                 let lost = names.into_iter().filter(|&name| !self.parts.contains(name));
@@ -202,9 +209,9 @@ impl Replicas {
     }
 
     /// Syncs parts. They are copied to a buffer for that.
-    pub(super) async fn put(&self, parts: Vec<(PartName, SealedPart)>) -> Result<(), String> {
+    pub(super) async fn put(&self, parts: Vec<(PartName, SealedPart)>) -> Result<(), Declined> {
         let _room = self.room(parts.iter().map(|(_, part)| part.bytes().len()).sum()).await?;
-        self.parts.put(parts).await
+        Ok(self.parts.put(parts).await?)
     }
 
     pub(super) fn is_keeping_up(&self, slot: &Slot) -> bool {
@@ -235,7 +242,7 @@ impl Replicas {
         Fetched { parts, checkpoint: replica.map(|replica| replica.checkpointed()) }
     }
 
-    fn lend(&self, question: &Lend) -> Result<Bytes, String> {
+    fn lend(&self, question: &Lend) -> Result<Bytes, Declined> {
         let checkpoint = self.slot(question.partition).and_then(|slot| slot.lend());
         Ok(checkpoint.ok_or("it has no replica of the partition")?.manifest().encode().into())
     }

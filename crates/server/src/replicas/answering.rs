@@ -15,7 +15,8 @@ use tonic::{Request, Response, Status, Streaming, async_trait};
 
 use super::Replicas;
 use crate::budget::intake::{Admissions, Intake};
-use crate::peers::messages::Addressed;
+use crate::peers::messages::{Addressed, encode};
+use crate::shortage::Declined;
 
 /// A server reads no further question from a line while this many are unanswered.
 const MAX_UNANSWERED: usize = 2048;
@@ -55,18 +56,20 @@ impl replicas_server::Replicas for Answering {
         let replicas_of = self.0.clone();
         let admissions = request.extensions().get::<Admissions>().cloned().unwrap_or_default();
         let answer = move |ReplicaQuestion { number, body }| {
-            let room = admissions.take().map_err(|shortage| shortage.to_string());
+            let room = admissions.take().map_err(Declined::Short);
             let replicas =
                 room.and_then(|room| Ok((replicas_of(Addressed::graph_of(&body)?), room)));
             async move {
                 let answer = match replicas {
                     Ok((Some(replicas), room)) => replicas.answer_within(body, room).await,
-                    Ok((None, _)) => Err("it has not heard of this graph".to_owned()),
+                    Ok((None, _)) => Err("it has not heard of this graph".into()),
                     Err(why) => Err(why),
                 };
                 Ok(match answer {
                     Ok(body) => ReplicaAnswer { number, body, failure: None },
-                    Err(why) => ReplicaAnswer { number, body: Bytes::new(), failure: Some(why) },
+                    Err(why) => {
+                        ReplicaAnswer { number, body: Bytes::new(), failure: Some(encode(&why)) }
+                    }
                 })
             }
         };

@@ -24,7 +24,7 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::slot::Slot;
 use super::{Replicas, halt};
-use crate::budget::headroom::{MEMORY, Promise, Shortage};
+use crate::budget::headroom::{Promise, Shortage};
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::Fetch;
 
@@ -265,7 +265,8 @@ impl<'a> Follower<'a> {
             };
             let Ok(Some((peer, answer))) = next else { break };
             let Ok(answer) = answer else {
-                lacks_room |= answer.is_err_and(|why| why.contains(MEMORY));
+                lacks_room |=
+                    answer.is_err_and(|why| why.shortage().is_some_and(Shortage::is_of_memory));
                 continue;
             };
             if answer.parts.first().is_some_and(|(write, _)| *write == first) {

@@ -12,11 +12,12 @@ use std::sync::Arc;
 use parking_lot::Mutex;
 use shoal_catalog::{State, Time, WriteId};
 use shoal_graph::{Cost, Counts};
+use shoal_protocol::Resource;
 use shoal_types::PartitionId;
 use tokio::time::Instant;
 
 use super::Replicas;
-use crate::budget::headroom::{MEMORY, Need, Promise, Purpose, Shortage};
+use crate::budget::headroom::{Need, Promise, Purpose, Shortage};
 use crate::parts::{PartName, SealedPart};
 use crate::peers::messages::{Release, Reserve};
 
@@ -100,7 +101,7 @@ impl Replicas {
     ) -> Result<(), Shortage> {
         let most = self.headroom.most_memory();
         if bytes > most {
-            return Err(Shortage::Never { name: MEMORY, needed: bytes, most });
+            return Err(Shortage::Never { resource: Resource::Memory, needed: bytes, most });
         }
         let (state, me) = (self.ports.state(), self.ports.me.server);
         let holds_graph = state.layout.placements().iter().any(|it| it.replicas.contains(&me));

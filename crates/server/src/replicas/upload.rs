@@ -27,7 +27,7 @@ use tonic::{Status, Streaming};
 use super::Replicas;
 use super::home::Home;
 use super::staging::{PIECE_BYTES, Staging};
-use crate::budget::headroom::{Margin, Need};
+use crate::budget::headroom::{Margin, Need, Shortage};
 use crate::peers::messages::{Survey, Upload};
 
 /// How long to wait to learn of an import that was begun through another server.
@@ -179,12 +179,16 @@ impl Replicas {
         // Each file's parity is written when the upload is installed.
         let whole: u64 = offered.files.iter().map(|file| file.bytes + file.companion_bytes()).sum();
         let missing = held.as_ref().map_or(0, |held| whole - held.iter().sum::<u64>());
-        self.claim_for_upload(&offered, missing).map_err(Error::unavailable)?;
+        self.claim_for_upload(&offered, missing)?;
         Ok(held)
     }
 
     /// Promises an upload the disk for its `missing` bytes and the memory to be opened, or says why not.
-    pub(super) fn claim_for_upload(&self, manifest: &Manifest, missing: u64) -> Result<(), String> {
+    pub(super) fn claim_for_upload(
+        &self,
+        manifest: &Manifest,
+        missing: u64,
+    ) -> Result<(), Shortage> {
         let (mut claims, margin) = (self.upload_claims.lock(), self.upload_margin());
         claims.remove(&manifest.partition);
         // The reservation is needed only until the import is committed. After that, opening the replica
@@ -212,8 +216,7 @@ impl Replicas {
         if self.ports.state().newest() < Epoch::IMPORT {
             let claim =
                 claim.ok_or_else(|| disk_error(io::Error::other("no upload was offered")))?;
-            let room = self.headroom.receive(&claim, chunk.data.len() as u64, self.upload_margin());
-            room.map_err(Error::unavailable)?;
+            self.headroom.receive(&claim, chunk.data.len() as u64, self.upload_margin())?;
         }
         self.staged(GraphId(chunk.graph), PartitionId(chunk.partition), move |staging, _| {
             match staging.manifest.files.get(chunk.file as usize) {
@@ -277,7 +280,7 @@ impl Replicas {
                 weak.len(),
                 weak[0]
             );
-            return Err(Error::Unavailable { partitions: weak, message });
+            return Err(Error::Unavailable { partitions: weak, message, lack: None });
         }
         let commit = Command::CommitImport { graph: id, partitions, edges: edge_ends / 2 };
         self.decide(commit, deadline).await.map(drop)

@@ -11,11 +11,11 @@ use shoal_protocol::limits::{
 };
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    DescribeReply, DescribeRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
-    MoveClockRequest, NoteRefusalReply, NoteRefusalRequest, PinReply, PinRequest,
-    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, SetFeedsReply,
-    SetFeedsRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest, WriteReply,
-    WriteRequest,
+    BacklogReply, BacklogRequest, DescribeReply, DescribeRequest, ListBookmarksReply,
+    ListBookmarksRequest, MoveClockReply, MoveClockRequest, NoteRefusalReply, NoteRefusalRequest,
+    PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
+    SetFeedsReply, SetFeedsRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest,
+    WriteReply, WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Repeats};
@@ -37,17 +37,26 @@ const DEFAULT_IDLE_AFTER: Duration = Duration::from_secs(30);
 impl Graph for Server {
     async fn write(&self, request: Request<WriteRequest>) -> Result<Response<WriteReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
+        let call = super::writes::call_of(&request, deadline);
         let (began, write) = (Instant::now(), request.into_inner());
         let edges = write.src.len();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
-        let answer = serving.write(write, deadline).await;
+        let answer = serving.write(write, call).await;
         METERS.wrote(&answer, edges, began.elapsed());
         let mut reply = Response::new(answer?);
-        if let Some(gateway) = serving.next_gateway() {
-            reply.metadata_mut().insert(GATEWAY_HEADER, gateway.0.into());
-        }
+        reply.metadata_mut().insert(GATEWAY_HEADER, serving.next_gateway().0.into());
         reply.metadata_mut().insert(MAP_HEADER, serving.map_version().into());
         Ok(reply)
+    }
+
+    async fn backlog(
+        &self,
+        request: Request<BacklogRequest>,
+    ) -> Result<Response<BacklogReply>, Status> {
+        let (graph, _) = self.target(&request).await?;
+        let is_moving =
+            self.started()?.graphs.get(graph).is_some_and(|it| it.gateway.has_backlog());
+        Ok(Response::new(BacklogReply { is_moving }))
     }
 
     async fn withdraw(

@@ -50,6 +50,7 @@ pub(super) const ROUTES: &[Route] = &[
     route("/shoal.v1.Graph/Resolve", Read, Small),
     route("/shoal.v1.Graph/Describe", Read, Costly(32)),
     route("/shoal.v1.Graph/Write", Write, Bulk),
+    route("/shoal.v1.Graph/Backlog", Write, Small),
     route("/shoal.v1.Graph/Withdraw", Write, Small),
     route("/shoal.v1.Graph/NoteRefusal", Write, Small),
     route("/shoal.v1.Graph/Pin", Write, Small),

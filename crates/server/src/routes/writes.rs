@@ -10,7 +10,7 @@ use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use http_body_util::BodyExt;
-use shoal_protocol::{COUNTS_HEADER, NEW_NODES_HEADER};
+use shoal_protocol::COUNTS_HEADER;
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tonic::body::Body;
@@ -18,13 +18,28 @@ use tonic::metadata::MetadataMap;
 
 use super::{Deadline, deadline_of, given_patience};
 use crate::budget::intake::{Announced, Intake};
-use crate::gateway::{Counts, Outline, Place};
+use crate::caller::Caller;
+use crate::gateway::{Call, Counts, Outline, Place};
 use crate::server::Server;
 
 /// How long a large write waits to find its graph, and then, when it has its turn, for the memory to be read.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// A write keeps its turn only while this many of its bytes arrive in each such time.
 const LEAST_PACE: (usize, Duration) = (4 << 20, Duration::from_millis(500));
+
+/// Who sent a write, and when its first bytes came.
+#[derive(Clone, Copy)]
+struct Origin {
+    writer: u64,
+    began: Instant,
+}
+
+/// What the gateway is told of the call that has brought a write.
+pub(super) fn call_of<T>(request: &tonic::Request<T>, deadline: Instant) -> Call {
+    let unknown = Origin { writer: 0, began: Instant::now() };
+    let Origin { writer, began } = *request.extensions().get().unwrap_or(&unknown);
+    Call { writer, began, deadline }
+}
 
 /// The turn of a write of this length.
 struct Turn {
@@ -56,6 +71,9 @@ pub(super) async fn admit(
     }
     let (mut head, body) = request.into_parts();
     let deadline = deadline_of(&head.headers);
+    // Each connection counts as one writer.
+    let writer = head.extensions.get::<Arc<Caller>>().map_or(0, |it| Arc::as_ptr(it) as u64);
+    head.extensions.insert(Origin { writer, began: Instant::now() });
     // The caller's time runs while the body arrives. One that gave no deadline may take as long as it needs.
     if given_patience(&head.headers).is_some() {
         head.extensions.insert(Deadline(deadline));
@@ -98,8 +116,8 @@ async fn admitted(
     let Some(mut write) = Announced::read(body).await? else { return Ok((Body::empty(), None)) };
     let (intake, length) = (&serving.intake, write.length());
     let share = intake.share_of(length);
-    let outline = match share.and_then(|_| counts_in(headers)) {
-        Some(counts) => write.key().await?.map(|key| Outline { key, length, counts }),
+    let outline = match share.and_then(|_| counts_in(headers, length)) {
+        Some(counts) => write.key().await?.map(|key| Outline { key, counts }),
         None => None,
     };
     let room = async {
@@ -108,7 +126,7 @@ async fn admitted(
         };
         let _waiting = intake.let_wait()?;
         let place = match timeout(PATIENCE, hosted()).await {
-            Ok(Ok(hosted)) => hosted.gateway.turn(share, outline, deadline).await?,
+            Ok(Ok(hosted)) => hosted.gateway.turn(share, outline.as_ref(), deadline).await?,
             // The write is read and charged like any other, and is then told what is wrong.
             _ => None,
         };
@@ -121,7 +139,8 @@ async fn admitted(
         Err(shortage) => (shortage, write.refuse().await?),
     };
     let gateway = &hosted().await?.gateway;
-    let refusal = gateway.explain(shortage).await;
+    let needed = outline.and_then(|it| gateway.least_bytes(&it)).unwrap_or(0);
+    let refusal = gateway.explain(shortage, needed.max(Intake::bytes_to_read(length))).await;
     Err(Status::from(match key {
         Some(key) => gateway.turn_away(key, refusal, deadline).await,
         None => refusal,
@@ -129,9 +148,8 @@ async fn admitted(
 }
 
 /// The counts that the writer gave. Wrong ones can do no more than get its own write refused.
-fn counts_in(headers: &HeaderMap) -> Option<Counts> {
+fn counts_in(headers: &HeaderMap, length: usize) -> Option<Counts> {
     let (edges, rows) = headers.get(COUNTS_HEADER)?.to_str().ok()?.split_once(',')?;
     let count = |text: &str| text.parse::<u32>().ok().map(|count| count as usize);
-    let new_nodes = headers.get(NEW_NODES_HEADER).and_then(|it| count(it.to_str().ok()?));
-    Some(Counts { edges: count(edges)?, rows: count(rows)?, new_nodes: new_nodes.unwrap_or(0) })
+    Some(Counts::new(length, count(edges)?, count(rows)?))
 }

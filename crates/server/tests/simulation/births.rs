@@ -65,7 +65,7 @@ fn a_write_that_runs_out_of_time_after_losing_a_race_says_so() {
         };
         let (won, lost) = tokio::join!(world.write(0, &winner), lose);
         won.unwrap();
-        let Err(Error::Unavailable { partitions, message }) = lost else { panic!("{lost:?}") };
+        let Err(Error::Unavailable { partitions, message, .. }) = lost else { panic!("{lost:?}") };
         assert!(partitions.is_empty() && message.contains("created or went idle"), "{message}");
         world.give_up(&loser);
         world.consensus.release();

@@ -43,11 +43,22 @@ impl World {
         write: &WriteRequest,
         timeout: Duration,
     ) -> Result<Ack, Error> {
+        self.write_as(0, id, write, timeout).await
+    }
+
+    pub async fn write_as(
+        &self,
+        writer: u64,
+        id: usize,
+        write: &WriteRequest,
+        timeout: Duration,
+    ) -> Result<Ack, Error> {
         let (Some(process), Some(started)) = (self.process(id), self.started(id)) else {
             return Err(Error::unavailable("the connection was refused"));
         };
         let (request, deadline) = (write.clone(), Instant::now() + timeout);
-        let answer = process.spawn(async move { started.gateway.write(request, deadline).await });
+        let call = shoal_server::gateway::Call { writer, began: Instant::now(), deadline };
+        let answer = process.spawn(async move { started.gateway.write(request, call).await });
         let cause = "the connection was reset".to_owned();
         let answer =
             answer.await.unwrap_or(Err(Error::WriteInDoubt { key: write.key.clone(), cause }));

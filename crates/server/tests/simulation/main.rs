@@ -21,6 +21,7 @@ mod halts;
 mod import;
 mod model;
 mod network;
+mod overload;
 mod races;
 mod random;
 mod repairs;

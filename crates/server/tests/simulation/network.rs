@@ -1,12 +1,14 @@
 //! Messages that are delayed, reordered, lost and cut off.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_protocol::ServerId;
+use shoal_server::Declined;
 use shoal_server::ports::{Lane, Peers};
 use tokio::sync::oneshot;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, sleep_until};
 use tonic::async_trait;
 
 use crate::world::{Process, World};
@@ -23,6 +25,18 @@ pub struct Network {
     pub lost_percent: usize,
     /// This many messages take seconds, and a few of those longer than the fence.
     pub late_percent: usize,
+    /// If this is set, all questions share one link, which takes this long for each byte.
+    pub byte_time: Option<Duration>,
+    link_free_at: Option<Instant>,
+}
+
+impl Network {
+    /// When a question will have crossed the shared link. It takes its time there even if its caller gives up.
+    fn book(&mut self, bytes: usize) -> Option<Instant> {
+        let start = self.link_free_at.max(Some(Instant::now()))?;
+        self.link_free_at = Some(start + self.byte_time? * bytes as u32);
+        self.link_free_at
+    }
 }
 
 impl World {
@@ -89,9 +103,13 @@ impl Process {
 
 #[async_trait]
 impl Peers for Process {
-    async fn call(&self, to: ServerId, _: Lane, message: Bytes) -> Result<Bytes, String> {
+    async fn call(&self, to: ServerId, _: Lane, message: Bytes) -> Result<Bytes, Declined> {
         let (world, to) = (self.world.clone(), to.0 as usize);
         world.network.lock().questions += 1;
+        let crossed = world.network.lock().book(message.len());
+        if let Some(crossed) = crossed {
+            sleep_until(crossed).await;
+        }
         let handle = async move {
             let process = world.process(to).ok_or("the connection was refused")?;
             let replicas = process.started().ok_or("it is starting")?.replicas;
@@ -100,8 +118,8 @@ impl Peers for Process {
                 receiver.awake().await;
                 replicas.answer(message).await
             });
-            answer.await.map_err(|_| "the connection was reset")?
+            answer.await.map_err(|_| "the connection was reset".to_owned())
         };
-        self.round_trip(to, handle).await
+        self.round_trip(to, handle).await?
     }
 }

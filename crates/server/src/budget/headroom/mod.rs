@@ -25,12 +25,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_protocol::limits::NEARLY_FULL;
+use shoal_protocol::Resource::{self, Disk, Memory};
 use tokio::time::Instant;
 
 use self::promise::Ledger;
-pub(crate) use self::promise::{BUSY, Promise, Purpose, Shortage};
+pub(crate) use self::promise::{Promise, Purpose};
 use super::merging;
+pub(crate) use crate::shortage::Shortage;
+use crate::vitals::{Cause, Trouble};
 
 /// After a replica that was being moved here did not fit, the server is given no new one for this long.
 pub(crate) const AFTER_MISFIT: Duration = Duration::from_secs(300);
@@ -40,12 +42,6 @@ pub(crate) const AFTER_DISK_ERROR: Duration = Duration::from_secs(10);
 const AFTER_REFUSAL: Duration = Duration::from_secs(10);
 /// What a write of ordinary size may need.
 const ORDINARY_BYTES: u64 = 64 << 20;
-
-/// Messages about a shortage of memory begin with these words, and those about the disk do not.
-pub(crate) const MEMORY: &str = "the memory";
-const DISK: &str = "the disk";
-/// A message begins with these words if the disk has had no room for a write, but is above its reserve.
-pub(crate) const REFUSED_LATELY: &str = "it has lately refused a write";
 
 /// One measurement of a disk or of memory, in bytes.
 #[derive(Clone, Copy, Debug)]
@@ -125,7 +121,7 @@ struct Estimate {
     /// When a replica that was being moved here last did not fit.
     misfit: Option<Instant>,
     /// The last refusal of a write for lack of room, and when it was.
-    refusal: Option<(String, Instant)>,
+    refusal: Option<(Trouble, Instant)>,
 }
 
 /// How much of the reserves an arriving replica must leave free.
@@ -156,25 +152,28 @@ impl Headroom {
     }
 
     /// Why writes are refused, or the next large one would be.
-    pub fn shortage(&self) -> Option<String> {
+    pub fn shortage(&self) -> Option<Trouble> {
         let Estimate { disk, memory, refusal, .. } = &*self.0.lock();
-        let check = |name, gauge: &Gauge| gauge.require(name, gauge.reserve / 4 + gauge.reserve);
+        let check =
+            |resource, gauge: &Gauge| gauge.require(resource, gauge.reserve / 4 + gauge.reserve);
         let recent = refusal.as_ref().filter(|(_, when)| when.elapsed() < AFTER_REFUSAL);
-        let measured = check(DISK, disk).and_then(|()| check(MEMORY, memory)).err();
-        measured.or_else(|| recent.map(|(why, _)| why.clone()))
+        let measured = check(Disk, disk).and_then(|()| check(Memory, memory)).err();
+        let cause = |it: &Shortage| if it.is_of_memory() { Cause::Memory } else { Cause::Disk };
+        measured.map(|it| cause(&it).with(it)).or_else(|| recent.map(|(why, _)| why.clone()))
     }
 
     /// Notes why a write was refused. A large one may need far more room than the reserve, so the
     /// measurements alone do not show that its writer is stuck.
     pub fn note_refusal(&self, shortage: &Shortage) {
-        let why = match shortage {
-            Shortage::Full(why) if why.starts_with(MEMORY) => why.clone(),
-            Shortage::Full(why) => format!("{REFUSED_LATELY}, since {why}"),
-            Shortage::Queue => {
-                format!("{MEMORY} is too short for the large writes that are waiting")
-            }
-            _ => return,
-        };
+        let why =
+            match shortage {
+                Shortage::Full(Memory, _) => Cause::Memory.with(shortage),
+                Shortage::Full(Disk, _) => Cause::LargeWrite
+                    .with(format!("it has lately refused a write, since {shortage}")),
+                Shortage::Queue => Cause::Memory
+                    .with("the memory is too short for the large writes that are waiting"),
+                _ => return,
+            };
         self.0.lock().refusal = Some((why, Instant::now()));
     }
 
@@ -210,24 +209,24 @@ impl Headroom {
     }
 
     /// Accounts for storing parts that are committed already, unless they would cut into the disk's reserve.
-    pub(crate) fn spend(&self, bytes: u64) -> Result<(), String> {
+    pub(crate) fn spend(&self, bytes: u64) -> Result<(), Shortage> {
         let disk = &mut self.0.lock().disk;
-        disk.require(DISK, bytes + disk.reserve)?;
+        disk.require(Disk, bytes + disk.reserve)?;
         disk.free -= bytes;
         Ok(())
     }
 
     /// Promises room to a replica, if it fits beside those that were promised room before.
-    pub(crate) fn claim(&self, need: Need, margin: Margin) -> Result<Arc<Claim>, String> {
+    pub(crate) fn claim(&self, need: Need, margin: Margin) -> Result<Arc<Claim>, Shortage> {
         let estimate = self.0.lock();
         let (claimed, promised) = (estimate.claimed(), estimate.ledger.promised());
-        estimate.disk.admit(DISK, need.disk + claimed.disk + promised.disk, margin)?;
-        estimate.memory.admit(MEMORY, need.memory + claimed.memory + promised.memory, margin)?;
+        estimate.disk.admit(Disk, need.disk + claimed.disk + promised.disk, margin)?;
+        estimate.memory.admit(Memory, need.memory + claimed.memory + promised.memory, margin)?;
         Ok(estimate.add_claim(need, false, margin))
     }
 
     /// Fails unless a replica that takes this much `memory` would leave room for its largest merge.
-    pub(crate) fn check_merge(&self, memory: u64, merge_bytes: u64) -> Result<(), String> {
+    pub(crate) fn check_merge(&self, memory: u64, merge_bytes: u64) -> Result<(), Shortage> {
         let estimate = self.0.lock();
         let taken = estimate.claimed().memory + estimate.ledger.promised().memory;
         // All merges share the room that is kept for the largest.
@@ -235,7 +234,7 @@ impl Headroom {
         match merge_bytes <= merging::SMALL_BYTES {
             true => Ok(()),
             false => {
-                estimate.memory.require(MEMORY, taken + memory + further + merging::REQUEST_BYTES)
+                estimate.memory.require(Memory, taken + memory + further + merging::REQUEST_BYTES)
             }
         }
     }
@@ -258,9 +257,14 @@ impl Headroom {
     }
 
     /// Accounts for the next bytes of an arriving replica, unless something else has taken their room.
-    pub(crate) fn receive(&self, claim: &Claim, bytes: u64, margin: Margin) -> Result<(), String> {
+    pub(crate) fn receive(
+        &self,
+        claim: &Claim,
+        bytes: u64,
+        margin: Margin,
+    ) -> Result<(), Shortage> {
         let mut estimate = self.0.lock();
-        estimate.disk.admit(DISK, bytes, margin)?;
+        estimate.disk.admit(Disk, bytes, margin)?;
         estimate.disk.free -= bytes;
         let disk = bytes.min(claim.disk.load(Relaxed));
         claim.disk.fetch_sub(disk, Relaxed);
@@ -296,7 +300,7 @@ impl Gauge {
         self.free < 2 * self.reserve
     }
 
-    fn admit(self, name: &str, bytes: u64, margin: Margin) -> Result<(), String> {
+    fn admit(self, resource: Resource, bytes: u64, margin: Margin) -> Result<(), Shortage> {
         let kept = match margin {
             // The disk's reserve includes an eighth of all replicas' sizes, so the new replica raises
             // it.
@@ -304,7 +308,7 @@ impl Gauge {
             Margin::Narrow => self.reserve / 2,
         };
         let gauge = if margin == Margin::Narrow { self.unkept() } else { self };
-        if bytes == 0 { Ok(()) } else { gauge.require(name, bytes + kept) }
+        if bytes == 0 { Ok(()) } else { gauge.require(resource, bytes + kept) }
     }
 
     /// The gauge in which the memory that is kept for merging counts as free.
@@ -312,7 +316,7 @@ impl Gauge {
         Self { free: self.free + self.for_merging, for_merging: 0, ..self }
     }
 
-    fn require(self, name: &str, bytes: u64) -> Result<(), String> {
+    fn require(self, resource: Resource, bytes: u64) -> Result<(), Shortage> {
         if self.free >= bytes {
             return Ok(());
         }
@@ -321,6 +325,7 @@ impl Gauge {
             0 => String::new(),
             kept => format!(", besides {kept} MiB that are kept for compacting the longest lists"),
         };
-        Err(format!("{name} {NEARLY_FULL}: {free} MiB are free, and {needed} MiB must be{besides}"))
+        let figures = format!("{free} MiB are free, and {needed} MiB must be{besides}");
+        Err(Shortage::Full(resource, figures))
     }
 }

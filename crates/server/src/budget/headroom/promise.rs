@@ -10,13 +10,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_protocol::limits::NEVER_FITS;
+use shoal_protocol::Resource::{self, Disk, Memory};
 use tokio::time::Instant;
 
-use super::{DISK, Estimate, Gauge, Headroom, MEMORY, Need};
-
-/// The words in a refusal for lack of memory that will soon be free, by which gateways recognize it.
-pub(crate) const BUSY: &str = "this server is overloaded";
+use super::{Estimate, Gauge, Headroom, Need, Shortage};
 
 /// Small requests may have this much memory together, however little is free. It comes out of the
 /// reserve. So a full server still passes writes on to others, and applies those that it has stored.
@@ -40,33 +37,6 @@ pub(crate) enum Purpose {
     /// Applying a committed part now. It may use half of the reserve, and what is promised to stored
     /// parts, since those may be waiting behind it.
     Committed,
-}
-
-/// Why room was not promised.
-#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
-pub(crate) enum Shortage {
-    /// Other requests have the room for now.
-    #[error("{BUSY} with writes: send this one again later, or to another")]
-    Busy,
-    /// Other large writes have had it for as long as this one could wait.
-    #[error(
-        "{BUSY}: the write waited in vain for its turn among large ones, for which memory is short: send \
-         it again later, or split it"
-    )]
-    Queue,
-    /// Feature rows have it, and must be evicted first.
-    #[error("{BUSY}, and is freeing memory: send the write again later")]
-    Rows,
-    /// The replicas have it.
-    #[error("{0}")]
-    Full(String),
-    /// The server is too small.
-    #[error(
-        "{name} {NEVER_FITS}, which needs {} MiB where {} MiB can be had: split the write",
-        needed.div_ceil(1 << 20),
-        most >> 20
-    )]
-    Never { name: &'static str, needed: u64, most: u64 },
 }
 
 /// Room that nothing else is given until this is dropped.
@@ -299,7 +269,7 @@ impl Estimate {
         }
         let free =
             self.disk.free.saturating_sub(self.ledger.stored.disk + self.claimed().vital_disk);
-        Gauge { free, ..self.disk }.check(DISK, bytes, self.disk.reserve)
+        Gauge { free, ..self.disk }.check(Disk, bytes, self.disk.reserve)
     }
 
     fn check_memory(&self, bytes: u64, purpose: Purpose) -> Result<Account, Shortage> {
@@ -314,7 +284,7 @@ impl Estimate {
         // What the steps under way have allocated so far is missing from the measurement, and will be
         // free again.
         let free = memory.free.saturating_add(ledger.steps - ledger.allowed);
-        Gauge { free, ..memory }.check(MEMORY, bytes, kept)?;
+        Gauge { free, ..memory }.check(Memory, bytes, kept)?;
         if memory.free < bytes + kept + taken + unmeasured {
             return Err(Shortage::Busy);
         }
@@ -327,10 +297,10 @@ impl Estimate {
 }
 
 impl Gauge {
-    fn check(self, name: &'static str, bytes: u64, kept: u64) -> Result<(), Shortage> {
-        self.require(name, bytes + kept).map_err(|full| match bytes > self.most {
-            true => Shortage::Never { name, needed: bytes, most: self.most },
-            false => Shortage::Full(full),
+    fn check(self, resource: Resource, bytes: u64, kept: u64) -> Result<(), Shortage> {
+        self.require(resource, bytes + kept).map_err(|full| match bytes > self.most {
+            true => Shortage::Never { resource, needed: bytes, most: self.most },
+            false => full,
         })
     }
 }
@@ -380,7 +350,7 @@ mod tests {
         let headroom = Arc::<Headroom>::default();
         let gauge = Gauge { for_merging: 300 * MIB, ..Gauge::new(1000 * MIB, 0, 0, 100 * MIB) };
         headroom.measure_memory(|| Some((gauge, u64::MAX)));
-        assert!(matches!(ask(&headroom, 1, Purpose::Stored), Err(Shortage::Full(_))));
+        assert!(matches!(ask(&headroom, 1, Purpose::Stored), Err(Shortage::Full(..))));
         let replica = Need { disk: 0, memory: 100 * MIB };
         assert!(headroom.claim(replica, Margin::Wide).is_err());
         assert!(headroom.claim(replica, Margin::Narrow).is_ok());
@@ -408,7 +378,7 @@ mod tests {
         measure(&headroom, 500, 100);
         assert_eq!(ask(&headroom, 200, Purpose::Request).err(), Some(Shortage::Rows));
         assert_eq!(headroom.promised_memory(), 200 * MIB);
-        assert!(matches!(ask(&headroom, 700, Purpose::Stored), Err(Shortage::Full(_))));
+        assert!(matches!(ask(&headroom, 700, Purpose::Stored), Err(Shortage::Full(..))));
         assert!(matches!(ask(&headroom, 900, Purpose::Stored), Err(Shortage::Never { .. })));
     }
 
@@ -419,7 +389,7 @@ mod tests {
         headroom.note_refusal(&ask(&headroom, 900, Purpose::Stored).err().unwrap());
         assert_eq!(headroom.shortage(), None, "that write was only too large");
         headroom.note_refusal(&ask(&headroom, 700, Purpose::Stored).err().unwrap());
-        assert!(headroom.shortage().is_some_and(|why| why.starts_with(MEMORY)));
+        assert!(headroom.shortage().is_some_and(|it| it.cause == crate::vitals::Cause::Memory));
         tokio::time::advance(super::super::AFTER_REFUSAL).await;
         assert_eq!(headroom.shortage(), None);
     }
@@ -440,7 +410,7 @@ mod tests {
     fn a_full_server_stores_nothing_and_serves_a_few_small_requests() {
         let headroom = Arc::default();
         measure(&headroom, 0, 0);
-        assert!(matches!(ask(&headroom, 1, Purpose::Stored), Err(Shortage::Full(_))));
+        assert!(matches!(ask(&headroom, 1, Purpose::Stored), Err(Shortage::Full(..))));
         let granted = Vec::from_iter((0..20).flat_map(|_| ask(&headroom, 1, Purpose::Request)));
         assert_eq!(granted.len() as u64, ALLOWANCE_BYTES / MIB);
     }

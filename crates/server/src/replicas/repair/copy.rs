@@ -31,7 +31,7 @@ use super::cramped::Needless;
 use super::offers::Wanted;
 use super::tenancy::{Tenancy, Turn};
 use super::transfer::{Offer, Source, Transfer};
-use crate::budget::headroom::{AFTER_MISFIT, Claim, MEMORY, Margin, Need};
+use crate::budget::headroom::{AFTER_MISFIT, Claim, Margin, Need, Shortage};
 use crate::dirs;
 use crate::replicas::Replicas;
 use crate::replicas::follow::Follower;
@@ -368,7 +368,7 @@ impl Copier<'_> {
         let manifest = &staged.staging.manifest;
         let shortage =
             self.claim_room(manifest, manifest.least_footprint(), staged.lacking_bytes()).err();
-        shortage.filter(|shortage| !shortage.starts_with(MEMORY))
+        shortage.filter(|shortage| !shortage.is_of_memory()).map(|it| it.to_string())
     }
 
     fn transfer<'a>(
@@ -442,7 +442,7 @@ impl Copier<'_> {
         manifest: &Manifest,
         footprint: u64,
         disk: u64,
-    ) -> Result<Arc<Claim>, String> {
+    ) -> Result<Arc<Claim>, Shortage> {
         self.replicas.upload_claims.lock().remove(&self.slot.partition);
         // If an old copy is open, it is closed before the new one is opened.
         let old = self.slot.replica().map(|old| (old.fixed_bytes(), old.owed().memory));
