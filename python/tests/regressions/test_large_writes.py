@@ -5,6 +5,7 @@ import re
 import resource
 import struct
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 
@@ -17,6 +18,7 @@ from test_budget import MIB, edges, is_acknowledged, limited, peak_mib, rows
 
 # The kinds, flags and size of frames in HTTP/2.
 DATA, HEADERS, END_STREAM, END_HEADERS, FRAME_BYTES = 0, 1, 1, 4, 1 << 14
+DIRECT = urllib.request.build_opener(urllib.request.ProxyHandler({}))
 
 
 def loops(count):
@@ -142,34 +144,27 @@ def test_the_new_nodes_of_a_refused_write_are_looked_up_by_one_gateway_only(serv
     cluster = limited(servers(3), 200, 200, 200).load(1000, 1000, 8)
     graph, firsts, count = cluster.connect(), itertools.count(1 << 32, 1 << 20), 200_000
 
-    def is_looked_up_and_refused(server):
-        """A server that refuses the write even sooner than that gets a little more memory."""
-        large = rows(next(firsts), count, 8)
-        key, ids, x = b"%d" % large["ids"][0], large["ids"].tobytes(), large["x"].tobytes()
-        fields = {b"\x0a": key, b"\x22": ids, b"\x2a": x}
-        message = b"".join(tag + varints(len(it)) + it for tag, it in fields.items())
-        with grpc.insecure_channel(
-            cluster.addresses[server], [("grpc.enable_http_proxy", 0)]
-        ) as it:
-            write = it.unary_unary("/shoal.v1.Graph/Write")
-            error = str(write.future(message, 30, [("shoal-counts", f"0,{count}")]).exception())
-        if (
-            re.search(r"written: server \d: the memory is nearly full", error)
-            and "new nodes" not in error
-        ):
-            pid = cluster.processes[server].pid
-            limit, most = resource.prlimit(pid, resource.RLIMIT_RSS)
-            resource.prlimit(pid, resource.RLIMIT_RSS, (limit + 10 * MIB, most))
-        return f"new nodes: {count}" in error
+    def refusals_of_read_writes():
+        """The writes that the servers have refused after reading them."""
+        counted = r'shoal_writes_total\{outcome="unavailable"\} (\d+)'
+        pages = [DIRECT.open(f"http://{it}/metrics").read().decode() for it in cluster.addresses]
+        return sum(int(count) for page in pages for count in re.findall(counted, page))
 
-    def is_refused_unread_by_the_second_gateway():
+    def is_looked_up_and_refused():
+        """Servers that refuse the write even sooner than that get a little more memory."""
         is_acknowledged(graph, **rows(next(firsts), 20_000, 8))
-        if not all(map(is_looked_up_and_refused, cluster.all)):
-            return False
+        before = refusals_of_read_writes()
         try:
             graph.write(**rows(next(firsts), count, 8), timeout=30)
-        except (shoal.Unavailable, shoal.WriteInDoubt) as error:
-            return "memory is nearly full" in str(error) and "new nodes" not in str(error)
+        except shoal.Unavailable as error:
+            reads = refusals_of_read_writes() - before
+            for server in [] if reads else cluster.all:
+                pid = cluster.processes[server].pid
+                limit, most = resource.prlimit(pid, resource.RLIMIT_RSS)
+                resource.prlimit(pid, resource.RLIMIT_RSS, (limit + 10 * MIB, most))
+            return error.lack == "memory" and not error.partitions and reads == 1
+        except shoal.WriteInDoubt:
+            pass
         return False
 
-    eventually(is_refused_unread_by_the_second_gateway)
+    eventually(is_looked_up_and_refused)

@@ -483,7 +483,7 @@ ROUTES = {
     **dict.fromkeys(["Graph/Resolve", "Graph/Describe", "Admin/Status"], ("read", SMALL)),
     **dict.fromkeys(["Graph/Withdraw", "Graph/Pin", "Graph/Unpin"], ("write", SMALL)),
     **dict.fromkeys(["Graph/ReadBookmark", "Graph/ListBookmarks"], ("write", SMALL)),
-    "Graph/NoteRefusal": ("write", SMALL),
+    **dict.fromkeys(["Graph/NoteRefusal", "Graph/Backlog"], ("write", SMALL)),
     "Graph/SetFeeds": ("write", 64 << 10),
     "Graph/Write": ("write", 256 * MIB),
     **dict.fromkeys(["Graph/MoveClock", "Admin/Change", "Admin/Upgrade"], ("admin", SMALL)),

@@ -3,11 +3,12 @@
 //! A write that waits costs only its memory. It leaves at once if its caller does, and is refused as soon as it
 //! has too little time left to be finished. A write that is under way is never given up for a newer one.
 //!
-//! Writers are served in *laps*, with one write of each in a lap. If too many writes wait, those of the last
-//! lap are refused. So a writer that floods the gateway delays the others by one write, and is the first to be
-//! refused.
+//! Each writer has a *line* of its own, and the lines are served in turn. If too many writes wait, the last of the
+//! longest line is refused. So a writer that floods the gateway delays each other by one write at a time.
+//! Priorities would be one set of lines for each, of which the highest is served and the lowest is shed first.
 
 use std::collections::BTreeMap;
+use std::ops::Bound::{Excluded, Unbounded};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -38,28 +39,26 @@ pub(super) struct Queue(Mutex<Writes>);
 
 #[derive(Default)]
 struct Writes {
-    waiting: BTreeMap<Rank, Waiter>,
-    /// How many of those each writer has, and what they all weigh.
-    by_writer: BTreeMap<u64, u64>,
+    /// The writes that wait, by their writers and then by their numbers. No line is empty.
+    lines: BTreeMap<u64, BTreeMap<u64, Waiter>>,
     waiting_weight: usize,
-    under_way: BTreeMap<Rank, Started>,
+    under_way: BTreeMap<Key, Started>,
     started_weight: usize,
-    /// The lap of the write that started last.
-    lap: u64,
+    /// The writer whose write started last.
+    served: u64,
     arrivals: u64,
     window: Window,
     last_commit: Option<Instant>,
 }
 
-/// Writes start in this order, and are refused in the reverse. A priority would be its first field.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Rank {
-    lap: u64,
-    arrival: u64,
+struct Key {
+    writer: u64,
+    /// Writes are numbered in the order of their arrival.
+    number: u64,
 }
 
 struct Waiter {
-    writer: u64,
     weight: usize,
     /// This is dropped when the write starts or is refused.
     _wake: oneshot::Sender<()>,
@@ -76,7 +75,7 @@ struct Started {
 /// A write's place at its gateway, until this is dropped.
 pub(super) struct Ticket<'a> {
     queue: &'a Queue,
-    rank: Rank,
+    key: Key,
     call: Call,
     bytes: usize,
 }
@@ -96,20 +95,21 @@ impl Queue {
         free_memory: u64,
     ) -> Result<Ticket<'_>, Error> {
         let ((_wake, mut woken), now) = (oneshot::channel(), Instant::now());
-        let waiter = Waiter { writer: call.writer, weight: weight(bytes, free_memory), _wake };
-        let ticket = Ticket { queue: self, rank: self.0.lock().add(waiter), call, bytes };
+        let waiter = Waiter { weight: weight(bytes, free_memory), _wake };
+        let ticket =
+            Ticket { queue: self, key: self.0.lock().add(call.writer, waiter), call, bytes };
         // Even a write with very little time may wait for half of it.
         let kept = (2 * self.0.lock().window.aim()).min(call.deadline.duration_since(now) / 2);
         let give_up = call.deadline - kept;
         if timeout_at(give_up.min(now + GRACE), &mut woken).await.is_err() {
-            self.0.lock().shed(ticket.rank);
+            self.0.lock().shed(ticket.key);
             timeout_at(give_up, woken).await.ok();
         }
         let mut writes = self.0.lock();
-        if writes.under_way.contains_key(&ticket.rank) {
+        if writes.under_way.contains_key(&ticket.key) {
             return Ok(ticket);
         }
-        writes.remove_waiter(ticket.rank);
+        writes.remove_waiter(ticket.key);
         // A gateway that commits nothing may be cut off, so its writers are free to try another.
         let (message, lack) =
             (Shortage::Busy.to_string(), writes.is_moving().then_some(Lack::Busy));
@@ -130,64 +130,75 @@ impl Queue {
 
 impl Writes {
     fn is_crowded(&self) -> bool {
-        !self.waiting.is_empty() || self.started_weight > MOST_WEIGHT / 2
+        !self.lines.is_empty() || self.started_weight > MOST_WEIGHT / 2
     }
 
     fn is_moving(&self) -> bool {
         self.last_commit.is_some_and(|at| at.elapsed() < 3 * self.window.aim())
     }
 
-    fn add(&mut self, waiter: Waiter) -> Rank {
-        let own = self.by_writer.entry(waiter.writer).or_default();
-        *own += 1;
+    fn add(&mut self, writer: u64, waiter: Waiter) -> Key {
         self.arrivals += 1;
-        let rank = Rank { lap: self.lap + *own, arrival: self.arrivals };
         self.waiting_weight += waiter.weight;
-        self.waiting.insert(rank, waiter);
+        self.lines.entry(writer).or_default().insert(self.arrivals, waiter);
         self.start_next();
-        rank
+        Key { writer, number: self.arrivals }
     }
 
-    fn remove_waiter(&mut self, rank: Rank) {
-        let Some(Waiter { writer, weight, .. }) = self.waiting.remove(&rank) else { return };
-        self.waiting_weight -= weight;
-        if let Some(own @ 2..) = self.by_writer.remove(&writer) {
-            self.by_writer.insert(writer, own - 1);
+    fn remove_waiter(&mut self, Key { writer, number }: Key) {
+        let Some(line) = self.lines.get_mut(&writer) else { return };
+        self.waiting_weight -= line.remove(&number).map_or(0, |waiter| waiter.weight);
+        if line.is_empty() {
+            self.lines.remove(&writer);
         }
+    }
+
+    /// The write whose turn is next, and its weight.
+    fn first(&self) -> Option<(Key, usize)> {
+        let later = self.lines.range((Excluded(self.served), Unbounded));
+        let (&writer, line) = later.chain(&self.lines).next()?;
+        line.first_key_value().map(|(&number, waiter)| (Key { writer, number }, waiter.weight))
+    }
+
+    /// The newest write of the longest lines.
+    fn last(&self) -> Option<Key> {
+        let ends = self.lines.iter().map(|(writer, it)| (it.len(), it.keys().next_back(), writer));
+        let (_, number, &writer) = ends.max()?;
+        Some(Key { writer, number: *number? })
     }
 
     fn start_next(&mut self) {
         while self.under_way.len() < self.window.width()
-            && let Some((&rank, &Waiter { weight, .. })) = self.waiting.first_key_value()
+            && let Some((key, weight)) = self.first()
             && self.started_weight + weight <= MOST_WEIGHT
         {
-            self.remove_waiter(rank);
+            self.remove_waiter(key);
             let among = self.under_way.len() + 1;
-            self.under_way.insert(rank, Started { weight, at: Instant::now(), among });
+            self.under_way.insert(key, Started { weight, at: Instant::now(), among });
             self.started_weight += weight;
-            self.lap = rank.lap;
+            self.served = key.writer;
         }
     }
 
-    /// Ends a write's [`GRACE`]. It is refused if it is too heavy to start, and so are the last of the
-    /// writes that are over the limit.
-    fn shed(&mut self, rank: Rank) {
-        if self.waiting.get(&rank).is_some_and(|it| {
-            it.weight > LEAST_WEIGHT && self.started_weight + it.weight > MOST_WEIGHT
-        }) {
-            self.remove_waiter(rank);
+    /// Ends a write's [`GRACE`]. A heavy one is refused if it cannot start beside those under way, since it would
+    /// hold up the lines. So are the last of the writes that are over the limit.
+    fn shed(&mut self, key: Key) {
+        let waiter = self.lines.get(&key.writer).and_then(|line| line.get(&key.number));
+        if waiter.is_some_and(|it| it.weight > LEAST_WEIGHT.max(MOST_WEIGHT - self.started_weight))
+        {
+            self.remove_waiter(key);
         }
         while self.started_weight + self.waiting_weight > MOST_WEIGHT
-            && let Some((&last, _)) = self.waiting.last_key_value()
+            && let Some(last) = self.last()
         {
             self.remove_waiter(last);
         }
         self.start_next();
     }
 
-    fn leave(&mut self, rank: Rank) {
-        self.remove_waiter(rank);
-        self.started_weight -= self.under_way.remove(&rank).map_or(0, |it| it.weight);
+    fn leave(&mut self, key: Key) {
+        self.remove_waiter(key);
+        self.started_weight -= self.under_way.remove(&key).map_or(0, |it| it.weight);
         self.start_next();
     }
 }
@@ -196,7 +207,7 @@ impl Ticket<'_> {
     /// Queues the write again, if it has turned out to have so many more bytes that it is heavier.
     pub async fn grow(&mut self, bytes: usize, free_memory: u64) -> Result<(), Error> {
         if bytes > weight(self.bytes, free_memory).max(TIMED_BYTES) {
-            self.queue.0.lock().leave(self.rank);
+            self.queue.0.lock().leave(self.key);
             *self = self.queue.enter(self.call, bytes, free_memory).await?;
         }
         Ok(())
@@ -206,7 +217,7 @@ impl Ticket<'_> {
     pub fn end(self, is_committed: bool) {
         let (mut writes, now) = (self.queue.0.lock(), Instant::now());
         writes.last_commit = is_committed.then_some(now).or(writes.last_commit);
-        let started = writes.under_way.get(&self.rank).filter(|_| self.bytes <= TIMED_BYTES);
+        let started = writes.under_way.get(&self.key).filter(|_| self.bytes <= TIMED_BYTES);
         let Some(&Started { at, among, .. }) = started else { return };
         let (took, allowed) = (now - at, self.call.deadline.duration_since(at));
         if is_committed {
@@ -214,7 +225,7 @@ impl Ticket<'_> {
         }
         if took > writes.window.aim().min(allowed * 3 / 4) {
             writes.window.narrow();
-        } else if is_committed && !writes.waiting.is_empty() {
+        } else if is_committed && !writes.lines.is_empty() {
             writes.window.widen();
         }
     }
@@ -222,6 +233,6 @@ impl Ticket<'_> {
 
 impl Drop for Ticket<'_> {
     fn drop(&mut self) {
-        self.queue.0.lock().leave(self.rank);
+        self.queue.0.lock().leave(self.key);
     }
 }
