@@ -192,6 +192,12 @@ def test_another_programs_export_json_is_ignored(load, file):
     assert load(None, file("edges/1.csv", "src,dst\n1,2\n").parent).num_edges == 1
 
 
+def test_an_export_whose_bookmarks_cannot_be_read_is_refused(load, file):
+    file("export.json", '{"epoch": 1, "dtype": null, "nodes": 0, "edges": 1, "bookmarks": [1]}')
+    with pytest.raises(shoal.InvalidArgument, match="not an export's description"):
+        load(None, file("edges/1.csv", "src,dst\n1,2\n").parent)
+
+
 def test_text_that_would_become_infinite_is_always_refused(load, file):
     with pytest.raises(shoal.InvalidArgument, match="1e400, which is too large"):
         load(file("nodes.csv", "id,x\n1,0.5\n2,1e400\n"), EDGE, round=True)

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use serde::Deserialize;
+use serde::de::DeserializeOwned;
 use serde_json::Value;
 use shoal_types::{Column, Epoch, Time, TimeUnit};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
@@ -64,16 +65,8 @@ impl Description {
         };
         let place = format!("{folder}{DESCRIPTION}");
         let Some(text) = files::read_if_there(&place)? else { return Ok(None) };
-        let damaged = |cause| {
-            let problem = format!("it is not an export's description ({cause})");
-            Error::input(&place, problem, "Copy it again, or remove it if the tables are no export")
-        };
-        let json: Value = serde_json::from_slice(&text).map_err(damaged)?;
-        // Other programs give their files this name too.
-        if ["epoch", "dtype"].iter().any(|key| json.get(key).is_none()) {
-            return Ok(None);
-        }
-        let description = Self::deserialize(json).map_err(damaged)?;
+        let json = serde_json::from_slice(&text).map_err(|cause| damaged(&place, &cause))?;
+        let Some(description) = parse::<Self>(&place, json)? else { return Ok(None) };
         let written = if name == "nodes" { description.nodes } else { description.edges };
         if table.rows() != written {
             return Err(Error::input(
@@ -85,6 +78,19 @@ impl Description {
         }
         Ok(Some(description))
     }
+}
+
+/// Reads some fields of a description. It is `None` if the file is another program's, since others use its name too.
+fn parse<T: DeserializeOwned>(place: &str, json: Value) -> Result<Option<T>> {
+    if ["epoch", "dtype"].iter().any(|key| json.get(key).is_none()) {
+        return Ok(None);
+    }
+    serde_json::from_value(json).map(Some).map_err(|cause| damaged(place, &cause))
+}
+
+fn damaged(place: &str, cause: &serde_json::Error) -> Error {
+    let problem = format!("it is not an export's description ({cause})");
+    Error::input(place, problem, "Copy it again, or remove it if the tables are no export")
 }
 
 /// The graph and the epoch that were exported.
@@ -103,14 +109,14 @@ pub struct Origin {
     pub nodes: Option<u64>,
     /// Whether the graph was directed.
     pub directed: Option<bool>,
-    #[serde(rename = "dtype")]
-    _dtype: Value,
 }
 
 impl Origin {
     /// Reads the description at `place`. It is `None` if there is none, or if the file is another program's.
     pub fn read(place: &str) -> Result<Option<Self>> {
-        Ok(files::read_if_there(place)?.and_then(|text| serde_json::from_slice(&text).ok()))
+        // A file that is not JSON may be another program's. Beside an export's own tables, `check` refuses it.
+        let json = files::read_if_there(place)?.and_then(|text| serde_json::from_slice(&text).ok());
+        json.map_or(Ok(None), |json| parse(place, json))
     }
 
     /// The export whose own table `name` this is, or is a link to.
