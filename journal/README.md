@@ -34,6 +34,9 @@ in the history, at the commit that its entry names.
 | [small-writes](small-writes.md) | A writer that waits for each acknowledgement gets shorter timers. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
 | [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |
+| [tables](tables.md) | A partition is a set of tables, each of which saves, loads, scrubs and prices itself. |
+| [pages](pages.md) | Tables grow by pages, and not by doubling. |
+| [identical-files](identical-files.md) | The log orders saves, so a damaged page can come from any replica. |
 | [stripes](stripes.md) | Lists are compacted a stripe at a time, with times and edge data beside them, and a window. |
 | [births](births.md) | A written node gets an ordinary handle beside its neighbors, and can be dropped when idle. |
 | [races](races.md) | The commit settles whether a write's nodes exist, so that a large write need not win a race. |

@@ -1,5 +1,5 @@
 # A saved epoch got a second content after all disks went back to images
-**Status:** fixed for a result's `history` and for a saved `history.mark`; [open](bug-history_saved_as_text_gets_a_second_content.md) for the bare name of a history
+**Status:** fixed. The bare name of a history [is now refused](bug-history_saved_as_text_gets_a_second_content.md).
 
 **Found by.** The independent review of 3343da7.
 

@@ -1,6 +1,6 @@
 # If one rank keeps the iterator of a look and another looks in its first step, they deal different passes
 
-**Status:** open
+**Status:** fixed. The last paragraph says how. The rest is from when it was open.
 
 **Found by.** Random scripts on real ranks.
 

@@ -1,6 +1,6 @@
 # Without collectives, one rank's own loop can be taken for a short loop of all ranks
 
-**Status:** open
+**Status:** fixed. The last paragraph says how. The rest is from when it was open.
 
 **Found by.** Random scripts on real ranks.
 

@@ -1,6 +1,6 @@
 # One rank's look into a resumed pass that has no steps left can put it ahead of the others
 
-**Status:** open
+**Status:** fixed. The last paragraph says how. The rest is from when it was open.
 
 **Found by.** An independent audit of the promises.
 

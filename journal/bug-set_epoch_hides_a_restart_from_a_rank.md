@@ -1,6 +1,6 @@
 # Ranks that call `set_epoch` before only some loops can deal different passes
 
-**Status:** open
+**Status:** fixed. The last paragraph says how. The rest is from when it was open.
 
 **Found by.** A tester of the latest fixes.
 

@@ -1,6 +1,6 @@
 # A partition stays down if each replica has lost much of a file that only it had
 
-**Status:** open (fixed but for the cases under "What is still open")
+**Status:** fixed. The last paragraph says how. The rest is from when it was open.
 
 **Found by.** This was not recorded.
 
@@ -85,3 +85,6 @@ earlier ways have had these reviews.
 - The reviewers found the changed tests as strict as before, and the earlier script in `known_bugs` rightly replaced.
 - The random histories were later divided among eight threads. A tester who had not written that change read it, and found it as strict: there are still 160 histories, with
   the same strategies and checks, and each thread draws its own seed. A failure in any thread fails the test, since the threads' scope then panics.
+
+**Closed** since by [identical files](identical-files.md), which replaced salvage. `test_random_damage_to_all_replicas_is_mended_if_each_page_is_intact_on_one`, in
+`python/tests/regressions/test_storage.py`, replaces its script.

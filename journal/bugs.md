@@ -9,9 +9,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | --- | --- | --- |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | yes |
-| [restart_of_several_partitions_stops_writes](bug-restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions can refuse writes after a restart | yes |
-| [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` can stand for its columns in another order than the graph's | yes |
-| [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stays down if each replica has lost much of a file that only it had | yes |
 
 ## Shown impossible
 
@@ -38,6 +35,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [balanced_ranks_disagree_after_an_error](bug-balanced_ranks_disagree_after_an_error.md) | Balanced ranks disagreed after an error | yes |
 | [batch_fails_on_a_slow_disk_while_memory_is_short](bug-batch_fails_on_a_slow_disk_while_memory_is_short.md) | A large batch starved beside smaller readers when rows came from a slow disk | yes |
 | [batch_forgets_its_class_and_type_names](bug-batch_forgets_its_class_and_type_names.md) | A batch lost the class of its `Data`, and the names of its types | no |
+| [both_directions_double_every_edge](input-forms.md) | An input with both directions doubled every edge | no |
 | [burst_of_writes_kills_servers](bug-burst_of_writes_kills_servers.md) | A burst of ordinary writes killed small servers | yes |
 | [catalog_log_outgrows_memory](bug-catalog_log_outgrows_memory.md) | The catalog's log filled a server's memory, and kept it from starting | yes |
 | [catching_up_doubles_memory](bug-catching_up_doubles_memory.md) | A server that caught up by copying held its replica twice | yes |
@@ -47,6 +45,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [clock_move_back_silent](wrong-times.md) | Moving the clock back seemed to succeed | no |
 | [concurrent_writes_kill_every_server](bug-concurrent_writes_kill_every_server.md) | A parallel backfill killed every server | yes |
 | [connect_after_swap_gets_the_old_graph](bug-connect_after_swap_gets_the_old_graph.md) | A client that connected after a swap got the old graph | yes |
+| [csv_ids_with_a_point_split_nodes](input-forms.md) | One id written as `2.0` made strings of all ids | no |
 | [csv_value_loses_a_byte_order_mark](bug-csv_value_loses_a_byte_order_mark.md) | A value of a CSV file could lose a leading byte order mark | yes |
 | [cut_off_image_answers_new_clients_stale](bug-cut_off_image_answers_new_clients_stale.md) | An image that is cut off from the other servers gives new clients old data with a false lag | no |
 | [damaged_checkpoints_lose_writes_that_are_still_stored](bug-damaged_checkpoints_lose_writes_that_are_still_stored.md) | Damage to the latest checkpoints lost a partition whose writes were all still stored | yes |
@@ -58,11 +57,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [degraded_while_the_catalogs_disks_hang](bug-degraded_while_the_catalogs_disks_hang.md) | The status said that all writes work while the catalog's disks hung | yes |
 | [degree_and_ids_hide_their_lag](bug-degree_and_ids_hide_their_lag.md) | `degree`, `owner` and `ids` hid their lag | yes |
 | [degree_is_stale_without_a_lag](bug-degree_is_stale_without_a_lag.md) | `degree`, `clock` and `ids` were stale in silence | yes |
+| [delta_table_imports_deleted_rows](input-forms.md) | The deleted rows of a Delta table were imported | no |
 | [directed_export_is_imported_undirected](bug-directed_export_is_imported_undirected.md) | The export of a directed graph was imported as an undirected one, in silence | yes |
 | [disk_fails_only_under_graphs](bug-disk_fails_only_under_graphs.md) | An idle server was healthy although its graphs' disk took no writes | yes |
 | [disk_of_dropped_nodes_is_sometimes_slow_to_come_back](bug-disk_of_dropped_nodes_is_sometimes_slow_to_come_back.md) | The disk of dropped nodes with string ids sometimes did not come back within a minute | yes |
 | [down_of_a_copy_stops_the_original](bug-down_of_a_copy_stops_the_original.md) | `shoal down` of a copied folder stopped the original cluster | yes |
 | [drop_after_two_renewals_loses_a_write](bug-drop_after_two_renewals_loses_a_write.md) | After two renewals, the first graph was dropped with a write that no other had | yes |
+| [drop_ignores_pins](swaps.md) | A drop deleted pinned epochs | no |
 | [drop_of_an_abandoned_copy_loses_a_write](bug-drop_of_an_abandoned_copy_loses_a_write.md) | The drop of a copy that had been in service for a while lost a write | yes |
 | [dropped_pinned_batch_deadlocks](bug-dropped_pinned_batch_deadlocks.md) | Dropping a pinned batch could deadlock | no |
 | [durations_lose_their_unit](bug-durations_lose_their_unit.md) | Times that were durations lost their unit | yes |
@@ -79,6 +80,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [export_forgets_the_clock](bug-export_forgets_the_clock.md) | An export forgot the clock | yes |
 | [export_ingested_table_by_table_loses_its_bookmarks](bug-export_ingested_table_by_table_loses_its_bookmarks.md) | An export whose tables were ingested by two commands lost its bookmarks | yes |
 | [export_overwrites_a_description](bug-export_overwrites_a_description.md) | An export overwrote an earlier `export.json` | yes |
+| [export_to_s3_writes_local_folder](input-forms.md) | An export to `s3://` went to a local folder | no |
 | [export_without_nodes_loses_its_clock](bug-export_without_nodes_loses_its_clock.md) | The export of a graph without nodes was imported without its clock | yes |
 | [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
 | [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
@@ -98,6 +100,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [fork_during_first_read_hangs](bug-fork_during_first_read_hangs.md) | A child that was forked during its parent's first call hung | yes |
 | [founder_is_left_behind_in_an_empty_cluster](bug-founder_is_left_behind_in_an_empty_cluster.md) | A founder is left behind in a cluster that was founded by mistake | yes |
 | [four_servers_in_three_zones_stop](bug-four_servers_in_three_zones_stop.md) | The catalog did not survive the largest of three zones | yes |
+| [frames_are_refused_as_not_frames](input-forms.md) | A frame was refused for a column that is never read | no |
 | [frozen_reader_fills_a_servers_memory](bug-frozen_reader_fills_a_servers_memory.md) | A frozen trainer filled a server's memory | yes |
 | [frozen_sender_holds_up_large_writes](bug-frozen_sender_holds_up_large_writes.md) | A frozen sender stopped the large writes of the whole cluster | yes |
 | [full_window_ignores_an_ingest_of_new_strings](bug-full_window_ignores_an_ingest_of_new_strings.md) | A full window did not follow an ingest of new string ids over a gap | yes |
@@ -108,6 +111,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [greatest_index_in_a_snapshot_stops_a_member](bug-greatest_index_in_a_snapshot_stops_a_member.md) | A snapshot that ended at the greatest index made a starting member panic | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
+| [headerless_csv_loses_its_first_edge](input-forms.md) | A CSV file without a header lost its first edge | no |
 | [healthy_while_images_have_forgotten_servers](bug-healthy_while_images_have_forgotten_servers.md) | The status was healthy while half of the members waited with later writes | yes |
 | [healthy_while_large_writes_are_refused](bug-healthy_while_large_writes_are_refused.md) | The status was healthy while large writes were refused for lack of memory | yes |
 | [healthy_while_large_writes_find_no_disk](bug-healthy_while_large_writes_find_no_disk.md) | The status was healthy while large writes were refused for lack of disk | yes |
@@ -129,11 +133,13 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [image_without_a_seat_never_gives_way](bug-image_without_a_seat_never_gives_way.md) | The image of a founder that had since lost its seat never gave way | yes |
 | [images_that_outgrow_the_cluster_overrule_it](bug-images_that_outgrow_the_cluster_overrule_it.md) | The side of an old image overruled the cluster if it had outgrown it and the image was gone | yes |
 | [import_changes_values](bug-import_changes_values.md) | An import changed values without a word | yes |
+| [import_errors_point_the_wrong_way](input-forms.md) | An import's errors named the wrong cause | no |
 | [import_graph_ignores_graph](bug-import_graph_ignores_graph.md) | `import_graph` ignored `graph=` | yes |
 | [import_of_row_versions_kills_every_server](bug-import_of_row_versions_kills_every_server.md) | An import with many versions of rows was admitted, and killed every server for good | yes |
 | [import_run_again_locks_out_every_feed](bug-import_run_again_locks_out_every_feed.md) | An import with `--bookmarks` that was run again locked out every feed | yes |
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
 | [import_takes_the_bookmarks_of_another_export](bug-import_takes_the_bookmarks_of_another_export.md) | An import took the bookmarks of another export than its tables | yes |
+| [import_without_bookmarks_doubles_a_feed](swaps.md) | An export that was imported without its bookmarks doubled a feed | no |
 | [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
@@ -141,6 +147,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
 | [ingest_ignores_a_missing_time_column](bug-ingest_ignores_a_missing_time_column.md) | Rows whose column of times was missing got the clock's time | yes |
 | [ingest_ignores_column_options_on_stdin](bug-ingest_ignores_column_options_on_stdin.md) | An ingest of standard input ignored the names of its fields | yes |
+| [ingest_rounds_integers_silently](input-forms.md) | An ingest of JSON rounded large integers | no |
 | [ingest_spark_parts_rewrites_times](sorted-ingest.md) | Eight sorted files of one day kept 107 of their 800 times | no |
 | [ingest_stops_before_the_bad_record](bug-ingest_stops_before_the_bad_record.md) | An ingest left out good records before a bad one | yes |
 | [ingest_stops_when_old_file_expires](sorted-ingest.md) | A feed stopped for good when a file that it had finished was deleted | no |
@@ -164,6 +171,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [late_server_undoes_a_restored_clusters_writes](bug-late_server_undoes_a_restored_clusters_writes.md) | After more than 64 elections, a server that was not put back could undo later writes | yes |
 | [layerwise_inference_fails_a_bare_assert](bug-layerwise_inference_fails_a_bare_assert.md) | `model.inference(loader)` failed an assertion | no |
 | [legal_write_can_never_be_stored](bug-legal_write_can_never_be_stored.md) | A legal write could never be stored, and was told to try again | yes |
+| [lightning_resume_repeats_a_pass](bug-lightning_resume_skips_a_pass.md) | A resume under Lightning repeated a pass | no |
 | [lightning_resume_skips_a_pass](bug-lightning_resume_skips_a_pass.md) | A resume under Lightning skipped or repeated a pass | no |
 | [lines_ignore_a_missing_time_field](bug-lines_ignore_a_missing_time_field.md) | Rows on standard input that lacked the field named by `--time` got the clock's time | yes |
 | [listing_bookmarks_kills_the_catalog](bug-listing_bookmarks_kills_the_catalog.md) | Listing bookmarks killed every member of the catalog | yes |
@@ -193,10 +201,12 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [lost_replica_of_a_hub_is_never_rebuilt](bug-lost_replica_of_a_hub_is_never_rebuilt.md) | A lost replica with a very long list was never rebuilt | yes |
 | [maker_of_a_restore_in_doubt_rejects_the_next_one](bug-maker_of_a_restore_in_doubt_rejects_the_next_one.md) | A server that died as it made a restore sometimes rejected the next one | yes |
 | [malformed_csv_line_stops_an_ingest_early](bug-malformed_csv_line_stops_an_ingest_early.md) | A malformed line of a CSV file stopped an ingest before it had written anything | yes |
+| [mangled_cli_error_in_python](input-forms.md) | Python garbled the command's error | no |
 | [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
 | [member_with_a_tiny_graph_outgrows_memory](bug-member_with_a_tiny_graph_outgrows_memory.md) | A needed member that held a tiny graph outgrew its memory | yes |
 | [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | yes |
+| [most_disks_go_back_and_a_write_is_given_up](forks.md) | When four of five disks went back, the fifth gave up its writes | no |
 | [moved_cluster_goes_on_from_its_shortest_log](bug-moved_cluster_goes_on_from_its_shortest_log.md) | A moved cluster went on from a short log, and lost writes | yes |
 | [needed_member_is_killed_by_new_nodes](bug-needed_member_is_killed_by_new_nodes.md) | A small member of the catalog outgrows its memory once the others need it | yes |
 | [negatives_come_from_the_future](bug-negatives_come_from_the_future.md) | Negatives came from the future in a graph without a table of nodes | no |
@@ -228,6 +238,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [one_write_kills_every_server](bug-one_write_kills_every_server.md) | One write that creates its nodes killed every server | yes |
 | [only_member_gives_way_to_an_image_that_grew](bug-only_member_gives_way_to_an_image_that_grew.md) | A catalog's only member gave up its log for an image that had grown | yes |
 | [only_member_gives_way_to_an_image_that_moved](bug-only_member_gives_way_to_an_image_that_moved.md) | A catalog's only member gives up its log for an image whose own server has been removed again | no |
+| [ordinary_csv_forms_are_refused](input-forms.md) | Ordinary forms of CSV were refused | no |
 | [overloaded_reads_are_thrown_away_and_misnamed](bug-overloaded_reads_are_thrown_away_and_misnamed.md) | Overloaded reads were started again too late, and blamed a missing majority | yes |
 | [padding_hides_a_real_seed](bug-padding_hides_a_real_seed.md) | Padding hid a real seed | yes |
 | [parity_is_not_counted_in_claims](bug-parity_is_not_counted_in_claims.md) | A copy or an import was promised no room for its parity | yes |
@@ -235,8 +246,8 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [passing_error_strands_a_replica_short_of_memory](bug-passing_error_strands_a_replica_short_of_memory.md) | A passing read error kept a replica closed while memory was tight | yes |
 | [paused_server_misses_a_swap](bug-paused_server_misses_a_swap.md) | A server that missed a swap wrote to the old graph | yes |
 | [pickle_holds_the_token](bug-pickle_holds_the_token.md) | A pickled graph held its token | no |
-| [power_cut_after_a_move_loses_the_graph](bug-power_cut_after_a_move_loses_the_graph.md) | A power cut soon after a move lost the graph | no |
 | [plain_number_as_time_window](wrong-times.md) | A window in seconds was taken for milliseconds | no |
+| [power_cut_after_a_move_loses_the_graph](bug-power_cut_after_a_move_loses_the_graph.md) | A power cut soon after a move lost the graph | no |
 | [pyg_node_loader_refuses_repeated_seeds](bug-pyg_node_loader_refuses_repeated_seeds.md) | PyG's `NodeLoader` failed on a repeated seed | no |
 | [pyg_workers_go_back](bug-pyg_workers_go_back.md) | PyG's workers handed over older epochs | yes |
 | [pyg_workers_hide_their_lag](bug-pyg_workers_hide_their_lag.md) | PyG's workers handed over stale batches with a false lag | yes |
@@ -271,6 +282,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [repair_waits_for_ever_on_a_failing_disk](bug-repair_waits_for_ever_on_a_failing_disk.md) | Repair waited for ever for a server that could not write | yes |
 | [reported_restore_loses_later_writes](bug-reported_restore_loses_later_writes.md) | Servers without a majority followed a restore, and lost the writes that came after it | yes |
 | [restart_doubles_row_versions_past_a_lowered_limit](bug-restart_doubles_row_versions_past_a_lowered_limit.md) | A server whose limit was lowered could outgrow it as it restarted | yes |
+| [restart_of_several_partitions_stops_writes](bug-restart_of_several_partitions_stops_writes.md) | A nearly full server with several partitions could refuse writes after a restart | no |
 | [restart_outgrows_memory_with_row_versions](bug-restart_outgrows_memory_with_row_versions.md) | A restart needed twice the index of row versions, so full servers never started again | yes |
 | [restart_waits_for_every_row](bug-restart_waits_for_every_row.md) | After a restart on a slow disk, replicas waited for their rows far longer than 11 seconds | yes |
 | [restarted_job_mismatches_loaders](bug-restarted_job_mismatches_loaders.md) | A restarted job compared its loaders with those of the dead attempt | yes |
@@ -300,6 +312,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [seatless_servers_never_join_a_moved_cluster](bug-seatless_servers_never_join_a_moved_cluster.md) | Servers without a seat never joined a moved cluster | yes |
 | [second_restore_loses_a_history](bug-second_restore_loses_a_history.md) | A second restore made one of two histories give up its writes | yes |
 | [second_server_lost_at_promotion_stops_writes](bug-second_server_lost_at_promotion_stops_writes.md) | A second server that lost its disk while it was made a voter stopped all writes | yes |
+| [seconds_frame_becomes_ms](input-forms.md) | A frame with times in seconds made a graph in milliseconds | no |
 | [sequence_resent_across_an_upgrade_is_refused](bug-sequence_resent_across_an_upgrade_is_refused.md) | A write with `edges_before` was sent to servers that ignore it | yes |
 | [server_added_after_a_backup_never_gets_a_seat](bug-server_added_after_a_backup_never_gets_a_seat.md) | Servers that were added after a backup refused a seat for ever | yes |
 | [server_deletes_a_folder_named_graphs](bug-server_deletes_a_folder_named_graphs.md) | A server deleted whatever was under `graphs/` | yes |
@@ -319,6 +332,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [squeeze_refuses_no_write](bug-squeeze_refuses_no_write.md) | The audit's shortage of memory got no write refused in `churn-three` | yes |
 | [stale_file_of_rows_is_served](bug-stale_file_of_rows_is_served.md) | A file of rows from a lost history was served | yes |
 | [star_drops_columns_of_later_files](bug-star_drops_columns_of_later_files.md) | A `*` in the features left out columns that the first file lacked | yes |
+| [star_takes_another_order_under_a_new_name](bug-star_takes_another_order_under_a_new_name.md) | A `*` could stand for its columns in another order than the graph's | no |
 | [start_hides_the_folder_that_fails](bug-start_hides_the_folder_that_fails.md) | A server that could not list a folder said that it waited for the catalog | yes |
 | [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | yes |
 | [status_takes_a_newcomer_for_a_forgotten_server](bug-status_takes_a_newcomer_for_a_forgotten_server.md) | The status spoke of old disks after a new server had failed to join | yes |
@@ -335,17 +349,20 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [swap_after_a_restore_drops_writes](bug-swap_after_a_restore_drops_writes.md) | A swap after a restore that went back lost a write | yes |
 | [swap_drops_keyed_writes_in_silence](bug-swap_drops_keyed_writes_in_silence.md) | A renewal lost the writes that had no bookmark | yes |
 | [swap_in_doubt_says_to_try_again](bug-swap_in_doubt_says_to_try_again.md) | A swap in doubt said that it was safe to try again | yes |
+| [swap_loses_bookmarked_writes](swaps.md) | A swap lost writes that had bookmarks | no |
 | [swap_of_an_earlier_copy_drops_writes](bug-swap_of_an_earlier_copy_drops_writes.md) | A swap lost writes if the copy was older than the graph in service, or came from a dropped copy | yes |
 | [swap_of_an_old_backup_from_frames_drops_writes](bug-swap_of_an_old_backup_from_frames_drops_writes.md) | The swap of an older backup that came as data frames lost writes | yes |
 | [swap_of_an_older_graphs_export_drops_writes](bug-swap_of_an_older_graphs_export_drops_writes.md) | A swap lost writes if the export was of an ancestor or a copy of the graph in service | yes |
 | [swap_of_an_unrelated_import_drops_writes](bug-swap_of_an_unrelated_import_drops_writes.md) | A swap lost writes when the import did not say what it had copied | yes |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lost a partition whose replicas had different files | yes |
+| [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stayed down if each replica had lost much of a file that only it had | no |
 | [three_flipped_bits_lose_a_partition](bug-three_flipped_bits_lose_a_partition.md) | Three flipped bits in different files lost a partition | yes |
 | [timed_batch_outlives_its_timeout](bug-timed_batch_outlives_its_timeout.md) | A large batch outlived its timeout | yes |
 | [timed_batch_refused_under_the_limits](bug-timed_batch_refused_under_the_limits.md) | A batch as of a time was refused at a third of the limit | yes |
 | [times_change_in_silence](bug-times_change_in_silence.md) | Times were rounded in silence, and a date in a list wrapped around | yes |
 | [tls_records_without_data_hold_read_threads](bug-tls_records_without_data_hold_read_threads.md) | TLS records without data held the read threads | yes |
 | [token_goes_to_an_unchecked_socket](bug-token_goes_to_an_unchecked_socket.md) | A client sent its token to any local socket of the right name | yes |
+| [trainer_in_the_same_group_kills_the_server](bug-trainer_in_the_same_group_kills_the_server.md) | A trainer in a server's control group got the server killed | no |
 | [two_exports_leave_a_partial_backup](bug-two_exports_leave_a_partial_backup.md) | Two exports to one folder left a partial backup | yes |
 | [two_ingests_jam_the_name](bug-two_ingests_jam_the_name.md) | Two copies of an ingest jammed its name for good | yes |
 | [two_looks_put_ranks_in_different_passes](bug-two_looks_put_ranks_in_different_passes.md) | After two looks at a batch, the ranks dealt different passes | yes |
@@ -356,6 +373,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [up_fails_after_a_server_was_removed](bug-up_fails_after_a_server_was_removed.md) | `shoal up` failed once a server had been removed | yes |
 | [up_stops_all_for_one_bad_disk](bug-up_stops_all_for_one_bad_disk.md) | `shoal up` killed every server because one was not ready | yes |
 | [waiting_large_writes_pass_memory_limit](bug-waiting_large_writes_pass_memory_limit.md) | Large writes took a server that was cut off past its memory | yes |
+| [warehouse_times_are_refused](input-forms.md) | A warehouse's spelling of times was refused | no |
 | [web_page_drops_the_graph](bug-web_page_drops_the_graph.md) | A web page could drop the graph of a local cluster | yes |
 | [wide_edge_attr_refused_under_the_limits](bug-wide_edge_attr_refused_under_the_limits.md) | A batch with wide edge attributes was refused far under the limits | yes |
 | [wiped_founder_locks_out_the_data](bug-wiped_founder_locks_out_the_data.md) | A wiped founder made the servers with the data exit | yes |
@@ -363,5 +381,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [write_drops_the_time_of_rows](bug-write_drops_the_time_of_rows.md) | A write without edges dropped its time in silence | yes |
 | [write_that_fits_later_is_refused_for_good](bug-write_that_fits_later_is_refused_for_good.md) | A write was refused for good, and committed ten seconds later | yes |
 | [write_turns_nulls_into_nan](bug-write_turns_nulls_into_nan.md) | A write stored nulls as NaN, and masked values as they lay | yes |
+| [writer_is_left_on_the_retired_graph](swaps.md) | A writer went on writing to the graph that was swapped out | no |
 | [writer_never_learns_of_new_servers](bug-writer_never_learns_of_new_servers.md) | A client that only wrote never learned of new servers | yes |
 | [writes_to_old_images_are_set_aside](bug-writes_to_old_images_are_set_aside.md) | Writes that old images take before the other servers return are set aside | no |
