@@ -49,3 +49,19 @@ each ends the stream with nothing wrong delivered. No `close_notify` is sent: ev
 
 A reader used to be known by the protocol that it named in the handshake, so handshakes ran on the threads that carry writes and heartbeats.
 With eight bytes in the clear first, the connection goes to the read threads at once, and a crowd of trainers delays only itself.
+
+## What rustls 0.23 could still give
+
+A probe sent chunks of 56 KiB through rustls in memory, on one busy core of a Xeon with AVX-512, three times. It gives CPU ms for the 70 MB of one batch of M.
+
+| | send | receive | both |
+| --- | --- | --- | --- |
+| *ring*, buffered, as today | 15.5 to 16.4 | 21.9 to 22.5 | 38 |
+| *ring*, unbuffered | 16.5 to 21.2 | 15.1 to 19.4 | 32 |
+| AWS-LC, buffered | 11.6 to 13.8 | 17.6 to 21.2 | 29 |
+| AWS-LC, unbuffered | 13.6 to 14.2 | 12.4 to 12.8 | 27 |
+| the bare cipher: *ring*; AWS-LC | 11.5; 7.0 | 11.5; 7.0 | 23; 14 |
+
+So the best of 0.23 saves 11 ms of a batch's 154. The buffered interface takes only 4 KiB from its source at a time, and the unbuffered one copies each record once more as it sends.
+By its source, 0.24 seals a record straight from the caller's bytes and opens it in place, which should come within 3 ms of the bare cipher. It also authenticates the header that `headers.rs` checks.
+It exists only as a preview (0.24.0-dev.4), so nothing was changed.

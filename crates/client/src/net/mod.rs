@@ -1,6 +1,7 @@
 //! The sockets that reads travel on. Nothing here decides which server is asked for what.
 
 mod discover;
+mod files;
 mod link;
 mod pool;
 mod successor;

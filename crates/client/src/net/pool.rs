@@ -14,12 +14,12 @@ use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
 use rustix::io::Errno;
-use rustix::process::{Resource, getrlimit};
 use shoal_protocol::Names;
 use shoal_protocol::reads::{LocalSocket, Pass};
 use shoal_protocol::{ClusterMap, Dialer, ServerId};
 use shoal_scheduler::Location;
 
+use super::files;
 use super::link::{Link, Listener};
 use crate::process::lock;
 
@@ -28,13 +28,11 @@ use crate::process::lock;
 const CONNECTIONS_PER_SERVER: usize = 3;
 
 /// The connections to every server.
+#[derive(Default)]
 pub struct Connections {
     state: Mutex<State>,
     freed: Condvar,
     names: Names,
-    /// The most idle connections, which is half of the files that the process may open. The rest are
-    /// left to the user's program.
-    max_idle: usize,
 }
 
 #[derive(Default)]
@@ -42,6 +40,8 @@ struct State {
     servers: HashMap<ServerId, Server>,
     /// How many connections are idle, on all servers.
     idle: usize,
+    /// The most that may be idle.
+    max_idle: usize,
     /// Counts the leases that have ended, so that a waiting read cannot miss one.
     leases_ended: u64,
     waiting_reads: usize,
@@ -69,24 +69,15 @@ pub struct Lease<'a> {
     keep: bool,
 }
 
-impl Default for Connections {
-    fn default() -> Self {
-        let files = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
-        Self {
-            state: Mutex::default(),
-            freed: Condvar::new(),
-            names: Names::default(),
-            max_idle: usize::try_from(files / 2).unwrap_or(usize::MAX),
-        }
-    }
-}
-
 impl Connections {
     /// Reserves a connection, unless all of the server's are in use. A read that has waited too
     /// long may `insist` on an extra one, so that a frozen thread cannot block the others. The
     /// extra connection is closed after use.
     pub fn lease(&self, server: ServerId, insist: bool) -> Option<Lease<'_>> {
         let mut state = lock(&self.state);
+        if !state.servers.contains_key(&server) {
+            state.max_idle = files::room_for((state.servers.len() + 1) * CONNECTIONS_PER_SERVER);
+        }
         let entry = state.servers.entry(server).or_default();
         if entry.leased >= CONNECTIONS_PER_SERVER && !insist {
             return None;
@@ -98,9 +89,11 @@ impl Connections {
         Some(Lease { connections: self, server, link, reused, keep: false })
     }
 
-    /// How many connections are kept at most.
-    pub fn capacity(&self) -> usize {
-        self.max_idle
+    /// Makes room for the connections to this many servers, and says how many can be kept.
+    pub fn capacity(&self, servers: usize) -> usize {
+        let mut state = lock(&self.state);
+        state.max_idle = files::room_for(servers * CONNECTIONS_PER_SERVER);
+        state.max_idle
     }
 
     /// A number to pass to [`Connections::wait`]. Take it before asking for leases.
@@ -225,7 +218,7 @@ impl Lease<'_> {
 impl Drop for Lease<'_> {
     fn drop(&mut self) {
         let mut state = lock(&self.connections.state);
-        let has_room = state.idle < self.connections.max_idle;
+        let has_room = state.idle < state.max_idle;
         let entry = state.servers.entry(self.server).or_default();
         entry.leased -= 1;
         let is_local = entry.local_socket.is_some_and(|(_, process)| process.is_some());

@@ -31,7 +31,7 @@ pub fn warm_up(
     deadline: Deadline,
     mut answered: impl FnMut(&Report),
 ) -> Result<(), Error> {
-    let servers = map.servers.keys().take(connections.capacity());
+    let servers = map.servers.keys().take(connections.capacity(map.servers.len()));
     let mut unopened: Vec<_> = servers.filter_map(|&it| connections.lease(it, false)).collect();
     fastrand::shuffle(&mut unopened);
     let (began, count, mut asking) = (Instant::now(), unopened.len(), Vec::<Lease>::new());

@@ -1,0 +1,20 @@
+# CI builds side by side, and runs one pool of tests
+
+**The problem.** `.ci/run` took up to 35 minutes on 32 cores, most of which were idle. It built three times in a row, built again for the wheel, and ran the Rust
+and the Python tests one after the other. Each suite ended waiting for a few long tests, and most tests wait for timers and not for a core.
+
+**The decision.** `make --jobs` lints and builds at once, and the wheel is packed from the build that the tests use. pytest then runs every test, Rust's included, from one queue,
+longest first, with a worker for each core if each can have 2 GB. No test's limit, load or seed changed.
+
+## What each change was for
+
+They landed together, so only their sum was timed.
+
+| change | why |
+| --- | --- |
+| The wheel is packed by a hook of hatchling, in place of maturin. | maturin built the extension with flags of its own, so everything was compiled again. |
+| The command's integration tests are one program. | Each of their files was linked with the whole server. |
+| Rust tests run as pytest's (`python/tests/test_rust.py`). | Two runners side by side each take the whole machine, and two in a row each have a tail. |
+| Each long test is followed by a short one (`python/tests/pool.py`). | A worker of xdist holds its next test too, so two long ones in a row would wait for each other. |
+| A test that waits for a condition asks less often as time passes. | Many conditions start `shoal status`, and did so up to 50 times a second. |
+| A script of a known bug fails CI if it passes or has no verdict. | A crash used to count as the expected failure. |
