@@ -170,6 +170,8 @@ impl Client {
             let [src, dst, ids, near] = &[edges.0, edges.1, rows.0, rows.2].map(call::ids);
             let [src_near, dst_near] = &[edges.2, edges.3].map(call::ids);
             let write = Write {
+                nodes: &[],
+                edges: &[],
                 src,
                 dst,
                 ids,

@@ -24,6 +24,7 @@
 //! | writes, and the server that they go through | `write`, `write_router`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
 //! | the reads that a client and a snapshot both offer | `source` |
+//! | reads and writes of types and of named features | `typed` |
 //! | string ids | `names` |
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
@@ -51,6 +52,7 @@ mod route;
 mod scan;
 mod snapshot;
 mod source;
+mod typed;
 mod write;
 mod write_router;
 
@@ -66,7 +68,10 @@ pub use scan::{EdgePage, NodePage};
 pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};
 pub use shoal_protocol::{Error, Full, Lack, Resource, ServerId};
-pub use shoal_types::{Dtype, Epoch, PartitionId, Position, Schema, Time, TimeUnit, Timed};
+pub use shoal_types::{
+    Dtype, Epoch, PartitionId, Position, Schema, TableId, Time, TimeUnit, Timed,
+};
 pub use snapshot::{At, Snapshot};
 pub use source::Source;
+pub use typed::{BatchEdges, BatchNodes, TypedBatch, TypedSample, WriteEdges, WriteNodes};
 pub use write::{Ack, Bookmark, Write};

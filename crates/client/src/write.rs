@@ -17,7 +17,7 @@ use crate::process::lock;
 use crate::progress::Failed;
 use crate::snapshot::checked_name;
 use crate::write_router::Trip;
-use crate::{Call, Client, Mark};
+use crate::{Call, Client, Mark, WriteEdges, WriteNodes};
 
 /// The longest that a refusal is held back while its call is withdrawn.
 const WITHDRAWAL: Duration = Duration::from_secs(2);
@@ -73,6 +73,11 @@ pub struct Write<'a> {
     /// order, and the write then has the same effect as if each had been written by itself in that
     /// order.
     pub edges_before: Option<&'a [u32]>,
+    /// Nodes by type, or with named features. Their rows come after those of `ids`, in this order.
+    pub nodes: &'a [WriteNodes<'a>],
+    /// Edges by relation. They come after those of `src` and `dst`, in this order. A relation may be here
+    /// more than once, and so may a type in `nodes`.
+    pub edges: &'a [WriteEdges<'a>],
     /// The idempotency key, which makes the write safe to send again. One is generated if none is
     /// given.
     pub key: Option<&'a str>,
@@ -245,6 +250,8 @@ impl Client {
             dst_near: write.dst_near.to_vec(),
             keep_rows: write.keep_rows,
             ids_have_names: write.ids_have_names,
+            nodes: write.nodes.iter().map(WriteNodes::encoded).collect(),
+            edges: write.edges.iter().map(WriteEdges::encoded).collect(),
             sequence: write.edges_before.map(|it| proto::Sequence { edges_before: it.to_vec() }),
             bookmark,
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),

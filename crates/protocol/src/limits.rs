@@ -62,6 +62,8 @@ impl Error {
 impl crate::proto::WriteRequest {
     /// The size of a write, or the error if that is over [`MAX_WRITE_BYTES`].
     pub fn checked_size(&self) -> Result<usize, Error> {
+        /// What a list of nodes, features or edges takes besides its columns.
+        const SECTION_BYTES: usize = 256;
         let numbers =
             [&self.src, &self.dst, &self.ids, &self.time, &self.e_id, &self.row_time, &self.near];
         let numbers = numbers.into_iter().chain([
@@ -70,7 +72,16 @@ impl crate::proto::WriteRequest {
             &self.known_at,
             &self.row_known_at,
         ]);
-        let bytes = numbers.map(|column| size_of_val(&column[..])).sum::<usize>()
+        let of_nodes =
+            self.nodes.iter().flat_map(|it| [&it.ids, &it.row_time, &it.row_known_at, &it.near]);
+        let of_edges =
+            self.edges.iter().flat_map(|it| [&it.src, &it.dst, &it.time, &it.e_id, &it.known_at]);
+        let features = self.nodes.iter().flat_map(|it| &it.features).map(|it| &it.rows);
+        let values = features.chain(self.edges.iter().map(|it| &it.edge_attr));
+        let bytes = (numbers.chain(of_nodes).chain(of_edges).map(|it| size_of_val(&it[..])))
+            .chain(values.map(|it| SECTION_BYTES + it.len()))
+            .sum::<usize>()
+            + self.nodes.len() * SECTION_BYTES
             + self.sequence.as_ref().map_or(0, |it| size_of_val(&it.edges_before[..]))
             + self.x.len()
             + self.edge_attr.len();

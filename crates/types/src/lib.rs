@@ -9,6 +9,8 @@ mod lives;
 pub mod names;
 mod owners;
 mod schema;
+mod schema_rules;
+mod schema_tables;
 mod tables;
 mod time;
 
@@ -17,7 +19,7 @@ pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
 pub use lives::{Settlement, is_alive};
 pub use owners::Owners;
 pub use schema::Schema;
-pub use tables::{Column, ColumnSet, Group, NodeType, Relation, Repeats, TableId};
+pub use tables::{Column, ColumnSet, Group, Node, NodeType, Relation, Repeats, TableId};
 pub use time::{TimeUnit, Timed, format_span, format_time};
 
 /// The most neighbors that one hop samples for each node.

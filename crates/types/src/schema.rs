@@ -1,6 +1,6 @@
 //! What an import fixes for the life of a graph.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 
 use serde::{Deserialize, Serialize};
 
@@ -42,6 +42,8 @@ impl Schema {
     /// The most bytes that the names of all columns may have together. Every server and every client
     /// gets the schema.
     pub const MAX_NAME_BYTES: usize = 1 << 20;
+    /// The most types, groups and relations that a graph may have together, with the dropped groups.
+    pub const MAX_TABLES: usize = 1024;
 
     /// The most nodes that a partition may hold at once. It is a little below `u32::MAX`, so that a
     /// count that goes slightly past it does not overflow.
@@ -49,80 +51,17 @@ impl Schema {
 
     /// An undirected graph without types. It keeps repeated edges, and has no times or edge data.
     pub fn plain(graph: GraphId, partitions: u32, dim: u32, dtype: Dtype) -> Self {
-        let columns = ColumnSet::unnamed(dim);
-        let nodes = NodeType {
-            table: TableId::NODES,
-            name: String::new(),
-            names: None,
-            imported_nodes: 0,
-            groups: vec![Group {
-                table: TableId::ROWS,
-                name: Group::DEFAULT.into(),
-                columns,
-                dtype,
-            }],
-        };
-        let edges = Relation {
-            table: TableId::LISTS,
-            source: nodes.table,
-            name: String::new(),
-            target: nodes.table,
-            directed: false,
-            repeats: Repeats::Keep,
-            attributes: ColumnSet::default(),
-            edge_ids: false,
-            window: None,
-        };
-        let (node_types, relations) = (vec![nodes].into(), vec![edges].into());
+        let mut schema = Self::empty(graph, partitions);
+        let nodes = schema.add_node_type("");
+        schema.add_group(nodes, Group::DEFAULT, ColumnSet::unnamed(dim), dtype);
+        schema.add_relation(Relation { directed: false, ..Relation::new(nodes, "", nodes) });
+        schema
+    }
+
+    /// A graph to which tables have yet to be added.
+    pub fn empty(graph: GraphId, partitions: u32) -> Self {
+        let (node_types, relations) = Default::default();
         Self { graph, partitions, communities: 1, timed: None, node_types, relations }
-    }
-
-    /// Says what is wrong with a schema that came from a file or from another process.
-    pub fn check(&self) -> Result<(), String> {
-        let require = |holds, problem: &str| if holds { Ok(()) } else { Err(problem.to_owned()) };
-        if !(1..=Self::MAX_PARTITIONS).contains(&self.partitions) {
-            return Err(format!("a graph has from 1 to {} partitions", Self::MAX_PARTITIONS));
-        }
-        require(
-            self.node_types.iter().map(|it| it.table).eq([TableId::NODES])
-                && self.groups().map(|(_, it)| it.table).eq([TableId::ROWS])
-                && (self.relations.iter().map(|it| (it.source, it.table, it.target))).eq([(
-                    TableId::NODES,
-                    TableId::LISTS,
-                    TableId::NODES,
-                )])
-                && self.relation().window.is_none(),
-            "a graph has one type of node, one group of features, one relation and one window",
-        )?;
-        if let Some((_, group)) = self.groups().find(|(_, it)| !it.dtype.can_be_stored()) {
-            return Err(format!("rows can be read as {}, but not stored so", group.dtype));
-        }
-        let features = self.groups().map(|(_, group)| &group.columns);
-        let sets = features.chain(self.relations.iter().map(|relation| &relation.attributes));
-        require(sets.clone().all(ColumnSet::is_sound), "the widths of the columns do not add up")?;
-        require(
-            sets.flat_map(ColumnSet::names).map(str::len).sum::<usize>() <= Self::MAX_NAME_BYTES,
-            "the names of the columns take over 1 MiB; put the numbers in one column of lists",
-        )?;
-        let Some(timed) = self.timed else { return Ok(()) };
-        require(
-            timed.row_step > 0 && timed.window.is_none_or(|window| window >= 0),
-            "the row step must be positive, and the window must not be negative",
-        )?;
-        require(
-            self.relations.iter().all(|relation| relation.repeats == Repeats::Keep),
-            "a graph with times keeps repeated edges",
-        )
-    }
-
-    /// Every group of features, with the type of node that has it.
-    pub fn groups(&self) -> impl Iterator<Item = (&NodeType, &Group)> + Clone {
-        self.node_types.iter().flat_map(|nodes| nodes.groups.iter().map(move |it| (nodes, it)))
-    }
-
-    /// The group of features whose rows are in a table.
-    pub fn group_of(&self, table: TableId) -> Option<&Group> {
-        self.groups().map(|(_, group)| group).find(|group| group.table == table)
     }
 
     /// The earliest time that an edge can have in an epoch with this clock. Without a window, there
@@ -153,7 +92,21 @@ impl Schema {
     }
 }
 
-/// A graph without types has one table of each kind. These are for code that names no table.
+static NO_GROUP: LazyLock<Group> = LazyLock::new(|| Group {
+    table: TableId(u32::MAX),
+    name: String::new(),
+    columns: ColumnSet::default(),
+    dtype: Dtype::Float32,
+    added: None,
+    dropped: None,
+});
+static NO_RELATION: LazyLock<Relation> = LazyLock::new(|| Relation {
+    table: TableId(u32::MAX),
+    ..Relation::new(TableId::NODES, "", TableId::NODES)
+});
+
+/// These are for code that deals with one table of each kind: in a graph without types, or in what
+/// [`Schema::only`] returns. They take the first of that kind, or an empty one if there is none.
 impl Schema {
     /// Its nodes.
     #[inline]
@@ -164,13 +117,13 @@ impl Schema {
     /// Its features.
     #[inline]
     pub fn group(&self) -> &Group {
-        &self.node_type().groups[0]
+        self.node_type().groups.first().unwrap_or_else(|| &NO_GROUP)
     }
 
     /// Its edges.
     #[inline]
     pub fn relation(&self) -> &Relation {
-        &self.relations[0]
+        self.relations.first().unwrap_or_else(|| &NO_RELATION)
     }
 
     /// The same schema, with a change to its nodes.
@@ -183,7 +136,7 @@ impl Schema {
     /// The same schema, with a change to its features.
     #[must_use]
     pub fn with_group(self, change: impl FnOnce(&mut Group)) -> Self {
-        self.with_node_type(|nodes| change(&mut nodes.groups[0]))
+        self.with_node_type(|nodes| nodes.groups.first_mut().map_or((), change))
     }
 
     /// The same schema, with a change to its edges.

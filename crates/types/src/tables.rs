@@ -6,12 +6,14 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::Dtype;
 use crate::names::NameTable;
+use crate::{Dtype, Epoch, NodeId};
 
 /// A table's number in its graph's schema. Tables of all kinds share one sequence, and no number is
 /// used twice. Parts, log records and manifests tag their sections with it.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
 pub struct TableId(pub u32);
 
 impl TableId {
@@ -29,6 +31,15 @@ impl fmt::Display for TableId {
     }
 }
 
+/// A node as users name it: its type's table, and its id within that type.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Node {
+    /// The table of its type.
+    pub table: TableId,
+    /// Its id.
+    pub id: NodeId,
+}
+
 /// A type of node, such as accounts. Ids and handles are numbered within a type.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeType {
@@ -40,8 +51,54 @@ pub struct NodeType {
     pub names: Option<NameTable>,
     /// How many nodes the import had.
     pub imported_nodes: u64,
-    /// Its features.
+    /// Its features, with the groups that have been dropped.
     pub groups: Vec<Group>,
+}
+
+impl NodeType {
+    /// The groups that the newest epoch has.
+    pub fn live_groups(&self) -> impl Iterator<Item = &Group> + Clone {
+        self.groups.iter().filter(|group| group.dropped.is_none())
+    }
+
+    /// The group of this name that the newest epoch has, or an error that names it.
+    pub fn group_named(&self, name: &str) -> Result<&Group, String> {
+        self.group_at(name, Epoch(u64::MAX))
+    }
+
+    /// The group of this name that an epoch has, or an error that names it.
+    pub fn group_at(&self, name: &str, epoch: Epoch) -> Result<&Group, String> {
+        let groups = self.groups.iter().filter(|group| group.is_in(epoch));
+        groups.clone().find(|group| group.name == name).ok_or_else(|| {
+            let (who, known) = (self.description(), Vec::from_iter(groups.map(|it| &it.name)));
+            format!("{who} has no features named {name:?}: it has {known:?}")
+        })
+    }
+
+    /// How an error refers to it.
+    pub fn description(&self) -> String {
+        match self.name.is_empty() {
+            true => "the graph".into(),
+            false => format!("the node type {:?}", self.name),
+        }
+    }
+
+    /// What is mixed into the random seed of a subgraph whose seed node has this type.
+    pub fn salt(&self) -> u64 {
+        salt(&[&self.name])
+    }
+}
+
+/// The 64-bit FNV-1a hash of some names, each followed by a zero byte. Empty names give zero, so that a
+/// graph without types mixes nothing into its random seeds. `docs/draw.md` states it, and it never changes.
+pub(crate) fn salt(names: &[&str]) -> u64 {
+    if names.iter().all(|name| name.is_empty()) {
+        return 0;
+    }
+    let bytes = names.iter().flat_map(|name| name.bytes().chain([0]));
+    bytes.fold(0xcbf2_9ce4_8422_2325, |hash, byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01b3)
+    })
 }
 
 /// Features that are written, versioned, cached and sent together.
@@ -55,9 +112,20 @@ pub struct Group {
     pub columns: ColumnSet,
     /// The type of each feature.
     pub dtype: Dtype,
+    /// The first epoch that has it, unless the import made it.
+    #[serde(default)]
+    pub added: Option<Epoch>,
+    /// The first epoch that no longer has it.
+    #[serde(default)]
+    pub dropped: Option<Epoch>,
 }
 
 impl Group {
+    /// Whether an epoch has it.
+    pub fn is_in(&self, epoch: Epoch) -> bool {
+        self.added.is_none_or(|added| added <= epoch) && self.dropped.is_none_or(|it| epoch < it)
+    }
+
     /// The group that a read or a write means if it names none.
     pub const DEFAULT: &str = "x";
 
@@ -79,7 +147,8 @@ pub struct Relation {
     pub name: String,
     /// The type of the nodes that have the lists.
     pub target: TableId,
-    /// Whether an edge appears only in the neighbor list of `dst`, rather than in those of both ends.
+    /// Whether an edge appears only in the neighbor list of `dst`, rather than in those of both ends. In a
+    /// graph with types it always does, and the list of `src` is in the relation's reverse.
     pub directed: bool,
     /// What becomes of repeated edges.
     pub repeats: Repeats,
@@ -87,11 +156,38 @@ pub struct Relation {
     pub attributes: ColumnSet,
     /// Whether each edge has an id of the user's.
     pub edge_ids: bool,
-    /// Set if it keeps its edges for less than [the graph's window](crate::Timed::window).
+    /// Set if it keeps its edges for less than [the graph's window](crate::Timed::window), or if the graph has
+    /// none.
     pub window: Option<i64>,
+    /// Set if it has the edges of another relation, each the other way round. Writes name only that one.
+    #[serde(default)]
+    pub reverse_of: Option<TableId>,
+    /// Whether its edges have no times, although the graph has. They never leave a window.
+    #[serde(default)]
+    pub is_untimed: bool,
 }
 
 impl Relation {
+    /// What the name of a relation's reverse begins with.
+    pub const REVERSE_PREFIX: &str = "rev_";
+
+    /// A directed relation that keeps repeated edges, and has no attributes or ids. It has no table yet.
+    pub fn new(source: TableId, name: &str, target: TableId) -> Self {
+        Self {
+            table: TableId::LISTS,
+            source,
+            name: name.into(),
+            target,
+            directed: true,
+            repeats: Repeats::Keep,
+            attributes: ColumnSet::default(),
+            edge_ids: false,
+            window: None,
+            reverse_of: None,
+            is_untimed: false,
+        }
+    }
+
     /// The width of one edge's attributes.
     #[inline]
     pub fn attr_bytes(&self) -> usize {
@@ -164,10 +260,10 @@ shoal_wire::newtype! { TableId(u32) }
 shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
 shoal_wire::message! {
     NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups }
-    Group { 1: table, 2: name, 3: columns, 4: dtype }
+    Group { 1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped }
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
-        9: window,
+        9: window, 10: reverse_of, 11: is_untimed,
     }
     Column { 1: name, 2: width }
     ColumnSet { 1: dim, 2: named }

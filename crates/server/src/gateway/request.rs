@@ -61,6 +61,9 @@ impl Name {
 
 impl Write {
     pub fn check(mut request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
+        if schema.is_typed() || !(request.nodes.is_empty() && request.edges.is_empty()) {
+            return invalid("this release cannot write types or named features".into());
+        }
         if schema.timed.is_some() {
             check_sequence_times(&request)?;
         }

@@ -1,0 +1,196 @@
+//! Reads and writes that name their tables: for graphs with types, and for named features.
+//!
+//! A table is named by its number, which the [schema](shoal_types::Schema) gives for its name. A [`Sample`]
+//! and a [`Batch`] are the case of one table of each kind.
+
+use bytes::Bytes;
+use shoal_protocol::proto;
+use shoal_types::{Epoch, Group, Schema, TableId, Time};
+
+use crate::batch::{Batch, EdgeValues, Sample, Stats, Subgraphs};
+use crate::buffer::Buffer;
+use crate::freshness::{Answer, Lag};
+
+/// A batch to sample.
+#[derive(Clone, Debug, Default)]
+pub struct TypedSample<'a> {
+    /// The seed nodes, each list with its type. A type may come more than once. Subgraphs are numbered, and
+    /// their times are given, through all the lists in this order.
+    pub seeds: Vec<(TableId, &'a [i64])>,
+    /// For each relation that is sampled, a fanout for each hop. All have the same number of hops.
+    pub fanouts: Vec<(TableId, &'a [i32])>,
+    /// The random seed of the sampling.
+    pub seed: u64,
+    /// The groups of features to fetch, of any types.
+    pub groups: Vec<TableId>,
+    /// Whether each seed gets a subgraph of its own, and as of which time.
+    pub subgraphs: Subgraphs<'a>,
+    /// Whether the batch has every edge among its nodes, in place of those that were sampled. The seeds must
+    /// share one subgraph.
+    pub induced: bool,
+}
+
+/// A sampled subgraph, exact at one epoch.
+#[derive(Debug)]
+pub struct TypedBatch {
+    /// For every type of node, in the schema's order.
+    pub nodes: Vec<BatchNodes>,
+    /// For every relation, in the schema's order.
+    pub edges: Vec<BatchEdges>,
+    /// The epoch that held all of this.
+    pub epoch: Epoch,
+    /// The random seed of the sampling.
+    pub seed: u64,
+    /// How far behind the writes `epoch` is.
+    pub lag: Lag,
+    /// What it cost.
+    pub stats: Stats,
+}
+
+/// A batch's nodes of one type. The fields are as in a [`Batch`].
+#[derive(Debug)]
+pub struct BatchNodes {
+    /// The type.
+    pub table: TableId,
+    /// The seeds of this type, then the other nodes in order of first appearance.
+    pub n_id: Buffer<i64>,
+    /// Each of this type's groups that was asked for, with a row for each of `n_id`.
+    pub features: Vec<(TableId, Buffer<u8>)>,
+    /// If each seed has its own subgraph, the number of each node's.
+    pub batch: Option<Buffer<i64>>,
+    /// The number of seeds, and then the number of nodes that each hop was the first to reach.
+    pub num_sampled_nodes: Vec<usize>,
+}
+
+/// A batch's edges of one relation. The fields are as in a [`Batch`].
+#[derive(Debug)]
+pub struct BatchEdges {
+    /// The relation.
+    pub table: TableId,
+    /// Its first row has positions among the nodes of the relation's source, and its second among those of
+    /// its target.
+    pub edge_index: Buffer<i64>,
+    /// The edges' times, attributes and ids.
+    pub values: EdgeValues,
+    /// The number of edges that each hop sampled. It is empty in an induced subgraph.
+    pub num_sampled_edges: Vec<usize>,
+}
+
+impl Answer for TypedBatch {
+    fn freshness(&self) -> (Epoch, Lag) {
+        (self.epoch, self.lag)
+    }
+}
+
+impl<'a> Sample<'a> {
+    /// The same request, for a graph without types.
+    pub fn typed(&self, schema: &Schema) -> Result<TypedSample<'a>, String> {
+        let nodes = schema.type_named("")?;
+        let group = self.features.then(|| nodes.group_named(Group::DEFAULT)).transpose()?;
+        Ok(TypedSample {
+            seeds: vec![(nodes.table, self.seeds)],
+            fanouts: vec![(schema.relation().table, self.fanouts)],
+            seed: self.seed,
+            groups: Vec::from_iter(group.map(|it| it.table)),
+            subgraphs: self.subgraphs,
+            induced: false,
+        })
+    }
+}
+
+impl TypedBatch {
+    /// The batch of a graph without types, with the last of its groups.
+    pub fn plain(self) -> Batch {
+        let Self { mut nodes, mut edges, epoch, seed, lag, stats } = self;
+        let BatchNodes { n_id, mut features, batch, num_sampled_nodes, .. } = nodes.remove(0);
+        let BatchEdges { edge_index, values: edges, num_sampled_edges, .. } = edges.remove(0);
+        let x = features.pop().map(|(_, rows)| rows);
+        Batch {
+            n_id,
+            edge_index,
+            x,
+            edges,
+            batch,
+            num_sampled_nodes,
+            num_sampled_edges,
+            epoch,
+            seed,
+            lag,
+            stats,
+        }
+    }
+}
+
+/// Nodes of one type to create, or whose rows to replace. The fields are as in a [`Write`](crate::Write).
+#[derive(Clone, Debug, Default)]
+pub struct WriteNodes<'a> {
+    /// The name of the type. It is empty in a graph without types.
+    pub node_type: &'a str,
+    /// The nodes.
+    pub ids: &'a [i64],
+    /// The name of each group that is written, with a row for each of `ids`. The other groups are left alone,
+    /// and are zeros in a new node.
+    pub features: Vec<(&'a str, &'a [u8])>,
+    /// The time from which each node's rows are valid.
+    pub row_time: &'a [Time],
+    /// When they became known, in a sequence.
+    pub row_known_at: &'a [Time],
+    /// Placement hints, which name nodes of `near_type`.
+    pub near: &'a [i64],
+    /// The type of the hints, if it is not `node_type`.
+    pub near_type: &'a str,
+}
+
+/// Edges of one relation. The fields are as in a [`Write`](crate::Write).
+#[derive(Clone, Copy, Debug, Default)]
+pub struct WriteEdges<'a> {
+    /// The names of the source type, the relation and the target type. They are empty in a graph without types.
+    pub edge_type: (&'a str, &'a str, &'a str),
+    /// Where each edge starts.
+    pub src: &'a [i64],
+    /// Where each edge ends.
+    pub dst: &'a [i64],
+    /// When each edge happened, if the relation has times.
+    pub time: &'a [Time],
+    /// Each edge's attributes.
+    pub edge_attr: &'a [u8],
+    /// Each edge's id.
+    pub e_id: &'a [i64],
+    /// When each edge became known.
+    pub known_at: &'a [Time],
+}
+
+impl WriteNodes<'_> {
+    pub(crate) fn encoded(&self) -> proto::Nodes {
+        let group = |&(name, rows): &(&str, &[u8])| proto::Features {
+            name: name.into(),
+            rows: Bytes::copy_from_slice(rows),
+        };
+        proto::Nodes {
+            r#type: self.node_type.into(),
+            ids: self.ids.to_vec(),
+            features: self.features.iter().map(group).collect(),
+            row_time: self.row_time.to_vec(),
+            row_known_at: self.row_known_at.to_vec(),
+            near: self.near.to_vec(),
+            near_type: self.near_type.into(),
+        }
+    }
+}
+
+impl WriteEdges<'_> {
+    pub(crate) fn encoded(&self) -> proto::Edges {
+        let (src_type, relation, dst_type) = self.edge_type;
+        proto::Edges {
+            src_type: src_type.into(),
+            relation: relation.into(),
+            dst_type: dst_type.into(),
+            src: self.src.to_vec(),
+            dst: self.dst.to_vec(),
+            time: self.time.to_vec(),
+            edge_attr: Bytes::copy_from_slice(self.edge_attr),
+            e_id: self.e_id.to_vec(),
+            known_at: self.known_at.to_vec(),
+        }
+    }
+}
