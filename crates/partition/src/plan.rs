@@ -150,7 +150,7 @@ fn check_size(source: &dyn Source, partitions: u32, options: &Options) -> Result
         return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
     }
     if nodes == 0 && !options.may_be_empty {
-        let remedy = "Give at least one node, or ask for an empty graph with --empty";
+        let remedy = "Give at least one node or edge, or ask for an empty graph with --empty";
         return Err(Error::input("the nodes", "there are no rows", remedy));
     }
     Ok(())

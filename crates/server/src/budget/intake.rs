@@ -162,6 +162,11 @@ impl Intake {
         (length >= LEAST_BYTES && share >= LEAST_SHARE).then_some(share)
     }
 
+    /// The most memory that a write could ever be promised.
+    pub fn most_memory(&self) -> u64 {
+        self.budget.headroom.most_memory()
+    }
+
     /// Lets a write wait unread for as long as the permit is kept.
     pub fn let_wait(&self) -> Result<SemaphorePermit<'_>, Shortage> {
         self.waiting.try_acquire().map_err(|_| Shortage::Busy)

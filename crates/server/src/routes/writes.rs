@@ -139,7 +139,9 @@ async fn admitted(
         Err(shortage) => (shortage, write.refuse().await?),
     };
     let gateway = &hosted().await?.gateway;
+    // Counts that nobody has checked may delay a write, but never refuse it for good.
     let needed = outline.and_then(|it| gateway.least_bytes(&it)).unwrap_or(0);
+    let needed = needed.min(intake.most_memory());
     let refusal = gateway.explain(shortage, needed.max(Intake::bytes_to_read(length))).await;
     Err(Status::from(match key {
         Some(key) => gateway.turn_away(key, refusal, deadline).await,
