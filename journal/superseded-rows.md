@@ -19,3 +19,9 @@ If no replica answers in time, the write is reported as in doubt, and sending it
 its node had been dropped and would have been created elsewhere. It now asks all partitions unless the log shows that its own attempt was the one committed.
 
 **Left alone.** An export has each row's stored time only, so in a copy the bar of a late row is the time at which it became known.
+
+## Nodes that were created without a row
+
+`create_missing` gives a node zeros and no bar, so that any backfill may follow. Each such node took an item of 36 bytes, and 14 on disk, for as long as it had no row.
+We knew because the test of dropped nodes' disk began to fail its limit of 15 MB: 1.1 MB was this table, for 80,000 slots. They are now bits of a sparse bitmap, at under a byte each.
+That alone left a worst case of about 15.2 MB by addition, since dead rows wait until 4 MiB can be gained. So files that hold no live row now go once they total 1 MiB, which copies nothing.

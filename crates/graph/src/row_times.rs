@@ -3,7 +3,8 @@
 //! A row is *superseded*, and left out, if its node has had one that was given a later `row_time`. The latest
 //! time that a node's rows were given is its *bar*. A version is stored with the time at which it became known,
 //! and that of the newest is usually the bar too. So only the other bars are kept here: those of nodes whose
-//! newest row was late, or was given no time.
+//! newest row was late, or was given no time. A node that was created without a row has no bar at all. Those may be
+//! most of a graph, so each takes only a bit.
 
 use std::hash::{BuildHasher, Hash};
 
@@ -36,12 +37,14 @@ pub(crate) struct Changes {
     bars: Vec<(u32, Option<Time>)>,
     /// The writes that had superseded rows, and how many.
     superseded: Vec<(Position, u64)>,
+    /// Whole words of [`RowTimes::unbarred`]. Only a saved table has these.
+    unbarred: Vec<(u32, u64)>,
 }
-shoal_wire::message! { Changes { 1: bars, 2: superseded } }
+shoal_wire::message! { Changes { 1: bars, 2: superseded, 3: unbarred } }
 
 impl Changes {
     pub fn count(&self) -> usize {
-        self.bars.len() + self.superseded.len()
+        self.bars.len() + self.superseded.len() + self.unbarred.len()
     }
 }
 
@@ -49,8 +52,10 @@ impl Changes {
 #[derive(Clone, Default)]
 pub(crate) struct RowTimes {
     bars: OrdMap<u32, Time>,
+    /// The slots whose bar is `Time::MIN`, as the words of a bitmap that are not zero.
+    unbarred: OrdMap<u32, u64>,
     superseded: OrdMap<Position, u64>,
-    /// The digests of the items of both, combined by XOR.
+    /// The digests of the items of all three, combined by XOR.
     checksum: u64,
 }
 
@@ -67,7 +72,7 @@ impl RowTimes {
     pub fn judge<'a>(&self, rows: impl Iterator<Item = (&'a Claim, Time)>) -> (Vec<bool>, Changes) {
         let (mut changes, mut nodes) = (Changes::default(), HashMap::default());
         let are_kept = Vec::from_iter(rows.map(|(row, newest)| {
-            let before = || (self.bars.get(&row.slot).copied().unwrap_or(newest), newest);
+            let before = || (self.bar(row.slot).unwrap_or(newest), newest);
             let (bar, newest) = nodes.entry(row.slot).or_insert_with(before);
             if row.creates {
                 (*bar, *newest) = (Time::MIN, Time::MIN);
@@ -84,13 +89,35 @@ impl RowTimes {
         }));
         let bars =
             nodes.into_iter().map(|(slot, (bar, newest))| (slot, (bar != newest).then_some(bar)));
-        changes.bars.extend(bars.filter(|(slot, bar)| self.bars.get(slot) != bar.as_ref()));
+        changes.bars.extend(bars.filter(|(slot, bar)| self.bar(*slot) != *bar));
         changes.bars.sort_unstable();
         (are_kept, changes)
     }
 
+    fn bar(&self, slot: u32) -> Option<Time> {
+        let is_unbarred = self.word(slot / u64::BITS) >> (slot % u64::BITS) & 1 == 1;
+        if is_unbarred { Some(Time::MIN) } else { self.bars.get(&slot).copied() }
+    }
+
+    fn word(&self, at: u32) -> u64 {
+        self.unbarred.get(&at).copied().unwrap_or(0)
+    }
+
+    fn set_word(&mut self, at: u32, word: u64) {
+        let new = Some(word).filter(|&word| word != 0);
+        let old = match new {
+            Some(word) => self.unbarred.insert(at, word),
+            None => self.unbarred.remove(&at),
+        };
+        old.into_iter().chain(new).for_each(|word| self.checksum ^= digest((word, at)));
+    }
+
     pub fn apply(&mut self, changes: &Changes) {
+        changes.unbarred.iter().for_each(|&(at, word)| self.set_word(at, word));
         for &(slot, bar) in &changes.bars {
+            let (at, bit) = (slot / u64::BITS, 1 << (slot % u64::BITS));
+            self.set_word(at, self.word(at) & !bit | if bar == Some(Time::MIN) { bit } else { 0 });
+            let bar = bar.filter(|&bar| bar != Time::MIN);
             let old = match bar {
                 Some(bar) => self.bars.insert(slot, bar),
                 None => self.bars.remove(&slot),
@@ -114,9 +141,11 @@ impl RowTimes {
         const ITEMS: usize = 1 << 14;
         let mut bars = self.bars.iter().map(|(&slot, &bar)| (slot, Some(bar))).fuse();
         let mut counts = self.superseded.iter().map(|(&write, &count)| (write, count)).fuse();
+        let mut words = self.unbarred.iter().map(|(&at, &word)| (at, word)).fuse();
         let next = move || Changes {
             bars: bars.by_ref().take(ITEMS).collect(),
             superseded: counts.by_ref().take(ITEMS).collect(),
+            unbarred: words.by_ref().take(ITEMS).collect(),
         };
         std::iter::repeat_with(next).take_while(|piece| piece.count() > 0)
     }
@@ -129,11 +158,32 @@ impl RowTimes {
     /// Whether it is unchanged in memory.
     pub fn is_intact(&self) -> bool {
         let digests = self.bars.iter().map(digest).chain(self.superseded.iter().map(digest));
-        digests.fold(0, |sum, it| sum ^ it) == self.checksum
+        let words = self.unbarred.iter().map(|(at, word)| digest((word, at)));
+        digests.chain(words).fold(0, |sum, it| sum ^ it) == self.checksum
     }
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
-        (self.bars.len() + self.superseded.len()) as u64 * Self::ITEM_BYTES
+        (self.bars.len() + self.unbarred.len() + self.superseded.len()) as u64 * Self::ITEM_BYTES
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_without_a_bar_take_under_a_byte_each_and_survive_a_save() {
+        let change = |bars| Changes { bars, ..Changes::default() };
+        let (mut times, mut loaded) = (RowTimes::default(), RowTimes::default());
+        times.apply(&change(Vec::from_iter((0..10_000).map(|slot| (slot, Some(Time::MIN))))));
+        times.apply(&change(vec![(64, Some(5)), (65, None), (66, Some(7))]));
+        times.apply(&change(vec![(66, Some(Time::MIN))]));
+        times.pieces().for_each(|piece| loaded.apply(&piece));
+        for it in [times, loaded] {
+            let bars = [63, 64, 65, 66, 10_000].map(|slot| it.bar(slot));
+            assert_eq!(bars, [Some(Time::MIN), Some(5), None, Some(Time::MIN), None]);
+            assert!(it.is_intact() && it.bytes() < 10_000);
+        }
     }
 }

@@ -37,6 +37,8 @@ use crate::{Epoch, Manifest, StoreError};
 const PRUNING_SHARE: u64 = 8;
 /// A rewrite is not worth its fsyncs for less space than this.
 const LEAST_GAIN_BYTES: u64 = 4 << 20;
+/// Files of which nothing is needed cost less to be rid of.
+const LEAST_UNUSED_BYTES: u64 = 1 << 20;
 /// Files of about the same size are joined this many at a time.
 const JOINED_FILES: usize = 4;
 /// Files are joined if they are smaller than this, or if there are more than `MANY_FILES`.
@@ -405,6 +407,8 @@ impl RowStore {
         });
         let joined = joined.unwrap_or_default();
 
+        let unused_bytes: u64 =
+            files.iter().filter(|usage| usage.live == 0).map(|usage| bytes(dead(usage))).sum();
         let (mut chosen, mut copied_bytes, mut gained_bytes) = (Vec::new(), 0, 0);
         for (at, usage) in files.into_iter().enumerate() {
             let is_sparse = dead(usage) > if is_thorough { usage.live / 16 } else { usage.live };
@@ -414,7 +418,11 @@ impl RowStore {
                 gained_bytes += bytes(dead(usage));
             }
         }
-        if is_thorough || !joined.is_empty() || gained_bytes >= LEAST_GAIN_BYTES {
+        if is_thorough
+            || !joined.is_empty()
+            || gained_bytes >= LEAST_GAIN_BYTES
+            || unused_bytes >= LEAST_UNUSED_BYTES
+        {
             chosen
         } else {
             Vec::new()
