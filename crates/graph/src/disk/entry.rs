@@ -16,6 +16,9 @@ use crate::{Damage, Epoch, StoreError};
 pub(crate) enum Kind {
     Rows,
     Versions,
+    Sealed,
+    SealedSlots,
+    SealedSteps,
     Ids,
     Directory,
     Slots,
@@ -40,9 +43,12 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 24] = [
+const KINDS: [(Kind, &str); 27] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
+    (Kind::Sealed, "sealed"),
+    (Kind::SealedSlots, "sealed-slots"),
+    (Kind::SealedSteps, "sealed-steps"),
     (Kind::Ids, "ids"),
     (Kind::Directory, "directory"),
     (Kind::Slots, "slots"),

@@ -45,7 +45,9 @@ impl FileEntry {
     pub(crate) fn table(&self) -> Option<TableId> {
         match Kind::of(&self.name)? {
             Kind::Log => None,
-            Kind::Rows | Kind::Versions => Some(TableId::ROWS),
+            Kind::Rows | Kind::Versions | Kind::Sealed | Kind::SealedSlots | Kind::SealedSteps => {
+                Some(TableId::ROWS)
+            }
             kind if Kind::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
             _ => Some(TableId::NODES),
         }

@@ -289,6 +289,10 @@ impl Replica {
     /// date.
     pub fn held_by_pins(&self) -> Vec<(Epoch, u64)> {
         let mut held = std::collections::BTreeMap::from_iter(self.rows.held_by_pins());
+        let kept = &self.manifest.load().lists.kept;
+        for (pin, bytes) in self.rows.sealed_for_pins(kept, &|epoch| self.horizon_at(epoch)) {
+            *held.entry(pin).or_default() += bytes;
+        }
         for (stripe, _) in &self.state.load().layout.stripes {
             stripe.held.iter().for_each(|&(pin, bytes)| *held.entry(pin).or_default() += bytes);
         }

@@ -125,6 +125,7 @@ impl Replica {
             Some(Work::Stripes { slot }) => self.merge_stripes(saver, &order, *slot, pacer),
             Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
             Some(Work::Rows { files }) => self.rewrite_rows(saver, &order, files, pacer),
+            Some(Work::Seal { through }) => self.seal_rows(saver, &order, *through, pacer),
             Some(Work::Strings) => self.merge_archive(saver, &order, pacer),
             None => self.commit(saver, self.manifest_after(&order)),
         });

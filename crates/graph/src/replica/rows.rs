@@ -8,7 +8,7 @@ use crate::rows::RowStore;
 use crate::{Damage, Epoch, RowMemory, StoreError, Time};
 
 impl Replica {
-    /// A partition that holds this many versions of rows must be sent no more. Writes that are already
+    /// A partition that holds this many unsealed versions of rows must be sent no more. Writes that are already
     /// committed are still applied. Versions on disk are numbered in 32 bits, which leaves room for
     /// those writes, and for as many expired versions as live ones.
     pub const MAX_ROW_VERSIONS: u64 = 1 << 30;
@@ -16,7 +16,12 @@ impl Replica {
     /// One epoch must give a node fewer rows than this, or it cannot be applied.
     pub const MAX_ROWS_IN_EPOCH: u64 = RowStore::MAX_ROWS_IN_EPOCH;
 
-    /// How many versions of rows it holds. Each node has at least one.
+    /// How many old versions of rows it holds in sealed steps. There is no limit on those.
+    pub fn sealed_versions(&self) -> u64 {
+        self.rows.sealed_versions()
+    }
+
+    /// How many other versions of rows it holds. Each node has at least one.
     pub fn row_versions(&self) -> u64 {
         self.rows.versions()
     }
@@ -70,7 +75,11 @@ impl Replica {
     }
 
     pub(super) fn rows_to_rewrite(&self, is_thorough: bool) -> Option<Work> {
-        let files = self.rows.files_to_rewrite(&self.manifest.load(), is_thorough);
+        let manifest = self.manifest.load();
+        if self.rows.has_needless_steps(&manifest.lists.kept, &|epoch| self.horizon_at(epoch)) {
+            return Some(Work::Seal { through: Time::MIN });
+        }
+        let files = self.rows.files_to_rewrite(&manifest, is_thorough);
         (!files.is_empty()).then_some(Work::Rows { files })
     }
 
@@ -82,12 +91,38 @@ impl Replica {
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
         self.epochs_in_use(order, || self.rows.epochs_in_use())?;
+        if order.number.is_some() && !self.rows.await_readers_of_steps() {
+            return Err(StoreError::InUse);
+        }
         let mut manifest = self.manifest_after(order);
         let horizon_at = &|epoch| self.schema.horizon(order.nodes.timeline.clock_by(epoch));
         let (next_set, pace) = (&mut || saver.next_files(), &mut |bytes| pacer.add(bytes));
         let files = self.rows.rewrite((names, horizon_at), next_set, &mut manifest, pace)?;
         self.commit(saver, manifest)?;
         self.rows.adopt(files);
+        Ok(())
+    }
+
+    pub(super) fn due_sealing(&self) -> Option<Work> {
+        let clock = self.state.load().nodes.timeline.last().clock;
+        self.rows.due_sealing(&self.manifest.load(), clock).map(|through| Work::Seal { through })
+    }
+
+    pub(super) fn seal_rows(
+        &self,
+        saver: &mut Saver,
+        order: &Pending,
+        through: Time,
+        pacer: &mut Pacer,
+    ) -> Result<(), StoreError> {
+        let (mut manifest, timeline) = (self.manifest_after(order), &order.nodes.timeline);
+        // A row may yet be written with the time of the clock.
+        let through = through.min(timeline.last().clock.saturating_sub(1));
+        let horizon_at = &|epoch| self.schema.horizon(timeline.clock_by(epoch));
+        let (next_set, pace) = (&mut || saver.next_files(), &mut |bytes| pacer.add(bytes));
+        let steps = self.rows.seal((through, horizon_at), next_set, &mut manifest, pace)?;
+        self.commit(saver, manifest)?;
+        self.rows.adopt_steps(steps);
         Ok(())
     }
 

@@ -62,10 +62,15 @@ pub enum Work {
         /// Their names.
         files: Vec<String>,
     },
+    /// Sealing the old versions of rows, and deleting the sealed steps that have left the window.
+    Seal {
+        /// The end of the last step to seal.
+        through: Time,
+    },
     /// Merging the oldest stripe of archived string ids.
     Strings,
 }
-shoal_wire::oneof! { Work { 1: Stripes { 1: slot }, 2: Nodes, 3: Rows { 1: files }, 4: Strings } }
+shoal_wire::oneof! { Work { 1: Stripes { 1: slot }, 2: Nodes, 3: Rows { 1: files }, 4: Strings, 9: Seal { 1: through } } }
 
 impl Replica {
     /// Whether a checkpoint would free a useful amount of memory or disk. Rows are pruned only once a
@@ -85,7 +90,7 @@ impl Replica {
 
     /// The work on the rows or the archived strings that is due.
     pub fn due_rewrite(&self) -> Option<Work> {
-        self.rows_to_rewrite(false).or_else(|| self.due_strings())
+        self.rows_to_rewrite(false).or_else(|| self.due_strings()).or_else(|| self.due_sealing())
     }
 
     /// Whether merging is so late that the tails take too much memory, and applying should wait for it.
@@ -108,6 +113,7 @@ impl Replica {
             Work::Rows { files } => {
                 manifest.files.iter().filter(|it| files.contains(&it.name)).map(|it| it.bytes).sum()
             }
+            Work::Seal { through } => self.rows.sealing_bytes(*through),
             Work::Strings => manifest.lists.stripe_bytes.min(manifest.bytes()),
         }
     }

@@ -4,7 +4,7 @@ use std::sync::atomic::AtomicU32;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::version::Stamp;
-use crate::machine::{Frame, Frames, Words};
+use crate::machine::{Frame, Frames, HUGE_PAGE_BYTES, Words};
 use crate::mix;
 
 /// Loading from disk uses no more frames than this, which leaves the rest for written rows.
@@ -47,6 +47,13 @@ impl Arena {
         self.frames.used() + slacks * (capacity / SLACK) >= capacity
     }
 
+    /// Whether it is worth evicting the rows in the frames above the capacity.
+    pub fn is_over(&self) -> bool {
+        let capacity = self.capacity();
+        let over = self.frames.last().saturating_sub(capacity) as usize;
+        over > (capacity / SLACK) as usize || over * self.frames.row_bytes > 8 * HUGE_PAGE_BYTES
+    }
+
     /// Records that a frame holds a version of a row, which is named by its node's slot and its
     /// [`Stamp`] (its epoch, and its order within that epoch). `digest` is a hash of its bytes.
     pub fn set_checksum(&self, frame: Frame, version: (u32, Stamp), digest: u64) {
@@ -65,7 +72,7 @@ impl Arena {
     }
 
     /// Gives the kernel the memory of the checksums above the last frame in use. Like the calls that
-    /// record a checksum, it must be made under the ledger's lock.
+    /// record a checksum, it must be made under the lock of whoever changes these rows.
     pub fn give_back_checksums(&self) {
         let (last, peak) = (self.frames.last(), self.last_checksum.load(Relaxed));
         if peak.saturating_sub(last) >= LEAST_GIVEN_BACK {

@@ -27,7 +27,7 @@ use super::lease::Lease;
 use super::ledger::{FileUse, GROUP, Ledger, Pruning};
 use super::output::{Output, file_bytes};
 use super::store::RowStore;
-use super::version::{HorizonAt, Version, is_needed};
+use super::version::{HorizonAt, Needs, Version, is_needed};
 use crate::disk::folder::FileSet;
 use crate::retention::Retention;
 use crate::{Epoch, Manifest, StoreError};
@@ -95,13 +95,13 @@ impl RowStore {
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<NewFiles, StoreError> {
-        let (sources, kept) = {
+        let (sources, needs) = {
             let ledger = self.ledger.lock();
             let named = |name| {
                 ledger.files.values().find(|it| it.file.has_keys() && it.file.entry.name == name)
             };
             let sources = names.iter().filter_map(|name| Some(named(name.as_str())?.file.clone()));
-            (Vec::from_iter(sources), ledger.garbage.readable().clone())
+            (Vec::from_iter(sources), ledger.garbage.needs().clone())
         };
         let (mut moved, mut buffer, mut copied) = (Vec::new(), Vec::new(), 0);
         let mut writer = Output::new(self.shape, file_bytes(manifest), next_set);
@@ -115,7 +115,7 @@ impl RowStore {
                     let history = self.index.history(key.slot);
                     let stays = history
                         .find(key.stamp)
-                        .map(|(at, _)| self.stays(&history, at, &kept, horizon_at));
+                        .map(|(at, _)| self.stays(&history, at, &needs, horizon_at));
                     live.push(stays == Some(true));
                     unpruned.extend((stays == Some(false)).then_some(key.slot));
                 }
@@ -124,7 +124,7 @@ impl RowStore {
             unpruned.sort_unstable();
             unpruned.dedup();
             for slots in unpruned.chunks(GROUP) {
-                self.prune_nodes(slots, &kept, horizon_at, &mut copied)
+                self.prune_nodes(slots, &needs, horizon_at, &mut copied)
                     .map_err(|_| StoreError::InUse)?;
             }
             if live.contains(&true) {
@@ -213,6 +213,13 @@ impl RowStore {
         ledger.garbage.readable().clone()
     }
 
+    /// Waits a while until all readers know the last step that was sealed, and says whether they do. Until then
+    /// a rewrite would keep that step's versions, unlike its peers.
+    pub fn await_readers_of_steps(&self) -> bool {
+        let through = self.sealed().through;
+        self.wait_until(&mut self.ledger.lock(), |it| it.garbage.needs().sealed == through)
+    }
+
     /// Whether pruning or packing the index would give back a useful amount of space.
     pub fn wants_tidying(&self, horizon_at: HorizonAt) -> bool {
         let ledger = self.ledger.lock();
@@ -247,8 +254,12 @@ impl RowStore {
                 && (horizon.saturating_sub(last.horizon) >= distance || horizon == newest_horizon)
         });
         let has_lost_pin = last.kept.pins().iter().any(|&pin| !kept.holds(pin));
+        let has_sealed = ledger.garbage.needs().sealed > last.sealed;
         old > 0
-            && ((ripe > 0 && ripe * PRUNING_SHARE >= old) || has_moved || has_lost_pin)
+            && ((ripe > 0 && ripe * PRUNING_SHARE >= old)
+                || has_moved
+                || has_lost_pin
+                || has_sealed)
             && ledger.garbage.has_freed(ledger.pruning_awaits)
     }
 
@@ -264,15 +275,15 @@ impl RowStore {
         horizon_at: HorizonAt,
         pace: &mut dyn FnMut(usize),
     ) {
-        let (nodes, first, kept) = {
+        let (nodes, first, needs) = {
             let ledger = self.ledger.lock();
             if !is_thorough && !self.is_pruning_due(&ledger, ledger.garbage.readable(), horizon_at)
             {
                 return;
             }
-            let kept = ledger.garbage.readable().clone();
-            (ledger.nodes, ledger.pruning_hand, kept)
+            (ledger.nodes, ledger.pruning_hand, ledger.garbage.needs().clone())
         };
+        let kept = needs.epochs.clone();
         while self.evict_replaced(kept.horizon(), &kept) {}
         // Nearly every look-up of the window's start is for one of these few epochs, so they are worked
         // out once.
@@ -296,10 +307,10 @@ impl RowStore {
             }
             group.retain(|&slot| {
                 let history = self.index.history(slot);
-                (0..history.len()).any(|at| !self.stays(&history, at, &kept, horizon_at))
+                (0..history.len()).any(|at| !self.stays(&history, at, &needs, horizon_at))
             });
             drop(lease);
-            if let Err(slot) = self.prune_nodes(&group, &kept, horizon_at, &mut copied) {
+            if let Err(slot) = self.prune_nodes(&group, &needs, horizon_at, &mut copied) {
                 self.ledger.lock().pruning_hand = slot;
                 return;
             }
@@ -308,13 +319,22 @@ impl RowStore {
         let longest = (0..nodes).map(|slot| self.index.length(slot)).max().unwrap_or(0);
         let ledger = &mut *self.ledger.lock();
         ledger.longest = longest;
-        ledger.last_pruning = Pruning { horizon: horizon_at(kept.horizon()), kept, pinned };
+        let horizon = horizon_at(kept.horizon());
+        ledger.backlog.forget_through(horizon.saturating_sub(1));
+        ledger.last_pruning = Pruning { horizon, kept, sealed: needs.sealed, pinned };
         self.recycle(ledger);
     }
 
     /// Waits a while until the pages that pruning awaits have been freed, and says whether they have.
     fn wait_for_readers(&self, ledger: &mut MutexGuard<Ledger>) -> bool {
-        let is_freed = |ledger: &Ledger| ledger.garbage.has_freed(ledger.pruning_awaits);
+        self.wait_until(ledger, |ledger| ledger.garbage.has_freed(ledger.pruning_awaits))
+    }
+
+    fn wait_until(
+        &self,
+        ledger: &mut MutexGuard<Ledger>,
+        is_freed: impl Fn(&Ledger) -> bool,
+    ) -> bool {
         if !is_freed(ledger) {
             self.recycle(ledger);
             let until = Instant::now() + READERS_PATIENCE;
@@ -359,7 +379,7 @@ impl RowStore {
     fn prune_nodes(
         &self,
         slots: &[u32],
-        kept: &Retention,
+        needs: &Needs,
         horizon_at: HorizonAt,
         copied: &mut u64,
     ) -> Result<(), u32> {
@@ -370,7 +390,7 @@ impl RowStore {
             }
             let history = self.index.history(slot);
             let stays = Vec::from_iter(
-                (0..history.len()).map(|at| self.stays(&history, at, kept, horizon_at)),
+                (0..history.len()).map(|at| self.stays(&history, at, needs, horizon_at)),
             );
             ledger.keep_only(&self.index, slot, |at| stays[at]);
             *copied += records_for(self.index.history(slot).len());
@@ -383,10 +403,10 @@ impl RowStore {
 
     /// Whether a node's `at`th version must be kept. One whose successor is not on disk yet always is, since
     /// after a crash it would be the newest again.
-    fn stays(&self, history: &History, at: u32, kept: &Retention, horizon_at: HorizonAt) -> bool {
+    fn stays(&self, history: &History, at: u32, needs: &Needs, horizon_at: HorizonAt) -> bool {
         let next = (at + 1 < history.len()).then(|| history.get(at + 1));
         let next = next.filter(|next| next.location.is_some());
-        next.is_none_or(|next| is_needed([&history.get(at), &next], kept, self.step, horizon_at))
+        next.is_none_or(|next| is_needed([&history.get(at), &next], needs, self.step, horizon_at))
     }
 
     /// The names of the files that the next rewrite should take: those that are mostly pruned, and small ones if

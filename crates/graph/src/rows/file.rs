@@ -177,6 +177,22 @@ impl RowFile {
         starts.map(move |start| start..end.min(start.saturating_add(cells)))
     }
 
+    /// The locations in the block that has this one.
+    pub fn block_at(&self, location: Location) -> Range<Location> {
+        let start = location - (location - self.locations.start) % self.shape.block_cells;
+        start..self.locations.end.min(start.saturating_add(self.shape.block_cells))
+    }
+
+    /// The key of one cell, checked.
+    pub fn key(&self, location: Location) -> Result<Key, Damage> {
+        let (block, mut bytes) = (self.block_at(location), [0; size_of::<StoredKey>()]);
+        let within = self.cells_bytes(&block) + (location - block.start) as usize * bytes.len();
+        self.read_at(&mut bytes, self.offset(block.start) + within as u64)?;
+        let index = location - self.locations.start;
+        StoredKey::decode(&bytes, self.salt, index)
+            .ok_or_else(|| self.damage(format!("key {index} is wrong")))
+    }
+
     /// The keys of a block, checked.
     pub fn keys(&self, block: Range<Location>) -> Result<Vec<Key>, Damage> {
         let indices = block.start - self.locations.start..block.end - self.locations.start;
@@ -271,28 +287,30 @@ pub(super) fn is_disk_slow() -> bool {
 ///
 /// With `is_direct` it bypasses the page cache where it can. Its share of a busy disk then depends on how
 /// many `rows` the reader needs from the disk, counting these.
+///
+/// Returns how many reads it asked of the disk, which leaves out those that the page cache answered.
 pub(super) fn read_cells(
     mut cells: Vec<(&RowFile, Location, &mut [u8])>,
     is_direct: bool,
     rows: usize,
-) -> Result<(), Damage> {
-    if is_direct {
-        read_directly(&mut cells, rows);
-    }
+) -> Result<u64, Damage> {
+    let direct = if is_direct { read_directly(&mut cells, rows) } else { 0 };
     cells.retain_mut(|(file, location, cell)| !file.read_or_request(*location, cell));
-    cells.into_iter().try_for_each(|(file, location, cell)| file.read(location, cell))
+    let reads = (direct + cells.len()) as u64;
+    cells.into_iter().try_for_each(|(file, location, cell)| file.read(location, cell))?;
+    Ok(reads)
 }
 
-/// Reads cells with direct I/O. Those that it could not read are left in `cells`.
+/// Reads cells with direct I/O. Those that it could not read are left in `cells`. Returns its number of reads.
 #[cfg(target_os = "linux")]
-fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>, rows: usize) {
-    cells.sort_unstable_by_key(|cell| cell.1);
+fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>, rows: usize) -> usize {
+    cells.sort_unstable_by_key(|cell| (std::ptr::from_ref(cell.0), cell.1));
     let gap_bytes = if is_disk_slow() { SLOW_GAP_BYTES } else { MAX_GAP_BYTES };
     // Each read is for a run of cells, which begins at the index in `firsts`.
     let (mut reads, mut firsts) = (Vec::<(&_, Range<u64>)>::new(), Vec::new());
     for (at, (file, location, cell)) in cells.iter().enumerate() {
         let open = || Some((Permit::new()?, direct::DirectFile::open(&file.path)?));
-        let Some((_, direct)) = file.direct.get_or_init(open) else { return };
+        let Some((_, direct)) = file.direct.get_or_init(open) else { return 0 };
         let start = file.offset(*location);
         let end = start + cell.len() as u64;
         match reads.last_mut() {
@@ -318,10 +336,13 @@ fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>, rows: usize) 
         }
     });
     cells.retain(|cell| !cell.2.is_empty());
+    reads.len()
 }
 
 #[cfg(not(target_os = "linux"))]
-fn read_directly(_: &mut Vec<(&RowFile, Location, &mut [u8])>, _: usize) {}
+fn read_directly(_: &mut Vec<(&RowFile, Location, &mut [u8])>, _: usize) -> usize {
+    0
+}
 
 pub(super) struct RowFileWriter {
     file: FileWriter,

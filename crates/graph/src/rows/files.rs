@@ -14,7 +14,7 @@ use crate::disk::folder::{FileEntry, Folder};
 use crate::{Damage, StoreError};
 
 pub(super) struct Files {
-    folder: Folder,
+    pub folder: Folder,
     /// The files are in order of location.
     published: ArcSwap<Vec<Arc<RowFile>>>,
 }

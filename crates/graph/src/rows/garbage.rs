@@ -6,11 +6,11 @@
 //! and later starts a new generation. A reader of the new generation cannot find that garbage. So it is
 //! freed once no reader of its own or an earlier generation is left.
 //!
-//! A generation also says which epochs its readers may ask for. So the oldest one that is still
-//! referred to tells compaction which versions it must keep.
+//! A generation also says which epochs its readers may ask for, and which sealed steps they know. So the
+//! oldest one that is still referred to tells compaction which versions it must keep.
 //!
 //! The `unsafe` call here and the one in [`lease`](super::lease) rest on that rule, and on one more:
-//! within `rows`, a frame leaves the index only by being put in the garbage, once.
+//! within `rows`, a frame leaves the index or a sealed step's table only by being put in the garbage, once.
 #![allow(unsafe_code)]
 
 use std::collections::VecDeque;
@@ -21,20 +21,35 @@ use arc_swap::ArcSwap;
 use super::file::RowFile;
 use super::files::Files;
 use super::heap::{Heap, Page};
+use super::sealed::Sealed;
+use super::version::Needs;
 use crate::Epoch;
 use crate::machine::{Frame, Frames};
 use crate::retention::Retention;
 
+/// What the readers of one generation may read.
+#[derive(Clone)]
+pub(super) struct Terms {
+    pub epochs: Retention,
+    pub sealed: Arc<Sealed>,
+}
+
+impl Terms {
+    fn needs(&self) -> Needs {
+        Needs { epochs: self.epochs.clone(), sealed: self.sealed.through }
+    }
+}
+
 /// The current generation, which any thread may enter. Only [`Garbage`] starts a new one.
-pub(super) struct Generation(ArcSwap<Retention>);
+pub(super) struct Generation(ArcSwap<Terms>);
 
 impl Generation {
-    pub fn new(kept: Retention) -> Self {
-        Self(ArcSwap::from_pointee(kept))
+    pub fn new(epochs: Retention, sealed: Sealed) -> Self {
+        Self(ArcSwap::from_pointee(Terms { epochs, sealed: Arc::new(sealed) }))
     }
 
-    /// The epochs that may be read. While the caller holds this, nothing that it finds in the index is freed.
-    pub fn enter(&self) -> Arc<Retention> {
+    /// What may be read. While the caller holds this, nothing that it finds in the index is freed.
+    pub fn enter(&self) -> Arc<Terms> {
         self.0.load_full()
     }
 }
@@ -43,6 +58,8 @@ impl Generation {
 #[derive(Default)]
 struct Removed {
     frames: Vec<Frame>,
+    /// The frames of sealed rows, which have an arena of their own.
+    past_frames: Vec<Frame>,
     pages: Vec<Page>,
     files: Vec<Arc<RowFile>>,
 }
@@ -51,8 +68,8 @@ struct Removed {
 pub(super) struct Garbage {
     current: Removed,
     /// These are the earlier generations, oldest first, each with what waits for its readers to finish.
-    retired: VecDeque<(Arc<Retention>, Removed)>,
-    readable: Retention,
+    retired: VecDeque<(Arc<Terms>, Removed)>,
+    needs: Needs,
     /// The room of all the pages that have ever been added, and of those that have been freed. They are
     /// freed in the order in which they were added.
     added_records: u64,
@@ -60,13 +77,18 @@ pub(super) struct Garbage {
 }
 
 impl Garbage {
-    pub fn new(readable: Retention) -> Self {
+    pub fn new(epochs: Retention) -> Self {
         let (current, retired) = Default::default();
-        Self { current, retired, readable, added_records: 0, freed_records: 0 }
+        let needs = Needs { epochs, sealed: i64::MIN };
+        Self { current, retired, needs, added_records: 0, freed_records: 0 }
     }
 
     pub fn add_frame(&mut self, frame: Frame) {
         self.current.frames.push(frame);
+    }
+
+    pub fn add_past_frames(&mut self, frames: Vec<Frame>) {
+        self.current.past_frames.extend(frames);
     }
 
     pub fn add_page(&mut self, page: Page) {
@@ -96,15 +118,26 @@ impl Garbage {
 
     /// The epochs that any reader may be reading. Versions that none of them needs can be dropped.
     pub fn readable(&self) -> &Retention {
-        &self.readable
+        &self.needs.epochs
+    }
+
+    pub fn needs(&self) -> &Needs {
+        &self.needs
+    }
+
+    /// Gives new readers these sealed steps.
+    pub fn publish(&mut self, generation: &Generation, sealed: Sealed) {
+        let epochs = generation.0.load().epochs.clone();
+        self.start_generation(generation, Terms { epochs, sealed: Arc::new(sealed) });
     }
 
     /// Lets new readers ask only for the epochs that are `wanted`, and for those from `saved` on, which
     /// is the last checkpoint's.
     pub fn expire(&mut self, generation: &Generation, wanted: &Retention, saved: Epoch) {
-        let kept = generation.0.load().narrowed(wanted, saved);
-        if kept != **generation.0.load() {
-            self.start_generation(generation, kept);
+        let Terms { epochs: last, sealed } = Terms::clone(&generation.0.load());
+        let epochs = last.narrowed(wanted, saved);
+        if epochs != last {
+            self.start_generation(generation, Terms { epochs, sealed });
         }
     }
 
@@ -113,32 +146,35 @@ impl Garbage {
     pub fn free(
         &mut self,
         generation: &Generation,
-        frames: &Frames,
+        [frames, past_frames]: [&Frames; 2],
         heap: &mut Heap,
         files: &Files,
     ) {
-        let current = &self.current;
-        if !(current.frames.is_empty() && current.pages.is_empty() && current.files.is_empty()) {
-            self.start_generation(generation, Retention::clone(&generation.0.load()));
+        let Removed { frames: new, past_frames: old, pages, files: gone } = &self.current;
+        if !(new.is_empty() && old.is_empty() && pages.is_empty() && gone.is_empty()) {
+            self.start_generation(generation, Terms::clone(&generation.0.load()));
         }
         while self.retired.front_mut().is_some_and(|(it, _)| Arc::get_mut(it).is_some()) {
             let (_, removed) = self.retired.pop_front().expect("it has a front");
             // SAFETY: these frames left the index before their generation ended, and the readers of that
             // generation and of all earlier ones have finished.
-            unsafe { frames.free(&removed.frames) };
+            unsafe {
+                frames.free(&removed.frames);
+                past_frames.free(&removed.past_frames);
+            }
             self.freed_records +=
                 removed.pages.iter().map(|page| u64::from(page.room)).sum::<u64>();
             removed.pages.into_iter().for_each(|page| heap.free(page));
             files.withdraw(&removed.files);
         }
-        self.readable = match self.retired.front() {
-            Some((oldest, _)) => Retention::clone(oldest),
-            None => Retention::clone(&generation.0.load()),
+        self.needs = match self.retired.front() {
+            Some((oldest, _)) => oldest.needs(),
+            None => generation.0.load().needs(),
         };
     }
 
-    fn start_generation(&mut self, generation: &Generation, kept: Retention) {
-        let ended = generation.0.swap(Arc::new(kept));
+    fn start_generation(&mut self, generation: &Generation, terms: Terms) {
+        let ended = generation.0.swap(Arc::new(terms));
         self.retired.push_back((ended, std::mem::take(&mut self.current)));
     }
 }

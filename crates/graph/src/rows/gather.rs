@@ -6,7 +6,7 @@
 //! are being prefetched, and so are the heads of the group after that. Each kind of prefetch has a
 //! short loop of its own, so that its TLB misses overlap.
 //!
-//! Rows as of a time need a search, and rows that are only on disk are best read together. Those are
+//! Rows as of a time need a [search](super::search), and rows that are only on disk are best read together. Those are
 //! all found first, and the pipeline then only prefetches them and passes them on. The rows on disk are
 //! read a few hundred at a time, as the reader reaches them, so that it needs little memory. On a slow
 //! disk a few readers at a time get more, for a [plan](super::plan) that needs fewer reads.
@@ -14,21 +14,20 @@
 //! A reader holds a [`Lease`], which fixes the epoch that it reads and keeps the rows that it finds
 //! from being freed.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::Range;
 
-use super::file::{SLOW_GAP_BYTES, Shape, is_disk_slow, read_cells};
+use super::file::{RowFile, SLOW_GAP_BYTES, Shape, is_disk_slow, read_cells};
 use super::files::file_at;
 use super::index::History;
 use super::lease::Lease;
 use super::plan::Plan;
-use super::version::{Location, Stamp, Step, Version};
-use crate::machine::{Frame, LINE_BYTES, Subset, prefetch, prefetch_all};
+use super::search::BLOCK;
+use super::version::{Location, Stamp, Version};
+use crate::machine::{Frame, LINE_BYTES, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError};
 
 /// How many rows go through each stage of the pipeline together.
 const GROUP: usize = 16;
-/// How many nodes go through each step of a search together.
-const BLOCK: usize = 256;
 /// Only this much of a row is prefetched. The processor sees the pattern and fetches the rest.
 const PREFETCH_BYTES: usize = 1024;
 /// The most rows that are found at a time, and the most bytes that they may have.
@@ -67,14 +66,38 @@ pub(crate) struct Gathered<'a> {
     /// The bytes of those rows, end to end.
     fetched: Vec<u8>,
     next_fetched: usize,
+    /// How many reads it has asked of the disk, for these slots and all earlier ones.
+    pub disk_reads: u64,
 }
 
 /// A row that is not in memory.
 struct Miss {
     at: usize,
     slot: u32,
-    stamp: Stamp,
+    home: Home,
     location: Location,
+}
+
+/// Which files a [`Miss`] is in.
+#[derive(Clone, Copy)]
+enum Home {
+    /// Those of the index, where the version has this stamp.
+    Index(Stamp),
+    /// Those of a sealed step.
+    Step(u32),
+}
+
+impl Miss {
+    fn unsealed(at: usize, slot: u32, version: Version) -> Self {
+        let location = version.location.expect("a row leaves memory only once it is saved");
+        Self { at, slot, home: Home::Index(version.stamp), location }
+    }
+
+    /// A number that is close to those of the rows that lie near it on disk.
+    fn position(&self) -> u64 {
+        let files = if let Home::Step(step) = self.home { u64::from(step) + 1 } else { 0 };
+        files << Location::BITS | u64::from(self.location)
+    }
 }
 
 impl<'a> Gathered<'a> {
@@ -97,9 +120,12 @@ impl<'a> Gathered<'a> {
     ) -> Result<(), ReadError> {
         self.reset(slots);
         let store = &*lease.store;
+        if let Some(times) = as_of {
+            return self.find_as_of(lease, times).inspect_err(|_| self.reset(&[]));
+        }
         store.heat.count_reads(slots);
-        if as_of.is_some() || store.heat.is_crowded() {
-            return self.find_rest(lease, as_of).inspect_err(|_| self.reset(&[]));
+        if store.heat.is_crowded() {
+            return self.find_rest(lease).inspect_err(|_| self.reset(&[]));
         }
         slots.iter().take(GROUP).for_each(|&slot| store.index.prefetch_head(slot));
         Ok(())
@@ -168,7 +194,7 @@ impl<'a> Gathered<'a> {
             }
         }
         if self.found.len() < group.end {
-            self.find_rest(lease, None)?;
+            self.find_rest(lease)?;
         }
         self.prefetched = group.end;
         prefetch_rows(&self.found[group], lease.store.arena.frames.row_bytes);
@@ -177,19 +203,18 @@ impl<'a> Gathered<'a> {
 
     /// Finds all the rows that have not been found yet, and notes those that are only on disk.
     #[inline(never)]
-    fn find_rest(&mut self, lease: &'a Lease, as_of: Option<&[i64]>) -> Result<(), ReadError> {
+    fn find_rest(&mut self, lease: &'a Lease) -> Result<(), ReadError> {
         let Self { slots, found, misses, .. } = self;
         let first = found.len();
         let mut put = |slot: u32, version: Version| match version.frame {
             Some(frame) => found.push((lease.store.index.id(slot), Some(lease.row(frame)))),
             None => {
-                let location = version.location.expect("a row leaves memory only once it is saved");
-                misses.push(Miss { at: found.len(), slot, stamp: version.stamp, location });
+                misses.push(Miss::unsealed(found.len(), slot, version));
                 found.push((NodeId(0), None));
             }
         };
         let slots = &slots[first..];
-        let time = as_of.map(|times| move |at: usize| times[first + at]);
+        let time = None::<fn(usize) -> i64>;
         let searched = lease.search(slots, time, |at, version, _| put(slots[at], version));
         searched.map_err(|error| error.after(first)).inspect_err(|_| {
             self.found.truncate(first);
@@ -197,16 +222,64 @@ impl<'a> Gathered<'a> {
         })
     }
 
+    /// Finds all the rows as of their times, and notes those that are only on disk.
+    #[inline(never)]
+    fn find_as_of(&mut self, lease: &'a Lease, times: &[i64]) -> Result<(), ReadError> {
+        let (Self { slots, found, misses, .. }, store, sealed) =
+            (self, &*lease.store, lease.sealed());
+        let (index, is_counted) = (&store.index, store.past.is_short());
+        found.resize(slots.len(), (NodeId(0), None));
+        let blocks = slots.chunks(BLOCK).zip(times.chunks(BLOCK)).zip(found.chunks_mut(BLOCK));
+        for (first, ((slots, times), found)) in (0..).step_by(BLOCK).zip(blocks) {
+            prefetch_all(slots, |&slot, fetch| index.prefetch_head_with(slot, fetch));
+            let mut rows = lease.divide(slots, times).map_err(|error| error.after(first))?;
+            let (steps, first_miss) = (&rows.steps, misses.len());
+            let table = |at: usize| &sealed.tables[steps[at] as usize];
+            prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(slots[at])));
+            if store.heat.is_crowded() {
+                store.heat.count_reads(&Vec::from_iter(rows.unsealed.iter().map(|at| slots[at])));
+            }
+            rows.unsealed.retain(|at| {
+                let only = index.only_at(slots[at], lease.epoch);
+                only.map(|(id, frame)| found[at] = (id, Some(lease.row(frame)))).is_none()
+            });
+            for at in rows.sealed.iter() {
+                let (slot, step) = (slots[at], steps[at]);
+                if let Some(frame) = table(at).get(slot, is_counted) {
+                    found[at] = (index.id(slot), Some(lease.past_row(frame)));
+                } else {
+                    let location = sealed.steps[step as usize].slots.rank(slot);
+                    misses.push(Miss { at: first + at, slot, home: Home::Step(step), location });
+                }
+            }
+            let put = |at: usize, version: Version, _: (History, u32)| match version.frame {
+                Some(frame) => found[at] = (index.id(slots[at]), Some(lease.row(frame))),
+                None => misses.push(Miss::unsealed(first + at, slots[at], version)),
+            };
+            let searched = lease.search_some(slots, Some(times), &rows.unsealed, put);
+            searched.map_err(|error| error.after(first))?;
+            misses[first_miss..].sort_unstable_by_key(|miss| miss.at);
+        }
+        Ok(())
+    }
+
     /// Reads from disk the next of the rows that were not in memory.
     #[inline(never)]
     fn fetch(&mut self, lease: &Lease) -> Result<(), Damage> {
         let store = &*lease.store;
         let (files, cell_bytes) = (store.files.current(), store.shape.cell_bytes);
-        let is_direct = store.has_evicted_rows();
+        let is_direct = store.has_evicted_rows() || store.past.is_short();
         if self.next_miss == self.window.end {
             self.move_window(cell_bytes, is_direct && is_disk_slow());
         }
-        let file_of = |miss: &Miss| file_at(&files, miss.location);
+        let file_of = |miss: &Miss| -> &RowFile {
+            match miss.home {
+                Home::Index(_) => file_at(&files, miss.location),
+                Home::Step(step) => {
+                    file_at(&lease.sealed().steps[step as usize].files, miss.location)
+                }
+            }
+        };
         let (misses, next) =
             (&self.misses[self.window.clone()], self.next_miss - self.window.start);
         let (is_due, end) = match &mut self.plan {
@@ -216,16 +289,20 @@ impl<'a> Gathered<'a> {
         let cells = misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes)).zip(is_due);
         let cells = cells.filter(|(_, is_due)| *is_due);
         let cells = cells.map(|((miss, cell), _)| (file_of(miss), miss.location, cell)).collect();
-        read_cells(cells, is_direct, self.misses.len())?;
+        self.disk_reads += read_cells(cells, is_direct, self.misses.len())?;
 
-        let mut rows = Vec::with_capacity(end - next);
+        let (mut rows, mut past) = (Vec::new(), Vec::new());
         let cells = self.fetched[next * cell_bytes..].chunks_exact(cell_bytes);
         for (miss, bytes) in misses[next..end].iter().zip(cells) {
             let cell = file_of(miss).check(miss.location, bytes)?;
             self.found[miss.at].0 = cell.id;
-            rows.push((miss.slot, miss.stamp, cell));
+            match miss.home {
+                Home::Index(stamp) => rows.push((miss.slot, stamp, cell)),
+                Home::Step(step) => past.push((lease.sealed().end(step as usize), miss.slot, cell)),
+            }
         }
         store.offer(rows);
+        store.offer_past(&past);
         self.next_miss += end - next;
         Ok(())
     }
@@ -238,7 +315,7 @@ impl<'a> Gathered<'a> {
             self.fetched = Vec::new();
         }
         if is_disk_slow && few < left.len() {
-            self.plan = Plan::new(left.iter().map(|miss| miss.location), cell_bytes);
+            self.plan = Plan::new(left.iter().map(Miss::position), cell_bytes);
         }
         let count = if self.plan.is_some() { left.len() } else { few };
         self.fetched.clear();
@@ -275,106 +352,5 @@ impl Lease {
         let history = self.store.index.history(slot);
         let frame = history.get(history.count_at(self.epoch).checked_sub(1)?).frame?;
         Some((self.store.index.id(slot), frame))
-    }
-
-    /// Appends, for each slot, the range of times that have the same row as its time in `as_of`.
-    pub fn ranges(
-        &self,
-        slots: &[u32],
-        as_of: impl Fn(usize) -> i64,
-        ranges: &mut Vec<RangeInclusive<i64>>,
-    ) -> Result<(), ReadError> {
-        self.search(slots, Some(as_of), |_, version, (history, place)| {
-            let next = (place + 1 < history.len()).then(|| history.get(place + 1));
-            let next = next.filter(|next| next.stamp.epoch() <= self.epoch);
-            let range = self.store.step.map(|step| step.range(&version, next.as_ref()));
-            ranges.push(range.unwrap_or(i64::MIN..=i64::MAX));
-        })
-    }
-
-    /// Calls `each` with the time and the row of each version of a node that a read as of `horizon` or
-    /// later can return. Of those versions, oldest first, only the ones with an index in `wanted` are
-    /// read and passed on.
-    pub fn versions(
-        &self,
-        slot: u32,
-        horizon: i64,
-        wanted: Range<usize>,
-        mut each: impl FnMut(i64, &[u8]),
-    ) -> Result<(), Damage> {
-        let (store, history) = (&*self.store, self.store.index.history(slot));
-        let (count, mut bytes) = (history.count_at(self.epoch), vec![0; store.shape.cell_bytes]);
-        let is_shown = |&at: &u32| {
-            let shows = |step: Step| step.shows(&history.get(at), &history.get(at + 1), horizon);
-            at + 1 == count || store.step.is_some_and(shows)
-        };
-        for at in (0..count).filter(is_shown).take(wanted.end).skip(wanted.start) {
-            let version = history.get(at);
-            let cell = match (self.checked(slot, version)?, version.location) {
-                (Some(cell), _) => cell,
-                (None, location) => {
-                    let location = location.expect("a row leaves memory only once it is saved");
-                    let files = store.files.current();
-                    let file = file_at(&files, location);
-                    file.read(location, &mut bytes)?;
-                    file.check(location, &bytes)?
-                }
-            };
-            each(version.time, cell.row);
-        }
-        Ok(())
-    }
-
-    /// Finds the version of each slot's row that a read as of its time gets, or the newest if there are
-    /// no times. It calls `each` with the slot's index in `slots`, the version, and the history
-    /// with the version's index in it. A node that was created after its time gets its first version.
-    ///
-    /// The search looks only at times. The version that it finds is seldom newer than the reader's
-    /// epoch, and is corrected afterwards if it is.
-    #[inline(always)]
-    fn search(
-        &self,
-        slots: &[u32],
-        time: Option<impl Fn(usize) -> i64>,
-        mut each: impl FnMut(usize, Version, (History, u32)),
-    ) -> Result<(), ReadError> {
-        let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
-        let (as_of, mut searches) = (self.store.step.zip(time), Vec::new());
-        for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
-            prefetch_all(block, |&slot, fetch| index.prefetch_node(slot, fetch));
-            let histories = block.iter().map(|&slot| index.history(slot));
-            found.extend(histories.map(|it| (it, (it.len().saturating_sub(1), 0))));
-            if let Some((step, time)) = &as_of {
-                let sought =
-                    (first..).zip(&found).map(|(at, it)| it.0.search(step.floor(time(at))));
-                searches.extend(sought);
-                let (mut wide, pages) = (Subset::<BLOCK>::default(), &index.pages);
-                searches.iter().enumerate().for_each(|(at, it)| wide.add_if(it.is_wide(), at));
-                while !wide.is_empty() {
-                    prefetch_all(wide.iter(), |at, fetch| searches[at].prefetch_step(pages, fetch));
-                    wide.retain(|at| {
-                        searches[at].step(pages);
-                        searches[at].is_wide()
-                    });
-                }
-                prefetch_all(&searches, |search, fetch| search.prefetch_rest(pages, fetch));
-                let finished = searches.drain(..).map(|search| search.finish(pages));
-                found.iter_mut().zip(finished).for_each(|(it, place)| it.1 = place);
-            } else {
-                found.iter_mut().for_each(|(it, (place, record))| *record = it.record(*place));
-            }
-            prefetch_all(&found, |(it, (_, record)), fetch| it.prefetch(*record, fetch));
-            for (at, (history, (place, record))) in (first..).zip(found.drain(..)) {
-                let version = history.read(record);
-                if history.len() > 0 && version.stamp.epoch() <= self.epoch {
-                    each(at, version, (history, place));
-                } else {
-                    let count = history.count_at(self.epoch);
-                    let place = count.checked_sub(1).ok_or(ReadError::Unknown(at))?;
-                    each(at, history.get(place), (history, place));
-                }
-            }
-        }
-        Ok(())
     }
 }

@@ -2,23 +2,34 @@
 //!
 //! Each node's newest row goes into files of `rows`, in the order of the slots, and its older versions into files
 //! of `versions`. None of them is large, so any one can be written again within the disk's reserve.
+//!
+//! Only at the end is it known whether the steps are worth [sealing](super::sealed). If they are, the files of
+//! `versions` are read again and divided among the steps, a few dozen steps at a time.
 
+use std::collections::BTreeMap;
 use std::io;
+use std::ops::RangeInclusive;
 
-use super::file::{Cell, Key, RowFileWriter, Shape};
+use super::file::{Cell, Key, RowFile, RowFileWriter, Shape};
+use super::output::Output;
+use super::sealed::{Backlog, Listing, StepWriter};
 use super::store::{imported_shape, step_of};
 use super::version::{Stamp, Step, Version};
-use crate::disk::folder::{FileEntry, FileSet, Kind};
-use crate::{Epoch, NodeId, Schema, StoreError};
+use crate::disk::folder::{FileEntry, FileSet, Folder, Kind};
+use crate::{Damage, Epoch, NodeId, Schema, StoreError, Time};
 
 /// A file ends at about this size.
 const FILE_BYTES: u64 = 256 << 20;
 /// It also ends at this many versions, since a rewrite keeps their keys in memory.
 const FILE_VERSIONS: u64 = 1 << 21;
+/// One pass writes this many steps, each with two open files and their buffers.
+const STEPS_A_PASS: usize = 64;
 
 pub(crate) struct RowsWriter {
     row_bytes: usize,
     step: Option<Step>,
+    clock: Time,
+    backlog: Backlog,
     slot: u32,
     newest: RowFileWriter,
     older: RowFileWriter,
@@ -38,6 +49,8 @@ impl RowsWriter {
         Self {
             row_bytes,
             step: step_of(schema),
+            clock: schema.timed.map_or(Time::MIN, |timed| timed.first_clock),
+            backlog: Backlog::default(),
             slot: 0,
             newest: RowFileWriter::new(set.create(Kind::Rows), imported_shape(schema)),
             older: RowFileWriter::new(set.create(Kind::Versions), Shape::new(row_bytes, true)),
@@ -68,7 +81,8 @@ impl RowsWriter {
                 if time < version.time || place == Stamp::MAX_PLACE {
                     return invalid("a node's rows are out of order, or more than 16 million");
                 }
-                if self.step.is_some_and(|step| step.shows(&version, &next, i64::MIN)) {
+                if let Some(step) = self.step.filter(|step| step.shows(&version, &next, i64::MIN)) {
+                    self.backlog.add(step.ceiling(time));
                     self.write(Kind::Versions, self.key(version), Cell::new(id, row))?;
                     place += 1;
                     next.stamp = Stamp::new(Epoch::IMPORT, place);
@@ -83,10 +97,16 @@ impl RowsWriter {
     }
 
     /// Adds its files to `files`, and returns the greatest serial number in their names.
-    pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<u64, StoreError> {
-        files.extend(
-            self.files.into_iter().chain(self.newest.finish()?).chain(self.older.finish()?),
-        );
+    pub fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<u64, StoreError> {
+        let shape = self.older.shape;
+        self.files.extend(self.newest.finish()?.into_iter().chain(self.older.finish()?));
+        let due = self.backlog.due(self.clock, self.slot, shape.version_bytes(), 0);
+        if let Some(step) = self.step.filter(|_| !due.is_empty()) {
+            let (older, newest) = self.files.drain(..).partition(|it| it.is(Kind::Versions));
+            let ends = Vec::from_iter(due.iter().map(|step| step.0));
+            Division { step, shape, older, newest }.seal(&ends, &mut self.set, &mut self.files)?;
+        }
+        files.append(&mut self.files);
         Ok(self.set.serial)
     }
 
@@ -103,4 +123,92 @@ impl RowsWriter {
         }
         writer.push(key, cell)
     }
+}
+
+/// The files of an import whose older versions are to be divided among their steps.
+struct Division {
+    step: Step,
+    shape: Shape,
+    older: Vec<FileEntry>,
+    newest: Vec<FileEntry>,
+}
+
+impl Division {
+    /// Seals the steps with these ends, deletes the files of older versions, and adds all others to `files`.
+    fn seal(
+        self,
+        ends: &[Time],
+        set: &mut FileSet,
+        files: &mut Vec<FileEntry>,
+    ) -> Result<(), StoreError> {
+        let (folder, through) = (set.folder.clone(), ends[ends.len() - 1]);
+        let mut next_set = || {
+            set.serial += 1;
+            set.clone()
+        };
+        let mut listing = Listing { through, ..Listing::default() };
+        for ends in ends.chunks(STEPS_A_PASS) {
+            let mut writers = BTreeMap::new();
+            self.for_each(&folder, ends[0]..=ends[ends.len() - 1], &mut |end, key, cell| {
+                let begin = || StepWriter::new(end, self.shape, FILE_BYTES, &next_set());
+                writers.entry(end).or_insert_with(begin).push(
+                    (key, cell),
+                    Epoch::IMPORT,
+                    &mut next_set,
+                )
+            })?;
+            for writer in writers.into_values() {
+                listing.steps.push(writer.finish(files)?);
+            }
+        }
+        listing.write(&next_set(), files)?;
+        let file_bytes = FILE_BYTES.min(FILE_VERSIONS * self.shape.version_bytes());
+        let mut rest = Output::new(self.shape, file_bytes, next_set);
+        self.for_each(&folder, through + 1..=Time::MAX, &mut |_, key, cell| rest.push(key, cell))?;
+        files.extend(self.newest.into_iter().chain(rest.finish()?));
+        let paths = self.older.iter().map(|file| folder.dir.join(&file.name));
+        paths.into_iter().try_for_each(|it| std::fs::remove_file(&it).map_err(StoreError::at(&it)))
+    }
+
+    /// Calls `each` with the end, the key and the cell of every older version whose end is among `ends`.
+    fn for_each(
+        &self,
+        folder: &Folder,
+        ends: RangeInclusive<Time>,
+        each: &mut dyn FnMut(Time, Key, Cell) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let open = |entry: &FileEntry| {
+            let count = entry.bytes / self.shape.version_bytes();
+            RowFile::open(folder, entry, self.shape, 0..count as u32)
+        };
+        let [older, newest] = [&self.older, &self.newest].map(|it| it.iter().map(open).collect());
+        let (older, newest): (Result<Vec<_>, _>, Result<Vec<_>, _>) = (older, newest);
+        let (older, newest, mut buffer) = (older?, newest?, Vec::new());
+        // A version's successor is the next of the older ones if that is of the same node, or else the newest.
+        let (mut successors, mut newest) = (keys(&older).skip(1), keys(&newest));
+        for (file, block) in older.iter().flat_map(|it| it.blocks().map(move |block| (it, block))) {
+            let mut wanted = Vec::new();
+            for (at, key) in file.keys(block.clone())?.into_iter().enumerate() {
+                let is_of_node =
+                    |it: &Result<Key, _>| !it.as_ref().is_ok_and(|it| it.slot != key.slot);
+                let next = successors.next().filter(is_of_node).or_else(|| newest.find(is_of_node));
+                let end = self.step.ceiling(next.expect("each node has a newest row")?.time);
+                wanted.extend(ends.contains(&end).then_some((at, end, key)));
+            }
+            if !wanted.is_empty() {
+                let cells = file.cells(block, &mut buffer)?;
+                wanted.into_iter().try_for_each(|(at, end, key)| each(end, key, cells[at]))?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// All the keys of some files.
+fn keys(files: &[RowFile]) -> impl Iterator<Item = Result<Key, Damage>> {
+    let blocks = files.iter().flat_map(|file| file.blocks().map(|block| file.keys(block)));
+    blocks.flat_map(|keys| match keys {
+        Ok(keys) => keys.into_iter().map(Ok).collect(),
+        Err(damage) => vec![Err(damage)],
+    })
 }

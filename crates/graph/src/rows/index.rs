@@ -16,13 +16,16 @@ use crate::machine::{Frame, Prefetcher, Words, prefetch_all};
 use crate::{Epoch, NodeId};
 
 /// A head has room for epochs below this. A row that is written later is found through its history.
-const HEAD_EPOCHS: u64 = (1 << (64 - Frame::BITS)) - 1;
+const HEAD_EPOCHS: u64 = (1 << (64 - EPOCH_SHIFT)) - 1;
+/// This bit of a head says that the index has no other version of its node.
+const IS_ONLY: u64 = 1 << Frame::BITS;
+const EPOCH_SHIFT: u32 = Frame::BITS + 1;
 
 pub(super) struct Index {
     /// The slots below this one hold imported nodes.
     imported: u32,
-    /// For each slot: the id, then `epoch << Frame::BITS | frame`. The id is set when one of the node's
-    /// rows first comes into memory.
+    /// For each slot: the id, then the epoch, [`IS_ONLY`] and the frame. The id is set when one of the
+    /// node's rows first comes into memory.
     heads: Words,
     /// For each slot, the [`Root`] of its history.
     roots: Words,
@@ -179,20 +182,37 @@ impl Index {
         self.heads.word(2 * u64::from(slot)).map_or(std::ptr::null(), std::ptr::from_ref)
     }
 
+    #[inline(always)]
+    pub fn prefetch_head_with<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
+        fetch.add(self.heads.word(2 * u64::from(slot)));
+    }
+
     /// Prefetches what [`Index::history`] reads.
     #[inline(always)]
     pub fn prefetch_node<'a>(&'a self, slot: u32, fetch: &mut Prefetcher<'_, 'a>) {
-        fetch.add(self.heads.word(2 * u64::from(slot)));
+        self.prefetch_head_with(slot, fetch);
         fetch.add(self.roots.word(slot.into()));
     }
 
     /// A node's id and its newest row, if that is in memory and was written by `epoch`.
     #[inline(always)]
     pub fn newest_at(&self, slot: u32, epoch: Epoch) -> Option<(NodeId, Frame)> {
+        self.head_at(slot, epoch, 0)
+    }
+
+    /// The same, if the index has no other version of the node.
+    #[inline(always)]
+    pub fn only_at(&self, slot: u32, epoch: Epoch) -> Option<(NodeId, Frame)> {
+        self.head_at(slot, epoch, IS_ONLY)
+    }
+
+    #[inline(always)]
+    fn head_at(&self, slot: u32, epoch: Epoch, flags: u64) -> Option<(NodeId, Frame)> {
         let [id, head] = self.heads.group(slot.into())?;
         let head = head.load(Acquire);
-        let frame =
-            frame_of(head).filter(|_| head >> Frame::BITS <= epoch.0.min(HEAD_EPOCHS - 1))?;
+        let is_wanted =
+            head >> EPOCH_SHIFT <= epoch.0.min(HEAD_EPOCHS - 1) && head & flags == flags;
+        let frame = frame_of(head).filter(|_| is_wanted)?;
         Some((NodeId(id.load(Acquire) as i64), frame))
     }
 
@@ -320,7 +340,8 @@ impl Index {
     fn set_head(&self, slot: u32, version: Version) {
         let epoch = version.stamp.epoch().0.min(HEAD_EPOCHS);
         let frame = version.frame.map_or(0, Frame::number);
-        self.heads.set(2 * u64::from(slot) + 1, epoch << Frame::BITS | u64::from(frame));
+        let flags = if self.length(slot) <= 1 { IS_ONLY } else { 0 };
+        self.heads.set(2 * u64::from(slot) + 1, epoch << EPOCH_SHIFT | flags | u64::from(frame));
     }
 }
 

@@ -9,10 +9,11 @@
 use std::sync::Arc;
 
 use super::file::Cell;
+use super::garbage::Terms;
+use super::sealed::Sealed;
 use super::store::RowStore;
 use super::version::Version;
 use crate::machine::{Frame, LINE_BYTES, prefetch};
-use crate::retention::Retention;
 use crate::{Damage, Epoch};
 
 /// How many rows lie between the prefetch of one and its check.
@@ -24,18 +25,14 @@ const ROWS_AHEAD: usize = 8;
 pub(crate) struct Lease {
     pub(super) store: Arc<RowStore>,
     pub(super) epoch: Epoch,
-    _generation: Arc<Retention>,
+    generation: Arc<Terms>,
 }
 
 impl Lease {
     /// A lease on an epoch, unless the store has given up that epoch's rows.
     pub fn new(store: &Arc<RowStore>, epoch: Epoch) -> Option<Self> {
         let generation = store.generation.enter();
-        generation.holds(epoch).then(|| Self {
-            store: store.clone(),
-            epoch,
-            _generation: generation,
-        })
+        generation.epochs.holds(epoch).then(|| Self { store: store.clone(), epoch, generation })
     }
 
     /// A lease for the store's own work, which looks at versions of any epoch.
@@ -48,6 +45,20 @@ impl Lease {
     pub(super) fn row(&self, frame: Frame) -> &[u8] {
         // SAFETY: the frame was in the index during this lease, so it is not freed until the lease ends.
         unsafe { self.store.arena.frames.get(frame) }
+    }
+
+    /// The sealed steps as they were when the lease began.
+    #[inline(always)]
+    pub(super) fn sealed(&self) -> &Sealed {
+        &self.generation.sealed
+    }
+
+    /// The row in a frame, which the caller must have found in a table of [`Lease::sealed`].
+    #[inline(always)]
+    pub(super) fn past_row(&self, frame: Frame) -> &[u8] {
+        // SAFETY: that table was current when the lease began, so whatever the caller finds in it had not been
+        // evicted by then, and is not freed until the lease ends.
+        unsafe { self.store.past.arena.frames.get(frame) }
     }
 
     /// For some slots and versions, which must all be in memory, calls `each` with the index and the

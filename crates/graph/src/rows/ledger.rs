@@ -11,6 +11,7 @@ use super::file::{Key, RowFile};
 use super::garbage::Garbage;
 use super::heap::Heap;
 use super::index::Index;
+use super::sealed::Backlog;
 use super::version::{Location, Stamp, Version};
 use crate::Epoch;
 use crate::retention::Retention;
@@ -37,6 +38,7 @@ pub(super) struct Ledger {
     pub replaced: VecDeque<(u32, Stamp, Epoch)>,
     /// The files that the manifest names, by their first location.
     pub files: BTreeMap<Location, FileUse>,
+    pub backlog: Backlog,
     pub garbage: Garbage,
     pub last_pruning: Pruning,
     /// Eviction goes round the slots in order. This is where it last stopped.
@@ -60,6 +62,8 @@ pub(super) struct Pruning {
     pub kept: Retention,
     /// The start of the window at the oldest epoch that was kept.
     pub horizon: i64,
+    /// The time through which the steps had been sealed.
+    pub sealed: i64,
     /// For each of the pins in `kept`, how many replaced versions were the newest at that epoch.
     pub pinned: Vec<u64>,
 }
@@ -77,8 +81,9 @@ impl Ledger {
             unsaved: VecDeque::new(),
             replaced: VecDeque::new(),
             files: BTreeMap::new(),
+            backlog: Backlog::default(),
             garbage: Garbage::new(readable),
-            last_pruning: Pruning { kept, horizon: i64::MIN, pinned: Vec::new() },
+            last_pruning: Pruning { kept, horizon: i64::MIN, sealed: i64::MIN, pinned: Vec::new() },
             hand: 0,
             pruning_hand: 0,
             pruning_awaits: 0,

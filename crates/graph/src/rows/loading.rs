@@ -11,6 +11,7 @@ use super::files::Files;
 use super::history::records_for;
 use super::ledger::FileUse;
 use super::price::index_bytes;
+use super::sealed::Sealed;
 use super::store::{RowStore, open_files};
 use super::version::Version;
 use crate::disk::folder::{Folder, Kind};
@@ -27,6 +28,7 @@ impl RowStore {
         let imported = manifest.files_of(Kind::Rows).filter(|_| is_timed);
         let bytes: u64 = manifest.files_of(Kind::Versions).chain(imported).map(|it| it.bytes).sum();
         index_bytes(is_timed, manifest.lists.totals.slots.into(), bytes / version_bytes)
+            + Sealed::bytes_of(manifest)
     }
 
     /// The memory that it will take. This reads the keys of all the versions.
@@ -40,11 +42,13 @@ impl RowStore {
         let records = (0..).zip(counts).filter(|&(_, count)| count > 0).map(|(slot, count)| {
             records_for(count + u32::from(!is_timed && slot < manifest.lists.imported))
         });
-        Ok(index_bytes(is_timed, manifest.lists.totals.slots.into(), records.sum()))
+        Ok(index_bytes(is_timed, manifest.lists.totals.slots.into(), records.sum())
+            + Sealed::bytes_of(manifest))
     }
 
-    /// Enters the files' versions in the index and the ledger, while the store is being opened.
-    pub(super) fn load_index(&self) -> Result<(), Damage> {
+    /// Enters the files' versions in the index and the ledger, while the store is being opened. The steps
+    /// have been sealed `through` a time.
+    pub(super) fn load_index(&self, through: i64) -> Result<(), Damage> {
         let (ledger, files) = (&mut *self.ledger.lock(), self.files.current());
         let is_timed = self.step.is_some();
         let mut vacant = count_versions(&files, is_timed, ledger.nodes)?;
@@ -75,7 +79,16 @@ impl RowStore {
             ledger.files.insert(file.locations.start, FileUse { file, live, newest });
         }
         drop(vacant);
-        (0..slots).for_each(|slot| self.index.sort(slot));
+        for slot in 0..slots {
+            self.index.sort(slot);
+            let Some(step) = self.step else { continue };
+            let versions = self.index.history(slot).versions();
+            for (version, next) in versions.clone().zip(versions.skip(1)) {
+                if step.shows_unsealed([&version, &next], i64::MIN, through) {
+                    ledger.backlog.add(step.ceiling(next.time));
+                }
+            }
+        }
         Ok(())
     }
 }

@@ -16,6 +16,7 @@
 //! | `index` | from a node's slot to its versions |
 //! | `history` | a node's versions, in pages |
 //! | `heap` | the memory of those pages, and when to give some of it back |
+//! | `sealed` | the old versions, in files for each step of time |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
 //! | `descriptor` | how many of the files stay open |
@@ -33,8 +34,10 @@
 //! | --- | --- |
 //! | `import`, `store` | writing an import, opening the store, and appending rows |
 //! | `loading` | building the index from the files, and how large it will be |
-//! | `lease`, `gather` | finding many rows at once, and fetching those that are on disk |
+//! | `lease`, `search`, `gather` | finding many rows at once, and fetching those that are on disk |
 //! | `residency` | loading, evicting, moving and scrubbing the rows in memory |
+//! | `past` | the same for sealed rows |
+//! | `sealing` | sealing steps, and deleting those that have left the window |
 //! | `compaction` | checkpoints, dropping expired versions, and rewriting sparse files |
 
 mod arena;
@@ -55,9 +58,13 @@ mod ledger;
 mod loading;
 mod output;
 mod packing;
+mod past;
 mod plan;
 pub(crate) mod price;
 mod residency;
+mod sealed;
+mod sealing;
+mod search;
 mod store;
 mod version;
 

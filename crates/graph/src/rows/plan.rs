@@ -10,7 +10,6 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::{MAX_RUN_BYTES, SLOW_GAP_BYTES};
-use super::version::Location;
 
 /// A process has at most this many plans. The rows of each take up to 4 MiB, which comes out of the
 /// server's reserve of memory. A reader that gets no plan reads its rows in order.
@@ -29,12 +28,12 @@ pub(super) struct Plan {
 
 impl Plan {
     /// A plan for the rows at these locations, if it saves a quarter of their reads and there is room for it.
-    pub fn new(locations: impl Iterator<Item = Location>, cell_bytes: usize) -> Option<Self> {
+    pub fn new(locations: impl Iterator<Item = u64>, cell_bytes: usize) -> Option<Self> {
         let mut sorted = Vec::from_iter(locations.zip(0..));
         sorted.sort_unstable();
         let (mut runs, mut count, mut current) = (vec![0; sorted.len()], 0, None);
         for (location, row) in sorted {
-            let start = u64::from(location) * cell_bytes as u64;
+            let start = location.wrapping_mul(cell_bytes as u64);
             let end = start + cell_bytes as u64;
             let joined = current.filter(|&(first, last)| {
                 start <= last + SLOW_GAP_BYTES && end <= first + MAX_RUN_BYTES
@@ -76,7 +75,7 @@ mod tests {
 
     #[test]
     fn each_row_is_read_once_and_in_time_and_close_rows_share_a_read() {
-        let scattered = |span: u64| (0..4000).map(move |at| (crate::mix(at) % span) as Location);
+        let scattered = |span: u64| (0..4000).map(move |at| crate::mix(at) % span);
         assert!(Plan::new(scattered(10_000_000), 1040).is_none());
         let mut plan = Plan::new(scattered(60_000), 1040).unwrap();
         let (mut reads, mut next, mut steps) = (vec![0; 4000], 0, 0);

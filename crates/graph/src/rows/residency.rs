@@ -18,6 +18,7 @@ use super::history::records_for;
 use super::lease::Lease;
 use super::ledger::{GROUP, Ledger};
 use super::price::{CHECKSUM_BYTES, index_bytes};
+use super::sealed::FrameTable;
 use super::store::RowStore;
 use super::version::{Stamp, Version};
 use crate::machine::{HUGE_PAGE_BYTES, Vacant};
@@ -39,6 +40,8 @@ pub struct RowMemory {
     pub used_bytes: u64,
     /// The rows would take this much with no limit, so that no read of a recent epoch needs the disk.
     pub wanted_bytes: u64,
+    /// The sealed versions would take this much more, if all of them were in memory.
+    pub wanted_past_bytes: u64,
     /// The index of the rows takes this much. No limit applies to it.
     pub index_bytes: u64,
     /// The size of the rows that are not in a checkpoint yet, and so cannot be evicted.
@@ -68,17 +71,21 @@ impl RowStore {
         let (ledger, row_bytes) = (self.ledger.lock(), self.arena.frames.row_bytes as u64);
         let recent = u64::from(ledger.nodes) + ledger.replaced.len() as u64;
         let wanted = if self.step.is_some() { ledger.versions } else { recent };
-        let frames = u64::from(self.arena.frames.last());
+        let frames = [&self.arena, &self.past.arena].map(|it| u64::from(it.frames.last()));
+        let (all_frames, sealed) = (frames.iter().sum::<u64>(), self.sealed());
+        let (index, table_bytes) = (
+            index_bytes(self.step.is_some(), ledger.nodes.into(), ledger.heap.records()),
+            sealed.table_bytes(),
+        );
+        let given_back = frames.map(|frames| frames.saturating_sub(LEAST_GIVEN_BACK.into()));
+        let [past_row, row] = self.frame_costs();
         RowMemory {
-            used_bytes: frames * row_bytes,
+            used_bytes: all_frames * row_bytes,
             wanted_bytes: wanted.max(self.arena.frames.used().into()) * row_bytes,
-            index_bytes: index_bytes(
-                self.step.is_some(),
-                ledger.nodes.into(),
-                ledger.heap.records(),
-            ) + frames * CHECKSUM_BYTES,
+            wanted_past_bytes: (sealed.versions() * past_row).div_ceil(row) * row_bytes,
+            index_bytes: index + sealed.index_bytes() + all_frames * CHECKSUM_BYTES + table_bytes,
             unsaved_bytes: ledger.unsaved.len() as u64 * self.shape.version_bytes(),
-            checksum_bytes: frames.saturating_sub(LEAST_GIVEN_BACK.into()) * CHECKSUM_BYTES,
+            checksum_bytes: given_back.iter().sum::<u64>() * CHECKSUM_BYTES + table_bytes,
             row_bytes,
         }
     }
@@ -94,6 +101,21 @@ impl RowStore {
     /// Sets how much memory the rows may take. [`RowStore::evict`] gives back what is over.
     pub fn limit(&self, bytes: u64) {
         self.arena.limit(bytes);
+        self.share_with_past();
+    }
+
+    /// The memory that a sealed row takes, and that any other does.
+    fn frame_costs(&self) -> [u64; 2] {
+        let row = self.arena.frames.row_bytes as u64 + CHECKSUM_BYTES;
+        [row + FrameTable::ROW_BYTES, row]
+    }
+
+    /// Gives the sealed rows the memory that the others leave, once each node has its newest.
+    fn share_with_past(&self) {
+        let taken = self.arena.frames.last().max(self.ledger.lock().nodes);
+        let (left, [past_row, row]) =
+            (self.arena.capacity().saturating_sub(taken), self.frame_costs());
+        self.limit_past(u64::from(left) * row / past_row);
     }
 
     /// Puts rows that were read from disk in memory, as far as there is room.
@@ -122,7 +144,7 @@ impl RowStore {
 
     /// Whether there are rows that have not been loaded since opening, and room for them.
     pub fn is_cold(&self) -> bool {
-        !self.cold.is_empty() && !self.arena.is_nearly_full(1)
+        (!self.cold.is_empty() && !self.arena.is_nearly_full(1)) || self.is_past_cold()
     }
 
     /// Loads rows from disk, a block at a time, until [`RowStore::is_cold`] is false or it has read
@@ -150,6 +172,12 @@ impl RowStore {
             self.load(&Vec::from_iter(rows.map(|((key, cell), _)| (key.slot, key.stamp, cell))));
             bytes = bytes.saturating_sub(buffer.len() as u64);
         }
+        self.share_with_past();
+        while bytes > 0
+            && let Some(read) = self.warm_past(&mut buffer)?
+        {
+            bytes = bytes.saturating_sub(read);
+        }
         Ok(())
     }
 
@@ -158,6 +186,8 @@ impl RowStore {
     pub fn evict(self: &Arc<Self>, in_use: Epoch, wanted: &Retention) {
         while self.evict_replaced(in_use, wanted) {}
         self.recycle(&mut self.ledger.lock());
+        self.share_with_past();
+        self.evict_past();
         let is_crowded = self.arena.is_nearly_full(2);
         match is_crowded {
             true => self.heat.start_counting(self.ledger.lock().nodes),
@@ -165,10 +195,7 @@ impl RowStore {
         }
         // Memory can be returned to the kernel only from the end, so every row in a frame above the
         // capacity must go.
-        let capacity = self.arena.capacity();
-        let over = self.arena.frames.last().saturating_sub(capacity) as usize;
-        let is_over = over > (capacity / SLACK) as usize
-            || over * self.arena.frames.row_bytes > 8 * HUGE_PAGE_BYTES;
+        let (capacity, is_over) = (self.arena.capacity(), self.arena.is_over());
         // Free frames do not show that the shortage is over. The capacity follows the free memory, and a
         // rise of a few percent frees that many, even if most rows are on disk.
         if is_crowded || is_over {
@@ -363,7 +390,7 @@ impl RowStore {
             drop(lease);
             pace(bytes);
         }
-        Ok(())
+        self.scrub_past(pace)
     }
 }
 

@@ -18,6 +18,9 @@ use super::heat::Heat;
 use super::index::Index;
 use super::ledger::{FileUse, GROUP, Ledger};
 use super::packing::Packing;
+use super::past::Past;
+use super::sealed::{Listing, Sealed, SealedStep};
+use super::sealing::NewSteps;
 use super::version::{Stamp, Step, Version};
 use crate::disk::folder::{Folder, Kind};
 use crate::machine::{Frame, Vacant};
@@ -66,6 +69,7 @@ pub(crate) struct RowStore {
     pub(super) window: Option<i64>,
     pub(super) index: Index,
     pub(super) arena: Arena,
+    pub(super) past: Past,
     pub(super) files: Files,
     pub(super) generation: Generation,
     pub(super) heat: Heat,
@@ -93,8 +97,9 @@ impl RowStore {
             window: schema.timed.and_then(|timed| timed.window),
             index: Index::new(if step.is_some() { 0 } else { imported }, step.is_some()),
             arena: Arena::new(row_bytes),
+            past: Past::new(row_bytes),
             files: Files::new(folder.clone()),
-            generation: Generation::new(kept.clone()),
+            generation: Generation::new(kept.clone(), Sealed::new(step.map_or(1, |step| step.0))),
             heat: Heat::default(),
             has_evicted_rows: false.into(),
             cold: ColdBlocks::new(step.is_some()),
@@ -108,7 +113,10 @@ impl RowStore {
                 entry.verify(&folder.dir)?;
             }
         }
-        store.load_index()?;
+        let listing = Listing::read(&folder.dir, manifest)?;
+        store.load_index(listing.through)?;
+        let added = SealedStep::open_all(folder, manifest, &listing.steps)?;
+        store.adopt_steps(NewSteps { listing, added });
         store.cold.list(&store.files.current());
         Ok(store)
     }
@@ -123,8 +131,21 @@ impl RowStore {
     /// those. `births` gives each slot with the epoch at which its present node was created, or the
     /// greatest epoch if it is vacant.
     pub fn forget_earlier_nodes(&self, births: impl Iterator<Item = (u32, Epoch)>) {
+        let (mut births, mut group) =
+            (births.filter(|&(_, born)| born > Epoch::IMPORT), Vec::new());
+        loop {
+            group.extend(births.by_ref().take(GROUP));
+            if group.is_empty() {
+                return;
+            }
+            self.forget_sealed(&group);
+            self.forget_in_index(group.drain(..));
+        }
+    }
+
+    fn forget_in_index(&self, births: impl Iterator<Item = (u32, Epoch)>) {
         let ledger = &mut *self.ledger.lock();
-        for (slot, born) in births.filter(|&(_, born)| born > Epoch::IMPORT) {
+        for (slot, born) in births {
             if let earlier @ 1.. = self.index.history(slot).count_at(Epoch(born.0 - 1)) {
                 ledger.keep_only(&self.index, slot, |at| at >= earlier as usize);
                 if !ledger.garbage.has_freed(ledger.garbage.added_records().saturating_sub(CHUNK)) {
@@ -146,7 +167,12 @@ impl RowStore {
         epoch <= Stamp::MAX_EPOCH && (rows.len() < most || most_for_one_node() < Some(most))
     }
 
-    /// The number of versions that the store holds, of all its nodes together.
+    /// The number of versions in sealed steps.
+    pub fn sealed_versions(&self) -> u64 {
+        self.sealed().versions()
+    }
+
+    /// The number of versions in the index, of all its nodes together.
     pub fn versions(&self) -> u64 {
         self.ledger.lock().versions
     }
@@ -189,6 +215,11 @@ impl RowStore {
             self.note_frame(frame, (slot, stamp), id, digest);
             all = mix(mix(all ^ digest).wrapping_add(time as u64 ^ u64::from(slot) << 32));
             let version = Version { stamp, time, location: None, frame: Some(frame) };
+            if let Some((step, previous)) = self.step.zip(previous)
+                && step.shows(&previous, &version, i64::MIN)
+            {
+                ledger.backlog.add(step.ceiling(time));
+            }
             self.index.push(&mut ledger.heap, slot, version, |page| ledger.garbage.add_page(page));
             ledger.longest = ledger.longest.max(self.index.history(slot).len());
             ledger.unsaved.push_back(Key { slot, stamp, time });
@@ -204,6 +235,7 @@ impl RowStore {
     /// disk.
     pub fn forget(&self, slots: &[u32]) {
         for slots in slots.chunks(GROUP) {
+            self.forget_sealed(&Vec::from_iter(slots.iter().map(|&slot| (slot, Epoch(u64::MAX)))));
             let ledger = &mut *self.ledger.lock();
             slots.iter().for_each(|&slot| ledger.keep_only(&self.index, slot, |_| false));
         }
@@ -225,7 +257,8 @@ impl RowStore {
 
     /// Frees the frames, files and index memory that no lease can reach any more.
     pub(super) fn recycle(&self, ledger: &mut Ledger) {
-        ledger.garbage.free(&self.generation, &self.arena.frames, &mut ledger.heap, &self.files);
+        let frames = [&self.arena.frames, &self.past.arena.frames];
+        ledger.garbage.free(&self.generation, frames, &mut ledger.heap, &self.files);
         self.index.pages.give_back(&mut ledger.heap);
         self.arena.give_back_checksums();
     }

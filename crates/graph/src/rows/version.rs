@@ -65,7 +65,7 @@ impl Step {
 
     /// The first start of a step at or after `time`.
     #[inline(always)]
-    fn ceiling(self, time: i64) -> i64 {
+    pub fn ceiling(self, time: i64) -> i64 {
         match time.rem_euclid(self.0) {
             0 => time,
             past => time.saturating_add(self.0 - past),
@@ -92,19 +92,41 @@ impl Step {
         (next.time > i64::MIN && !range.is_empty() && horizon <= *range.end())
             || (version.stamp.is_first() && horizon <= version.time)
     }
+
+    /// Whether it [shows](Step::shows), and such a read must find it in the index, when the steps have been
+    /// [sealed](super::sealed) `through` a time.
+    pub fn shows_unsealed(
+        self,
+        [version, next]: [&Version; 2],
+        horizon: i64,
+        through: i64,
+    ) -> bool {
+        (through == i64::MIN || self.ceiling(next.time) > through)
+            && self.shows(version, next, horizon)
+    }
 }
 
 /// Gives the start of the graph's window at a readable epoch, or `i64::MIN` if it has no window.
 pub(crate) type HorizonAt<'a> = &'a dyn Fn(Epoch) -> i64;
 
-/// Whether a read of any epoch in `kept` can return a version that `next` has replaced.
+/// What readers may ask of the index.
+#[derive(Clone, PartialEq, Eq)]
+pub(super) struct Needs {
+    pub epochs: Retention,
+    /// They all know the steps that have been sealed through this time.
+    pub sealed: i64,
+}
+
+/// Whether a read can look in the index for a version that `next` has replaced.
 pub(super) fn is_needed(
     [version, next]: [&Version; 2],
-    kept: &Retention,
+    needs: &Needs,
     step: Option<Step>,
     horizon_at: HorizonAt,
 ) -> bool {
-    let oldest_reader = kept.first_from(version.stamp.epoch());
+    let oldest_reader = needs.epochs.first_from(version.stamp.epoch());
     oldest_reader < next.stamp.epoch()
-        || step.is_some_and(|step| step.shows(version, next, horizon_at(oldest_reader)))
+        || step.is_some_and(|step| {
+            step.shows_unsealed([version, next], horizon_at(oldest_reader), needs.sealed)
+        })
 }

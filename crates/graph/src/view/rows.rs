@@ -23,6 +23,11 @@ impl Rows<'_> {
         gathering_bytes(rows, row_bytes)
     }
 
+    /// How many reads it has asked of the disk so far.
+    pub fn disk_reads(&self) -> u64 {
+        self.gathered.disk_reads
+    }
+
     /// Calls `each` with the id and the row of the next `count` nodes, or of all that are left. A row
     /// in memory is not copied. Any other is read from disk, which blocks.
     ///
@@ -105,7 +110,7 @@ impl View {
     }
 
     /// For each node, the range of times for which [`View::rows_as_of`] gives the same version as for
-    /// its time. The range ends at `Time::MAX` if this epoch has no later version.
+    /// its time, from the step of the horizon on. The range ends at `Time::MAX` if there is no later version.
     ///
     /// The start of a range is the same on every replica, so a client can use it to identify the
     /// version, for any time before the clock. The start is later than the node's time only if the node
@@ -117,7 +122,10 @@ impl View {
         ranges: &mut Vec<RangeInclusive<Time>>,
     ) -> Result<(), ReadError> {
         assert_eq!(nodes.len(), times.len());
-        self.with_slots(nodes, |slots| self.lease.ranges(slots, |at| times[at], ranges))
+        let created = |slot| self.state.nodes.slots.created.get(slot);
+        self.with_slots(nodes, |slots| {
+            self.lease.ranges((slots, times), self.when.horizon, created, ranges)
+        })
     }
 
     /// Calls `each` with the time and the row of every version of a node that a read as of `horizon` or

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use shoal_graph::*;
 use tempfile::TempDir;
 
-use crate::model::{Pair, Random, check_all, copy, schema, timed_schema};
+use crate::model::{Pair, Random, check_all, copy, schema, timed_schema, with_step};
 
 enum Logged {
     Epoch(Time, Vec<Part>),
@@ -62,12 +62,18 @@ fn lead(pair: &mut Pair) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
                 Logged::Epoch(pair.model.clock(pair.replica.applied()), Vec::new())
             }
             _ => {
-                let Pair { replica, random, .. } = pair;
+                let Pair { replica, random, model, .. } = pair;
                 pins.retain(|_| random.below(8) > 0);
                 pins.extend((random.below(4) == 0).then_some(horizon));
                 horizon = replica.applied().min(Epoch(horizon.0 + random.below(4) as u64));
                 let files = manifests.last().unwrap().files.iter().map(|file| file.name.clone());
                 let work = match random.below(5) {
+                    _ if model.schema.timed.is_some_and(|it| it.row_step > 1)
+                        && random.below(3) == 0 =>
+                    {
+                        let through = model.clock(replica.applied()) - random.skewed(60) as Time;
+                        Some(Work::Seal { through })
+                    }
                     0 => None,
                     1 => Some(Work::Nodes),
                     2 => {
@@ -152,6 +158,12 @@ fn replicas_that_merge_repeats_write_the_same_files() {
 #[test]
 fn replicas_with_a_window_write_the_same_files() {
     check(timed_schema(Some(40), false));
+}
+
+#[test]
+fn replicas_that_seal_steps_write_the_same_files() {
+    check(with_step(timed_schema(Some(40), false), 7));
+    check(with_step(timed_schema(Some(25), true), 4));
 }
 
 #[test]

@@ -17,5 +17,6 @@ mod random_histories;
 mod reclaiming;
 mod row_memory;
 mod row_times;
+mod sealed;
 mod upkeep;
 mod window;

@@ -54,6 +54,11 @@ pub fn timed_schema(window: Option<i64>, drop_idle: bool) -> Schema {
         .with_relation(|it| it.edge_ids = true)
 }
 
+/// The same schema with another `--row-step`.
+pub fn with_step(schema: Schema, row_step: i64) -> Schema {
+    Schema { timed: schema.timed.map(|timed| Timed { row_step, ..timed }), ..schema }
+}
+
 /// Imported entries have times from zero to this.
 const IMPORTED_TIMES: Time = 100;
 
@@ -65,6 +70,8 @@ struct Node {
     edges: EdgeData,
     members: HashSet<Handle>,
     rows: Vec<(Epoch, Vec<u8>)>,
+    /// The time that each of `rows` was written with.
+    row_times: Vec<Time>,
     /// When it got each row and edge.
     activity: Vec<(Epoch, Time)>,
 }
@@ -131,7 +138,10 @@ impl Model {
             activity[handle.0 as usize] = active;
             let (rows, activity) = (vec![(Epoch::IMPORT, bytes)], vec![(Epoch::IMPORT, active)]);
             model.handles.push(handle);
-            model.nodes.insert(handle, Node { id, list, edges, members, rows, activity });
+            let row_times = vec![Time::MIN];
+            model
+                .nodes
+                .insert(handle, Node { id, list, edges, members, rows, row_times, activity });
         }
         let mut writer =
             SegmentWriter::with_stripes_of(stripe_bytes, dir, &schema, PARTITION).unwrap();
@@ -220,6 +230,7 @@ impl Model {
         for (at, &handle) in part.rows[TableId::ROWS].nodes.iter().enumerate() {
             let node = self.nodes.get_mut(&handle).unwrap();
             node.rows.push((epoch, part.rows[TableId::ROWS].rows[at * width..][..width].to_vec()));
+            node.row_times.extend(part.rows[TableId::ROWS].row_times.get(at));
             node.activity
                 .extend(part.rows[TableId::ROWS].row_times.get(at).map(|&time| (epoch, time)));
             self.writings.push((handle, epoch));
@@ -342,6 +353,9 @@ impl Model {
         }
         assert!(packed == expected, "epoch {epoch}");
 
+        if let Some(timed) = self.schema.timed {
+            self.check_past_rows(view, &present, timed.row_step)?;
+        }
         self.check_lists(view, &present)?;
         if self.schema.has_edge_data() {
             self.check_subgraphs(view, &present)?;
@@ -357,6 +371,66 @@ impl Model {
                     error => return Err(error),
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Reads each node's row as of some times, asks when those versions start, and lists its versions.
+    fn check_past_rows(&self, view: &View, nodes: &[Handle], step: Time) -> Result<(), ReadError> {
+        let (epoch, horizon, mut random) = (view.epoch(), view.horizon(), Random(view.epoch().0));
+        let floor = |time: Time| time.saturating_sub(time.rem_euclid(step));
+        let versions_of = |node: &Handle| {
+            let (node, mut last) = (&self.nodes[node], None);
+            let written = node.rows.iter().zip(&node.row_times).take_while(|it| it.0.0 <= epoch);
+            Vec::from_iter(written.map(|((epoch, row), &time)| {
+                last = Some(last.map_or(time.min(self.clock(*epoch)), |last| time.max(last)));
+                (last.unwrap(), &row[..])
+            }))
+        };
+        let earliest = horizon.max(IMPORTED_TIMES - 9);
+        let span = (view.clock() + 9 - earliest) as usize;
+        let (asked, times): (Vec<_>, Vec<_>) = (nodes.iter().chain(nodes).chain(nodes))
+            .map(|&node| (node, earliest + random.below(span) as Time))
+            .unzip();
+        let (mut rows, mut ranges) = (Vec::new(), Vec::new());
+        view.rows_as_of(&asked, &times)
+            .for_each(usize::MAX, |id, row| rows.push((id, row.to_vec())))?;
+        view.row_ranges(&asked, &times, &mut ranges)?;
+        for (at, (node, versions)) in nodes.iter().zip(nodes.iter().map(versions_of)).enumerate() {
+            let as_of = |time| versions.iter().rposition(|it| it.0 <= floor(time)).unwrap_or(0);
+            for at in (at..asked.len()).step_by(nodes.len()) {
+                let (time, found) = (times[at], as_of(times[at]));
+                let (own, row) = versions[found];
+                assert_eq!(
+                    rows[at],
+                    (self.nodes[node].id, row.to_vec()),
+                    "{node} as of {time} at {epoch}"
+                );
+                let start = if found == 0 { own } else { floor(own + step - 1) };
+                assert_eq!(
+                    *ranges[at].start(),
+                    start.max(floor(horizon)),
+                    "{node} as of {time} at {epoch}"
+                );
+            }
+            let is_shown = |&at: &usize| {
+                let (time, next) = (versions[at].0, versions.get(at + 1));
+                next.is_none_or(|next| {
+                    let last = floor(next.0 + step - 1).saturating_sub(1);
+                    (next.0 > Time::MIN && last >= horizon && last >= time && as_of(last) == at)
+                        || (at == 0 && time >= horizon)
+                })
+            };
+            let shown = (0..versions.len())
+                .filter(is_shown)
+                .map(|at| (versions[at].0, versions[at].1.to_vec()));
+            let mut listed = Vec::new();
+            for wanted in [0..2, 2..usize::MAX] {
+                view.some_row_versions(*node, horizon, wanted, |time, row| {
+                    listed.push((time, row.to_vec()))
+                })?;
+            }
+            assert_eq!(listed, Vec::from_iter(shown), "{node} at {epoch}");
         }
         Ok(())
     }

@@ -3,7 +3,7 @@
 use proptest::prelude::*;
 use shoal_graph::*;
 
-use crate::model::{Pair, copy, schema, timed_schema};
+use crate::model::{Pair, copy, schema, timed_schema, with_step};
 
 #[derive(Clone, Debug)]
 enum Step {
@@ -17,6 +17,8 @@ enum Step {
     },
     Checkpoint,
     CompactFully,
+    /// Seals the steps that ended this long before the clock, and prunes their versions.
+    Seal(Time),
     /// One step of compaction, if one is due.
     Merge,
     /// An epoch that moves the clock on by so much, in a graph that has one.
@@ -46,6 +48,7 @@ fn step() -> impl Strategy<Value = Step> {
            2 => Just(Step::Checkpoint),
            3 => Just(Step::CompactFully),
     6 => Just(Step::Merge),
+    3 => (0..9_i64).prop_map(Step::Seal),
     2 => (1..60_i64).prop_map(Step::Wait),
            8 => (0..4_u64).prop_map(Step::Evict),
            2 => (0..200_u64).prop_map(Step::LimitMemory),
@@ -68,6 +71,9 @@ fn schemas() -> impl Strategy<Value = Schema> {
         1 => Just(schema(1, Repeats::Merge).with_relation(|it| it.attributes = ColumnSet::unnamed(2))),
         1 => Just(timed_schema(None, false)),
         4 => (0..80_i64, any::<bool>()).prop_map(|(window, drops)| timed_schema(Some(window), drops)),
+        4 => (prop::option::weighted(0.8, 0..80_i64), any::<bool>(), 2..20_i64).prop_map(
+            |(window, drops, step)| with_step(timed_schema(window, drops && window.is_some()), step)
+        ),
     ]
 }
 
@@ -98,6 +104,11 @@ impl Run {
             }
             Step::Checkpoint => replica.compact(&mut |_| ()).unwrap(),
             Step::Merge => replica.merge(&mut |_| ()).unwrap(),
+            Step::Seal(ago) => {
+                let through = model.clock(applied).saturating_sub(ago);
+                replica.save_alone(Some(Work::Seal { through }), &mut |_| ()).unwrap();
+                replica.tidy(&mut |_| ()).unwrap();
+            }
             Step::Wait(_) if model.schema.timed.is_none() => (),
             Step::Wait(time) => {
                 self.pair.wait(time);
@@ -195,7 +206,12 @@ fn check_history(
     for step in steps {
         let checks = matches!(
             step,
-            Step::CompactFully | Step::Merge | Step::Evict(_) | Step::Restart | Step::Copy
+            Step::CompactFully
+                | Step::Seal(_)
+                | Step::Merge
+                | Step::Evict(_)
+                | Step::Restart
+                | Step::Copy
         );
         run.take(step);
         if checks {

@@ -305,7 +305,12 @@ impl Budget {
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
         let wanted: Vec<_> = rows.iter().map(|it| it.with_checksums(it.wanted_bytes)).collect();
-        for ((replica, rows), bytes) in replicas.iter().zip(&rows).zip(shares(budget, &wanted)) {
+        let past = Vec::from_iter(rows.iter().map(|it| it.with_checksums(it.wanted_past_bytes)));
+        // Sealed versions get only what the other rows of all replicas leave.
+        let first = budget.min(wanted.iter().sum());
+        let parts = shares(first, &wanted).into_iter().zip(shares(budget - first, &past));
+        for ((replica, rows), bytes) in replicas.iter().zip(&rows).zip(parts.map(|it| it.0 + it.1))
+        {
             replica.limit_row_memory(rows.fitting(bytes));
         }
 

@@ -63,8 +63,9 @@ impl Replicas {
     pub(super) async fn warm(&self, replica: &Arc<Replica>, until: Instant) -> Result<(), Damage> {
         while replica.is_cold() && Instant::now() < until {
             self.budget.measure(&self.ports.disk).await;
-            let threads =
-                (replica.row_memory().wanted_bytes / WARMING_BYTES).clamp(1, WARMING_THREADS);
+            let rows = replica.row_memory();
+            let threads = ((rows.wanted_bytes + rows.wanted_past_bytes) / WARMING_BYTES)
+                .clamp(1, WARMING_THREADS);
             let load = |_| {
                 let replica = replica.clone();
                 self.ports.disk.run(move || {

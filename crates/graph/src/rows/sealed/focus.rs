@@ -1,0 +1,80 @@
+//! Finds the times that most reads are as of, when not all sealed rows fit in memory.
+//!
+//! A loader with `time_slice` reads one slice after another. The *focus* is the steps that it is reading, and as
+//! many again after them. If all the rows that are valid in those fit, they are loaded ahead and not evicted.
+//! Readers need not announce anything.
+
+use std::ops::RangeInclusive;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::steps::Sealed;
+use crate::Time;
+
+/// Fewer samples of reads than this say nothing.
+const LEAST_READS: u64 = 16;
+/// This many slots are sampled to estimate how many rows a focus has.
+const SAMPLES: u32 = 2048;
+
+/// The reads whose searches begin at the steps with these ends.
+#[derive(Clone, PartialEq, Eq)]
+pub(in crate::rows) struct Focus(RangeInclusive<Time>);
+
+impl Focus {
+    /// What follows the `last` focus, given the reads since. It has no more than `room` rows of these `slots`.
+    pub fn next(last: Option<Self>, sealed: &Sealed, slots: u32, room: u32) -> Option<Self> {
+        let take = |step: &std::sync::Arc<super::SealedStep>| {
+            let reads = step.reads.load(Relaxed);
+            step.reads.store(reads / 2, Relaxed);
+            u64::from(reads)
+        };
+        let fits = |focus: &Self| focus.rows(sealed, slots) <= room.into();
+        let Some((first, width)) = busiest(&Vec::from_iter(sealed.steps.iter().map(take))) else {
+            return last.filter(fits);
+        };
+        let of_width = |width: usize| {
+            Self(sealed.end(first)..=sealed.end((first + width - 1).min(sealed.len() - 1)))
+        };
+        [2 * width, width + 1, width].into_iter().map(of_width).find(fits)
+    }
+
+    /// Whether it has all the rows of another.
+    pub fn covers(&self, other: &Self) -> bool {
+        self.0.contains(other.0.start()) && self.0.contains(other.0.end())
+    }
+
+    /// The steps that hold its versions of a slot.
+    pub fn steps_of(&self, sealed: &Sealed, slot: u32) -> impl Iterator<Item = usize> {
+        let mut is_done = false;
+        let steps = sealed.steps_of(slot, sealed.after(self.0.start() - 1));
+        steps.take_while(move |&step| {
+            !std::mem::replace(&mut is_done, sealed.end(step) >= *self.0.end())
+        })
+    }
+
+    /// Whether it has a slot's version in a step.
+    pub fn has(&self, sealed: &Sealed, step: usize, slot: u32) -> bool {
+        sealed.end(step) >= *self.0.start()
+            && sealed.before(slot, step).is_none_or(|before| sealed.end(before) < *self.0.end())
+    }
+
+    fn rows(&self, sealed: &Sealed, slots: u32) -> u64 {
+        let stride = slots.div_ceil(SAMPLES).max(1);
+        let sample = (0..slots).step_by(stride as usize);
+        sample.map(|slot| self.steps_of(sealed, slot).count() as u64).sum::<u64>()
+            * u64::from(stride)
+    }
+}
+
+/// The start and the length of the shortest run that has seven eighths of the reads.
+fn busiest(reads: &[u64]) -> Option<(usize, usize)> {
+    let all = Some(reads.iter().sum::<u64>()).filter(|&all| all >= LEAST_READS)?;
+    let (wanted, mut first, mut within) = (all - all / 8, 0, 0);
+    let runs = reads.iter().enumerate().filter_map(|(last, count)| {
+        within += count;
+        while within - reads[first] >= wanted {
+            (within, first) = (within - reads[first], first + 1);
+        }
+        (within >= wanted).then_some((first, last + 1 - first))
+    });
+    runs.min_by_key(|run| run.1)
+}

@@ -1,0 +1,253 @@
+//! All the sealed steps of a table, as a reader sees them, and the search for the step that has a row.
+//!
+//! The steps' bitmaps are also kept the other way round, in *planes*. A plane has a word for each slot, with a bit
+//! for each of 64 consecutive steps. So one cache miss finds a node's next version within two months of days.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::bitmap::{Bitmap, bits, transpose};
+use super::step::{Listing, SealedStep};
+use super::table::FrameTable;
+use crate::disk::folder::Kind;
+use crate::machine::{Subset, Words, prefetch_all};
+use crate::{Epoch, Manifest, Time, mix};
+
+const PLANE_STEPS: usize = 64;
+
+#[derive(Default)]
+struct Plane {
+    words: Words,
+    /// The words from this slot on are zero.
+    slots: AtomicU64,
+    /// The sum of the words, each times the [`weight`] of its slot.
+    checksum: AtomicU64,
+}
+
+fn weight(slot: u64) -> u64 {
+    mix(slot) | 1
+}
+
+impl Plane {
+    /// Only one thread at a time may change a plane.
+    fn change(&self, slot: u64, change: impl FnOnce(u64) -> u64) {
+        let old = self.words.get(slot);
+        let new = change(old);
+        if new != old {
+            self.words.set(slot, new);
+            let added = new.wrapping_sub(old).wrapping_mul(weight(slot));
+            self.checksum.store(self.checksum.load(Relaxed).wrapping_add(added), Relaxed);
+            self.slots.store(self.slots.load(Relaxed).max(slot + 1), Relaxed);
+        }
+    }
+
+    /// Enters the bitmaps of some steps, from the bit `first` on.
+    fn add(&self, first: usize, steps: &[Arc<SealedStep>]) {
+        for word in 0..steps.iter().map(|it| it.slots.words().len()).max().unwrap_or(0) {
+            let mut square = [0; 64];
+            for (row, step) in square[first..].iter_mut().zip(steps) {
+                *row = step.slots.words().get(word).copied().unwrap_or(0);
+            }
+            transpose(&mut square);
+            (64 * word as u64..).zip(square).for_each(|(at, new)| self.change(at, |old| old | new));
+        }
+    }
+
+    fn is_intact(&self) -> bool {
+        let terms =
+            (0..self.slots.load(Relaxed)).map(|it| self.words.get(it).wrapping_mul(weight(it)));
+        terms.fold(0, u64::wrapping_add) == self.checksum.load(Relaxed)
+    }
+}
+
+/// Steps are known by their index here, which may differ from one `Sealed` to the next. One whose files have been
+/// deleted keeps its place for as long as its plane is needed. No search for a readable row ends in such a step.
+#[derive(Clone)]
+pub(in crate::rows) struct Sealed {
+    /// These two are as in a [`Listing`].
+    pub through: Time,
+    complete_from: Time,
+    /// The graph's `--row-step`.
+    length: i64,
+    pub steps: Vec<Arc<SealedStep>>,
+    /// For each step, its end, its newest epoch, and its rows in memory.
+    ends: Vec<Time>,
+    newest: Vec<Epoch>,
+    pub tables: Vec<Arc<FrameTable>>,
+    /// They are shared with later values of this type, and so may have bits for further steps.
+    planes: Vec<Arc<Plane>>,
+}
+
+impl Sealed {
+    pub fn new(length: i64) -> Self {
+        let (steps, ends, newest, tables, planes) = Default::default();
+        let (through, complete_from) = (Time::MIN, Time::MIN);
+        Self { through, complete_from, length, steps, ends, newest, tables, planes }
+    }
+
+    /// The memory that the steps of a manifest take once they are open, without any rows.
+    pub fn bytes_of(manifest: &Manifest) -> u64 {
+        let sizes = Vec::from_iter(manifest.files_of(Kind::SealedSlots).map(|file| file.bytes));
+        let planes = sizes.chunks(PLANE_STEPS).filter_map(|plane| plane.iter().max());
+        Bitmap::memory_for(sizes.iter().sum()) + 64 * planes.sum::<u64>()
+    }
+
+    /// The memory of its bitmaps and planes.
+    pub fn index_bytes(&self) -> u64 {
+        let words: usize = self.steps.iter().map(|step| step.slots.words().len()).sum();
+        let planes: u64 = self.planes.iter().map(|plane| plane.slots.load(Relaxed)).sum();
+        Bitmap::memory_for(8 * words as u64) + 8 * planes
+    }
+
+    /// The memory that it takes to find the rows that are in memory.
+    pub fn table_bytes(&self) -> u64 {
+        self.tables.iter().map(|table| table.bytes()).sum()
+    }
+
+    pub fn versions(&self) -> u64 {
+        self.steps.iter().map(|step| u64::from(step.slots.count())).sum()
+    }
+
+    /// The steps that have their files.
+    pub fn held(&self) -> impl Iterator<Item = &Arc<SealedStep>> {
+        self.steps.iter().filter(|step| !step.is_empty())
+    }
+
+    pub fn listing(&self) -> Listing {
+        let steps = self.held().map(|step| step.listed.clone()).collect();
+        Listing { through: self.through, complete_from: self.complete_from, steps }
+    }
+
+    /// Becomes what a `listing` says. That leaves out any of its own steps, and then has the `added` ones. Returns
+    /// the tables of those that were left out.
+    pub fn follow(&mut self, listing: &Listing, added: &[Arc<SealedStep>]) -> Vec<Arc<FrameTable>> {
+        (self.through, self.complete_from) = (listing.through, listing.complete_from);
+        let mut dropped = Vec::new();
+        for (step, table) in self.steps.iter_mut().zip(&mut self.tables) {
+            let is_listed =
+                listing.steps.binary_search_by_key(&step.listed.end, |it| it.end).is_ok();
+            if !is_listed && !step.is_empty() {
+                *step = Arc::new(step.emptied());
+                dropped.push(std::mem::take(table));
+            }
+        }
+        for plane in (0..self.planes.len()).rev() {
+            let run = plane * PLANE_STEPS..self.steps.len().min((plane + 1) * PLANE_STEPS);
+            if self.steps[run.clone()].iter().all(|step| step.is_empty()) {
+                self.planes.remove(plane);
+                self.steps.drain(run.clone());
+                self.tables.drain(run);
+            }
+        }
+        let mut left = added;
+        while !left.is_empty() {
+            let first = self.steps.len() % PLANE_STEPS;
+            self.planes.extend((first == 0).then(Arc::default));
+            let steps;
+            (steps, left) = left.split_at(left.len().min(PLANE_STEPS - first));
+            self.planes.last().expect("it has room").add(first, steps);
+            self.steps.extend_from_slice(steps);
+        }
+        self.tables.resize_with(self.steps.len(), Arc::default);
+        (self.ends, self.newest) =
+            self.steps.iter().map(|it| (it.listed.end, it.listed.newest)).unzip();
+        dropped
+    }
+
+    pub fn len(&self) -> usize {
+        self.ends.len()
+    }
+
+    pub fn end(&self, step: usize) -> Time {
+        self.ends[step]
+    }
+
+    /// The step with this end, if it has its files.
+    pub fn index_of(&self, end: Time) -> Option<usize> {
+        self.ends.binary_search(&end).ok().filter(|&step| !self.steps[step].is_empty())
+    }
+
+    /// The first step that ends after a time, or the number of steps.
+    #[inline(always)]
+    pub fn after(&self, time: Time) -> usize {
+        let Some(&last) = self.ends.last().filter(|&&last| time < last) else { return self.len() };
+        // Usually no step is missing.
+        let back = (last.abs_diff(time) - 1) / self.length as u64;
+        let guess = (self.len() - 1).saturating_sub(back as usize);
+        let is_right = time < self.ends[guess] && (guess == 0 || self.ends[guess - 1] <= time);
+        if is_right { guess } else { self.ends.partition_point(|&end| end <= time) }
+    }
+
+    /// Replaces each of `steps` with the first from there on that has the slot beside it. If none has, the
+    /// result is no less than the number of steps.
+    #[inline(always)]
+    pub fn find<const N: usize>(&self, slots: &[u32], steps: &mut [u32; N]) {
+        let mut open = Subset::<N>::default();
+        (0..slots.len()).for_each(|at| open.add_if((steps[at] as usize) < self.len(), at));
+        while !open.is_empty() {
+            let words = |step: u32| &self.planes[step as usize / PLANE_STEPS].words;
+            prefetch_all(open.iter(), |at, fetch| {
+                fetch.add(words(steps[at]).word(slots[at].into()))
+            });
+            open.retain(|at| {
+                let (from, bit) = (steps[at], steps[at] % 64);
+                let later = words(from).get(slots[at].into()) >> bit;
+                steps[at] = from + later.trailing_zeros().min(64 - bit);
+                (later == 0) & ((steps[at] as usize) < self.len())
+            });
+        }
+    }
+
+    /// Whether a step that [`Sealed::find`] gave for a time is right at an epoch, whatever the node. Otherwise
+    /// it is right unless the node's newest version at that epoch is the answer.
+    #[inline(always)]
+    pub fn is_certain(&self, step: usize, time: Time, epoch: Epoch) -> bool {
+        (self.newest[step] <= epoch) & (self.complete_from <= time)
+    }
+
+    /// The steps that have or had a slot, from this one on.
+    pub fn steps_of(&self, slot: u32, from: usize) -> impl Iterator<Item = usize> {
+        let planes = self.planes.iter().enumerate().skip(from / PLANE_STEPS);
+        let steps = planes.flat_map(move |(at, plane)| {
+            let unwanted = from.saturating_sub(at * PLANE_STEPS);
+            let word = plane.words.get(slot.into()) >> unwanted << unwanted;
+            bits(word).map(move |bit| at * PLANE_STEPS + bit as usize)
+        });
+        steps.take_while(|&step| step < self.len())
+    }
+
+    /// The last step before this one that has or had a slot.
+    pub fn before(&self, slot: u32, step: usize) -> Option<usize> {
+        self.planes[..=step / PLANE_STEPS].iter().enumerate().rev().find_map(|(at, plane)| {
+            let wanted =
+                1_u64.checked_shl((step - at * PLANE_STEPS) as u32).map_or(!0, |it| it - 1);
+            let last = (plane.words.get(slot.into()) & wanted).checked_ilog2()?;
+            Some(at * PLANE_STEPS + last as usize)
+        })
+    }
+
+    pub fn has(&self, step: usize, slot: u32) -> bool {
+        self.planes[step / PLANE_STEPS].words.get(slot.into()) >> (step % 64) & 1 == 1
+    }
+
+    /// Makes a slot's version in a step unknown to all readers, because its node is gone.
+    pub fn forget(&self, step: usize, slot: u32) {
+        self.planes[step / PLANE_STEPS].change(slot.into(), |word| word & !(1 << (step % 64)));
+    }
+
+    pub fn planes(&self) -> usize {
+        self.planes.len()
+    }
+
+    /// Whether a plane and its steps are unchanged in memory. It may say no while the plane is being changed.
+    pub fn is_intact(&self, plane: usize) -> bool {
+        let is_intact = |step: usize| {
+            let listed = &self.steps[step].listed;
+            (self.ends[step], self.newest[step]) == (listed.end, listed.newest)
+                && self.steps[step].is_intact()
+        };
+        self.planes[plane].is_intact()
+            && (plane * PLANE_STEPS..self.len()).take(PLANE_STEPS).all(is_intact)
+    }
+}

@@ -1,0 +1,201 @@
+//! The frames of those rows of one sealed step that are in memory, by slot.
+//!
+//! It is a hash table with linear probing, so its memory follows the rows in memory and not those on disk. An
+//! entry is one word, with the slot, the frame and the row's *heat*, which reads raise and eviction lowers.
+//!
+//! One thread at a time adds and removes entries, and any number read without a lock. A reader may miss an entry
+//! that is being moved, and then gets the row from disk. It never finds a wrong one.
+
+use std::ops::Range;
+use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
+use std::sync::atomic::{AtomicU32, AtomicU64};
+
+use crate::machine::{Frame, SharedWords};
+use crate::rows::history::frame_of;
+
+/// One degree of heat, and the most that an entry has.
+const HEAT: u64 = 1 << Frame::BITS;
+const HOTTEST: u64 = 3 * HEAT;
+/// The entries of a cache line.
+const LINE: usize = 8;
+/// A table takes at least one page.
+const LEAST_ENTRIES: usize = 512;
+/// A prime. Eviction takes the lines in steps of this many, since in their own order the entries would be
+/// densest just ahead of it, and searches there would be long.
+const STRIDE: u64 = (1 << 31) - 1;
+
+#[derive(Default)]
+pub(in crate::rows) struct FrameTable {
+    entries: Option<SharedWords>,
+    count: AtomicU32,
+}
+
+impl FrameTable {
+    /// About what a row takes here, in a table that is between a third and two thirds full.
+    pub const ROW_BYTES: u64 = 20;
+
+    /// A copy with room for this many rows, which must include its own.
+    pub fn resized(&self, rows: u32) -> Self {
+        let len = (rows as usize * 3).div_ceil(2).next_multiple_of(LEAST_ENTRIES);
+        // The message must include the system's error, by which a server recognizes that it is out of memory.
+        let map = || SharedWords::new(len).unwrap_or_else(|it| panic!("a table cannot grow: {it}"));
+        let copy = Self { entries: (rows > 0).then(map), count: 0.into() };
+        let entries = self.entries().iter().map(|entry| entry.load(Relaxed));
+        entries.filter(|&entry| entry != 0).for_each(|entry| copy.add(entry));
+        copy
+    }
+
+    pub fn count(&self) -> u32 {
+        self.count.load(Relaxed)
+    }
+
+    /// How many rows it may hold.
+    pub fn room(&self) -> u32 {
+        (self.entries().len() * 2 / 3) as u32
+    }
+
+    /// Whether a smaller table would do.
+    pub fn is_sparse(&self) -> bool {
+        let len = self.entries().len();
+        len > LEAST_ENTRIES * usize::from(self.count() > 0) && self.count() < self.room() / 3
+    }
+
+    pub fn bytes(&self) -> u64 {
+        size_of_val(self.entries()) as u64
+    }
+
+    /// Where the search for a slot begins. This does not read it.
+    #[inline(always)]
+    pub fn home(&self, slot: u32) -> Option<&AtomicU64> {
+        self.entries().get(self.place(slot))
+    }
+
+    /// The frame of a slot's row. With `is_counted`, the row becomes hotter.
+    #[inline(always)]
+    pub fn get(&self, slot: u32, is_counted: bool) -> Option<Frame> {
+        let (at, entry) = self.find(slot)?;
+        if is_counted && entry & HOTTEST != HOTTEST {
+            let _ = self.entries()[at].compare_exchange(entry, entry + HEAT, Relaxed, Relaxed);
+        }
+        frame_of(entry)
+    }
+
+    /// Adds a row that it lacks, and has [room](FrameTable::room) for.
+    pub fn insert(&self, slot: u32, frame: Frame) {
+        self.add(u64::from(slot) << 32 | u64::from(frame.number()));
+    }
+
+    pub fn remove(&self, slot: u32) -> Option<Frame> {
+        let (at, entry) = self.find(slot)?;
+        self.remove_at(at);
+        frame_of(entry)
+    }
+
+    /// How many turns it takes to visit all the rows.
+    pub fn turns(&self) -> usize {
+        self.entries().len() / LINE
+    }
+
+    /// The slots and frames of the rows of some turns.
+    pub fn rows(&self, turns: Range<usize>) -> impl Iterator<Item = (u32, Frame)> {
+        let entries = self.places(turns).map(|at| self.entries()[at].load(Acquire));
+        entries.filter_map(|entry| Some((slot_of(entry), frame_of(entry)?)))
+    }
+
+    /// Lowers the heat of a slot's row. Returns true if it had none left.
+    pub fn cool(&self, slot: u32) -> bool {
+        let hot = self.find(slot).filter(|(_, entry)| entry & HOTTEST != 0);
+        hot.map(|(at, entry)| self.entries()[at].store(entry - HEAT, Release)).is_none()
+    }
+
+    fn places(&self, turns: Range<usize>) -> impl Iterator<Item = usize> + use<> {
+        let all = self.turns();
+        let line = move |turn: usize| (turn as u64 * STRIDE % all as u64) as usize * LINE;
+        (turns.start..turns.end.min(all)).map(line).flat_map(|first| first..first + LINE)
+    }
+
+    #[inline(always)]
+    fn entries(&self) -> &[AtomicU64] {
+        self.entries.as_deref().unwrap_or_default()
+    }
+
+    #[inline(always)]
+    fn place(&self, slot: u32) -> usize {
+        let hash = u64::from(slot).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+        ((hash * self.entries().len() as u64) >> 32) as usize
+    }
+
+    #[inline(always)]
+    fn after(&self, at: usize) -> usize {
+        if at + 1 == self.entries().len() { 0 } else { at + 1 }
+    }
+
+    #[inline(always)]
+    fn find(&self, slot: u32) -> Option<(usize, u64)> {
+        let mut at = self.place(slot);
+        loop {
+            match self.entries().get(at)?.load(Acquire) {
+                0 => return None,
+                entry if slot_of(entry) == slot => return Some((at, entry)),
+                _ => at = self.after(at),
+            }
+        }
+    }
+
+    fn add(&self, entry: u64) {
+        assert!(self.count() < self.room());
+        let mut at = self.place(slot_of(entry));
+        while self.entries()[at].load(Relaxed) != 0 {
+            at = self.after(at);
+        }
+        self.entries()[at].store(entry, Release);
+        self.count.store(self.count() + 1, Relaxed);
+    }
+
+    /// Later entries move back into the hole, if their searches would otherwise end there.
+    fn remove_at(&self, mut hole: usize) {
+        let (entries, mut at) = (self.entries(), self.after(hole));
+        while let entry @ 1.. = entries[at].load(Relaxed) {
+            let distance = |from: usize| (at + entries.len() - from) % entries.len();
+            if distance(self.place(slot_of(entry))) >= distance(hole) {
+                entries[hole].store(entry, Release);
+                hole = at;
+            }
+            at = self.after(at);
+        }
+        entries[hole].store(0, Release);
+        self.count.store(self.count() - 1, Relaxed);
+    }
+}
+
+#[inline(always)]
+fn slot_of(entry: u64) -> u32 {
+    (entry >> 32) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use super::*;
+    use crate::mix;
+
+    #[test]
+    fn it_holds_what_a_map_would() {
+        let (mut table, mut map) = (FrameTable::default(), BTreeMap::new());
+        for at in 1..40_000 {
+            let (slot, frame) = ((mix(at) % 2000) as u32, frame_of(at).unwrap());
+            assert_eq!(table.get(slot, at % 2 == 0), map.get(&slot).copied());
+            if let Some(frame) = map.remove(&slot) {
+                assert_eq!(table.remove(slot), Some(frame));
+                continue;
+            }
+            if table.count() == table.room() {
+                table = table.resized(table.count() + 1);
+            }
+            table.insert(slot, frame);
+            map.insert(slot, frame);
+        }
+        assert_eq!(BTreeMap::from_iter(table.rows(0..usize::MAX)), map);
+    }
+}

@@ -1,0 +1,174 @@
+//! [Seals](super::sealed) the steps that the clock has passed, and deletes those that no epoch needs.
+//!
+//! All replicas must write the same files. So whether a version is sealed depends only on the manifest's epochs,
+//! and not on how far pruning has got: it is, if some readable epoch has both it and its successor in the window.
+//! A version that a pin needs as its node's newest stays in the index, whether or not it is also sealed.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+
+use super::file::{Key, read_cells};
+use super::files::file_at;
+use super::lease::Lease;
+use super::ledger::GROUP;
+use super::sealed::{Listing, SealedStep, StepWriter};
+use super::store::RowStore;
+use super::version::{HorizonAt, Step, Version};
+use crate::disk::folder::FileSet;
+use crate::retention::Retention;
+use crate::{Epoch, Manifest, StoreError, Time};
+
+/// One piece of work seals at most this many steps. Beyond the first, they may take up to the replica's size
+/// divided by `SHARE`, which is within the disk's reserve.
+const MOST_STEPS: usize = 32;
+const SHARE: u64 = 16;
+/// A file may take that share too, within these bounds. It is never rewritten, but may have to be mended.
+const FILE_BYTES: std::ops::Range<u64> = 16 << 20..4 << 30;
+
+/// A change to the sealed steps that has been written, and takes effect once its manifest is committed.
+#[must_use]
+pub(crate) struct NewSteps {
+    pub(super) listing: Listing,
+    pub(super) added: Vec<Arc<SealedStep>>,
+}
+
+/// A version that is to be sealed.
+struct Ended {
+    slot: u32,
+    version: Version,
+    end: Time,
+    first_reader: Epoch,
+}
+
+/// The first epoch in `kept` that needs a step, if any does.
+fn first_reader(step: &SealedStep, kept: &Retention, horizon_at: HorizonAt) -> Option<Epoch> {
+    Some(kept.first_from(step.listed.first_reader)).filter(|&it| horizon_at(it) <= step.listed.end)
+}
+
+impl RowStore {
+    /// The time through which to seal, if that is due in a graph with this clock.
+    pub fn due_sealing(&self, manifest: &Manifest, clock: Time) -> Option<Time> {
+        let (sealed, version_bytes) = (self.sealed().held().count(), self.shape.version_bytes());
+        let ledger = self.ledger.lock();
+        let (due, mut bytes) = (ledger.backlog.due(clock, ledger.nodes, version_bytes, sealed), 0);
+        let fitting = due.iter().take(MOST_STEPS).take_while(|(_, versions)| {
+            bytes += versions * version_bytes;
+            bytes <= manifest.bytes() / SHARE
+        });
+        fitting.last().or(due.first()).map(|step| step.0)
+    }
+
+    /// Whether sealing would delete a step, even if it sealed none.
+    pub fn has_needless_steps(&self, kept: &Retention, horizon_at: HorizonAt) -> bool {
+        self.sealed().held().any(|step| first_reader(step, kept, horizon_at).is_none())
+    }
+
+    /// About how much it writes to seal through a time.
+    pub fn sealing_bytes(&self, through: Time) -> u64 {
+        self.ledger.lock().backlog.versions_through(through) * self.shape.version_bytes()
+    }
+
+    /// For each pin, the bytes of the sealed steps that have left the window since, and that it needs.
+    pub fn sealed_for_pins(&self, kept: &Retention, horizon_at: HorizonAt) -> Vec<(Epoch, u64)> {
+        let (sealed, horizon) = (self.sealed(), horizon_at(kept.horizon()));
+        let bytes = |pin: Epoch| {
+            let (since, old) =
+                (horizon_at(pin), sealed.held().take_while(|it| it.listed.end < horizon));
+            let needed = old.filter(|it| it.listed.first_reader <= pin && since <= it.listed.end);
+            (pin, needed.map(|step| step.disk_bytes()).sum())
+        };
+        kept.pins().iter().copied().map(bytes).filter(|&(_, bytes)| bytes > 0).collect()
+    }
+
+    /// Seals the steps that end at or before `through`, which must be earlier than the clock at the epoch of
+    /// `manifest`. It also leaves out the steps that none of its epochs needs, and changes it to match.
+    pub fn seal(
+        self: &Arc<Self>,
+        (through, horizon_at): (Time, HorizonAt),
+        next_set: &mut dyn FnMut() -> FileSet,
+        manifest: &mut Manifest,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<NewSteps, StoreError> {
+        let (sealed, kept) = (self.sealed(), manifest.lists.kept.clone());
+        let (mut listing, mut needless) = (sealed.listing(), HashSet::new());
+        for step in sealed.held().filter(|step| first_reader(step, &kept, horizon_at).is_none()) {
+            step.files.iter().try_for_each(|file| file.keep_open())?;
+            needless.extend(&step.listed.files);
+        }
+        listing.steps.retain(|step| !needless.contains(&step.files[0]));
+        manifest.files.retain(|file| !needless.contains(&file.name));
+        let (old, after) = (listing.steps.len(), listing.through);
+        if let Some(step) = self.step.filter(|_| through > after) {
+            let ended = |version: &Version, next: &Version| {
+                let (end, reader) = (step.ceiling(next.time), kept.first_from(next.stamp.epoch()));
+                (after < end && end <= through && step.shows(version, next, horizon_at(reader)))
+                    .then_some((end, reader))
+            };
+            listing.through = through;
+            for writer in self.write_steps((step, after), ended, next_set, manifest, pace)? {
+                listing.steps.push(writer.finish(&mut manifest.files)?);
+            }
+        }
+        listing.complete_from = listing.complete_from.max(horizon_at(kept.horizon()));
+        listing.write(&next_set(), &mut manifest.files)?;
+        let added = SealedStep::open_all(&self.files.folder, manifest, &listing.steps[old..])?;
+        Ok(NewSteps { listing, added })
+    }
+
+    /// Writes each version for which `ended` gives the end of a step later than `after`, and a first reader.
+    fn write_steps(
+        self: &Arc<Self>,
+        (step, after): (Step, Time),
+        ended: impl Fn(&Version, &Version) -> Option<(Time, Epoch)>,
+        next_set: &mut dyn FnMut() -> FileSet,
+        manifest: &Manifest,
+        pace: &mut dyn FnMut(usize),
+    ) -> Result<Vec<StepWriter>, StoreError> {
+        let file_bytes = (manifest.bytes() / SHARE).clamp(FILE_BYTES.start, FILE_BYTES.end);
+        let (mut writers, mut buffer) = (BTreeMap::new(), Vec::new());
+        let mut slots = (0..manifest.slots()).filter(|&it| self.index.length(it) > 1).peekable();
+        while slots.peek().is_some() {
+            let (group, lease) =
+                (Vec::from_iter(slots.by_ref().take(GROUP)), Lease::for_upkeep(self));
+            self.index.prefetch_histories(group.iter().copied());
+            let mut due = Vec::new();
+            for slot in group {
+                let history = self.index.history(slot);
+                for at in 1..history.count_at(manifest.epoch) {
+                    let next = history.get(at);
+                    if step.ceiling(next.time) > after
+                        && let version = history.get(at - 1)
+                        && let Some((end, first_reader)) = ended(&version, &next)
+                    {
+                        due.push(Ended { slot, version, end, first_reader });
+                    }
+                }
+            }
+            let (files, cell_bytes) = (self.files.current(), self.shape.cell_bytes);
+            let on_disk = |it: &Ended| {
+                let location = it.version.location.expect("the checkpoint has saved it");
+                (file_at(&files, location), location)
+            };
+            for due in due.chunks(lease.rows_at_a_time()) {
+                buffer.resize(due.len() * cell_bytes, 0);
+                let cells = due.iter().zip(buffer.chunks_exact_mut(cell_bytes));
+                let cells = cells.filter(|(it, _)| it.version.frame.is_none());
+                let cells = cells.map(|(it, cell)| (on_disk(it).0, on_disk(it).1, cell));
+                read_cells(cells.collect(), self.has_evicted_rows(), due.len())?;
+                for (it, bytes) in due.iter().zip(buffer.chunks_exact(cell_bytes)) {
+                    let cell = match lease.checked(it.slot, it.version)? {
+                        Some(cell) => cell,
+                        None => on_disk(it).0.check(on_disk(it).1, bytes)?,
+                    };
+                    let key = Key { slot: it.slot, stamp: it.version.stamp, time: it.version.time };
+                    let begin = || StepWriter::new(it.end, self.shape, file_bytes, &next_set());
+                    let writer = writers.entry(it.end).or_insert_with(begin);
+                    writer.push((key, cell), it.first_reader, next_set)?;
+                }
+            }
+            drop(lease);
+            pace(GROUP * 16 + due.len() * cell_bytes);
+        }
+        Ok(writers.into_values().collect())
+    }
+}

@@ -1,0 +1,232 @@
+//! Finds the version of a row that a read gets: the newest at its epoch, or the one as of a time.
+//!
+//! As of a time, the [sealed steps](super::sealed) are asked first, and the [index](super::index) only if none of
+//! them has the node. Each stage runs over a block of nodes, so that their cache misses overlap.
+
+use std::ops::{Range, RangeInclusive};
+use std::sync::atomic::Ordering::Relaxed;
+
+use super::file::RowFile;
+use super::files::file_at;
+use super::index::History;
+use super::lease::Lease;
+use super::version::{Location, Step, Version};
+use crate::machine::{Subset, prefetch_all};
+use crate::{Damage, ReadError, Time};
+
+/// How many nodes go through each stage of a search together.
+pub(super) const BLOCK: usize = 256;
+
+/// Where the rows of a block of slots are, as of their times.
+pub(super) struct Division {
+    /// The indices in the block of the rows that are sealed, and of the others.
+    pub sealed: Subset<BLOCK>,
+    pub unsealed: Subset<BLOCK>,
+    /// For each that is sealed, its step.
+    pub steps: [u32; BLOCK],
+}
+
+impl Lease {
+    /// Says which rows of up to [`BLOCK`] slots are sealed.
+    #[inline(always)]
+    pub(super) fn divide(&self, slots: &[u32], times: &[Time]) -> Result<Division, ReadError> {
+        let (sealed, mut steps) = (self.sealed(), [0; BLOCK]);
+        steps.iter_mut().zip(times).for_each(|(step, &time)| *step = sealed.after(time) as u32);
+        if let Some(step) =
+            sealed.steps.get(steps[0] as usize).filter(|_| self.store.past.is_short())
+        {
+            step.reads.fetch_add(1, Relaxed);
+        }
+        sealed.find(slots, &mut steps);
+        let mut found = Division { sealed: Subset::default(), unsealed: Subset::default(), steps };
+        for (at, &step) in steps[..slots.len()].iter().enumerate() {
+            found.sealed.add_if((step as usize) < sealed.len(), at);
+            found.unsealed.add_if(step as usize >= sealed.len(), at);
+        }
+        let mut doubtful = Subset::<BLOCK>::default();
+        for at in found.sealed.iter() {
+            doubtful.add_if(!sealed.is_certain(steps[at] as usize, times[at], self.epoch), at);
+        }
+        if let Some(step) = self.store.step.filter(|_| !doubtful.is_empty()) {
+            let mut is_newest = [false; BLOCK];
+            self.search_some(slots, None, &doubtful, |at, newest, _| {
+                is_newest[at] = newest.stamp.is_first() || newest.time <= step.floor(times[at]);
+                found.unsealed.add_if(is_newest[at], at);
+            })?;
+            found.sealed.retain(|at| !is_newest[at]);
+        }
+        Ok(found)
+    }
+
+    /// Appends, for each slot, the range of times that have the same row as its time. No range begins before
+    /// the step of the `horizon`, since a sealed version's start is known only from the version before it.
+    pub fn ranges(
+        &self,
+        (slots, times): (&[u32], &[Time]),
+        horizon: Time,
+        created: impl Fn(u32) -> Time,
+        ranges: &mut Vec<RangeInclusive<Time>>,
+    ) -> Result<(), ReadError> {
+        let least = self.store.step.map_or(horizon, |step| step.floor(horizon));
+        for (first, (slots, times)) in
+            (0..).step_by(BLOCK).zip(slots.chunks(BLOCK).zip(times.chunks(BLOCK)))
+        {
+            let found = self.divide(slots, times).map_err(|error| error.after(first))?;
+            let (start, sealed) = (ranges.len(), self.sealed());
+            ranges.resize(start + slots.len(), Time::MIN..=Time::MAX);
+            for at in found.sealed.iter() {
+                let step = found.steps[at] as usize;
+                let from = sealed.before(slots[at], step).map(|it| sealed.end(it));
+                let from = from.filter(|&from| from > least).unwrap_or_else(|| created(slots[at]));
+                ranges[start + at] = from.max(least)..=sealed.end(step) - 1;
+            }
+            let searched = self.search_some(
+                slots,
+                Some(times),
+                &found.unsealed,
+                |at, version, (history, place)| {
+                    let next = (place + 1 < history.len()).then(|| history.get(place + 1));
+                    let next = next.filter(|next| next.stamp.epoch() <= self.epoch);
+                    if let Some(step) = self.store.step {
+                        let (from, last) = step.range(&version, next.as_ref()).into_inner();
+                        ranges[start + at] = from.max(least)..=last;
+                    }
+                },
+            );
+            searched.map_err(|error| error.after(first))?;
+        }
+        Ok(())
+    }
+
+    /// Calls `each` with the time and the row of each version of a node that a read as of `horizon` or
+    /// later can return. Of those versions, oldest first, only the ones with an index in `wanted` are
+    /// read and passed on.
+    pub fn versions(
+        &self,
+        slot: u32,
+        horizon: i64,
+        wanted: Range<usize>,
+        mut each: impl FnMut(i64, &[u8]),
+    ) -> Result<(), Damage> {
+        let (store, history, sealed) =
+            (&*self.store, self.store.index.history(slot), self.sealed());
+        let (count, mut bytes) = (history.count_at(self.epoch), vec![0; store.shape.cell_bytes]);
+        let Some(newest) = count.checked_sub(1).map(|last| history.get(last)) else {
+            return Ok(());
+        };
+        let mut read = |file: &RowFile, location: Location, each: &mut dyn FnMut(&[u8])| {
+            file.read(location, &mut bytes)?;
+            file.check(location, &bytes).map(|cell| each(cell.row))
+        };
+        let (steps, mut listed) =
+            (sealed.steps_of(slot, sealed.after(horizon.saturating_sub(1))), 0);
+        for step in steps.map(|step| &sealed.steps[step]).filter(|step| !step.is_empty()) {
+            let (file, location) = step.locate(slot);
+            let key = file.key(location)?;
+            if key.stamp >= newest.stamp || listed >= wanted.end {
+                break;
+            }
+            if horizon < step.listed.end || (key.stamp.is_first() && horizon <= key.time) {
+                if listed >= wanted.start {
+                    read(file, location, &mut |row| each(key.time, row))?;
+                }
+                listed += 1;
+            }
+        }
+        let is_shown = |&at: &u32| {
+            let shows = |step: Step| {
+                step.shows_unsealed(
+                    [&history.get(at), &history.get(at + 1)],
+                    horizon,
+                    sealed.through,
+                )
+            };
+            at + 1 == count || store.step.is_some_and(shows)
+        };
+        let shown = (0..count).filter(is_shown).take(wanted.end.saturating_sub(listed));
+        for version in shown.skip(wanted.start.saturating_sub(listed)).map(|at| history.get(at)) {
+            if let Some(cell) = self.checked(slot, version)? {
+                each(version.time, cell.row);
+            } else {
+                let location = version.location.expect("a row leaves memory only once it is saved");
+                let files = store.files.current();
+                read(file_at(&files, location), location, &mut |row| each(version.time, row))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`Lease::search`], for `some` of a block of slots.
+    #[inline(always)]
+    pub(super) fn search_some(
+        &self,
+        slots: &[u32],
+        times: Option<&[Time]>,
+        some: &Subset<BLOCK>,
+        mut each: impl FnMut(usize, Version, (History, u32)),
+    ) -> Result<(), ReadError> {
+        let (mut places, mut chosen, mut count) = ([0; BLOCK], [0; BLOCK], 0);
+        for at in some.iter() {
+            (places[count], chosen[count], count) = (at, slots[at], count + 1);
+        }
+        let time = times.map(|times| move |at: usize| times[places[at]]);
+        let each = |at: usize, version, history: (History, u32)| each(places[at], version, history);
+        self.search(&chosen[..count], time, each).map_err(|error| match error {
+            ReadError::Unknown(at) => ReadError::Unknown(places[at]),
+            other => other,
+        })
+    }
+
+    /// Finds in the index the version of each slot's row that a read as of its time gets, or the newest if there are
+    /// no times. It calls `each` with the slot's index in `slots`, the version, and the history
+    /// with the version's index in it. A node that was created after its time gets its first version.
+    ///
+    /// The search looks only at times. The version that it finds is seldom newer than the reader's
+    /// epoch, and is corrected afterwards if it is.
+    #[inline(always)]
+    pub(super) fn search(
+        &self,
+        slots: &[u32],
+        time: Option<impl Fn(usize) -> i64>,
+        mut each: impl FnMut(usize, Version, (History, u32)),
+    ) -> Result<(), ReadError> {
+        let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
+        let (as_of, mut searches) = (self.store.step.zip(time), Vec::new());
+        for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
+            prefetch_all(block, |&slot, fetch| index.prefetch_node(slot, fetch));
+            let histories = block.iter().map(|&slot| index.history(slot));
+            found.extend(histories.map(|it| (it, (it.len().saturating_sub(1), 0))));
+            if let Some((step, time)) = &as_of {
+                let sought =
+                    (first..).zip(&found).map(|(at, it)| it.0.search(step.floor(time(at))));
+                searches.extend(sought);
+                let (mut wide, pages) = (Subset::<BLOCK>::default(), &index.pages);
+                searches.iter().enumerate().for_each(|(at, it)| wide.add_if(it.is_wide(), at));
+                while !wide.is_empty() {
+                    prefetch_all(wide.iter(), |at, fetch| searches[at].prefetch_step(pages, fetch));
+                    wide.retain(|at| {
+                        searches[at].step(pages);
+                        searches[at].is_wide()
+                    });
+                }
+                prefetch_all(&searches, |search, fetch| search.prefetch_rest(pages, fetch));
+                let finished = searches.drain(..).map(|search| search.finish(pages));
+                found.iter_mut().zip(finished).for_each(|(it, place)| it.1 = place);
+            } else {
+                found.iter_mut().for_each(|(it, (place, record))| *record = it.record(*place));
+            }
+            prefetch_all(&found, |(it, (_, record)), fetch| it.prefetch(*record, fetch));
+            for (at, (history, (place, record))) in (first..).zip(found.drain(..)) {
+                let version = history.read(record);
+                if history.len() > 0 && version.stamp.epoch() <= self.epoch {
+                    each(at, version, (history, place));
+                } else {
+                    let count = history.count_at(self.epoch);
+                    let place = count.checked_sub(1).ok_or(ReadError::Unknown(at))?;
+                    each(at, history.get(place), (history, place));
+                }
+            }
+        }
+        Ok(())
+    }
+}
