@@ -8,7 +8,6 @@ use shoal_protocol::{ClusterMap, Error, Lack, ServerId};
 
 use crate::cluster::Process;
 use crate::process::lock;
-use crate::write_router::rank;
 
 /// A server that has a write is asked about its backlog once it has been silent for this long.
 const ASK_AFTER: Duration = Duration::from_millis(250);
@@ -32,7 +31,7 @@ impl<'a> Route<'a> {
     pub fn new(process: &'a Process, map: &ClusterMap, gateway: Option<ServerId>) -> Self {
         let (mut servers, now) = (Vec::from_iter(map.servers.keys().copied()), Instant::now());
         match gateway {
-            Some(_) => servers.sort_by_key(|&server| (Some(server) != gateway, rank(server))),
+            Some(_) => servers.sort_by_key(|&server| (Some(server) != gateway, server.rank())),
             None => fastrand::shuffle(&mut servers),
         }
         let (health, router) = (lock(&process.health), lock(&process.router));

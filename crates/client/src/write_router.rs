@@ -12,13 +12,10 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
+use shoal_protocol::limits::SMALL_WRITE_BYTES;
 use shoal_protocol::{ClusterMap, ServerId};
-use shoal_types::mix;
 
-/// Only writes up to this size share a gateway. Larger ones cost more in bytes than in calls, so
-/// they are better spread out.
-const SMALL_BYTES: usize = 256 << 10;
-/// How long hints are ignored after their gateway has failed.
+/// How long hints that name a gateway are ignored after it has failed.
 const DETOUR: Duration = Duration::from_secs(10);
 /// A write is overdue after this many times the usual latency.
 const OVERDUE_FACTOR: u32 = 3;
@@ -32,17 +29,12 @@ const BUSY_FOR: Duration = Duration::from_secs(1);
 /// A process asks a server about its backlog this often at most, however many writes wait there.
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
-/// The order in which servers replace a silent gateway. It is a hash and not the order of the ids,
-/// since servers with neighboring ids often fail together.
-pub fn rank(server: ServerId) -> u64 {
-    mix(!u64::from(server.0))
-}
-
 /// One process's current gateway, and the recent events that it was chosen by.
 #[derive(Default)]
 pub struct WriteRouter {
     gateway: Option<ServerId>,
-    detour_until: Option<Instant>,
+    /// When a write that was sent to each gateway last had to be acknowledged by another.
+    stood_in_for: HashMap<ServerId, Instant>,
     usual_wait: Duration,
     last_acknowledged: Option<Instant>,
     /// The gateway is a substitute that has acknowledged nothing yet.
@@ -68,16 +60,16 @@ pub struct Trip {
 
 impl WriteRouter {
     /// Until an acknowledgement has named a gateway, sends writes to the server that is first in
-    /// [`rank`], so that all processes use the same one.
+    /// [rank](ServerId::rank), so that all processes use the same one.
     pub fn begin(&mut self, map: &ClusterMap) {
         if self.last_acknowledged.is_none() && self.gateway.is_none() {
-            self.gateway = map.servers.keys().copied().min_by_key(|&server| rank(server));
+            self.gateway = map.servers.keys().copied().min_by_key(|server| server.rank());
         }
     }
 
     /// The server to try first. None for a large write, which may go to any server.
     pub fn gateway(&self, bytes: usize) -> Option<ServerId> {
-        self.gateway.filter(|_| bytes <= SMALL_BYTES)
+        self.gateway.filter(|_| bytes <= SMALL_WRITE_BYTES)
     }
 
     /// How long a write may go unanswered before a second server is sent it too. That grows with the
@@ -90,7 +82,7 @@ impl WriteRouter {
     /// the gateway and has fallen silent, all later writes go to the substitute too.
     pub fn overdue(&mut self, at: ServerId, substitute: ServerId, now: Instant) {
         if self.gateway == Some(at) && !self.is_acknowledged(now) {
-            (self.gateway, self.detour_until) = (Some(substitute), Some(now + DETOUR));
+            self.gateway = Some(substitute);
             self.left.insert(at, now);
             self.is_untried = true;
         }
@@ -156,15 +148,18 @@ impl WriteRouter {
         {
             self.gateway = Some(acknowledged_by);
             self.left.remove(&acknowledged_by);
+            self.stood_in_for.remove(&acknowledged_by);
             self.left.insert(substitute, now);
         }
-        let was_stood_in_for =
-            planned == self.gateway && planned.is_some_and(|it| it != acknowledged_by);
-        if was_stood_in_for {
-            (self.gateway, self.detour_until) = (Some(acknowledged_by), Some(now + DETOUR));
-        } else if self.detour_until.is_none_or(|until| until <= now) {
-            self.gateway = hint.or(self.gateway);
+        if let Some(planned) = planned.filter(|&it| it != acknowledged_by) {
+            self.stood_in_for.insert(planned, now);
+            self.gateway = self.gateway.filter(|&it| it != planned).or(Some(acknowledged_by));
         }
+        // Other hints are still followed, so that one substitute does not get the writes of many gateways.
+        let has_failed = |hint: &ServerId| {
+            self.shuns(*hint, now) || self.stood_in_for.get(hint).is_some_and(|&at| now < at + DETOUR)
+        };
+        self.gateway = hint.filter(|it| !has_failed(it)).or(self.gateway);
     }
 }
 
@@ -206,6 +201,13 @@ mod tests {
     }
 
     #[test]
+    fn the_other_gateways_stay_in_use_while_one_has_failed() {
+        let (mut router, now) = (WriteRouter::through(ServerId(1)), Instant::now());
+        assert_eq!(after(&mut router, 3, Some(2), now), Some(2));
+        assert_eq!(after(&mut router, 2, Some(1), now), Some(2));
+    }
+
+    #[test]
     fn a_gateway_is_left_for_one_late_write_only_if_it_acknowledges_no_others() {
         let (mut router, now) = (WriteRouter::default(), Instant::now());
         after(&mut router, 1, Some(1), now);
@@ -219,7 +221,7 @@ mod tests {
     fn a_gateway_that_answers_before_its_substitute_gets_the_writes_back() {
         let (mut router, now) = (WriteRouter::through(ServerId(1)), Instant::now());
         router.overdue(ServerId(1), ServerId(2), now);
-        let (planned, hint) = (Some(ServerId(1)), Some(ServerId(4)));
+        let (planned, hint) = (Some(ServerId(1)), Some(ServerId(2)));
         router.note(Trip { planned, acknowledged_by: ServerId(1), hint, wait: DETOUR }, now);
         assert_eq!(router.gateway(100), planned);
         assert!(router.has_left(ServerId(2), now));

@@ -34,6 +34,10 @@ pub const MAX_IMPORTED_BOOKMARKS: usize = 1000;
 /// This header of an acknowledgement names the server to which the client should send its small writes.
 pub const GATEWAY_HEADER: &str = "shoal-gateway";
 
+/// Only writes up to this size share a gateway. Larger ones cost more in bytes than in calls, so
+/// they are better spread out.
+pub const SMALL_WRITE_BYTES: usize = 256 << 10;
+
 /// This header of an acknowledgement has the version of the server's [map](crate::ClusterMap). A client
 /// that never reads learns from it that the servers have changed.
 pub const MAP_HEADER: &str = "shoal-map";

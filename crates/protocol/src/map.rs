@@ -15,6 +15,14 @@ use crate::history::Lineage;
 pub struct ServerId(pub u32);
 shoal_wire::newtype! { ServerId(u32) }
 
+impl ServerId {
+    /// The order in which servers become gateways, or replace a silent one. It is a hash and not the order of the
+    /// ids, since servers with neighboring ids often fail together.
+    pub fn rank(self) -> u64 {
+        shoal_types::mix(!u64::from(self.0))
+    }
+}
+
 impl fmt::Display for ServerId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         self.0.fmt(f)

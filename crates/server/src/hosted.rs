@@ -25,7 +25,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::budget::Budget;
 use crate::budget::headroom::Headroom;
 use crate::catalog::{Mirror, Proposer};
-use crate::gateway::{Call, Gateway, choice};
+use crate::gateway::{Call, Gateway};
 use crate::graph_folders::GraphFolders;
 use crate::meters::METERS;
 use crate::ports::live::Catalog;
@@ -316,10 +316,8 @@ impl Hosted {
 
     /// Where writers should send their next small writes.
     pub fn next_gateway(&self) -> ServerId {
-        let (leader, state) = (self.mirror.seats().borrow().leader.clone(), self.mirror.state());
-        let leader = state.layout.roster().find(|(_, it)| Some(&it.address) == leader.as_ref());
-        let leader = leader.map_or(self.replicas.ports().me.server, |(id, _)| id);
-        choice::advise(&state, leader, rand::random())
+        let leader = self.mirror.seats().borrow().leader.clone();
+        self.gateway.advise(leader.as_deref())
     }
 
     /// The version of the map that this server gives to the graph's clients.

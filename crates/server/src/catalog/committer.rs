@@ -4,13 +4,14 @@
 //! load, entries are spaced out, because each epoch costs every server some work, however few writes it
 //! holds. With no commands at all an empty entry goes now and then, to carry catalog time forward.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Command, Entry, Order, Refusal, Verdict};
+use shoal_catalog::{Command, Entry, Order, Refusal, States, Verdict};
 use shoal_graph::Replica;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
 use shoal_replication::{Group, MAX_COMMAND_BYTES, Role};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use super::wire::{self, Led, Undecided};
@@ -20,6 +21,10 @@ const SPACING: Duration = Duration::from_millis(25);
 /// The least time after an entry with an urgent write, which means that writers are waiting for an
 /// acknowledgement before they send more.
 const URGENT_SPACING: Duration = Duration::from_millis(8);
+/// Each entry is sent to every server. So in a large cluster the two spacings are this long for each server, up to
+/// [`MOST_SPACING`] and a third of that.
+const SPACING_PER_SERVER: Duration = Duration::from_micros(300);
+const MOST_SPACING: Duration = Duration::from_millis(80);
 /// The next entry also waits at least this long for each command in the last. That holds all writers
 /// together to 40,000 writes a second, which bounds the catalog's table of recent writes' keys. They
 /// wait in one queue, so none can shut out the others.
@@ -51,9 +56,9 @@ pub(super) struct Committer(mpsc::Sender<Waiting>);
 
 impl Committer {
     /// The committer, and the loop that does its work.
-    pub fn new(group: Group, retention: Duration) -> (Self, impl Future<Output = ()> + use<>) {
+    pub fn new(group: Group, retention: Duration, states: watch::Receiver<Arc<States>>) -> (Self, impl Future<Output = ()> + use<>) {
         let (queue, waiting) = mpsc::channel(MAX_WAITING);
-        (Self(queue), run(group, retention, waiting))
+        (Self(queue), run(group, retention, states, waiting))
     }
 
     pub async fn propose(&self, command: Order) -> Led<Verdict> {
@@ -74,7 +79,7 @@ impl Committer {
     }
 }
 
-async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waiting>) {
+async fn run(group: Group, retention: Duration, states: watch::Receiver<Arc<States>>, mut queue: mpsc::Receiver<Waiting>) {
     // The term and the moment of this leader's last entry.
     let mut previous: Option<(u64, Instant)> = None;
     let mut leader = 0;
@@ -88,7 +93,10 @@ async fn run(group: Group, retention: Duration, mut queue: mpsc::Receiver<Waitin
         let is_urgent = |one: &Waiting| {
             one.command.command().and_then(Command::commit).is_some_and(|it| it.urgent)
         };
-        let spacing = if batch.iter().any(is_urgent) { URGENT_SPACING } else { SPACING };
+        let servers = states.borrow().root.layout.roster().count() as u32;
+        let wide = (SPACING_PER_SERVER * servers).min(MOST_SPACING);
+        let spacing =
+            if batch.iter().any(is_urgent) { URGENT_SPACING.max(wide / 3) } else { SPACING.max(wide) };
         let spacing = spacing.max(SPACING_PER_COMMAND * batch.len() as u32);
         if since.is_none() {
             leader = rand::random();

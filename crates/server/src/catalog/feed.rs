@@ -4,8 +4,11 @@
 //! recently heard from a majority. Otherwise it asks the other members, a moment apart, and stays with
 //! whichever answers first. So a paused member delays its mirrors by only 0.1 to 0.2 seconds, and no
 //! timeout has to tell a slow member from a dead one.
+//!
+//! In a large cluster a mirror first asks those above it in the [`tree`], and treats them just as it does members.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -16,10 +19,10 @@ use shoal_protocol::hedging::Hedged;
 use shoal_replication::Group;
 use tokio::time::{sleep, timeout};
 
-use super::member::BEAT;
 use super::moment::Moment;
+use super::sending::{BEAT, Offer};
 use super::wire::{Feed, STALE};
-use super::{Mirror, Peers};
+use super::{Mirror, Peers, tree};
 
 const LATE: Duration = BEAT.saturating_mul(2);
 /// How long to wait after every member has been asked, before asking them all again.
@@ -85,14 +88,18 @@ impl Feeder {
         let Source { sent, first: mut feed, mut rest, .. } = source;
         loop {
             let (fresh, Some(update)) = (is_fresh(&feed), feed.update) else { return false };
-            if state.absorb(update) && state.root.revision > self.mirror.state().revision {
+            let is_whole = state.absorb(update);
+            if is_whole && state.root.revision > self.mirror.state().revision {
                 self.peers.known().advance_to(state.root.clone());
                 self.mirror.show(state);
             }
-            if let Some(confirmed) = feed.confirmed
-                && let Some(asked) = confirmed.asked(sent)
-            {
-                self.mirror.confirm(&confirmed.newest, asked);
+            let round = feed.confirmed.and_then(|it| Some((it.asked(sent)?, it.newest)));
+            if let Some((asked, newest)) = &round {
+                self.mirror.confirm(newest, *asked);
+            }
+            if is_whole && tree::has_branches(&state.root.layout) {
+                let (states, round) = (Some(Arc::new(state.clone())), round.map(|it| (it.1, it.0)));
+                self.mirror.pass_on(Offer { seats: feed.seats.clone(), states, round });
             }
             self.mirror.hear_of(feed.seats, fresh);
             if !fresh {
@@ -105,8 +112,8 @@ impl Feeder {
         }
     }
 
-    /// The members to ask, in order: this server's own, then the last one used if it was healthy,
-    /// then the others. The leader comes last, since it is the busiest.
+    /// The servers to ask, in order: this server's own member or those above it in the tree, then the last member
+    /// used if it was healthy, then the others. The leader comes last, since it is the busiest.
     fn candidates(&self, last: Last) -> Vec<String> {
         let seats = self.mirror.seats().borrow().clone();
         let mut members = seats.members;
@@ -120,6 +127,16 @@ impl Feeder {
                 did_well.is_none(),
             )
         });
+
+        if !members.contains(&self.own) {
+            let (state, failed) = (self.mirror.state(), last.filter(|it| !it.1).map(|it| it.0));
+            let above = tree::ancestors(&state.layout, &self.own).into_iter();
+            let above = above.filter(|it| it.silent_since.is_none()).map(|it| &it.address);
+            let is_fit = |it: &&String| Some(*it) != seats.leader.as_ref() && Some(*it) != failed.as_ref();
+            let above = Vec::from_iter(above.filter(is_fit).cloned());
+            members.retain(|member| !above.contains(member));
+            members.splice(..0, above);
+        }
 
         let (map, claimants) = (self.mirror.map(), self.peers.claimants());
         let others = map.servers.values().chain(&self.contacts).chain(&claimants);

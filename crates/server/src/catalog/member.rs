@@ -25,15 +25,11 @@ use super::hold::Hold;
 use super::machine::Machine;
 use super::moment::Moment;
 use super::past::Past;
+use super::sending::{BEAT, Offer, stream};
 use super::wire::{Confirmed, Feed, Led, Newest, Request, Seats, Undecided};
 
 const ROUND: Duration = Duration::from_millis(100);
 const ROUND_TIMEOUT: Duration = Duration::from_secs(2);
-/// A mirror is sent a message this often even if nothing has changed.
-pub(super) const BEAT: Duration = Duration::from_millis(100);
-/// The longest that a mirror's stream of updates lasts. This bounds what queues up for a paused mirror.
-/// It also bounds the error from clock drift, since a stream's times are measured from its start.
-const STREAM_LIFE: Duration = Duration::from_secs(5);
 
 /// This server's part in the Raft group. It is cheap to clone.
 #[derive(Clone)]
@@ -60,7 +56,7 @@ impl Member {
         let (machine, state) = Machine::new(recent.clone(), peers.known().clone());
         let fence = Fence { peers: peers.apart(), hold };
         let group = Group::start(config, disk, fence.clone(), machine);
-        let (committer, committing) = Committer::new(group.clone(), retention);
+        let (committer, committing) = Committer::new(group.clone(), retention, state.clone());
         let comparing = agreement::keep_comparing(group.clone(), state.clone(), peers.clone());
         let member = Self { group, state, recent, committer, round, fence };
         let confirming = member.clone().keep_confirming(peers.clone());
@@ -147,32 +143,22 @@ impl Member {
     /// The stream of updates for a mirror at `cursor`, whose server knows of this `past`. It is `None` if
     /// this server is not a member of the group, or is not proved to be in that history.
     pub fn feed(&self, cursor: Cursors, past: &Past) -> Option<impl Stream<Item = Feed> + use<>> {
-        let (member, arrived, root) = (self.clone(), Moment::now(), self.state().root.clone());
+        let (member, root) = (self.clone(), self.state().root.clone());
         // A cursor says which history it is in, unless its mirror is still empty.
         let is_proved = cursor.root.revision > 0
             || (root.revision >= past.trail.revision && !past.has_parted_from(&root));
-        let messages = futures::stream::unfold(Some(cursor), move |cursor| {
-            let member = member.clone();
-            async move {
-                let cursor = cursor.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
-                let feed = member.next_message(&cursor, arrived).await;
-                let cursor = feed.update.as_ref().map(|update| update.advance(&cursor));
-                Some((feed, cursor))
-            }
-        });
+        let messages = stream(cursor, move |cursor| member.clone().next_offer(cursor));
         (is_proved && self.group.status().role.is_serving()).then_some(messages)
     }
 
-    async fn next_message(mut self, cursor: &Cursors, arrived: Moment) -> Feed {
-        let has_news = |states: &Arc<States>| states.has_news_for(cursor);
+    async fn next_offer(mut self, cursor: Cursors) -> Offer {
+        let has_news = |states: &Arc<States>| states.has_news_for(&cursor);
         timeout(BEAT, self.state.wait_for(has_news)).await.ok();
         let status = self.group.status();
         let members = status.seats.into_iter().map(|seat| seat.address).collect();
         let seats = Seats { term: status.term, leader: status.leader, members };
-        let confirmed = self.round.borrow().clone().map(|round| Confirmed::new(round, arrived));
-        let state = self.state();
-        let update = state.updates_for(cursor).filter(|_| status.role.is_serving());
-        Feed { seats, update, confirmed }
+        let round = self.round.borrow().clone();
+        Offer { seats, states: status.role.is_serving().then(|| self.state()), round }
     }
 
     async fn keep_confirming(self, peers: Peers) {

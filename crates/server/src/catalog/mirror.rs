@@ -10,14 +10,18 @@ use std::collections::{BTreeMap, VecDeque};
 use std::sync::{Arc, Weak};
 use std::time::Instant;
 
+use futures::Stream;
 use parking_lot::{Mutex, RwLock};
-use shoal_catalog::{State, States};
+use shoal_catalog::{Cursors, State, States};
 use shoal_protocol::ClusterMap;
 use shoal_types::{Epoch, GraphId};
 use tokio::sync::watch;
+use tokio::time::timeout;
 
 use super::moment::Moment;
-use super::wire::{Newest, Seats};
+use super::sending::{BEAT, Offer, stream};
+use super::tree;
+use super::wire::{Feed, Newest, STALE, Seats};
 
 /// The most entries in [`Shared::confirmations`]. Under load they cover a quarter of an hour.
 const MAX_CONFIRMATIONS: usize = 10_000;
@@ -40,6 +44,8 @@ struct Shared {
     /// What majorities of the members have confirmed, as pairs of an epoch and an instant, both
     /// ascending. The epoch holds every write that was acknowledged before that instant.
     confirmations: RwLock<VecDeque<(Epoch, Moment)>>,
+    /// What the root's mirror passes on to others.
+    offer: watch::Sender<Offer>,
 }
 
 impl Mirror {
@@ -49,8 +55,8 @@ impl Mirror {
     }
 
     fn with_seats(seats: watch::Sender<Seats>) -> Self {
-        let (state, map, graphs, absent, confirmations) = Default::default();
-        Self(Arc::new(Shared { state, map, seats, graphs, absent, confirmations }))
+        let (state, map, graphs, absent, confirmations, offer) = Default::default();
+        Self(Arc::new(Shared { state, map, seats, graphs, absent, confirmations, offer }))
     }
 
     /// The mirror of a graph's catalog. It stops changing once the graph has been dropped. While anyone
@@ -118,6 +124,38 @@ impl Mirror {
     /// The addresses of those that are thought to be the members.
     pub fn members(&self) -> Vec<String> {
         self.0.seats.borrow().members.clone()
+    }
+
+    /// The stream of updates for another mirror, which is at `cursors`. It is `None` unless this one is a branch of
+    /// the [`tree`] and is up to date. An empty mirror must ask a member, which checks its history.
+    pub fn feed(&self, cursors: Cursors) -> Option<impl Stream<Item = Feed> + use<>> {
+        let offers = self.0.offer.subscribe();
+        let is_fresh = offers.borrow().round.as_ref().is_some_and(|it| it.1.elapsed() < STALE);
+        if !is_fresh || cursors.root.revision == 0 || !tree::has_branches(&self.state().layout) {
+            return None;
+        }
+        // Each message that arrives is passed on at once, so that no level of the tree adds a beat of its own.
+        let mut is_first = true;
+        Some(stream(cursors, move |cursors| {
+            let (mut offers, is_first) = (offers.clone(), std::mem::take(&mut is_first));
+            async move {
+                let has_news = |it: &Offer| it.states.as_ref().is_some_and(|it| it.has_news_for(&cursors));
+                let is_behind = |it: &Offer| it.states.as_ref().is_none_or(|it| it.root.revision < cursors.root.revision);
+                let waits = {
+                    let offer = offers.borrow_and_update();
+                    !has_news(&offer) && (!is_first || is_behind(&offer))
+                };
+                if waits {
+                    timeout(BEAT * 3 / 2, offers.changed()).await.ok();
+                }
+                offers.borrow().clone()
+            }
+        }))
+    }
+
+    /// Passes a message on to the mirrors that this one feeds.
+    pub(super) fn pass_on(&self, offer: Offer) {
+        self.0.offer.send_replace(offer);
     }
 
     /// Publishes new states. The graphs go first, so that whoever waits for a revision of the root

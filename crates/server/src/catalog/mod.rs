@@ -6,7 +6,8 @@
 //! messages from another history (`past`, `fence`).
 //!
 //! The gateway and the replicas never use the server's own member directly. They read the catalog
-//! through a [`Mirror`], which any member keeps up to date, and change it through a [`Proposer`], which
+//! through a [`Mirror`], which any member keeps up to date, in a large cluster by way of other
+//! mirrors (`tree`), and change it through a [`Proposer`], which
 //! finds the leader. So a server works the same whether or not it is in the group, and goes on working
 //! when its own member cannot.
 
@@ -22,7 +23,9 @@ mod moment;
 mod past;
 mod peers;
 mod proposer;
+mod sending;
 pub(crate) mod steward;
+mod tree;
 pub(crate) mod wire;
 
 pub(crate) use feed::Feeder;

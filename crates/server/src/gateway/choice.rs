@@ -1,35 +1,77 @@
 //! Chooses which servers should be the gateways for small writes.
 //!
-//! Writes that meet at one gateway share their calls, so there should be as few gateways as can carry
-//! the load. The first is the catalog's leader, since its commits need no call to another server to
-//! reach the leader. Others join as the rate of writes rises. Every server works out the same list from
-//! its mirror of the catalog.
+//! Writes that meet at one gateway share their calls, so there should be as few gateways as can carry the load
+//! with room to spare. Each works out how many that is, from the rate of writes in its mirror of the catalog and
+//! from what its own writes cost. They all put the servers in the same order.
+//!
+//! In a small cluster the catalog's leader comes first, since its commits need no call. In a large one the members
+//! come last, since a gateway's work would delay Raft.
 
 use std::time::Duration;
 
-use shoal_catalog::{Layout, State};
+use rand::seq::IndexedRandom;
+use shoal_catalog::{Layout, Server, State};
 use shoal_protocol::ServerId;
+use shoal_protocol::limits::SMALL_WRITE_BYTES;
 use shoal_types::Epoch;
 
-/// The writes a second that one gateway should take. Above that rate, more gateways are used.
-const WRITES_A_GATEWAY: f64 = 3000.0;
+use super::Gateway;
+use super::relays::MOST_DIRECT;
+
+/// The share of its async threads that a gateway should spend on writes.
+const LOAD: f64 = 0.3;
+/// The CPU time that a write takes at a gateway, with the network's: a base, and additions for each of its bytes
+/// and partitions.
+const COST: (f64, f64, f64) = (150e-6, 25e-9, 15e-6);
+/// There may be this many gateways, or the root of the servers if that is more. Each one makes rounds of its own.
+const MOST_GATEWAYS: usize = 4;
 /// The rate of writes is averaged over this many epochs, and over at least this much time.
 const RATE_EPOCHS: u64 = 32;
 const RATE_TIME: Duration = Duration::from_millis(250);
 
-/// Chooses the server to which a writer should send its small writes. Where there are several gateways,
-/// `random` picks one.
-pub(crate) fn advise(state: &State, leader: ServerId, random: u32) -> ServerId {
-    let gateways = gateways(&state.layout, leader, writes_a_second(state));
-    gateways[random as usize % gateways.len()]
+/// The seconds of CPU time that a gateway's recent small writes have taken, on average and by estimate.
+#[derive(Default)]
+pub(super) struct Cost(Option<f64>);
+
+impl Cost {
+    pub fn note(&mut self, bytes: usize, partitions: usize) {
+        if bytes <= SMALL_WRITE_BYTES {
+            let cost = COST.0 + COST.1 * bytes as f64 + COST.2 * partitions as f64;
+            self.0 = Some(self.0.map_or(cost, |usual| usual + (cost - usual) / 16.0));
+        }
+    }
 }
 
-fn gateways(layout: &Layout, leader: ServerId, writes_a_second: f64) -> Vec<ServerId> {
-    let count = 1 + (writes_a_second / WRITES_A_GATEWAY) as usize;
-    // Prefer the last servers, since the first ones are usually the catalog's members.
-    let others = layout.servers.iter().rev();
-    let others = others.filter(|&(&id, server)| id != leader && server.is_available());
-    [leader].into_iter().chain(others.map(|(&id, _)| id)).take(count).collect()
+impl Gateway {
+    /// Chooses the server to which a writer should send its next small writes. `leader` is the address of the
+    /// catalog's leader.
+    pub(crate) fn advise(&self, leader: Option<&str>) -> ServerId {
+        let (state, members) = (self.ports().state(), self.ports().catalog.members());
+        let threads = tokio::runtime::Handle::current().metrics().num_workers();
+        let load = writes_a_second(&state) * self.cost.lock().0.unwrap_or(0.0) / threads as f64;
+        let me = self.ports().me.server;
+        let first = leader.and_then(|leader| state.layout.server_at(leader)).unwrap_or(me);
+        let gateways = gateways(&state.layout, first, &members, load);
+        gateways.choose(&mut rand::rng()).copied().unwrap_or(me)
+    }
+}
+
+/// The gateways for writes that would keep this many servers' threads busy.
+fn gateways(layout: &Layout, leader: ServerId, members: &[String], load: f64) -> Vec<ServerId> {
+    let servers = layout.roster().count();
+    let count = (1 + (load / LOAD) as usize).min(MOST_GATEWAYS.max(servers.isqrt()));
+    let is_first = |id| id == leader && servers <= MOST_DIRECT;
+    let order = |(id, server): (ServerId, &Server)| {
+        (!is_first(id), members.contains(&server.address), id.rank(), id)
+    };
+    let able = layout.roster().filter(|&(id, server)| is_first(id) || server.is_available());
+    let mut able = Vec::from_iter(able.map(order));
+    if count < able.len() {
+        able.select_nth_unstable(count);
+        able.truncate(count);
+    }
+    able.sort_unstable();
+    able.into_iter().map(|it| it.3).collect()
 }
 
 fn writes_a_second(state: &State) -> f64 {
@@ -41,7 +83,7 @@ fn writes_a_second(state: &State) -> f64 {
 
 #[cfg(test)]
 mod tests {
-    use shoal_catalog::{Incarnation, Server, Standing, Time};
+    use shoal_catalog::{Incarnation, Standing, Time};
 
     use super::*;
 
@@ -56,11 +98,17 @@ mod tests {
             short_of_space: false,
             versions: Default::default(),
         };
-        let servers = (0..6).map(|id| (ServerId(id), server(id))).collect();
-        let layout = Layout { servers, ..Layout::default() };
-        let at = |rate| Vec::from_iter(gateways(&layout, ServerId(1), rate).iter().map(|id| id.0));
-        assert_eq!(at(100.0), [1]);
-        assert_eq!(at(7000.0), [1, 5, 3]);
-        assert_eq!(at(1e6), [1, 5, 3, 2, 0]);
+        let at = |count, load| {
+            let servers = (0..count).map(|id| (ServerId(id), server(id))).collect();
+            let members = [0, 1, 2].map(|id| server(id).address);
+            let gateways = gateways(&Layout { servers, ..Layout::default() }, ServerId(1), &members, load);
+            Vec::from_iter(gateways.iter().map(|id| id.0))
+        };
+        assert_eq!(at(6, 0.1), [1]);
+        assert!(matches!(at(6, 0.7)[..], [1, 3, 5] | [1, 5, 3]));
+        assert!(at(6, 1e6).len() == MOST_GATEWAYS && !at(6, 1e6).contains(&4));
+        // A large cluster spares the members, and keeps the gateways that it had.
+        assert!(at(100, 1e6).len() == 10 && at(100, 1e6).iter().all(|&id| id > 2 && id != 4));
+        assert_eq!(at(100, 0.7), at(100, 1e6)[..3]);
     }
 }

@@ -23,8 +23,8 @@
 //! In a graph with times, a write may be refused as being from the [`future`], or be [`held_up`] until a slower
 //! feed has caught up. Its acknowledgement counts its [`superseded`] rows.
 //!
-//! Concurrent writes share their calls to other servers ([`rounds`]), and [`choice`] tells writers
-//! which gateways to use.
+//! Concurrent writes share their calls to other servers ([`rounds`]), which in a large cluster go through
+//! [`relays`]. [`choice`] tells writers which gateways to use.
 //!
 //! A gateway keeps nothing that correctness depends on, so losing one loses no data. Its errors are
 //! exact: `Unavailable` means that no commit of this call can ever be accepted, and `WriteInDoubt` that
@@ -33,7 +33,7 @@
 //! if it could not be stored now ([`repeats`]).
 
 mod attempt;
-pub(crate) mod choice;
+mod choice;
 mod commit;
 mod fading;
 pub(crate) mod future;
@@ -45,6 +45,7 @@ mod members;
 mod newcomers;
 mod placing;
 mod queue;
+mod relays;
 mod repeats;
 pub(crate) mod request;
 mod resolve;
@@ -115,6 +116,7 @@ pub struct Gateway {
     /// The servers that had no room for the last parts that they were sent.
     full: Mutex<BTreeSet<ServerId>>,
     traffic: Arc<Traffic>,
+    cost: Mutex<choice::Cost>,
     newcomers: Mutex<Newcomers>,
     choices: Mutex<Choices>,
     held_up: HeldUp,
@@ -153,7 +155,7 @@ struct Job {
 impl Gateway {
     /// A gateway that reaches the catalog and the other servers by way of this server's `replicas`.
     pub fn new(replicas: Arc<Replicas>) -> Self {
-        let traffic = Arc::default();
+        let traffic = Traffic::new(replicas.clone());
         Self {
             queue: Queue::default(),
             directory: Directory::new(replicas.clone(), &traffic),
@@ -161,6 +163,7 @@ impl Gateway {
             releases: Rounds::new(replicas.clone(), &traffic),
             full: Mutex::default(),
             traffic,
+            cost: Mutex::default(),
             newcomers: Mutex::default(),
             choices: Mutex::default(),
             held_up: HeldUp::default(),
@@ -185,7 +188,8 @@ impl Gateway {
         call.deadline = call.deadline.min(Instant::now() + LONGEST_WRITE);
         let is_urgent = request.urgent;
         let (mut ticket, mut job, write) = self.admit(request, call).await?;
-        let (under_way, name) = (self.traffic.enter(is_urgent), job.name.clone());
+        let servers = self.ports().state().layout.servers.len();
+        let (under_way, name) = (self.traffic.enter(is_urgent, servers), job.name.clone());
         let carrying = self.carry(&mut job, &mut ticket, write);
         let outcome = self.unless_committed(&name, carrying, call.deadline).await;
         ticket.end(outcome.is_ok());
@@ -258,6 +262,7 @@ impl Gateway {
             let placed = self.place(job, &room, write, resolved).await?;
             let split;
             (split, write) = self.split(job, room, placed).await?;
+            self.cost.lock().note(job.bytes, split.touched.len());
             loop {
                 let attempt = self.store(job, &split).await?;
                 match self.commit(job, &split, attempt).await? {

@@ -8,14 +8,17 @@
 //!
 //! Rounds are far apart while writes arrive at their own pace, since waiting then costs no
 //! throughput. They are close together while some writer says that it is waiting to send its next
-//! write.
+//! write. Either way, a round that makes more calls is followed by a longer gap, and one that makes very many
+//! sends them through [relays](super::relays).
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_protocol::ServerId;
@@ -23,15 +26,16 @@ use shoal_types::GraphId;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
-use crate::peers::messages::{Locate, LocateActive, Question, Releases, Store};
+use super::relays::{MOST_DIRECT, Parcel, Relays};
+use crate::peers::messages::{Addressed, Locate, LocateActive, Question, Releases, Store};
 use crate::replicas::Replicas;
-use crate::shortage::{Problem, Shortage};
+use crate::shortage::{Declined, Problem, Shortage};
 
-/// The time between rounds, as a base, an addition for each server, and a maximum. Longer gaps in a
+/// The time between rounds, as a base, an addition for each of the last round's calls, and a maximum. Longer gaps in a
 /// larger cluster hold down a gateway's calls a second.
 type Gap = (Duration, Duration, Duration);
 const RELAXED: Gap =
-    (Duration::from_millis(60), Duration::from_micros(150), Duration::from_millis(100));
+    (Duration::from_millis(60), Duration::from_micros(800), Duration::from_millis(150));
 const URGENT: Gap =
     (Duration::from_millis(2), Duration::from_micros(100), Duration::from_millis(30));
 /// Rounds stay close together for this long after such an *urgent* write has arrived.
@@ -128,9 +132,11 @@ impl Shared for Releases {
 }
 
 /// The writes that a gateway has under way.
-#[derive(Default)]
 pub(super) struct Traffic {
     writes: AtomicUsize,
+    /// Whether the cluster is so large that even a write that is alone needs the relays.
+    is_wide: AtomicBool,
+    relays: Relays,
     urgent_until: Mutex<Option<Instant>>,
 }
 
@@ -138,7 +144,13 @@ pub(super) struct Traffic {
 pub(super) struct UnderWay<'a>(&'a Traffic);
 
 impl Traffic {
-    pub fn enter(&self, urgent: bool) -> UnderWay<'_> {
+    pub fn new(replicas: Arc<Replicas>) -> Arc<Self> {
+        let (writes, is_wide, urgent_until) = Default::default();
+        Arc::new(Self { writes, is_wide, relays: Relays::new(replicas), urgent_until })
+    }
+
+    pub fn enter(&self, urgent: bool, servers: usize) -> UnderWay<'_> {
+        self.is_wide.store(servers > MOST_DIRECT, Ordering::Relaxed);
         if urgent {
             *self.urgent_until.lock() = Some(Instant::now() + URGENCY);
         }
@@ -154,9 +166,9 @@ impl Traffic {
         self.urgent_until.lock().is_some_and(|until| Instant::now() < until)
     }
 
-    fn gap(&self, servers: u32) -> Duration {
-        let (least, per_server, most) = if self.is_urgent() { URGENT } else { RELAXED };
-        (least + per_server * servers).min(most)
+    fn gap(&self, calls: u32) -> Duration {
+        let (least, per_call, most) = if self.is_urgent() { URGENT } else { RELAXED };
+        (least + per_call * calls).min(most)
     }
 }
 
@@ -216,13 +228,19 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
             );
             // The caller asks again. Whatever this server lacks, it must not be taken for the other's.
             _room =
-                Some(room.await.map_err(|_| Problem {
+                Some(Box::pin(room).await.map_err(|_| Problem {
                     server: ports.me.server,
                     why: Shortage::Busy.into(),
                 })?);
         }
-        if self.is_alone() || bytes > SMALL_BYTES {
-            return self.replicas.ask(graph, to, question).await;
+        let is_alone = self.is_alone();
+        if (is_alone && !self.traffic.is_wide.load(Ordering::Relaxed)) || bytes > SMALL_BYTES {
+            // This future is large and seldom needed, and a write has one of its own for each server.
+            return Box::pin(self.replicas.ask(graph, to, question)).await;
+        }
+        if is_alone {
+            let mut next = self.next.lock();
+            next.departure = next.departure.min(Instant::now() + STRAGGLERS);
         }
         self.join(graph, to, question).await
     }
@@ -254,13 +272,15 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
 
     async fn send(self: Arc<Self>, departure: Instant) {
         sleep_until(departure).await;
-        let servers = self.replicas.ports().state().layout.roster().count() as u32;
-        let gap = self.traffic.gap(servers) / Q::ROUNDS_A_GAP;
-        let empty = Round { departure: Instant::now() + gap, questions: BTreeMap::new() };
-        let round = std::mem::replace(&mut *self.next.lock(), empty);
-
-        let calls = FuturesUnordered::new();
-        for ((graph, to), questions) in round.questions {
+        let round = {
+            let mut next = self.next.lock();
+            let gap = self.traffic.gap(next.questions.len() as u32) / Q::ROUNDS_A_GAP;
+            next.departure = Instant::now() + gap;
+            std::mem::take(&mut next.questions)
+        };
+        let (is_relayed, ports) = (round.len() > MOST_DIRECT, self.replicas.ports());
+        let (calls, mut parcels) = (FuturesUnordered::new(), BTreeMap::<_, Vec<_>>::new());
+        for ((graph, to), questions) in round {
             let mut questions = questions.into_iter().filter(|(_, caller)| !caller.is_closed());
             while let Some((mut joint, first)) = questions.next() {
                 let (mut bytes, mut others) = (joint.bytes(), Vec::new());
@@ -270,10 +290,24 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
                     bytes += question.bytes();
                     others.push((caller, joint.join(question)));
                 }
-                calls.push(self.call(graph, to, joint, first, others));
+                let way = if is_relayed && bytes <= SMALL_BYTES && to != ports.me.server {
+                    let question = Addressed { graph, to, request: joint.into() }.encode();
+                    let (answer, relayed) = oneshot::channel();
+                    let parcel = Parcel { to, question: question.clone(), answer };
+                    parcels.entry(graph).or_default().push(parcel);
+                    Way::Relayed(question, relayed)
+                } else {
+                    Way::Direct(joint)
+                };
+                calls.push(self.call(graph, to, way, first, others));
             }
         }
-        calls.count().await;
+        let (relays, mut carrying) = (&self.traffic.relays, Vec::new());
+        for (graph, parcels) in parcels {
+            let groups = relays.group(&ports.state(), parcels);
+            carrying.extend(groups.into_iter().map(|group| relays.carry(graph, group)));
+        }
+        tokio::join!(join_all(carrying), calls.count());
     }
 
     /// Makes one call, for as long as anybody waits for it.
@@ -281,7 +315,7 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
         &self,
         graph: GraphId,
         to: ServerId,
-        joint: Q,
+        way: Way<Q>,
         mut first: Caller<Q>,
         mut others: Vec<(Caller<Q>, usize)>,
     ) {
@@ -291,10 +325,20 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
                 caller.closed().await;
             }
         };
+        let asking = async {
+            let answer = match way {
+                Way::Direct(joint) => return Box::pin(self.replicas.ask(graph, to, joint)).await,
+                Way::Relayed(question, relayed) => match relayed.await {
+                    Ok(answer) => answer,
+                    Err(_) => self.replicas.ports().peers.call(to, Q::LANE, question).await,
+                },
+            };
+            self.replicas.read_answer::<Q>(to, answer)
+        };
         let mut answer = tokio::select! {
             biased;
             () = abandoned => return,
-            answer = self.replicas.ask(graph, to, joint) => answer,
+            answer = asking => answer,
         };
         for (caller, items) in others.into_iter().rev() {
             let own = answer.as_mut().map(|answer| Q::part_with(answer, items));
@@ -302,4 +346,11 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
         }
         let _ = first.send(answer);
     }
+}
+
+/// How a call gets to its server.
+enum Way<Q> {
+    Direct(Q),
+    /// The encoded question is kept, in case the relays give up on it.
+    Relayed(Bytes, oneshot::Receiver<Result<Bytes, Declined>>),
 }

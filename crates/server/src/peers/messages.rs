@@ -16,6 +16,7 @@ use shoal_wire::Wire;
 use crate::budget::turns::Turn;
 use crate::parts::{PartName, SealedPart};
 use crate::ports::Lane;
+use crate::shortage::Declined;
 
 /// A kind of question, and what answers it.
 pub(crate) trait Question: Into<Request> {
@@ -61,6 +62,8 @@ questions! {
     20: Compare on Repairs gives Vec<Saved>;
     21: RealTime on Writes gives Duration;
     22: Superseded on Writes gives Vec<(PartitionId, u64)>;
+    30: Relay on Writes gives Relayed;
+    31: Collect on Writes gives Relayed;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -112,6 +115,35 @@ pub(crate) struct Stored {
     pub keeping_up: Vec<PartitionId>,
 }
 shoal_wire::message! { Stored { 1: receipt, 2: keeping_up } }
+
+/// Asks a server to pass these encoded questions on, each to the server beside it.
+pub(crate) struct Relay {
+    pub questions: Vec<(ServerId, Bytes)>,
+}
+shoal_wire::message! { Relay { 1: questions } }
+
+impl Relay {
+    /// A relay sends what answers it has within this time of being asked.
+    pub const HOLD: Duration = Duration::from_millis(100);
+    /// It gives up on the servers that have not answered within this time.
+    pub const LIFE: Duration = Duration::from_secs(1);
+}
+
+/// Asks a relay for the answers that have come since it gave this ticket.
+pub(crate) struct Collect {
+    pub ticket: u64,
+}
+shoal_wire::message! { Collect { 1: ticket } }
+
+/// A question's place in its [`Relay`], and its encoded answer.
+pub(crate) type RelayedAnswer = (u32, Result<Bytes, Declined>);
+
+pub(crate) struct Relayed {
+    pub answers: Vec<RelayedAnswer>,
+    /// `None` if no more answers will come.
+    pub ticket: Option<u64>,
+}
+shoal_wire::message! { Relayed { 1: answers, 2: ticket } }
 
 /// Says that a gateway is done with an attempt to store a write, so that no room need be kept for parts
 /// that were not committed. It is only a hint.

@@ -51,11 +51,20 @@ impl Replicas {
             drop(question);
             self.ports.peers.call(to, Q::LANE, message).await
         };
+        self.read_answer::<Q>(to, answer)
+    }
+
+    /// Decodes what a server has answered to a question of this kind.
+    pub(crate) fn read_answer<Q: Question>(
+        &self,
+        server: ServerId,
+        answer: Result<Bytes, Declined>,
+    ) -> Result<Q::Answer, Problem> {
         let answer = answer.and_then(|bytes| match decode::<(Mark, Q::Answer)>(&bytes)? {
             (mark, _) if self.is_foreign(mark) => Err("it has another history".into()),
             (_, answer) => Ok(answer),
         });
-        answer.map_err(|why| Problem { server: to, why })
+        answer.map_err(|why| Problem { server, why })
     }
 
     /// Whether another server is known to follow another history. `mark` is its newest epoch, with what
@@ -74,22 +83,25 @@ impl Replicas {
     }
 
     /// Answers a message that another server gave to [`Peers::call`](crate::ports::Peers::call).
-    pub async fn answer(&self, message: Bytes) -> Result<Bytes, Declined> {
+    pub async fn answer(self: &Arc<Self>, message: Bytes) -> Result<Bytes, Declined> {
         self.answer_within(message, None).await
     }
 
     /// As [`Replicas::answer`], for a message that holds `room` until it has been decoded.
     pub(super) async fn answer_within(
-        &self,
+        self: &Arc<Self>,
         message: Bytes,
         room: Option<Promise>,
     ) -> Result<Bytes, Declined> {
         let question = Addressed::decode(&message)?;
         drop((message, room));
-        self.dispatch(question).await
+        match question.request {
+            Request::Relay(relay) => Ok(self.reply(self.relay(relay).await?)),
+            _ => self.dispatch(question).await,
+        }
     }
 
-    async fn dispatch(
+    pub(super) async fn dispatch(
         &self,
         Addressed { graph, to, request }: Addressed,
     ) -> Result<Bytes, Declined> {
@@ -141,12 +153,14 @@ impl Replicas {
             Request::Compare(Compare { partitions }) => {
                 self.reply(Vec::from_iter(partitions.into_iter().map(|it| self.saved(it))))
             }
+            Request::Relay(_) => return Err("a server is not its own relay".into()),
+            Request::Collect(question) => self.reply(self.collect(question).await),
             Request::Survey(_) => self.reply(self.survey(graph).await),
         })
     }
 
     /// Promises the memory for an answer. If there is none, the asker tries again or elsewhere.
-    async fn room(&self, bytes: usize) -> Result<Promise, Shortage> {
+    pub(super) async fn room(&self, bytes: usize) -> Result<Promise, Shortage> {
         self.budget.promise(&self.ports.disk, bytes as u64, Instant::now()).await
     }
 

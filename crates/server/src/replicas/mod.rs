@@ -31,6 +31,7 @@ pub(crate) mod home;
 mod inventory;
 mod lineage;
 mod memory;
+mod relaying;
 mod repair;
 mod report;
 mod reserved;
@@ -98,6 +99,7 @@ pub struct Replicas {
     upload_footprints: upload::Footprints,
     /// The room that is promised to stored parts, until they are applied.
     reserved: Reserved,
+    uncollected: relaying::Uncollected,
     wakers: saving::Wakers,
     copies_made: AtomicU64,
     /// Held while an upload's folder is changed, since two importers may send the same partition.
@@ -143,6 +145,7 @@ impl Replicas {
             upload_claims: Mutex::default(),
             upload_footprints: upload::Footprints::default(),
             reserved: Reserved::default(),
+            uncollected: relaying::Uncollected::default(),
             budget,
             wakers: saving::Wakers::default(),
             copies_made: AtomicU64::new(0),

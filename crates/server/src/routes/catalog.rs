@@ -2,6 +2,7 @@
 
 use futures::StreamExt;
 use futures::stream::{self, BoxStream};
+use shoal_catalog::Cursors;
 use shoal_protocol::proto::Envelope;
 use shoal_protocol::proto::catalog_server::Catalog;
 use tonic::{Response, Status};
@@ -23,13 +24,13 @@ impl Catalog for Server {
         request: tonic::Request<Envelope>,
     ) -> Result<Response<Self::FeedStream>, Status> {
         let past = Past::of(request.get_ref());
-        let cursor = wire::decode(&self.peers.unseal(request.into_inner(), false)?)?;
-        let messages =
-            self.member.feed(cursor, &past?).map(StreamExt::boxed).unwrap_or_else(|| {
-                let seats = self.mirror.seats().borrow().clone();
-                let feed = Feed { seats, update: None, confirmed: None };
-                stream::iter([feed]).boxed()
-            });
+        let cursors: Cursors = wire::decode(&self.peers.unseal(request.into_inner(), false)?)?;
+        let messages = self.member.feed(cursors.clone(), &past?).map(StreamExt::boxed);
+        let messages = messages.or_else(|| self.mirror.feed(cursors).map(StreamExt::boxed));
+        let messages = messages.unwrap_or_else(|| {
+            let seats = self.mirror.seats().borrow().clone();
+            stream::iter([Feed { seats, update: None, confirmed: None }]).boxed()
+        });
         let peers = self.peers.clone();
         Ok(Response::new(messages.map(move |feed| Ok(peers.seal(wire::encode(&feed)))).boxed()))
     }
