@@ -316,10 +316,9 @@ pub struct Commit {
     /// The partitions that have a part.
     pub partitions: PartitionSet,
     /// The servers that have synced *all* of this write's parts for the partitions that they hold.
-    pub receipts: Vec<Receipt>,
+    pub receipts: crate::Receipts,
     /// The [version](crate::Layout::version) of the replicas' placement by which the gateway sent out
-    /// the parts. If the placement of one of these partitions has changed since, this commit can never
-    /// be accepted, and the parts must be stored again.
+    /// the parts. A server's receipt does not count for a partition that it has been given since.
     pub layout: u64,
     /// Every node that the write names has had a row or an edge at this time or later, apart from its
     /// new nodes and those that a [`Command::Settle`] lists. While this time is in the window, the

@@ -4,6 +4,9 @@
 //! holds the difference. Updates carry state rather than commands. So a mirror decides nothing itself,
 //! and does not need the large table of recent writes' keys. It can switch to another member at any
 //! time, and catches up in the same way however far behind it is.
+//!
+//! Every server gets every update, so an update must not grow with the cluster. It has only the servers and
+//! placements that have changed, and a mirror works out for itself which partitions a cut of the log concerns.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +14,7 @@ use std::sync::Arc;
 use shoal_types::{Epoch, PartitionId};
 
 use crate::histories::Point;
-use crate::{EpochRecord, Layout, SaveRecord, State, Time};
+use crate::{EpochRecord, Layout, Placement, SaveRecord, State, Time};
 
 /// No further epoch is added to an update that already has this many writes.
 const MAX_WRITES: usize = 5_000;
@@ -44,6 +47,9 @@ pub struct Update {
     nodes: u64,
     edges: u64,
     layout: Option<Arc<Layout>>,
+    /// If this is set, it has the placements that have changed. `layout` then has none, no manifests, and only the
+    /// servers that have changed.
+    moved: Option<Vec<(PartitionId, Placement)>>,
     base: Epoch,
     last_cut: Option<Arc<BTreeMap<PartitionId, Epoch>>>,
     records: Vec<Arc<EpochRecord>>,
@@ -53,11 +59,29 @@ pub struct Update {
 shoal_wire::message! {
     Update {
         1: revision, 2: now, 3: fence, 4: horizon, 5: nodes, 6: edges, 7: layout, 8: base,
-        9: last_cut, 10: records, 11: newest, 15: saves, 16: last_change
+        9: last_cut, 10: records, 11: newest, 12: moved, 15: saves, 16: last_change
     }
 }
 
 impl Update {
+    /// Leaves out what has not changed since `known`, which must be the layout that the mirror has.
+    pub fn leave_out(&mut self, known: &Layout) {
+        let Some(layout) = self.layout.as_mut().filter(|_| self.moved.is_none()) else { return };
+        let outline = |it: &Layout| it.graph.as_ref().map(|it| (it.placements.len(), it.manifests.clone()));
+        let keeps_servers = known.servers.keys().all(|id| layout.servers.contains_key(id));
+        if !keeps_servers || outline(layout) != outline(known) {
+            return;
+        }
+        let (layout, mut moved) = (Arc::make_mut(layout), Vec::new());
+        layout.servers.retain(|id, server| known.servers.get(id) != Some(server));
+        if let Some(graph) = &mut layout.graph {
+            let placements = (0..).map(PartitionId).zip(graph.placements.drain(..));
+            moved.extend(placements.filter(|(at, new)| known.placements()[at.index()] != *new));
+            graph.manifests = None;
+        }
+        self.moved = Some(moved);
+    }
+
     /// The cursor of a mirror that was at `before` and has absorbed this update.
     pub fn advance(&self, before: Cursor) -> Cursor {
         let newest =
@@ -98,8 +122,8 @@ impl State {
             }
             room
         };
-        // The table of removed epochs changes without the base only while the log has gaps.
-        let may_be_cut = cursor.base != self.log.base || self.log.thinned() > self.log.base;
+        // The mirror can keep its own table of removed epochs, unless it never had them or the log has gaps.
+        let needs_table = cursor.newest < self.log.base || self.log.thinned() > self.log.base;
         let follows =
             cursor.revision <= self.revision && !self.has_diverged(cursor.revision, cursor.leader);
         follows.then(|| Update {
@@ -111,8 +135,9 @@ impl State {
             nodes: self.nodes,
             edges: self.edges,
             layout: (cursor.layout != self.layout.version).then(|| self.layout.clone()),
+            moved: None,
             base: self.log.base,
-            last_cut: may_be_cut.then(|| self.log.last_cut.clone()),
+            last_cut: needs_table.then(|| self.log.last_cut.clone()),
             records: self.log.after(cursor.newest).take_while(fits).cloned().collect(),
             saves: self.saves.update_for(cursor.revision),
             newest: self.newest(),
@@ -134,6 +159,7 @@ impl State {
             nodes,
             edges,
             layout,
+            moved,
             base,
             last_cut,
             records,
@@ -143,15 +169,19 @@ impl State {
         self.saves.absorb(saves);
         (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
         (self.nodes, self.edges, self.last_change) = (nodes, edges, last_change);
-        if let Some(layout) = layout {
+        if let Some(mut layout) = layout {
+            moved.into_iter().for_each(|moved| fill_in(Arc::make_mut(&mut layout), moved, &self.layout));
             self.layout = layout;
         }
         let is_cut = last_cut.as_ref().is_some_and(|it| *it != self.log.last_cut);
+        while self.log.records.front().is_some_and(|record| record.epoch <= base) {
+            match last_cut {
+                Some(_) => drop(self.log.records.pop_front()),
+                None => self.log.cut(self.layout.placements().len() as u32),
+            }
+        }
         if let Some(last_cut) = last_cut {
             self.log.last_cut = last_cut;
-        }
-        while self.log.records.front().is_some_and(|record| record.epoch <= base) {
-            self.log.records.pop_front();
         }
         self.log.base = self.log.base.max(base);
         let thinned = self.log.thinned();
@@ -164,5 +194,19 @@ impl State {
             self.thin_log();
         }
         self.newest() == newest
+    }
+}
+
+/// Undoes [`Update::leave_out`].
+fn fill_in(layout: &mut Layout, moved: Vec<(PartitionId, Placement)>, known: &Layout) {
+    let changed = std::mem::replace(&mut layout.servers, known.servers.clone());
+    layout.servers.extend(changed);
+    if let Some((graph, known)) = layout.graph.as_mut().zip(known.graph.as_ref()) {
+        (graph.placements, graph.manifests) = (known.placements.clone(), known.manifests.clone());
+        for (partition, placement) in moved {
+            if let Some(old) = graph.placements.get_mut(partition.index()) {
+                *old = placement;
+            }
+        }
     }
 }

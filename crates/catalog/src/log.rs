@@ -16,35 +16,7 @@ use std::sync::Arc;
 
 use shoal_types::{Epoch, PartitionId, Position, Settlement};
 
-use crate::{State, Time, WriteId};
-
-/// A set of partitions, stored as a bitmap.
-#[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct PartitionSet(Vec<u8>);
-shoal_wire::newtype! { PartitionSet(Vec<u8>) }
-
-impl PartitionSet {
-    /// Whether the set holds this partition.
-    pub fn contains(&self, partition: PartitionId) -> bool {
-        self.0.get(partition.index() / 8).is_some_and(|byte| byte >> (partition.0 % 8) & 1 == 1)
-    }
-
-    /// The partitions, ascending.
-    pub fn iter(&self) -> impl Iterator<Item = PartitionId> + '_ {
-        (0..self.0.len() as u32 * 8).map(PartitionId).filter(|&partition| self.contains(partition))
-    }
-}
-
-impl FromIterator<PartitionId> for PartitionSet {
-    fn from_iter<I: IntoIterator<Item = PartitionId>>(partitions: I) -> Self {
-        let mut bytes = Vec::new();
-        for partition in partitions {
-            bytes.resize(bytes.len().max(partition.index() / 8 + 1), 0);
-            bytes[partition.index() / 8] |= 1 << (partition.0 % 8);
-        }
-        Self(bytes)
-    }
-}
+use crate::{PartitionSet, State, Time, WriteId};
 
 /// One committed write.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -93,11 +65,12 @@ impl EpochRecord {
         self.new_clock.is_some() || self.writes_to(partition).next().is_some()
     }
 
-    /// The partitions that this epoch changes, in a graph with `of` partitions. Some may be given more
-    /// than once.
-    pub(crate) fn partitions(&self, of: u32) -> impl Iterator<Item = PartitionId> + '_ {
+    /// The partitions that this epoch changes, in a graph with `of` partitions.
+    pub(crate) fn partitions(&self, of: u32) -> PartitionSet {
         let all = (0..if self.new_clock.is_some() { of } else { 0 }).map(PartitionId);
-        all.chain(self.writes.iter().flat_map(|write| write.partitions.iter()))
+        let mut changed = PartitionSet::from_iter(all);
+        self.writes.iter().for_each(|write| changed.add_all(&write.partitions));
+        changed
     }
 }
 
@@ -175,7 +148,7 @@ impl Log {
     pub(crate) fn cut(&mut self, partitions: u32) {
         let Some(record) = self.records.pop_front() else { return };
         self.base = record.epoch;
-        record.partitions(partitions).for_each(|partition| self.note_cut(partition, record.epoch));
+        record.partitions(partitions).iter().for_each(|partition| self.note_cut(partition, record.epoch));
     }
 
     /// Notes that the log no longer has to keep a partition's writes up to this epoch.

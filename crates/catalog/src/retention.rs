@@ -80,7 +80,7 @@ impl Checkpoints {
         for _ in 0..MAX_CUT {
             let Some(record) = state.log.records.front() else { return };
             let overdue = is_overdue(record, state, unwanted);
-            let needless = record.partitions(partitions).all(|partition| {
+            let needless = record.partitions(partitions).iter().all(|partition| {
                 let holds = |server| {
                     self.0.get(&(partition, server)).is_some_and(|&epoch| epoch >= record.epoch)
                 };
@@ -106,7 +106,7 @@ impl Checkpoints {
         let saved = (0..).map(PartitionId).zip(placements).zip(&before);
         let saved = Vec::from_iter(saved.map(|((id, it), &cut)| self.saved(id, it).max(cut)));
         let is_saved = |partition: PartitionId, epoch| saved[partition.index()] >= epoch;
-        if oldest.partitions(placements.len() as u32).all(|it| is_saved(it, oldest.epoch)) {
+        if oldest.partitions(placements.len() as u32).iter().all(|it| is_saved(it, oldest.epoch)) {
             return;
         }
         let mut after = before.clone();

@@ -36,6 +36,14 @@ impl Cursors {
 }
 
 impl Updates {
+    /// Shortens the updates for a mirror that has the layouts of these states. See [`Update::leave_out`].
+    pub fn leave_out(&mut self, known: &States) {
+        self.root.leave_out(&known.root.layout);
+        for (id, update) in &mut self.graphs {
+            known.graphs.get(id).inspect(|known| update.leave_out(&known.layout));
+        }
+    }
+
     /// The cursors of a mirror that was at `before` and has absorbed these updates.
     pub fn advance(&self, before: &Cursors) -> Cursors {
         let graphs = self.graphs.iter().map(|(&id, update)| (id, update.advance(before.of(id))));

@@ -13,6 +13,10 @@ pub(crate) const READS: i32 = 5;
 /// replicas.
 pub(crate) const UPKEEP: i32 = 11;
 
+/// The nice value of the threads that carry writes and Raft, where the system allows it. They then get nine times
+/// the share of a trainer's thread on the same core. They take only what the writes need.
+const WRITES: i32 = -10;
+
 /// Makes the calling thread nicer, for the rest of its life.
 pub(crate) fn lower(by: i32) {
     // On Linux, `nice` affects only the calling thread. If it fails, the thread just keeps its
@@ -20,8 +24,8 @@ pub(crate) fn lower(by: i32) {
     rustix::process::nice(by).ok();
 }
 
-/// Asks the kernel to run the calling thread sooner after it wakes, without giving it more CPU
-/// time. Threads that it starts do not inherit this.
+/// Asks the kernel to run the calling thread sooner after it wakes, and ahead of other programs if
+/// that is allowed and the server was not started with a nice value of its own. Threads that it starts do not inherit this.
 ///
 /// A write wakes some twenty threads, one after another, each for microseconds. On a full machine
 /// each would first wait for a reader's time slice to end. Since Linux 6.12, a thread can ask for a
@@ -31,21 +35,27 @@ pub fn be_prompt() {
     #[cfg(target_os = "linux")]
     {
         const SLICE: std::time::Duration = std::time::Duration::from_micros(300);
-        let attributes = libc::sched_attr {
+        let given = rustix::process::getpriority_process(None).unwrap_or(0);
+        let attributes = |sched_nice| libc::sched_attr {
             size: size_of::<libc::sched_attr>() as u32,
             sched_policy: libc::SCHED_OTHER as u32,
             sched_flags: libc::SCHED_FLAG_RESET_ON_FORK as u64,
-            sched_nice: rustix::process::getpriority_process(None).unwrap_or(0),
+            sched_nice,
             sched_priority: 0,
             sched_runtime: SLICE.as_nanos() as u64,
             sched_deadline: 0,
             sched_period: 0,
         };
-        // SAFETY: the first call takes no pointer. The second only reads `attributes`, which has its size.
-        unsafe {
-            if libc::sched_getscheduler(0) == libc::SCHED_OTHER {
-                libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0);
+        let set = |nice| {
+            let attributes = attributes(nice);
+            // SAFETY: the first call takes no pointer. The second only reads `attributes`, which has its size.
+            unsafe {
+                libc::sched_getscheduler(0) & !libc::SCHED_RESET_ON_FORK == libc::SCHED_OTHER
+                    && libc::syscall(libc::SYS_sched_setattr, 0, &raw const attributes, 0) == 0
             }
+        };
+        if given != 0 || !set(WRITES) {
+            set(given);
         }
     }
 }

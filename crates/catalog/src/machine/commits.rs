@@ -1,13 +1,14 @@
 //! Commits a write: checks that it is durable and still valid, decides which of its nodes are new, and
 //! adds it to the epoch.
 
+use shoal_protocol::ServerId;
 use shoal_types::{Epoch, Owners, Schema, Settlement, Time, is_alive};
 
 use super::{Catalog, invalid};
 use crate::keys::Remembered;
 use crate::races::Ruling;
 use crate::{
-    Ack, Commit, Digest, EpochRecord, Listing, Outcome, Refusal, Unsettled, Verdict, WriteRecord,
+    Ack, Commit, Digest, EpochRecord, Listing, Outcome, Receipt, Refusal, Server, Unsettled, Verdict, WriteRecord,
 };
 
 impl Catalog {
@@ -127,11 +128,15 @@ impl Catalog {
     }
 
     fn require_durable(&self, commit: &Commit) -> Result<(), Refusal> {
-        let stored = self.current(&commit.receipts);
+        let servers = &self.state.layout.servers;
+        let mut is_stored = vec![false; servers.last_key_value().map_or(0, |it| it.0.0 as usize + 1)];
+        for (&server, &Server { incarnation, .. }) in servers {
+            is_stored[server.0 as usize] = commit.receipts.contains(Receipt { server, incarnation });
+        }
+        let stored = |server: ServerId| is_stored.get(server.0 as usize) == Some(&true);
         let weak = commit.partitions.iter().filter(|&partition| {
             let Some(placement) = self.state.placement(partition) else { return true };
-            placement.placed > commit.layout
-                || !placement.is_durable(|server| stored.contains(&server))
+            !self.replaced.is_durable((partition, placement), commit.layout, stored)
         });
         let weak: Vec<u32> = weak.map(|partition| partition.0).collect();
         if weak.is_empty() { Ok(()) } else { Err(Refusal::NotDurable(weak)) }

@@ -30,6 +30,7 @@ use crate::bookmarks::Bookmarks;
 use crate::clock::Clock;
 use crate::keys::{Keys, Remembered};
 use crate::races::Arbiter;
+use crate::replaced::Replaced;
 use crate::retention::{Ages, Checkpoints};
 use crate::withdrawals::Withdrawals;
 use crate::{
@@ -57,6 +58,7 @@ pub struct Catalog {
     bookmarks: Bookmarks,
     ages: Ages,
     checkpoints: Checkpoints,
+    replaced: Replaced,
     decided: pins::Decided,
     /// Settles the races over which of a write's nodes exist.
     arbiter: Arbiter,
@@ -69,7 +71,7 @@ pub struct Catalog {
 shoal_wire::message! {
     Catalog {
         1: state, 2: position, 3: clock, 4: keys, 5: register, 6: bookmarks, 7: ages,
-        8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals,
+        8: checkpoints, 9: decided, 10: arbiter, 11: withdrawals, 30: replaced,
         20: begun, 21: is_swapped_out
     }
 }
@@ -89,6 +91,7 @@ impl Catalog {
         self.state.fence = self.state.now.before(COMMIT_WINDOW);
         self.ages.advance(&mut self.state, entry.retention);
         self.arbiter.expire(&self.state);
+        self.replaced.expire(self.state.fence);
         self.keys.expire(self.state.now);
 
         let mut verdicts: Vec<Verdict> =

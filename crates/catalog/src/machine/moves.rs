@@ -106,8 +106,10 @@ impl Catalog {
         let layout = self.edit();
         if let Some(graph) = &mut layout.graph {
             let placement = &mut graph.placements[partition.index()];
+            let (old, version) = (placement.clone(), layout.version);
             change(placement);
-            placement.placed = layout.version;
+            placement.placed = version;
+            self.replaced.note(partition, version, self.state.now, old);
         }
     }
 }

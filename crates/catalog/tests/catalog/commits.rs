@@ -32,7 +32,7 @@ fn a_replica_that_restarted_after_storing_does_not_count() {
     let commit = rig.stored(&[0], &[0, 1]);
     rig.restart(1);
     assert_eq!(rig.commit(&commit), Err(Refusal::NotDurable(vec![0])));
-    let stored_again = Commit { receipts: rig.receipts(&[0, 1]), ..commit };
+    let stored_again = Commit { receipts: rig.receipts(&[0, 1]).into_iter().collect(), ..commit };
     assert_eq!(rig.commit(&stored_again), Ok(ack(2, 1)));
 }
 

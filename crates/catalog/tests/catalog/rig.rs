@@ -101,7 +101,7 @@ impl Rig {
             key: u128::from(self.writes).into(),
             contents: Digest::of(b"contents"),
             partitions: partitions.iter().copied().map(PartitionId).collect(),
-            receipts: self.receipts(servers),
+            receipts: self.receipts(servers).into_iter().collect(),
             layout: self.state().layout.version,
             active_since: i64::MAX,
             edges: 2,

@@ -154,7 +154,7 @@ mod tests {
             key: Digest::of(b"key"),
             contents: Digest::of(b"contents"),
             partitions: Default::default(),
-            receipts: Vec::new(),
+            receipts: Default::default(),
             layout: 0,
             active_since: 0,
             edges: 0,

@@ -32,11 +32,14 @@ pub(super) fn stream<F: Future<Output = Offer>, N: FnMut(Cursors) -> F>(
     next: N,
 ) -> impl Stream<Item = Feed> + use<F, N> {
     let arrived = Moment::now();
-    futures::stream::unfold(Some((cursors, next)), move |going_on| async move {
-        let (cursors, mut next) = going_on.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
+    futures::stream::unfold(Some((cursors, None, next)), move |going_on| async move {
+        let (cursors, known, mut next): (_, Option<Arc<States>>, _) = going_on.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
         let Offer { seats, states, round } = next(cursors.clone()).await;
-        let update = states.and_then(|states| states.updates_for(&cursors));
-        let going_on = update.as_ref().map(|update| (update.advance(&cursors), next));
+        let mut update = states.as_ref().and_then(|states| states.updates_for(&cursors));
+        if let Some((update, known)) = update.as_mut().zip(known) {
+            update.leave_out(&known);
+        }
+        let going_on = update.as_ref().map(|update| (update.advance(&cursors), states, next));
         let confirmed = round.map(|round| Confirmed::new(round, arrived));
         Some((Feed { seats, update, confirmed }, going_on))
     })

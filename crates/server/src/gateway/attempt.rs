@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use shoal_catalog::{Receipt, State, WriteId};
+use shoal_catalog::{Receipts, State, WriteId};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId};
 use tokio::time::{sleep, timeout};
@@ -33,7 +33,7 @@ pub(super) struct Attempt {
     pub write: WriteId,
     /// The bytes for which each server is asked to keep room.
     pub held: BTreeMap<ServerId, usize>,
-    pub receipts: Vec<Receipt>,
+    pub receipts: Receipts,
     /// As [`Release::decided`], or `None` while a commit is in doubt.
     pub decided: Option<Epoch>,
 }
@@ -48,7 +48,7 @@ impl Gateway {
             write: self.name(&state),
             state,
             held: BTreeMap::new(),
-            receipts: Vec::new(),
+            receipts: Receipts::default(),
             decided: Some(Epoch(0)),
         }
     }

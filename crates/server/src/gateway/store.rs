@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
-use shoal_catalog::{Command, Receipt, State};
+use shoal_catalog::{Command, Receipt, Receipts, State};
 use shoal_protocol::{Error, ServerId, majority};
 use shoal_types::PartitionId;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
@@ -92,7 +92,7 @@ async fn gather_receipts(
     job: &Job,
     attempt: &Attempt,
     split: &Split,
-) -> Result<Vec<Receipt>, Error> {
+) -> Result<Receipts, Error> {
     let (rounds, known_full) = (&gateway.stores, &gateway.full);
     let (state, write, graph) = (&*attempt.state, attempt.write, job.schema.graph);
     let mut holders: BTreeMap<ServerId, Holder> = BTreeMap::new();

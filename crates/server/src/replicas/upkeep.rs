@@ -93,9 +93,10 @@ impl Replicas {
             if state.layout.servers.get(&by.server).is_some_and(|me| me.short_of_space != short) {
                 let _ = propose(Command::SetShortOfSpace { by, short }).await;
             }
-            // Report again whenever the placement may have changed. The catalog forgets a report when a
+            // Report again whenever their placement has changed. The catalog forgets a report when a
             // replica moves away, and the replica may have moved back.
-            let report = Some((state.layout.version, checkpoints.clone()));
+            let placed = Vec::from_iter(checkpoints.iter().map(|it| state.placement(it.0).cloned()));
+            let report = Some((placed, checkpoints.clone()));
             if report != reported
                 && !checkpoints.is_empty()
                 && propose(Command::Checkpointed { by, checkpoints }).await.is_ok()
