@@ -11,7 +11,8 @@ use crate::rig::Rig;
 /// Gives the number of updates that it took.
 fn follow(mirror: &mut State, member: &State) -> usize {
     let mut whole = |_: &usize| {
-        let update = member.update_for(mirror.cursor()).unwrap();
+        let mut update = member.update_for(mirror.cursor()).unwrap();
+        update.leave_out(&mirror.layout);
         let expected = update.advance(mirror.cursor());
         let whole = mirror.absorb(shoal_wire::decode(&shoal_wire::encode(&update)).unwrap());
         assert_eq!(mirror.cursor(), expected);
@@ -72,6 +73,24 @@ fn the_first_proposal_of_a_save_counts_and_mirrors_have_it_until_it_is_forgotten
 }
 
 #[test]
+fn an_update_does_not_grow_with_the_cluster() {
+    let (mut rig, mut mirror) = (Rig::imported(200, 200), State::default());
+    let epoch = rig.write(0);
+    follow(&mut mirror, rig.state());
+    let (from, to) = (rig.replicas(0)[0], (0..).find(|it| !rig.replicas(0).contains(it)).unwrap());
+    rig.checkpoint(0, &rig.replicas(0), epoch);
+    rig.must(Command::Pin { name: "pin".into(), epoch, nonce: 1 });
+    rig.begin_move(0, from, to).unwrap();
+    rig.restart(7);
+    let mut update = rig.state().update_for(mirror.cursor()).unwrap();
+    let whole = shoal_wire::encode(&update).len();
+    update.leave_out(&mirror.layout);
+    assert!(shoal_wire::encode(&update).len() < 400 && whole > 8000);
+    assert_eq!(rig.state().log.base(), epoch);
+    follow(&mut mirror, rig.state());
+}
+
+#[test]
 fn a_long_log_comes_in_pieces() {
     let mut rig = Rig::imported(5, 5);
     for _ in 0..120 {
@@ -84,8 +103,9 @@ fn a_long_log_comes_in_pieces() {
 #[test]
 fn no_message_is_large_however_wide_the_writes_and_however_many_the_graphs() {
     let mut rig = Rig::imported(3, 4096);
+    let wide = Vec::from_iter((15..4096).step_by(16));
     for _ in 0..50 {
-        let commits = (0..100).map(|_| Command::Commit(rig.stored(&[4095], &[0, 1]))).collect();
+        let commits = (0..100).map(|_| Command::Commit(rig.stored(&wide, &[0, 1]))).collect();
         rig.entry(Duration::ZERO, commits);
     }
     let (mut member, mut mirror) = (States::default(), States::default());

@@ -62,6 +62,8 @@ struct World {
     finish: Option<(Receipt, Epoch)>,
     crashes: u8,
     moves: u8,
+    /// The replicas when each move began, since the catalog remembers earlier placements.
+    moved: Vec<Vec<u32>>,
 }
 
 #[derive(Clone)]
@@ -153,8 +155,11 @@ impl StoreThenCommit {
     fn store(&self, state: &mut State, server: u32) -> Option<()> {
         let (receipt, number) = (state.rig.receipt(server), state.world.attempts.len() - 1);
         let attempt = state.world.attempts.last_mut().filter(|attempt| !attempt.is_proposed)?;
-        attempt.holders.contains(&receipt.server).then_some(())?;
         attempt.receipts[server as usize] = Some(receipt);
+        // Any other server gives its receipt for the write's other partitions.
+        if !attempt.holders.contains(&receipt.server) {
+            return Some(());
+        }
         if self.has(Bug::AcknowledgeOneCopy) {
             attempt.receipts = [0, 1, 2, 3].map(|server| Some(state.rig.receipt(server)));
         }
@@ -288,6 +293,7 @@ impl Model for StoreThenCommit {
             Step::BeginMove => {
                 state.world.moves -= 1;
                 let replicas = state.rig.replicas(0);
+                state.world.moved.push(replicas.clone());
                 let spare = (0..SERVERS).find(|server| !replicas.contains(server))?;
                 state.rig().begin_move(0, replicas[0], spare).ok()?;
             }

@@ -50,6 +50,22 @@ fn a_replica_that_moved_away_does_not_count_even_if_it_moved_back() {
 }
 
 #[test]
+fn a_write_outlasts_a_move_if_the_replicas_that_stay_have_it() {
+    // Server 2 gave its receipt for other partitions, before it had this one.
+    for (servers, durable) in [(&[0, 1][..], true), (&[0, 2, 3], false)] {
+        for finishes in [false, true] {
+            let mut rig = Rig::imported(5, 5);
+            let commit = rig.stored(&[0], servers);
+            rig.begin_move(0, 3, 2).unwrap();
+            if finishes {
+                rig.finish_move(0, 2, Epoch::IMPORT).unwrap();
+            }
+            assert_eq!(rig.commit(&commit).is_ok(), durable, "stored on {servers:?}");
+        }
+    }
+}
+
+#[test]
 fn a_refusal_is_final_even_if_the_move_is_cancelled() {
     let mut rig = moving();
     let commit = rig.stored(&[0], &[0, 3]);

@@ -23,3 +23,28 @@ pub(super) fn ancestors<'a>(layout: &'a Layout, address: &str) -> Vec<&'a Server
     let parent = |place: &usize| Some(place.checked_sub(ROOTS)? / CHILDREN);
     std::iter::successors(own, parent).skip(1).map(|place| servers[place]).collect()
 }
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeMap;
+
+    use shoal_catalog::{Catalog, ClusterId, Command, Entry};
+
+    use super::*;
+
+    #[test]
+    fn no_mirror_of_a_thousand_is_far_from_a_member_or_feeds_many() {
+        let (addresses, mut catalog) = (Vec::from_iter((0..1000).map(|id| format!("graph{id}:1"))), Catalog::default());
+        let commands = vec![Command::Found { cluster: ClusterId(1), addresses: addresses.clone() }];
+        let (elapsed, retention) = Default::default();
+        catalog.apply(&Entry { elapsed, retention, leader: 1, commands });
+        let mut children = BTreeMap::<_, usize>::new();
+        for address in &addresses {
+            let above = ancestors(&catalog.state().layout, address);
+            assert!(above.len() <= 2);
+            *children.entry(above.first().map(|it| &it.address)).or_default() += 1;
+        }
+        assert_eq!(children.remove(&None), Some(ROOTS));
+        assert!(children.values().all(|&count| count <= CHILDREN));
+    }
+}

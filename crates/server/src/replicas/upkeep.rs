@@ -21,6 +21,8 @@ const TICK: Duration = Duration::from_millis(500);
 pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
 const SCRUB_BYTES_PER_S: u64 = 8 << 20;
 const SCRUB_REST: Duration = Duration::from_secs(30);
+/// Changes of the layout make the servers repeat their reports, but at most one server in this time.
+const REPORT_AGAIN: Duration = Duration::from_millis(20);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
 impl Replicas {
@@ -72,6 +74,7 @@ impl Replicas {
     /// Tells the catalog of new checkpoints, of moves that this server can finish, and of a lack of space.
     pub(super) async fn report(self: Arc<Self>) {
         let (by, mut reported) = (self.ports.me, None);
+        let (mut version, mut looked) = (0, Instant::now());
         let propose =
             |command| self.ports.catalog.propose(command, Instant::now() + REPORT_TIMEOUT);
         loop {
@@ -93,10 +96,12 @@ impl Replicas {
             if state.layout.servers.get(&by.server).is_some_and(|me| me.short_of_space != short) {
                 let _ = propose(Command::SetShortOfSpace { by, short }).await;
             }
-            // Report again whenever their placement has changed. The catalog forgets a report when a
+            // Report again whenever the placement may have changed. The catalog forgets a report when a
             // replica moves away, and the replica may have moved back.
-            let placed = Vec::from_iter(checkpoints.iter().map(|it| state.placement(it.0).cloned()));
-            let report = Some((placed, checkpoints.clone()));
+            if looked.elapsed() >= REPORT_AGAIN * state.layout.servers.len() as u32 {
+                (version, looked) = (state.layout.version, Instant::now());
+            }
+            let report = Some((version, checkpoints.clone()));
             if report != reported
                 && !checkpoints.is_empty()
                 && propose(Command::Checkpointed { by, checkpoints }).await.is_ok()

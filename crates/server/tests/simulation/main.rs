@@ -24,6 +24,7 @@ mod network;
 mod overload;
 mod races;
 mod random;
+mod relays;
 mod repairs;
 mod room;
 mod saves;

@@ -22,6 +22,8 @@ pub struct Network {
     pub cuts: BTreeSet<(usize, usize)>,
     /// How many questions servers have asked of each other.
     pub questions: usize,
+    /// Which servers have asked which.
+    pub links: BTreeSet<(usize, usize)>,
     pub lost_percent: usize,
     /// This many messages take seconds, and a few of those longer than the fence.
     pub late_percent: usize,
@@ -106,6 +108,7 @@ impl Peers for Process {
     async fn call(&self, to: ServerId, _: Lane, message: Bytes) -> Result<Bytes, Declined> {
         let (world, to) = (self.world.clone(), to.0 as usize);
         world.network.lock().questions += 1;
+        world.network.lock().links.insert((self.id, to));
         let crossed = world.network.lock().book(message.len());
         if let Some(crossed) = crossed {
             sleep_until(crossed).await;
