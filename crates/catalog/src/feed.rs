@@ -67,7 +67,8 @@ impl Update {
     /// Leaves out what has not changed since `known`, which must be the layout that the mirror has.
     pub fn leave_out(&mut self, known: &Layout) {
         let Some(layout) = self.layout.as_mut().filter(|_| self.moved.is_none()) else { return };
-        let outline = |it: &Layout| it.graph.as_ref().map(|it| (it.placements.len(), it.manifests.clone()));
+        let outline =
+            |it: &Layout| it.graph.as_ref().map(|it| (it.placements.len(), it.manifests.clone()));
         let keeps_servers = known.servers.keys().all(|id| layout.servers.contains_key(id));
         if !keeps_servers || outline(layout) != outline(known) {
             return;
@@ -170,7 +171,9 @@ impl State {
         (self.revision, self.now, self.fence, self.horizon) = (revision, now, fence, horizon);
         (self.nodes, self.edges, self.last_change) = (nodes, edges, last_change);
         if let Some(mut layout) = layout {
-            moved.into_iter().for_each(|moved| fill_in(Arc::make_mut(&mut layout), moved, &self.layout));
+            moved
+                .into_iter()
+                .for_each(|moved| fill_in(Arc::make_mut(&mut layout), moved, &self.layout));
             self.layout = layout;
         }
         let is_cut = last_cut.as_ref().is_some_and(|it| *it != self.log.last_cut);

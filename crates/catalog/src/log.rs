@@ -148,7 +148,10 @@ impl Log {
     pub(crate) fn cut(&mut self, partitions: u32) {
         let Some(record) = self.records.pop_front() else { return };
         self.base = record.epoch;
-        record.partitions(partitions).iter().for_each(|partition| self.note_cut(partition, record.epoch));
+        record
+            .partitions(partitions)
+            .iter()
+            .for_each(|partition| self.note_cut(partition, record.epoch));
     }
 
     /// Notes that the log no longer has to keep a partition's writes up to this epoch.

@@ -44,7 +44,9 @@ impl Replaced {
             later.insert(0, std::mem::replace(&mut first, earlier));
         }
         let has_part = |server, since: &[&Placement]| {
-            stored(server) && first.is_held_by(server) && since.iter().all(|it| it.is_held_by(server))
+            stored(server)
+                && first.is_held_by(server)
+                && since.iter().all(|it| it.is_held_by(server))
         };
         first.is_durable(&stored)
             && (0..later.len()).all(|at| later[at].is_durable(|it| has_part(it, &later[..at])))

@@ -120,8 +120,10 @@ mod tests {
 
     #[test]
     fn a_thousand_receipts_take_little_more_than_a_bit_each() {
-        let receipt = |id, starts| Receipt { server: ServerId(id), incarnation: Incarnation(starts) };
-        let receipts = Receipts::from_iter((0..1000).map(|id| receipt(id, 1 + u64::from(id == 700))));
+        let receipt =
+            |id, starts| Receipt { server: ServerId(id), incarnation: Incarnation(starts) };
+        let receipts =
+            Receipts::from_iter((0..1000).map(|id| receipt(id, 1 + u64::from(id == 700))));
         let receipts: Receipts = decode(&encode(&receipts)).unwrap();
         assert!(encode(&receipts).len() < 150);
         assert!(receipts.contains(receipt(699, 1)) && receipts.contains(receipt(700, 2)));

@@ -157,7 +157,8 @@ impl WriteRouter {
         }
         // Other hints are still followed, so that one substitute does not get the writes of many gateways.
         let has_failed = |hint: &ServerId| {
-            self.shuns(*hint, now) || self.stood_in_for.get(hint).is_some_and(|&at| now < at + DETOUR)
+            self.shuns(*hint, now)
+                || self.stood_in_for.get(hint).is_some_and(|&at| now < at + DETOUR)
         };
         self.gateway = hint.filter(|it| !has_failed(it)).or(self.gateway);
     }

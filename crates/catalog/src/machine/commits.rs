@@ -8,7 +8,8 @@ use super::{Catalog, invalid};
 use crate::keys::Remembered;
 use crate::races::Ruling;
 use crate::{
-    Ack, Commit, Digest, EpochRecord, Listing, Outcome, Receipt, Refusal, Server, Unsettled, Verdict, WriteRecord,
+    Ack, Commit, Digest, EpochRecord, Listing, Outcome, Receipt, Refusal, Server, Unsettled,
+    Verdict, WriteRecord,
 };
 
 impl Catalog {
@@ -129,9 +130,11 @@ impl Catalog {
 
     fn require_durable(&self, commit: &Commit) -> Result<(), Refusal> {
         let servers = &self.state.layout.servers;
-        let mut is_stored = vec![false; servers.last_key_value().map_or(0, |it| it.0.0 as usize + 1)];
+        let mut is_stored =
+            vec![false; servers.last_key_value().map_or(0, |it| it.0.0 as usize + 1)];
         for (&server, &Server { incarnation, .. }) in servers {
-            is_stored[server.0 as usize] = commit.receipts.contains(Receipt { server, incarnation });
+            is_stored[server.0 as usize] =
+                commit.receipts.contains(Receipt { server, incarnation });
         }
         let stored = |server: ServerId| is_stored.get(server.0 as usize) == Some(&true);
         let weak = commit.partitions.iter().filter(|&partition| {

@@ -56,7 +56,11 @@ pub(super) struct Committer(mpsc::Sender<Waiting>);
 
 impl Committer {
     /// The committer, and the loop that does its work.
-    pub fn new(group: Group, retention: Duration, states: watch::Receiver<Arc<States>>) -> (Self, impl Future<Output = ()> + use<>) {
+    pub fn new(
+        group: Group,
+        retention: Duration,
+        states: watch::Receiver<Arc<States>>,
+    ) -> (Self, impl Future<Output = ()> + use<>) {
         let (queue, waiting) = mpsc::channel(MAX_WAITING);
         (Self(queue), run(group, retention, states, waiting))
     }
@@ -79,7 +83,12 @@ impl Committer {
     }
 }
 
-async fn run(group: Group, retention: Duration, states: watch::Receiver<Arc<States>>, mut queue: mpsc::Receiver<Waiting>) {
+async fn run(
+    group: Group,
+    retention: Duration,
+    states: watch::Receiver<Arc<States>>,
+    mut queue: mpsc::Receiver<Waiting>,
+) {
     // The term and the moment of this leader's last entry.
     let mut previous: Option<(u64, Instant)> = None;
     let mut leader = 0;
@@ -95,8 +104,11 @@ async fn run(group: Group, retention: Duration, states: watch::Receiver<Arc<Stat
         };
         let servers = states.borrow().root.layout.roster().count() as u32;
         let wide = (SPACING_PER_SERVER * servers).min(MOST_SPACING);
-        let spacing =
-            if batch.iter().any(is_urgent) { URGENT_SPACING.max(wide / 3) } else { SPACING.max(wide) };
+        let spacing = if batch.iter().any(is_urgent) {
+            URGENT_SPACING.max(wide / 3)
+        } else {
+            SPACING.max(wide)
+        };
         let spacing = spacing.max(SPACING_PER_COMMAND * batch.len() as u32);
         if since.is_none() {
             leader = rand::random();

@@ -132,7 +132,8 @@ impl Feeder {
             let (state, failed) = (self.mirror.state(), last.filter(|it| !it.1).map(|it| it.0));
             let above = tree::ancestors(&state.layout, &self.own).into_iter();
             let above = above.filter(|it| it.silent_since.is_none()).map(|it| &it.address);
-            let is_fit = |it: &&String| Some(*it) != seats.leader.as_ref() && Some(*it) != failed.as_ref();
+            let is_fit =
+                |it: &&String| Some(*it) != seats.leader.as_ref() && Some(*it) != failed.as_ref();
             let above = Vec::from_iter(above.filter(is_fit).cloned());
             members.retain(|member| !above.contains(member));
             members.splice(..0, above);

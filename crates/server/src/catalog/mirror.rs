@@ -139,8 +139,11 @@ impl Mirror {
         Some(stream(cursors, move |cursors| {
             let (mut offers, is_first) = (offers.clone(), std::mem::take(&mut is_first));
             async move {
-                let has_news = |it: &Offer| it.states.as_ref().is_some_and(|it| it.has_news_for(&cursors));
-                let is_behind = |it: &Offer| it.states.as_ref().is_none_or(|it| it.root.revision < cursors.root.revision);
+                let has_news =
+                    |it: &Offer| it.states.as_ref().is_some_and(|it| it.has_news_for(&cursors));
+                let is_behind = |it: &Offer| {
+                    it.states.as_ref().is_none_or(|it| it.root.revision < cursors.root.revision)
+                };
                 let waits = {
                     let offer = offers.borrow_and_update();
                     !has_news(&offer) && (!is_first || is_behind(&offer))

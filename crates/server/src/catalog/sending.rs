@@ -33,7 +33,8 @@ pub(super) fn stream<F: Future<Output = Offer>, N: FnMut(Cursors) -> F>(
 ) -> impl Stream<Item = Feed> + use<F, N> {
     let arrived = Moment::now();
     futures::stream::unfold(Some((cursors, None, next)), move |going_on| async move {
-        let (cursors, known, mut next): (_, Option<Arc<States>>, _) = going_on.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
+        let (cursors, known, mut next): (_, Option<Arc<States>>, _) =
+            going_on.filter(|_| arrived.elapsed() < STREAM_LIFE)?;
         let Offer { seats, states, round } = next(cursors.clone()).await;
         let mut update = states.as_ref().and_then(|states| states.updates_for(&cursors));
         if let Some((update, known)) = update.as_mut().zip(known) {

@@ -34,7 +34,8 @@ mod tests {
 
     #[test]
     fn no_mirror_of_a_thousand_is_far_from_a_member_or_feeds_many() {
-        let (addresses, mut catalog) = (Vec::from_iter((0..1000).map(|id| format!("graph{id}:1"))), Catalog::default());
+        let (addresses, mut catalog) =
+            (Vec::from_iter((0..1000).map(|id| format!("graph{id}:1"))), Catalog::default());
         let commands = vec![Command::Found { cluster: ClusterId(1), addresses: addresses.clone() }];
         let (elapsed, retention) = Default::default();
         catalog.apply(&Entry { elapsed, retention, leader: 1, commands });

@@ -101,7 +101,8 @@ mod tests {
         let at = |count, load| {
             let servers = (0..count).map(|id| (ServerId(id), server(id))).collect();
             let members = [0, 1, 2].map(|id| server(id).address);
-            let gateways = gateways(&Layout { servers, ..Layout::default() }, ServerId(1), &members, load);
+            let gateways =
+                gateways(&Layout { servers, ..Layout::default() }, ServerId(1), &members, load);
             Vec::from_iter(gateways.iter().map(|id| id.0))
         };
         assert_eq!(at(6, 0.1), [1]);

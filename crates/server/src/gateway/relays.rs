@@ -63,11 +63,13 @@ impl Relays {
 
     /// Sorts questions into groups. Those for silent servers are dropped, since a relay would wait for them in vain.
     pub fn group(&self, state: &State, parcels: Vec<Parcel>) -> Vec<Group> {
-        let (me, members) = (self.replicas.ports().me.server, self.replicas.ports().catalog.members());
+        let (me, members) =
+            (self.replicas.ports().me.server, self.replicas.ports().catalog.members());
         let mut servers = Vec::from_iter(state.layout.roster());
         servers.sort_by_cached_key(|&(id, server)| (server.zone.as_deref(), mix(id.0.into())));
         let size = servers.len().div_ceil(servers.len().isqrt().max(1)).max(1);
-        let mut group_of = vec![None; servers.iter().map(|it| it.0.0 as usize + 1).max().unwrap_or(0)];
+        let mut group_of =
+            vec![None; servers.iter().map(|it| it.0.0 as usize + 1).max().unwrap_or(0)];
         let mut groups = Vec::new();
         for servers in servers.chunks(size) {
             let mut candidates = Vec::new();
@@ -106,7 +108,12 @@ impl Relays {
     }
 
     /// Takes out each parcel that the relay has dealt with. It returns `None` if the relay fails.
-    async fn pass(&self, graph: GraphId, relay: ServerId, open: &mut [Option<Parcel>]) -> Option<()> {
+    async fn pass(
+        &self,
+        graph: GraphId,
+        relay: ServerId,
+        open: &mut [Option<Parcel>],
+    ) -> Option<()> {
         let questions = open.iter().flatten().map(|it| (it.to, it.question.clone())).collect();
         let mut installment = self.ask(graph, relay, Relay { questions }).await?;
         loop {
@@ -130,7 +137,8 @@ impl Relays {
         relay: ServerId,
         question: impl Question<Answer = Relayed>,
     ) -> Option<Relayed> {
-        let patience = (*self.usual_wait.lock() * PATIENCE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE);
+        let patience =
+            (*self.usual_wait.lock() * PATIENCE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE);
         let began = Instant::now();
         let answer = timeout(patience, self.replicas.ask(graph, relay, question)).await;
         let mut usual = self.usual_wait.lock();

@@ -277,7 +277,12 @@ fn a_write_asks_each_server_to_store_once_and_two_in_five_to_look_up() {
             sleep(SECOND).await;
             let asked = world.network.lock().questions - before;
             println!("{servers} servers: {asked} questions");
-            assert!(asked <= servers + servers * 2 / 5, "{asked} questions to {servers} servers");
+            // A large cluster's two rounds each take a call to every relay besides.
+            let relayed = if servers > 24 { 2 * servers.isqrt() } else { 0 };
+            assert!(
+                asked <= servers + servers * 2 / 5 + relayed,
+                "{asked} questions to {servers} servers"
+            );
         });
     }
 }

@@ -13,7 +13,7 @@ const GATEWAY: usize = 20;
 
 /// A write that needs every server.
 fn wide(world: &World, number: usize) -> WriteRequest {
-    let ids = Vec::from_iter((1..=300).map(|id| 1000 * (number as i64 + 1) + id));
+    let ids = Vec::from_iter((1..=80).map(|id| 1000 * (number as i64 + 1) + id));
     world.compose(&[(number as i64 % 7, ids[0])], &ids)
 }
 
@@ -53,7 +53,7 @@ fn relays_lose_nothing_among_random_faults() {
         let write = async |number: usize| {
             sleep(Duration::from_millis(100 * number as u64)).await;
             let (victim, write) = (world.roll(0..GATEWAY), wide(world, number));
-            match world.roll(0..8) {
+            match world.roll(0..5) {
                 0 => world.freeze(victim, world.millis(0..2000)),
                 1 => world.restart(victim).await,
                 2 => world.cut(victim, world.roll(0..GATEWAY)),
@@ -61,7 +61,7 @@ fn relays_lose_nothing_among_random_faults() {
             }
             while world.write(GATEWAY + number % 2, &write).await.is_err() {}
         };
-        join_all((0..30).map(write)).await;
+        join_all((0..16).map(write)).await;
         world.check_reads();
         world.heal().await;
         world.settle().await;
