@@ -1,13 +1,13 @@
 //! Gives each new node a row number.
 //!
 //! A gateway chooses a partition for each node that its write creates, and the catalog assigns that
-//! partition's next row numbers when it commits the write. Which nodes are new is decided in `races`.
+//! partition's next row numbers of the node's type when it commits the write. Which nodes are new is decided in `races`.
 
-use shoal_types::{Handle, PartitionId, Schema};
+use shoal_types::{Handle, PartitionId, Schema, TableId};
 
-use crate::Refusal;
+use crate::{ImportedPartition, Refusal};
 
-/// For each partition, how many row numbers have been given out.
+/// For each type in the schema's order, and each partition, how many row numbers have been given out.
 #[derive(Clone, Default)]
 pub(crate) struct Register {
     rows: Vec<u64>,
@@ -15,21 +15,22 @@ pub(crate) struct Register {
 shoal_wire::message! { Register { 1: rows } }
 
 impl Register {
-    /// Begins the records for an import whose partitions have these numbers of nodes.
-    pub fn new(rows: Vec<u64>) -> Self {
-        Self { rows }
+    /// Begins the records for an import of this many types.
+    pub fn new(types: usize, partitions: &[ImportedPartition]) -> Self {
+        let of_type = |at| partitions.iter().map(move |it| it.nodes.get(at).copied().unwrap_or(0));
+        Self { rows: (0..types).flat_map(of_type).collect() }
     }
 
-    /// Checks that each partition has enough row numbers left for its new nodes.
+    /// Checks that each partition has enough row numbers left for its new nodes of a type.
     pub fn check_room(
         &self,
+        nodes: TableId,
         counts: &[(PartitionId, u32)],
         schema: &Schema,
     ) -> Result<(), Refusal> {
         for &(partition, count) in counts {
-            let rows =
-                self.rows.get(partition.index()).map(|rows| rows.saturating_add(count.into()));
-            if rows.is_none_or(|rows| rows > most_rows(schema)) {
+            let rows = place(nodes, partition, schema).and_then(|at| self.rows.get(at));
+            if rows.is_none_or(|rows| rows.saturating_add(count.into()) > most_rows(schema)) {
                 return Err(Refusal::NoMoreRows(partition.0));
             }
         }
@@ -38,13 +39,24 @@ impl Register {
 
     /// Assigns row numbers, and returns the first in each partition. The caller has checked that there
     /// is room.
-    pub fn give_rows(&mut self, counts: &[(PartitionId, u32)]) -> Vec<(PartitionId, u64)> {
+    pub fn give_rows(
+        &mut self,
+        nodes: TableId,
+        counts: &[(PartitionId, u32)],
+        schema: &Schema,
+    ) -> Vec<(PartitionId, u64)> {
         let give = |&(partition, count): &(PartitionId, u32)| {
-            let rows = &mut self.rows[partition.index()];
-            (partition, std::mem::replace(rows, *rows + u64::from(count)))
+            let rows = &mut self.rows[place(nodes, partition, schema)?];
+            Some((partition, std::mem::replace(rows, *rows + u64::from(count))))
         };
-        counts.iter().map(give).collect()
+        counts.iter().filter_map(give).collect()
     }
+}
+
+fn place(nodes: TableId, partition: PartitionId, schema: &Schema) -> Option<usize> {
+    let of_type = schema.node_types.iter().position(|it| it.table == nodes)?;
+    (partition.0 < schema.partitions)
+        .then(|| of_type * schema.partitions as usize + partition.index())
 }
 
 /// The most row numbers that a partition can give out.

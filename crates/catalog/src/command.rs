@@ -11,7 +11,7 @@ use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
 use shoal_protocol::status::ClockStatus;
 use shoal_protocol::version::Versions;
-use shoal_types::{Epoch, GraphId, PartitionId, Position, Schema};
+use shoal_types::{ColumnSet, Dtype, Epoch, GraphId, PartitionId, Position, Schema, TableId};
 
 use crate::{
     BookmarkMove, ClusterId, Digest, Graph, Homes, Incarnation, Listing, Move, PartitionSet,
@@ -270,6 +270,17 @@ pub enum Command {
     /// Keeps every feed from going idle until the next restore. A restore puts this in place of the first
     /// epoch that it gives up, so that the rest of the old log cannot make an epoch by moving the clock.
     PauseFeeds,
+    /// Adds a group of features to a type, or drops one, in a new epoch. It is answered with [`Outcome::Epoch`].
+    ChangeFeatures {
+        /// The name of the type.
+        node_type: String,
+        /// The name of the group.
+        name: String,
+        /// The shape of a new group. Without it, the group is dropped.
+        shape: Option<(ColumnSet, Dtype)>,
+        /// As in [`Command::Pin`].
+        nonce: u64,
+    },
 }
 shoal_wire::oneof! {
     Command {
@@ -290,6 +301,7 @@ shoal_wire::oneof! {
         30: ImportBookmarks(1: it),
         50: SetFeeds { 1: names, 2: idle_after, 3: nonce }, 51: Retry { 1: bookmark, 2: latest },
         52: ReadClock, 53: PauseFeeds,
+        70: ChangeFeatures { 1: node_type, 2: name, 3: shape, 4: nonce },
     }
 }
 
@@ -334,11 +346,13 @@ pub struct Commit {
     pub bookmark: Option<BookmarkMove>,
     /// Its times, if the writer gave any.
     pub times: Option<WriteTimes>,
+    /// The groups of features that it writes. It is refused if one of them has been dropped.
+    pub groups: Vec<TableId>,
 }
 shoal_wire::message! {
     Commit {
         1: write, 2: key, 3: contents, 4: partitions, 5: receipts, 6: layout, 7: active_since,
-        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times
+        8: edges, 9: rows, 10: urgent, 11: bookmark, 12: times, 20: groups
     }
 }
 
@@ -349,8 +363,8 @@ pub struct ImportedPartition {
     pub manifest: Digest,
     /// The servers that have installed it.
     pub receipts: Vec<Receipt>,
-    /// The nodes that it owns.
-    pub nodes: u64,
+    /// How many nodes it has of each type, in the schema's order.
+    pub nodes: Vec<u64>,
 }
 shoal_wire::message! { ImportedPartition { 1: manifest, 2: receipts, 3: nodes } }
 
@@ -403,11 +417,13 @@ pub enum Outcome {
     Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),
     /// The graph's clock and its feeds.
     ClockStatus(ClockStatus),
+    /// The epoch that has a change.
+    Epoch(Epoch),
 }
 shoal_wire::oneof! {
     Outcome {
         1: Done, 2: Added(1: it), 3: Started { 1: incarnation, 2: epoch }, 4: Placed(1: it),
         5: Committed(1: it), 6: Clock(1: it), 7: Bookmark(1: it), 8: Homes(1: it),
-        9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it),
+        9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it), 30: Epoch(1: it),
     }
 }

@@ -31,8 +31,8 @@ pub struct WriteRecord {
     /// became known earlier than this.
     pub clock: Option<shoal_types::Time>,
     /// The row numbers of the write's new nodes, and the handles of those that it was ready to create
-    /// but that existed already.
-    pub nodes: Settlement,
+    /// but that existed already, for each type that has any.
+    pub nodes: Vec<Settlement>,
 }
 shoal_wire::message! { WriteRecord { 1: write, 2: position, 3: partitions, 4: clock, 5: nodes } }
 
@@ -43,7 +43,7 @@ pub struct EpochRecord {
     pub epoch: Epoch,
     /// When it was committed.
     pub at: Time,
-    /// In commit order. There is at least one, unless the epoch only moves the clock.
+    /// In commit order. There is at least one, unless the epoch only moves the clock or changes the groups of features.
     pub writes: Vec<WriteRecord>,
     /// The graph's clock at the end of this epoch, if the epoch moved it.
     pub new_clock: Option<shoal_types::Time>,

@@ -30,7 +30,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_protocol::limits::LONGEST_WRITE;
-use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, Settlement, is_alive};
+use shoal_types::{
+    Epoch, Handle, Node, NodeId, Owners, PartitionId, Settlement, TableId, is_alive,
+};
 use shoal_wire::{Malformed, Wire};
 
 use crate::{Digest, State, Time, WriteId};
@@ -45,11 +47,13 @@ const MOST_IDS: usize = 1 << 22;
 /// A node that may or may not exist when a write is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Unsettled {
+    /// Its type.
+    pub table: TableId,
     /// Its id.
     pub id: NodeId,
     /// If the write is able to create the node, its parts refer to it by a [placeholder
     /// handle](Handle::unborn), since its row number is not known yet. The placeholder consists of
-    /// these two: the node's home, and its index among the write's new nodes there. Otherwise the parts
+    /// these two: the node's home, and its index among the write's new nodes of its type there. Otherwise the parts
     /// use the handle in `found`.
     pub unborn: Option<(PartitionId, u32)>,
     /// What the gateway's look-up found, unless the node was missing: its handle, and the exact time of
@@ -59,12 +63,19 @@ pub struct Unsettled {
     pub is_refreshed: bool,
 }
 
+impl Unsettled {
+    /// Its type and its id, by which lists of nodes are ordered.
+    pub fn node(&self) -> Node {
+        Node { table: self.table, id: self.id }
+    }
+}
+
 /// Members hold millions of these in their logs, so lists of them are packed.
 impl Wire for Unsettled {
     const IS_PACKED: bool = true;
 
     fn put(&self, out: &mut Vec<u8>) {
-        (self.id, self.unborn, self.found, self.is_refreshed).put_packed(out);
+        (self.node(), self.unborn, self.found, self.is_refreshed).put_packed(out);
     }
 
     fn take(mut bytes: &[u8]) -> Result<Self, Malformed> {
@@ -72,15 +83,15 @@ impl Wire for Unsettled {
     }
 
     fn take_packed(bytes: &mut &[u8]) -> Result<Self, Malformed> {
-        let (id, unborn, found, is_refreshed) = Wire::take_packed(bytes)?;
-        Ok(Self { id, unborn, found, is_refreshed })
+        let (Node { table, id }, unborn, found, is_refreshed) = Wire::take_packed(bytes)?;
+        Ok(Self { table, id, unborn, found, is_refreshed })
     }
 }
 
 /// The nodes of one write that are [`Unsettled`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Listing {
-    /// The nodes, by ascending id. A large write [sends its smallest ids ahead](crate::Command::List),
+    /// The nodes, ascending. A large write [sends its first ones ahead](crate::Command::List),
     /// and those are left out here.
     pub nodes: Arc<Vec<Unsettled>>,
     /// How many there are, with those that were sent ahead.
@@ -98,16 +109,16 @@ impl Listing {
     pub const MOST_EXISTING: usize = 1 << 18;
 }
 
-/// Ids, ascending, each with the partition in which it is to be created.
-pub type Homes = Vec<(NodeId, PartitionId)>;
+/// Nodes, ascending, each with the partition in which it is to be created.
+pub type Homes = Vec<(Node, PartitionId)>;
 
 /// What the arbiter remembers of a commit.
 #[derive(Clone)]
 struct Recent {
     epoch: Epoch,
     at: Time,
-    /// The listed nodes that it created, or kept alive with a new row or edge, by ascending id.
-    nodes: Arc<Vec<(NodeId, Handle)>>,
+    /// The listed nodes that it created, or kept alive with a new row or edge, ascending.
+    nodes: Arc<Vec<(Node, Handle)>>,
     /// The graph's clock before it. Each of `nodes` got a row or an edge at this time or later.
     clock: shoal_types::Time,
     /// Every node that the write named but did not list had a row or an edge at this time or later.
@@ -126,15 +137,21 @@ shoal_wire::message! { Claim { 1: key, 2: at, 3: homes } }
 /// What a commit would do with its listed nodes.
 #[derive(Default)]
 pub(crate) struct Ruling {
-    /// How many nodes it creates in each partition that gets any, by ascending partition.
-    pub counts: Vec<(PartitionId, u32)>,
-    /// The nodes that the write was ready to create but that exist. Each has its real handle, and the
-    /// index in its placeholder.
-    pub existing: Vec<(Handle, u32)>,
+    /// For each type of which it was ready to create a node.
+    pub types: BTreeMap<TableId, Births>,
     /// Whether a node that the gateway found missing exists.
     pub was_overtaken: bool,
     /// The listed nodes that get a row or an edge from it, each with its handle in the write's parts.
-    active: Vec<(NodeId, Handle)>,
+    active: Vec<(Node, Handle)>,
+}
+
+/// What a commit would do with the nodes of one type that it was ready to create.
+#[derive(Default)]
+pub(crate) struct Births {
+    /// How many it creates in each partition that gets any, by ascending partition.
+    pub counts: Vec<(PartitionId, u32)>,
+    /// Those that exist. Each has its real handle, and the index in its placeholder.
+    pub existing: Vec<(Handle, u32)>,
 }
 
 /// What the catalog remembers in order to settle races.
@@ -226,24 +243,24 @@ impl Arbiter {
         }
         let unlisted_since = self.since(looked).map(|it| it.active_since).min();
         let (mut births, mut counts) = (Homes::new(), BTreeMap::new());
-        for (node, listed) in nodes.iter().zip(self.last_listed(nodes, |it| it.id, looked)) {
+        for (node, listed) in nodes.iter().zip(self.last_listed(nodes, Unsettled::node, looked)) {
             let handle = match (fate(node, listed, unlisted_since, horizon)?, node.unborn) {
                 (Fate::Exists(handle), None) if node.found?.0 == handle => {
                     node.is_refreshed.then_some(handle)
                 }
                 (Fate::Exists(handle), Some((home, place))) if owners.of(handle) == home => {
-                    ruling.existing.push((handle, place));
+                    ruling.types.entry(node.table).or_default().existing.push((handle, place));
                     ruling.was_overtaken |= node.found.is_none();
                     node.is_refreshed.then_some(handle)
                 }
                 (Fate::Missing, Some((home, place))) => {
-                    births.push((node.id, home));
-                    *counts.entry(home).or_default() += 1;
+                    births.push((node.node(), home));
+                    *counts.entry((node.table, home)).or_default() += 1;
                     Some(Handle::unborn(home, place))
                 }
                 _ => return None,
             };
-            ruling.active.extend(handle.map(|handle| (node.id, handle)));
+            ruling.active.extend(handle.map(|handle| (node.node(), handle)));
         }
         let mut follows_claims = true;
         for claim in &self.claims {
@@ -256,8 +273,12 @@ impl Arbiter {
                 },
             );
         }
-        ruling.existing.sort_unstable_by_key(|&(node, place)| (owners.of(node), place));
-        ruling.counts = counts.into_iter().collect();
+        for ((table, home), count) in counts {
+            ruling.types.entry(table).or_default().counts.push((home, count));
+        }
+        for births in ruling.types.values_mut() {
+            births.existing.sort_unstable_by_key(|&(node, place)| (owners.of(node), place));
+        }
         follows_claims.then_some(ruling)
     }
 
@@ -266,26 +287,31 @@ impl Arbiter {
         self.refused.insert(write);
     }
 
-    /// Carries out a ruling, and remembers the commit for later ones. `first_rows` has the first row
-    /// number that the new nodes get in each partition, and `clock` is the graph's clock before the
+    /// Carries out a ruling, and remembers the commit for later ones. `give_rows` returns the first row
+    /// number that a type's new nodes get in each partition, and `clock` is the graph's clock before the
     /// write.
     pub fn settle(
         &mut self,
-        Ruling { existing, mut active, .. }: Ruling,
-        first_rows: Vec<(PartitionId, u64)>,
+        Ruling { types, mut active, .. }: Ruling,
+        mut give_rows: impl FnMut(TableId, &[(PartitionId, u32)]) -> Vec<(PartitionId, u64)>,
         owners: Owners,
         (epoch, at): (Epoch, Time),
         clock: shoal_types::Time,
         active_since: shoal_types::Time,
-    ) -> Settlement {
-        let settlement = Settlement { first_rows, existing };
-        active.iter_mut().for_each(|(_, node)| *node = settlement.handle(*node, owners));
+    ) -> Vec<Settlement> {
+        let settlements =
+            Vec::from_iter(types.into_iter().map(|(table, Births { counts, existing })| {
+                Settlement { table, first_rows: give_rows(table, &counts), existing }
+            }));
+        for (node, handle) in &mut active {
+            *handle = Settlement::of(&settlements, node.table).handle(*handle, owners);
+        }
         if !active.is_empty() || active_since < shoal_types::Time::MAX {
             self.recent_nodes += active.len();
             let nodes = Arc::new(active);
             self.recent.push_back(Recent { epoch, at, nodes, clock, active_since });
         }
-        settlement
+        settlements
     }
 
     /// Forgets old commits and claims, and the attempts that can no longer commit. Those are the ones
@@ -323,7 +349,7 @@ impl Arbiter {
     fn last_listed<T>(
         &self,
         nodes: &[T],
-        id: impl Fn(&T) -> NodeId + Copy,
+        id: impl Fn(&T) -> Node + Copy,
         looked: Epoch,
     ) -> Vec<Option<(Handle, shoal_types::Time)>> {
         let mut last = vec![None; nodes.len()];
@@ -361,12 +387,12 @@ fn fate(
     (listed.is_none() && !node.found.is_some_and(may_be_refreshed)).then_some(Fate::Missing)
 }
 
-/// Joins two lists that are both sorted by id. For every id in both, calls `each` with its index in
+/// Joins two lists that are both sorted by node. For every node in both, calls `each` with its index in
 /// `nodes` and its value in `table`.
 fn for_common<T, V: Copy>(
     nodes: &[T],
-    id: impl Fn(&T) -> NodeId,
-    table: &[(NodeId, V)],
+    id: impl Fn(&T) -> Node,
+    table: &[(Node, V)],
     mut each: impl FnMut(usize, V),
 ) {
     let (mut at, mut other) = (0, 0);

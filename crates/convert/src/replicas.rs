@@ -91,7 +91,7 @@ pub fn resume(replica: &Checkpoint, mended: &Path) -> io::Result<()> {
     let rows = manifest.files.iter().filter(|file| matches!(kind(file), "rows" | "versions"));
     let shape = (manifest.slots(), manifest.schema.row_bytes() as u64);
     let Some(times) = created::times(mended, rows, shape)? else { return Ok(()) };
-    for (kind, bytes) in created::files(&times, &manifest.schema, manifest.base_size().0) {
+    for (kind, bytes) in created::files(&times, &manifest.schema, manifest.base_size().0[0]) {
         let name = unknown.name.replace("created", kind);
         replace_file(&dir.join(&name), &bytes)?;
         manifest.files.push(FileEntry {

@@ -7,7 +7,7 @@ use crate::edge_data::EdgeData;
 use crate::envelope::Envelope;
 use crate::error::DecodeError;
 use crate::packed::{columns, count};
-use crate::sections::{Sections, sections};
+use crate::sections::{Sections, sections, table_of};
 use crate::{Group, Handle, NodeId, PartitionId, Schema, TableId, Time};
 
 const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 4 };
@@ -18,7 +18,8 @@ const ENVELOPE: Envelope = Envelope { magic: *b"SHpt", version: 4 };
 pub struct Part {
     /// For each type of node.
     pub nodes: Sections<NodesPart>,
-    /// For each group of features.
+    /// For each group of features. A type may have a section too, whose rows are empty. Like any others, they
+    /// give a node its time of creation, and keep it from being idle.
     pub rows: Sections<RowsPart>,
     /// For each relation.
     pub lists: Sections<ListsPart>,
@@ -114,7 +115,7 @@ impl ListsPart {
     }
 }
 
-/// How many items one section of an encoded part has.
+/// How many items a section of an encoded part has.
 #[derive(Debug, PartialEq, Eq)]
 pub(crate) enum Outline {
     Nodes { created: u64, named: u64, active: u64 },
@@ -145,37 +146,49 @@ impl Part {
     /// Whether its tables and columns are those of the schema, and agree with each other.
     pub(crate) fn fits(&self, schema: &Schema) -> bool {
         let is_type = |table| schema.node_types.iter().any(|it| it.table == table);
-        let is_relation = |table| schema.relations.iter().any(|it| it.table == table);
-        let fits_lists = |it: &ListsPart| it.edges.fits(it.entries.len(), schema);
+        let fits_lists = |(table, it): (_, &ListsPart)| {
+            let own = schema.relation_of(table).and_then(|_| schema.only(table));
+            own.is_some_and(|own| it.edges.fits(it.entries.len(), &own))
+        };
         let fits_rows = |(table, it): (_, &RowsPart)| {
-            schema.group_of(table).is_some_and(|group| it.fits(group, schema.timed.is_some()))
+            let width =
+                schema.group_of(table).map(Group::row_bytes).or(is_type(table).then_some(0));
+            width.is_some_and(|width| it.fits(width, schema.timed.is_some()))
         };
         self.nodes.iter().all(|(table, it)| is_type(table) && it.is_sound())
             && self.rows.iter().all(fits_rows)
-            && self.lists.iter().all(|(table, it)| is_relation(table) && fits_lists(it))
+            && self.lists.iter().all(fits_lists)
     }
 
     /// Until the commit, the write's new nodes have placeholders for handles. This replaces those by
-    /// the handles that the catalog chose, which `settlement` gives. A node that turned out to exist
-    /// already is not created again.
-    pub fn place(&mut self, settlement: &Settlement, partition: PartitionId, schema: &Schema) {
-        if settlement.is_empty() {
+    /// the handles that the catalog chose, which `settlements` give for each type. A node that turned out to
+    /// exist already is not created again.
+    pub fn place(&mut self, settlements: &[Settlement], partition: PartitionId, schema: &Schema) {
+        if settlements.iter().all(Settlement::is_empty) {
             return;
         }
         let owners = schema.owners();
-        let existed = |node| settlement.existed(node, owners);
-        let settle = |node: &mut Handle| *node = settlement.handle(*node, owners);
-        for (_, nodes) in self.nodes.iter_mut() {
-            nodes.leave_out(partition, existed);
-            nodes.named.iter_mut().for_each(|(_, node)| settle(node));
-            nodes.active_sources.iter_mut().for_each(|(node, _)| settle(node));
+        let of =
+            |table| Settlement::of(settlements, schema.type_of(table).map_or(table, |it| it.table));
+        let settle = |by: &Settlement, node: &mut Handle| *node = by.handle(*node, owners);
+        for (table, nodes) in self.nodes.iter_mut() {
+            let own = of(table);
+            nodes.leave_out(partition, |node| own.existed(node, owners));
+            nodes.named.iter_mut().for_each(|(_, node)| settle(own, node));
+            nodes.active_sources.iter_mut().for_each(|(node, _)| settle(own, node));
         }
         for (table, rows) in self.rows.iter_mut() {
-            rows.change_first_rows(schema.group_of(table).map_or(0, Group::row_bytes), existed);
-            rows.nodes.iter_mut().for_each(settle);
+            let (own, width) = (of(table), schema.group_of(table).map_or(0, Group::row_bytes));
+            rows.change_first_rows(width, |node| own.existed(node, owners));
+            rows.nodes.iter_mut().for_each(|node| settle(own, node));
         }
-        for (_, lists) in self.lists.iter_mut() {
-            lists.entries.iter_mut().flat_map(|(list, neighbor)| [list, neighbor]).for_each(settle);
+        for (table, lists) in self.lists.iter_mut() {
+            let (target, source) =
+                (of(table), of(schema.relation_of(table).map_or(table, |it| it.source)));
+            for (list, neighbor) in &mut lists.entries {
+                settle(target, list);
+                settle(source, neighbor);
+            }
         }
     }
 
@@ -188,7 +201,9 @@ impl Part {
             nodes.active_sources.iter_mut().for_each(|(_, time)| delay(time));
         }
         self.rows.iter_mut().flat_map(|(_, rows)| &mut rows.row_times).for_each(delay);
-        self.lists.iter_mut().for_each(|(_, lists)| lists.stamp(clock, schema));
+        for (table, lists) in self.lists.iter_mut() {
+            schema.only(table).inspect(|own| lists.stamp(clock, own));
+        }
     }
 
     /// The bytes that are sent and stored, with a version and a checksum.
@@ -202,19 +217,22 @@ impl Part {
     }
 
     /// Counts the items of an encoded part, without checking or copying any.
-    pub(crate) fn outline(bytes: &[u8]) -> impl Iterator<Item = Outline> {
+    pub(crate) fn outline(bytes: &[u8]) -> impl Iterator<Item = (TableId, Outline)> {
         let body = Envelope::body(bytes).and_then(<[u8]>::split_last_chunk::<8>);
         let mut fields = Fields(body.map_or(&[], |(body, _checksum)| body));
-        std::iter::from_fn(move || fields.read().ok()?).filter_map(|section| match section.tag {
-            1 => Some(Outline::Nodes {
-                created: count::<Vec<NodeId>>(section.bytes, 1),
-                named: count::<Vec<(NodeId, Handle)>>(section.bytes, 2),
-                active: count::<Vec<(NodeId, Time)>>(section.bytes, 3)
-                    + count::<Vec<(Handle, Time)>>(section.bytes, 4),
-            }),
-            2 => Some(Outline::Rows(count::<Vec<Handle>>(section.bytes, 1))),
-            3 => Some(Outline::Lists(count::<Vec<(Handle, Handle)>>(section.bytes, 1))),
-            _ => None,
+        std::iter::from_fn(move || fields.read().ok()?).filter_map(|section| {
+            let outline = match section.tag {
+                1 => Outline::Nodes {
+                    created: count::<Vec<NodeId>>(section.bytes, 1),
+                    named: count::<Vec<(NodeId, Handle)>>(section.bytes, 2),
+                    active: count::<Vec<(NodeId, Time)>>(section.bytes, 3)
+                        + count::<Vec<(Handle, Time)>>(section.bytes, 4),
+                },
+                2 => Outline::Rows(count::<Vec<Handle>>(section.bytes, 1)),
+                3 => Outline::Lists(count::<Vec<(Handle, Handle)>>(section.bytes, 1)),
+                _ => return None,
+            };
+            Some((table_of(section.bytes).ok()?, outline))
         })
     }
 }
@@ -238,8 +256,8 @@ impl NodesPart {
 }
 
 impl RowsPart {
-    fn fits(&self, group: &Group, is_timed: bool) -> bool {
-        Some(self.rows.len()) == self.nodes.len().checked_mul(group.row_bytes())
+    fn fits(&self, width: usize, is_timed: bool) -> bool {
+        Some(self.rows.len()) == self.nodes.len().checked_mul(width)
             && self.row_times.len() == if is_timed { self.nodes.len() } else { 0 }
             && [0, self.row_times.len()].contains(&self.given_row_times.len())
     }
@@ -317,6 +335,8 @@ mod tests {
         assert_eq!(Part::decode(&bytes), Ok(part));
         let nodes = [2, 3].map(|created| Outline::Nodes { created, named: 5, active: 13 });
         let expected = [nodes, [2, 3].map(Outline::Rows), [2, 3].map(Outline::Lists)];
-        assert_eq!(Vec::from_iter(Part::outline(&bytes)), expected.as_flattened());
+        let (tables, outlines): (Vec<_>, Vec<_>) = Part::outline(&bytes).unzip();
+        assert_eq!(tables, [0, 7].map(TableId).repeat(3));
+        assert_eq!(outlines, expected.as_flattened());
     }
 }

@@ -112,16 +112,32 @@ impl Record {
         size_of::<Self>() as u64 + of_nodes.chain(of_rows).chain(of_lists).sum::<u64>()
     }
 
-    /// Whether it can be replayed in a partition that has this many slots.
-    pub(crate) fn fits(&self, slots: u32, schema: &Schema) -> bool {
-        let has_slots = |it: &NodeChanges| {
-            let created = it.created.iter().map(|&(slot, _)| slot);
-            created.chain(it.active_slots.iter().map(|&(slot, _)| slot)).all(|slot| slot < slots)
+    /// Whether it can be replayed in a partition that has this many slots for each type.
+    pub(crate) fn fits(&self, slots_of: impl Fn(TableId) -> u32, schema: &Schema) -> bool {
+        let has_slots = |(table, it): (_, &NodeChanges)| {
+            let (created, slots) = (it.created.iter().map(|&(slot, _)| slot), slots_of(table));
+            schema.node_types.iter().any(|it| it.table == table)
+                && created.chain(it.active_slots.iter().map(|it| it.0)).all(|slot| slot < slots)
         };
-        let fits =
-            |it: &ListChanges| it.appended.fits(slots, schema) && it.ahead.fits(slots, schema);
-        self.nodes.iter().all(|(table, it)| table == TableId::NODES && has_slots(it))
+        let fits = |(table, it): (_, &ListChanges)| {
+            schema.relation_of(table).zip(schema.only(table)).is_some_and(|(relation, own)| {
+                let slots = slots_of(relation.target);
+                it.appended.fits(slots, &own) && it.ahead.fits(slots, &own)
+            })
+        };
+        self.nodes.iter().all(has_slots)
             && self.rows.iter().all(|(table, _)| schema.group_of(table).is_some())
-            && self.lists.iter().all(|(table, it)| table == TableId::LISTS && fits(it))
+            && self.lists.iter().all(fits)
+    }
+
+    /// What it changed in the lists that the nodes of one type have.
+    pub(crate) fn lists_at<'a>(
+        &'a self,
+        nodes: TableId,
+        schema: &'a Schema,
+    ) -> impl Iterator<Item = (TableId, &'a ListChanges)> {
+        let ends_there =
+            move |table| schema.relation_of(table).is_some_and(|it| it.target == nodes);
+        self.lists.iter().filter(move |&(table, _)| ends_there(table))
     }
 }

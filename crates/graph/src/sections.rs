@@ -46,6 +46,16 @@ impl<T> Sections<T> {
         self.0.iter_mut().map(|(table, section)| (*table, section))
     }
 
+    /// A table's section, if it has one.
+    pub fn get(&self, table: TableId) -> Option<&T> {
+        self.find(table).ok().map(|at| &self.0[at].1)
+    }
+
+    /// Removes the sections that fail a test.
+    pub fn retain(&mut self, keeps: impl Fn(&T) -> bool) {
+        self.0.retain(|(_, section)| keeps(section));
+    }
+
     /// The sections alone.
     pub fn values(&self) -> impl Iterator<Item = &T> {
         self.iter().map(|(_, section)| section)
@@ -78,6 +88,11 @@ impl<T: Section> IndexMut<TableId> for Sections<T> {
     }
 }
 
+/// The table of an encoded section.
+pub(crate) fn table_of(section: &[u8]) -> Result<TableId, Malformed> {
+    Fields(section).only(TABLE_TAG)
+}
+
 /// A repeated field, in which each section also has the number of its table.
 impl<T: Wire> Wire for Sections<T> {
     fn put(&self, out: &mut Vec<u8>) {
@@ -99,7 +114,7 @@ impl<T: Wire> Wire for Sections<T> {
 
     fn merge_field(so_far: &mut Option<Self>, field: Field<'_>) -> Result<(), Malformed> {
         let Self(all) = so_far.get_or_insert(Self(Vec::new()));
-        let table = Fields(field.bytes).only(TABLE_TAG)?;
+        let table = table_of(field.bytes)?;
         if all.len() == MOST_SECTIONS || all.last().is_some_and(|last| last.0 >= table) {
             return Err(Malformed::new("too many sections, or one out of order"));
         }

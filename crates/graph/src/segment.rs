@@ -7,7 +7,7 @@ use std::{fs, io};
 use zerocopy::IntoBytes;
 
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
-use crate::disk::layout::{ListsLayout, Progress, Totals};
+use crate::disk::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use crate::lists::count::EntryCount;
 use crate::lists::merge::width_for;
 use crate::lists::stripe::entry_bytes;
@@ -19,7 +19,10 @@ use crate::nodes::life::Life;
 use crate::nodes::timeline::Moment;
 use crate::retention::Retention;
 use crate::rows::RowsWriter;
-use crate::{EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Repeats, Schema, Time};
+use crate::sections::Sections;
+use crate::{
+    EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Repeats, Schema, TableId, Time,
+};
 
 /// The target size of a stripe. Merging one takes a fraction of a second, and its columns still
 /// fill huge pages.
@@ -27,25 +30,46 @@ const STRIPE_BYTES: u64 = 32 << 20;
 
 /// Writes the files of one partition of an import.
 ///
-/// Nodes and lists are two streams, each in row order, which may be pushed in any interleaving.
+/// Each table is a stream in the order of its type's rows, and the streams may be pushed in any interleaving.
+/// The methods that name no table are for a graph that has one of each kind.
 pub struct SegmentWriter {
     schema: Schema,
     partition: PartitionId,
     set: FileSet,
     files: Vec<FileEntry>,
-    rows: RowsWriter,
+    /// The tables of each kind, in the schema's order.
+    nodes: Vec<NodesStream>,
+    rows: Vec<RowsStream>,
+    lists: Vec<ListsStream>,
+    stripe_bytes: u64,
+    sorted: Vec<Handle>,
+}
+
+struct NodesStream {
     /// The file of the nodes' ids. If the graph drops idle nodes it has a whole [`Life`] for each,
     /// which includes the time of the node's latest row or edge.
-    nodes: FileWriter,
+    ids: FileWriter,
     created: CreatedWriter,
-    node_count: u32,
+    count: u32,
     activity: Arc<Vec<Time>>,
-    lists: ListsWriter,
-    stripe_bytes: u64,
-    entries: EntryCount,
-    sorted: Vec<Handle>,
-    /// No neighbor has a greater handle.
+    /// No node of the type has a greater handle.
     largest: Handle,
+}
+
+struct RowsStream {
+    table: TableId,
+    writer: RowsWriter,
+    count: u32,
+}
+
+struct ListsStream {
+    /// The schema as this table sees it.
+    schema: Schema,
+    /// The place of its source among the types.
+    source: usize,
+    set: FileSet,
+    writer: ListsWriter,
+    entries: EntryCount,
 }
 
 impl SegmentWriter {
@@ -76,51 +100,169 @@ impl SegmentWriter {
         fs::create_dir_all(dir)?;
         let (folder, seed) =
             (Folder::new(dir), crate::mix(schema.graph.0) ^ u64::from(partition.0));
-        let set = FileSet { folder, epoch: Epoch::IMPORT, serial: 0, seed, durable: false };
-        let kept = Retention::new(Epoch::IMPORT, []);
-        let plan = Plan {
-            schema: schema.clone(),
-            stripe_bytes,
-            width: width_for(0),
-            kept,
-            horizon: Time::MIN,
-        };
-        let (nodes, created) = match schema.drops_idle() {
+        let set =
+            FileSet { folder, epoch: Epoch::IMPORT, serial: 0, table: None, seed, durable: false };
+        let only = |table| schema.only(table).ok_or_else(no_table);
+        let (ids, created) = match schema.drops_idle() {
             true => (Kind::Slots, Kind::Created),
             false => (Kind::Ids, Kind::ImportedCreated),
         };
+        let nodes =
+            schema.node_types.iter().map(|it| set.of_table(it.table)).map(|set| NodesStream {
+                ids: set.create(ids),
+                created: CreatedWriter::new(set.create(created)),
+                count: 0,
+                activity: Arc::default(),
+                largest: Handle::imported(Handle::MAX_INDEX),
+            });
+        let rows = schema.groups().map(|(_, group)| {
+            let writer = RowsWriter::new(&only(group.table)?, set.of_table(group.table));
+            Ok(RowsStream { table: group.table, writer, count: 0 })
+        });
+        let lists = schema.relations.iter().map(|relation| {
+            let (own, set) = (only(relation.table)?, set.of_table(relation.table));
+            let plan = Plan {
+                schema: own.clone(),
+                stripe_bytes,
+                width: width_for(0),
+                kept: Retention::new(Epoch::IMPORT, []),
+                horizon: Time::MIN,
+            };
+            let source = schema.type_index(relation.source).ok_or_else(no_table)?;
+            let writer = ListsWriter::new(plan, 0, &set)?;
+            Ok(ListsStream { schema: own, source, set, writer, entries: EntryCount::default() })
+        });
         Ok(Self {
             schema: schema.clone(),
             partition,
             files: Vec::new(),
-            rows: RowsWriter::new(schema, set.clone()),
-            nodes: set.create(nodes),
-            created: CreatedWriter::new(set.create(created)),
-            node_count: 0,
-            activity: Arc::default(),
-            lists: ListsWriter::new(plan, 0, &set)?,
+            nodes: nodes.collect(),
+            rows: rows.collect::<io::Result<_>>()?,
+            lists: lists.collect::<io::Result<_>>()?,
             stripe_bytes,
-            entries: EntryCount::default(),
             sorted: Vec::new(),
-            largest: Handle::imported(Handle::MAX_INDEX),
             set,
         })
     }
 
-    /// Gives the greatest handle of any node of the graph, from which the width of a neighbor follows. Call
+    /// Gives the greatest handle of any node of a type, from which the width of a neighbor follows. Call
     /// it before the first list. Without it, handles must fit in 32 bits.
-    pub fn set_largest_handle(&mut self, largest: Handle) -> io::Result<()> {
+    pub fn set_largest_handle_of(&mut self, nodes: TableId, largest: Handle) -> io::Result<()> {
         require(largest <= Handle::MAX, "a handle has at most 40 bits")?;
-        require(self.lists.slot() == 0, "a list has been written already")?;
-        self.largest = largest;
-        self.lists.set_width(width_for(largest.0));
+        let at = self.type_index(nodes)?;
+        self.nodes[at].largest = largest;
+        for lists in self.lists.iter_mut().filter(|lists| lists.source == at) {
+            require(lists.writer.slot() == 0, "a list has been written already")?;
+            lists.writer.set_width(width_for(largest.0));
+        }
         Ok(())
     }
 
-    /// For a graph that drops idle nodes: the time of the latest row or edge of every node of the graph,
-    /// by handle. Call it first. A node that it leaves out counts as active at the import's clock.
+    /// For a graph that drops idle nodes: the time of the latest row or edge of every node of a type,
+    /// by handle. Call it first. A node that it leaves out counts as active at the import's clock. An end of
+    /// an edge without a time is never idle, and has [`Time::MAX`].
+    pub fn set_activity_of(&mut self, nodes: TableId, times: Arc<Vec<Time>>) -> io::Result<()> {
+        self.type_index(nodes).map(|at| self.nodes[at].activity = times)
+    }
+
+    /// Adds the next node of a type. In a graph with times it exists from `created` on.
+    pub fn push_node_of(&mut self, nodes: TableId, id: NodeId, created: Time) -> io::Result<()> {
+        require(id.0 >= 0, "a node's id is negative")?;
+        let at = self.type_index(nodes)?;
+        let (row, own) = (self.nodes[at].count, &self.nodes[at]);
+        let handle = self.schema.owners().handle(self.partition, row.into());
+        let fits = handle <= own.largest && row < Schema::MAX_PARTITION_NODES;
+        require(fits, "the partition has too many nodes")?;
+        let (life, own) = (self.life(at, id, handle), &mut self.nodes[at]);
+        own.created.push(self.schema.timed.map_or(Time::MIN, |_| created))?;
+        own.count += 1;
+        Ok(own.ids.write(if self.schema.drops_idle() { life.as_bytes() } else { id.as_bytes() })?)
+    }
+
+    /// Adds the next node's row of a group: each version with its time, oldest first. The first must be no
+    /// later than the node's creation.
+    pub fn push_rows_of<'a>(
+        &mut self,
+        group: TableId,
+        id: NodeId,
+        versions: impl IntoIterator<Item = (Time, &'a [u8])>,
+    ) -> io::Result<()> {
+        let rows = self.rows.iter_mut().find(|rows| rows.table == group).ok_or_else(no_table)?;
+        rows.writer.push(id, versions).map(|()| rows.count += 1)
+    }
+
+    /// Adds the list of the next node of a relation's target. `neighbors` has handles of its source, in the
+    /// order of their ids or, with times, in that order. `edges` has their times, attributes and ids.
+    pub fn push_list_of(
+        &mut self,
+        relation: TableId,
+        neighbors: &[Handle],
+        edges: &EdgeData,
+    ) -> io::Result<()> {
+        let clock = self.clock();
+        let lists = self.lists.iter_mut().find(|it| it.schema.relation().table == relation);
+        let ListsStream { schema, source, set, writer, entries } = lists.ok_or_else(no_table)?;
+        let (own, largest) = (
+            schema.owners().handle(self.partition, writer.slot().into()),
+            self.nodes[*source].largest,
+        );
+        require(neighbors.iter().max() <= Some(&largest), "a neighbor's handle is too large")?;
+        require(edges.fits(neighbors.len(), schema), "a list's edge data do not fit the schema")?;
+        let times = edges.known().iter().copied().chain([clock]);
+        require(times.is_sorted(), "a list is not in order of time, or is ahead of the clock")?;
+        let self_loops = neighbors.iter().filter(|&&neighbor| neighbor == own).count() as u64;
+        *entries += EntryCount { entries: neighbors.len() as u64, self_loops };
+
+        writer.begin_list(|| {
+            set.serial += 1;
+            set.clone()
+        })?;
+        writer.push(neighbors.iter().copied(), edges)?;
+        edges.known().first().into_iter().for_each(|&time| writer.note_oldest(time));
+        if schema.repeats() == Repeats::Merge {
+            neighbors.clone_into(&mut self.sorted);
+            self.sorted.sort_unstable();
+            writer.push_members(self.sorted.iter().copied())?;
+        }
+        Ok(writer.end_list(&[], &[])?)
+    }
+
+    /// Adds the partition's share of a type's directory, which is each id with its node's handle. Call it
+    /// once.
+    pub fn write_directory_of(
+        &mut self,
+        nodes: TableId,
+        shard: &[(NodeId, Handle)],
+    ) -> io::Result<()> {
+        let (owners, at) = (self.schema.owners(), self.type_index(nodes)?);
+        let belongs =
+            |&(id, _): &(NodeId, Handle)| id.0 >= 0 && owners.shard_of(id) == self.partition;
+        require(shard.iter().all(belongs), "an id is of another partition's shard")?;
+        let largest = self.nodes[at].largest;
+        require(shard.iter().all(|it| it.1 <= largest), "a node's handle is too large")?;
+        let set = self.set.of_table(nodes);
+        if !self.schema.drops_idle() {
+            return Ok(ImportedDirectory::write(
+                shard,
+                set.create(Kind::Directory),
+                &mut self.files,
+            )?);
+        }
+        let mut file = set.create(Kind::Names);
+        shard
+            .iter()
+            .try_for_each(|&(id, handle)| file.write(self.life(at, id, handle).as_bytes()))?;
+        Ok(file.finish(&mut self.files)?)
+    }
+
+    /// See [`SegmentWriter::set_largest_handle_of`].
+    pub fn set_largest_handle(&mut self, largest: Handle) -> io::Result<()> {
+        self.set_largest_handle_of(self.schema.node_type().table, largest)
+    }
+
+    /// See [`SegmentWriter::set_activity_of`].
     pub fn set_activity(&mut self, times: Arc<Vec<Time>>) {
-        self.activity = times;
+        self.nodes[0].activity = times;
     }
 
     /// Adds the next node, with a row that is older than every edge.
@@ -135,21 +277,10 @@ impl SegmentWriter {
         id: NodeId,
         versions: impl IntoIterator<Item = (Time, &'a [u8])>,
     ) -> io::Result<()> {
-        require(id.0 >= 0, "a node's id is negative")?;
-        let life = self.life(id, self.handle_of(self.node_count)?);
         let mut versions = versions.into_iter().peekable();
-        let created = versions
-            .peek()
-            .filter(|_| self.schema.timed.is_some())
-            .map_or(Time::MIN, |first| first.0);
-        self.rows.push(id, versions)?;
-        self.created.push(created)?;
-        self.node_count += 1;
-        Ok(self.nodes.write(if self.schema.drops_idle() {
-            life.as_bytes()
-        } else {
-            id.as_bytes()
-        })?)
+        let created = versions.peek().map_or(Time::MIN, |first| first.0);
+        self.push_node_of(self.schema.node_type().table, id, created)?;
+        self.push_rows_of(self.schema.group().table, id, versions)
     }
 
     /// Adds the next node's list. `neighbors` has their handles, in the order of their ids.
@@ -157,80 +288,57 @@ impl SegmentWriter {
         self.push_list_with(neighbors, &EdgeData::default())
     }
 
-    /// Adds the next node's list, with its entries' times, attributes and ids. Times must not decrease.
+    /// See [`SegmentWriter::push_list_of`].
     pub fn push_list_with(&mut self, neighbors: &[Handle], edges: &EdgeData) -> io::Result<()> {
-        let own = self.handle_of(self.lists.slot())?;
-        require(neighbors.iter().max() <= Some(&self.largest), "a neighbor's handle is too large")?;
-        require(
-            edges.fits(neighbors.len(), &self.schema),
-            "a list's edge data do not fit the schema",
-        )?;
-        let times = edges.known().iter().copied().chain([self.clock()]);
-        require(times.is_sorted(), "a list is not in order of time, or is ahead of the clock")?;
-        let self_loops = neighbors.iter().filter(|&&neighbor| neighbor == own).count() as u64;
-        self.entries += EntryCount { entries: neighbors.len() as u64, self_loops };
-
-        self.lists.begin_list(|| {
-            self.set.serial += 1;
-            self.set.clone()
-        })?;
-        self.lists.push(neighbors.iter().copied(), edges)?;
-        edges.known().first().into_iter().for_each(|&time| self.lists.note_oldest(time));
-        if self.schema.repeats() == Repeats::Merge {
-            neighbors.clone_into(&mut self.sorted);
-            self.sorted.sort_unstable();
-            self.lists.push_members(self.sorted.iter().copied())?;
-        }
-        Ok(self.lists.end_list(&[], &[])?)
+        self.push_list_of(self.schema.relation().table, neighbors, edges)
     }
 
-    /// Adds the partition's share of the directory, which is each id with its node's handle. Call it
-    /// once.
+    /// See [`SegmentWriter::write_directory_of`].
     pub fn write_directory(&mut self, shard: &[(NodeId, Handle)]) -> io::Result<()> {
-        let owners = self.schema.owners();
-        let belongs =
-            |&(id, _): &(NodeId, Handle)| id.0 >= 0 && owners.shard_of(id) == self.partition;
-        require(shard.iter().all(belongs), "an id is of another partition's shard")?;
-        require(shard.iter().all(|it| it.1 <= self.largest), "a node's handle is too large")?;
-        // The file's name must not depend on how many stripes came before it.
-        let set = FileSet { serial: 0, ..self.set.clone() };
-        if !self.schema.drops_idle() {
-            return Ok(ImportedDirectory::write(
-                shard,
-                set.create(Kind::Directory),
-                &mut self.files,
-            )?);
-        }
-        let mut file = set.create(Kind::Names);
-        shard.iter().try_for_each(|&(id, handle)| file.write(self.life(id, handle).as_bytes()))?;
-        Ok(file.finish(&mut self.files)?)
+        self.write_directory_of(self.schema.node_type().table, shard)
     }
 
     /// Completes the files. They become a replica, here or where they are sent, by [`Manifest::install`].
     pub fn finish(self) -> io::Result<Manifest> {
         let (epoch, clock) = (Epoch::IMPORT, self.clock());
-        let Self { schema, partition, set, mut files, node_count, entries, .. } = self;
-        require(node_count == self.lists.slot(), "there are not as many lists as nodes")?;
-        self.nodes.finish(&mut files)?;
-        self.created.finish(&mut files)?;
-        save_timeline(&[Moment { epoch, clock, nodes: node_count.into() }], &set, &mut files)?;
-        let progress = Progress { epoch, logged: 0, clock };
-        let stripes = self.lists.finish(&mut files)?;
-        let serial = self.rows.finish(&mut files)?.max(set.serial);
-        let lists = ListsLayout {
-            imported: node_count,
-            totals: Totals { slots: node_count, entries, logged: 0 },
-            expired: EntryCount::default(),
+        let Self { schema, partition, set, mut files, stripe_bytes, .. } = self;
+        let (progress, mut serial) = (Progress { epoch, logged: 0, clock }, 0);
+        let (mut nodes, mut lists) = (Sections::default(), Sections::default());
+        for (own, stream) in schema.node_types.iter().zip(self.nodes) {
+            stream.ids.finish(&mut files)?;
+            stream.created.finish(&mut files)?;
+            let first = Moment { epoch, clock, nodes: stream.count.into() };
+            save_timeline(&[first], &set.of_table(own.table), &mut files)?;
+            nodes[own.table] = NodesLayout { imported: stream.count, slots: stream.count };
+        }
+        for (own, ListsStream { set, writer, entries, .. }) in
+            schema.relations.iter().zip(self.lists)
+        {
+            require(
+                nodes[own.target].slots == writer.slot(),
+                "there are not as many lists as nodes",
+            )?;
+            let stripes = writer.finish(&mut files)?.into_iter().map(|it| (it, progress)).collect();
+            lists[own.table] = ListsLayout { entries, expired: EntryCount::default(), stripes };
+            serial = serial.max(set.serial);
+        }
+        for ((own, _), stream) in schema.groups().zip(self.rows) {
+            require(nodes[own.table].slots == stream.count, "there are not as many rows as nodes")?;
+            serial = serial.max(stream.writer.finish(&mut files)?);
+        }
+        let layout = Layout {
+            logged: 0,
             kept: Retention::new(epoch, []),
-            stripe_bytes: self.stripe_bytes,
-            stripes: stripes.into_iter().map(|stripe| (stripe, progress)).collect(),
-            nodes: progress,
+            stripe_bytes,
+            nodes,
+            lists,
+            nodes_saved: progress,
             dropped_before: Time::MIN,
         };
         let save = crate::SaveMark::default();
-        files.sort_by_key(FileEntry::table);
+        files.sort_by_cached_key(FileEntry::table);
         let manifest =
-            Manifest { schema, partition, epoch, files, lists, save, serial, uploaded_as: None };
+            Manifest { schema, partition, epoch, files, layout, save, serial, uploaded_as: None };
         require(
             manifest.is_sound(),
             "the schema is over a limit, or the directory was written twice",
@@ -242,16 +350,18 @@ impl SegmentWriter {
         self.schema.timed.map_or(Time::MIN, |timed| timed.first_clock)
     }
 
-    fn handle_of(&self, row: u32) -> io::Result<Handle> {
-        let handle = self.schema.owners().handle(self.partition, row.into());
-        let fits = handle <= self.largest && row < Schema::MAX_PARTITION_NODES;
-        require(fits, "the partition has too many nodes").map(|()| handle)
+    fn type_index(&self, nodes: TableId) -> io::Result<usize> {
+        self.schema.node_types.iter().position(|it| it.table == nodes).ok_or_else(no_table)
     }
 
-    fn life(&self, id: NodeId, handle: Handle) -> Life {
-        let active = self.activity.get(handle.0 as usize).copied().unwrap_or(self.clock());
-        Life { id, handle, born: Epoch::IMPORT, active }
+    fn life(&self, of_type: usize, id: NodeId, handle: Handle) -> Life {
+        let active = self.nodes[of_type].activity.get(handle.0 as usize).copied();
+        Life { id, handle, born: Epoch::IMPORT, active: active.unwrap_or(self.clock()) }
     }
+}
+
+fn no_table() -> io::Error {
+    invalid("the schema has no such table")
 }
 
 fn invalid(problem: &str) -> io::Error {

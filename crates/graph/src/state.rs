@@ -1,4 +1,4 @@
-//! A replica's lists and nodes as a reader finds them.
+//! A replica's tables as a reader finds them.
 //!
 //! A state never changes. Each epoch and each step of compaction publishes another, which shares nearly
 //! all of the last, and a reader keeps the one that it began with.
@@ -6,43 +6,115 @@
 use std::sync::Arc;
 
 use crate::archive::Archive;
-use crate::disk::layout::{ListsLayout, Totals};
+use crate::disk::layout::Layout;
 use crate::lists::Lists;
 use crate::lists::count::EntryCount;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
+use crate::nodes::timeline::Timeline;
 use crate::pile::Pile;
-use crate::{Epoch, Handle, Schema};
+use crate::rows::RowStore;
+use crate::{Epoch, Handle, Schema, TableId};
 
 #[derive(Clone)]
 pub(crate) struct State {
+    /// It may have groups that later epochs add or drop.
     pub schema: Schema,
     pub applied: Epoch,
-    /// How much the partition has been given, up to the epoch `applied`.
-    pub totals: Totals,
-    /// The entries that the epoch `applied` holds, without those that have left the window.
-    pub held: EntryCount,
-    /// The neighbor lists. Their tails are shared with later states, and may already hold later epochs.
-    pub lists: Arc<Lists>,
-    pub nodes: Nodes,
+    /// [`Layout::logged`] at the epoch `applied`.
+    pub logged: u64,
+    /// For each type, in the schema's order.
+    pub nodes: Vec<Nodes>,
+    /// For each relation, in the schema's order.
+    pub lists: Vec<ListsState>,
+    /// For each group that some readable epoch has, or a later one will.
+    pub rows: Vec<RowsState>,
     /// The nodes that have no slots. Only a table of string ids has any.
     pub archive: Archive,
     /// The epochs that views of this state may be for.
     pub readable: Arc<Readable>,
     /// The description of the stripes in `lists`, as the last step of compaction wrote it.
-    pub layout: Arc<ListsLayout>,
+    pub layout: Arc<Layout>,
+    /// How many slots hold no node.
+    pub vacant: u64,
+    /// The memory taken by the records of what has changed since the last checkpoint.
+    pub unsaved_bytes: u64,
+}
+
+/// The neighbor lists of one relation.
+#[derive(Clone)]
+pub(crate) struct ListsState {
+    /// The schema [as it sees it](Schema::only).
+    pub schema: Schema,
+    /// The place of its target among the types.
+    pub of_type: usize,
+    /// Their tails are shared with later states, and may already hold later epochs.
+    pub lists: Arc<Lists>,
+    /// The entries that it has been given, up to the epoch `applied`.
+    pub entries: EntryCount,
+    /// Those that the epoch holds, without the ones that have left the window.
+    pub held: EntryCount,
     /// How far each stripe's tails are filled.
     pub filled: Arc<[Filled]>,
     /// The memory that the tails' entries take.
     pub tail_bytes: u64,
     /// The memory that counting the entries in the window takes.
     pub expiry_bytes: u64,
-    /// How many slots hold no node.
-    pub vacant: u32,
-    /// The memory taken by the records of what has changed since the last checkpoint.
-    pub unsaved_bytes: u64,
+}
+
+/// The rows of one group.
+#[derive(Clone)]
+pub(crate) struct RowsState {
+    /// The schema [as it sees it](Schema::only).
+    pub schema: Schema,
+    /// The place of its type among the types.
+    pub of_type: usize,
+    pub store: Arc<RowStore>,
+    /// A row of zeros.
+    pub zeros: Arc<[u8]>,
     /// The node and the epoch of each row that was written after `recent_since`, oldest first.
     pub recent: Pile<(Handle, Epoch)>,
     pub recent_since: Epoch,
+}
+
+impl State {
+    /// A timeline for its clocks, which are the same in every type's.
+    pub fn timeline(&self) -> &Timeline {
+        &self.nodes[0].timeline
+    }
+
+    /// How many nodes it is keeping, for any epoch.
+    pub fn stored_nodes(&self) -> u64 {
+        let slots: u64 = self.nodes.iter().map(|nodes| u64::from(nodes.slot_count)).sum();
+        slots - self.vacant + self.archive.nodes
+    }
+
+    /// The place of a relation in `lists`.
+    pub fn lists_index(&self, table: TableId) -> Option<usize> {
+        self.lists.iter().position(|lists| lists.table() == table)
+    }
+
+    /// The place of a group in `rows`.
+    pub fn rows_index(&self, table: TableId) -> Option<usize> {
+        self.rows.iter().position(|rows| rows.table() == table)
+    }
+}
+
+impl ListsState {
+    pub fn table(&self) -> TableId {
+        self.schema.relation().table
+    }
+}
+
+impl RowsState {
+    pub fn table(&self) -> TableId {
+        self.schema.group().table
+    }
+
+    /// Whether a node may have no row here, and reads as zeros. That is so in a group that was added to a live
+    /// graph. In any other, every node has a row from its creation on.
+    pub fn is_sparse(&self) -> bool {
+        self.schema.group().added.is_some()
+    }
 }

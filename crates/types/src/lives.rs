@@ -1,6 +1,6 @@
 //! Whether a node is alive, and what became of the nodes that a write might have created.
 
-use crate::{Handle, Owners, PartitionId, Time};
+use crate::{Handle, Owners, PartitionId, TableId, Time};
 
 /// Whether a node whose latest row or edge has the time `active` is alive in a window that begins at
 /// `horizon`. The node's owner, the directory and the catalog all decide it with this function.
@@ -11,21 +11,30 @@ pub fn is_alive(active: Time, horizon: Time) -> bool {
     active >= horizon
 }
 
-/// The handles that the catalog gave to a write's new nodes when it committed the write. The write
+/// The handles that the catalog gave to a write's new nodes of one type when it committed the write. The write
 /// itself refers to them by [placeholders](Handle::unborn).
 ///
 /// Nodes that turned out to exist already keep their handles. The others get the next row numbers of
 /// their partitions, in the order of their placeholders.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settlement {
+    /// The type.
+    pub table: TableId,
     /// The first row that the write got in each partition where it created nodes, by ascending partition.
     pub first_rows: Vec<(PartitionId, u64)>,
     /// The handle and the place of each node that existed already, by ascending partition and then place.
     pub existing: Vec<(Handle, u32)>,
 }
-shoal_wire::message! { Settlement { 1: first_rows, 2: existing } }
+shoal_wire::message! { Settlement { 1: first_rows, 2: existing, 3: table } }
 
 impl Settlement {
+    /// A type's settlement among those of a write. It is empty if the write had no unborn node of that type.
+    pub fn of(all: &[Self], table: TableId) -> &Self {
+        static NONE: Settlement =
+            Settlement { table: TableId::NODES, first_rows: Vec::new(), existing: Vec::new() };
+        all.iter().find(|it| it.table == table).unwrap_or(&NONE)
+    }
+
     /// Whether the write had no unborn nodes.
     pub fn is_empty(&self) -> bool {
         self.first_rows.is_empty() && self.existing.is_empty()

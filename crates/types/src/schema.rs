@@ -42,6 +42,8 @@ impl Schema {
     /// The most bytes that the names of all columns may have together. Every server and every client
     /// gets the schema.
     pub const MAX_NAME_BYTES: usize = 1 << 20;
+    /// The most bytes of a row, and of an edge's attributes.
+    pub const MAX_ROW_BYTES: usize = 64 << 20;
     /// The most types, groups and relations that a graph may have together, with the dropped groups.
     pub const MAX_TABLES: usize = 1024;
 
@@ -146,14 +148,14 @@ impl Schema {
         self
     }
 
-    /// See [`NodeType::names`].
+    /// See [`NodeType::names`]. All types that have string ids share one table of them.
     pub fn names(&self) -> Option<NameTable> {
-        self.node_type().names
+        self.node_types.iter().find_map(|nodes| nodes.names)
     }
 
-    /// See [`NodeType::imported_nodes`].
+    /// How many nodes the import had, of all types.
     pub fn imported_nodes(&self) -> u64 {
-        self.node_type().imported_nodes
+        self.node_types.iter().map(|nodes| nodes.imported_nodes).sum()
     }
 
     /// Features in a row.

@@ -83,6 +83,13 @@ impl Schema {
     fn check_groups(&self) -> Result<(), String> {
         for (_, group) in self.groups() {
             check_name(&group.name)?;
+            if group.row_bytes() > Self::MAX_ROW_BYTES {
+                return Err(format!(
+                    "a row of {:?} has over {} bytes",
+                    group.name,
+                    Self::MAX_ROW_BYTES
+                ));
+            }
             if !group.dtype.can_be_stored() {
                 return Err(format!("rows can be read as {}, but not stored so", group.dtype));
             }

@@ -5,6 +5,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
+use shoal_wire::{Malformed, Wire};
 
 use crate::names::NameTable;
 use crate::{Dtype, Epoch, NodeId};
@@ -271,4 +272,28 @@ shoal_wire::message! {
 
 fn total_width(columns: &[Column]) -> u32 {
     columns.iter().fold(0, |sum, column| sum.saturating_add(column.width))
+}
+
+/// The catalog's members hold millions of these, so lists of them are packed.
+impl Wire for Node {
+    const IS_PACKED: bool = true;
+
+    fn put(&self, out: &mut Vec<u8>) {
+        (self.table, self.id).put_packed(out);
+    }
+
+    fn take(mut bytes: &[u8]) -> Result<Self, Malformed> {
+        Self::take_packed(&mut bytes)
+    }
+
+    fn take_packed(bytes: &mut &[u8]) -> Result<Self, Malformed> {
+        Wire::take_packed(bytes).map(|(table, id)| Self { table, id })
+    }
+}
+
+/// A node of a graph without types.
+impl From<NodeId> for Node {
+    fn from(id: NodeId) -> Self {
+        Self { table: TableId::NODES, id }
+    }
 }

@@ -13,7 +13,7 @@ static IMPORTED: LazyLock<Catalog> = LazyLock::new(|| {
     let addresses = Vec::from_iter((0..4).map(|id| format!("graph{id}:7400")));
     let receipt = |id| Receipt { server: ServerId(id), incarnation: Incarnation(0) };
     let receipts = (0..4).map(receipt).collect();
-    let partition = ImportedPartition { manifest: Digest::of(b""), receipts, nodes: 1 };
+    let partition = ImportedPartition { manifest: Digest::of(b""), receipts, nodes: vec![1] };
     let commands = vec![
         Command::Found { cluster: ClusterId(0), addresses },
         Command::BeginImport { schema: shoal_fuzz::schema(Repeats::Keep), fingerprint: 0 },

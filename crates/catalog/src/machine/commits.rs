@@ -2,7 +2,7 @@
 //! adds it to the epoch.
 
 use shoal_protocol::ServerId;
-use shoal_types::{Epoch, Owners, Schema, Settlement, Time, is_alive};
+use shoal_types::{Epoch, Schema, Settlement, Time, is_alive};
 
 use super::{Catalog, invalid};
 use crate::keys::Remembered;
@@ -40,7 +40,13 @@ impl Catalog {
             self.arbiter.refuse(commit.write);
             return Err(Refusal::NodesChanged);
         };
-        self.register.check_room(&ruling.counts, &schema)?;
+        for (&nodes, births) in &ruling.types {
+            self.register.check_room(nodes, &births.counts, &schema)?;
+        }
+        let mut groups = commit.groups.iter().filter_map(|&table| schema.group_of(table));
+        if let Some(group) = groups.find(|group| group.dropped.is_some()) {
+            return Err(Refusal::Dropped(group.name.clone()));
+        }
         let feed = commit.bookmark.as_ref().map(|bookmark| bookmark.name.as_str());
         if let (Some(times), Some(clock), Some(rules)) =
             (commit.times, &mut self.clock, schema.timed)
@@ -59,7 +65,8 @@ impl Catalog {
             Remembered { epoch: record.epoch, position: self.position, clock: self.clock_time() };
         self.keys.remember(commit.key, commit.contents, write, self.state.now);
         let ack = self.acknowledge(write);
-        let born = ruling.counts.iter().map(|&(_, count)| u64::from(count));
+        let born =
+            ruling.types.values().flat_map(|it| &it.counts).map(|&(_, count)| u64::from(count));
         self.state.nodes = self.state.nodes.saturating_add(born.sum());
         self.state.edges = self.state.edges.saturating_add(commit.edges);
         record.writes.push(WriteRecord {
@@ -67,7 +74,7 @@ impl Catalog {
             position: ack.position,
             partitions: commit.partitions.clone(),
             clock: ack.clock,
-            nodes: self.settle(commit, ruling, schema.owners(), record.epoch),
+            nodes: self.settle(commit, ruling, &schema, record.epoch),
         });
         if let (Some(times), Some(clock)) = (commit.times, &mut self.clock) {
             clock.note_write(feed, times, commit.edges, self.state.now);
@@ -97,7 +104,7 @@ impl Catalog {
         // A large write sends most of its listed nodes in earlier commands, and a commit consumes
         // those. So they are missing here if this is a second copy of a commit that was refused.
         let is_whole =
-            nodes.len() as u64 == listing.count && nodes.is_sorted_by(|a, b| a.id < b.id);
+            nodes.len() as u64 == listing.count && nodes.is_sorted_by(|a, b| a.node() < b.node());
         if !is_whole || !is_alive(commit.active_since, horizon) {
             return None;
         }
@@ -107,9 +114,9 @@ impl Catalog {
         // some node that the gateway took for new exists after all, the catalog cannot tell whether it
         // is the one with that row. The gateway must then look up the nodes again.
         let has_late_row = commit.times.is_some_and(|it| it.first_row_after_edge > Some(clock));
-        let earlier = || record.writes.iter().map(|it| it.nodes.existing.len()).sum::<usize>();
-        let fits = ruling.existing.is_empty()
-            || earlier() + ruling.existing.len() <= Listing::MOST_EXISTING;
+        let earlier = record.writes.iter().flat_map(|it| &it.nodes).map(|it| it.existing.len());
+        let existing: usize = ruling.types.values().map(|it| it.existing.len()).sum();
+        let fits = existing == 0 || earlier.sum::<usize>() + existing <= Listing::MOST_EXISTING;
         (fits && !(has_late_row && ruling.was_overtaken)).then_some(ruling)
     }
 
@@ -119,13 +126,20 @@ impl Catalog {
         &mut self,
         commit: &Commit,
         ruling: Ruling,
-        owners: Owners,
+        schema: &Schema,
         epoch: Epoch,
-    ) -> Settlement {
+    ) -> Vec<Settlement> {
         let (now, clock) = (self.state.now, self.clock_time().unwrap_or(Time::MIN));
         self.arbiter.release(commit.key);
-        let first_rows = self.register.give_rows(&ruling.counts);
-        self.arbiter.settle(ruling, first_rows, owners, (epoch, now), clock, commit.active_since)
+        let give_rows = |nodes, counts: &_| self.register.give_rows(nodes, counts, schema);
+        self.arbiter.settle(
+            ruling,
+            give_rows,
+            schema.owners(),
+            (epoch, now),
+            clock,
+            commit.active_since,
+        )
     }
 
     fn require_durable(&self, commit: &Commit) -> Result<(), Refusal> {

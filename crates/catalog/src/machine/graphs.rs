@@ -426,9 +426,10 @@ fn is_change((command, verdict): (&Command, &Verdict)) -> bool {
     verdict.is_ok()
         && match command {
             Command::Pin { name, .. } => !name.starts_with(EXPORT_PIN_PREFIX),
-            Command::CommitImport { .. } | Command::MoveClock { .. } | Command::SetFeeds { .. } => {
-                true
-            }
+            Command::CommitImport { .. }
+            | Command::MoveClock { .. }
+            | Command::SetFeeds { .. }
+            | Command::ChangeFeatures { .. } => true,
             _ => false,
         }
 }

@@ -94,10 +94,11 @@ impl Catalog {
             graph.manifests = Some(manifests);
         }
         self.state.nodes =
-            partitions.iter().fold(0, |nodes, partition| partition.nodes.saturating_add(nodes));
+            partitions.iter().flat_map(|it| &it.nodes).fold(0, |all, it| it.saturating_add(all));
         self.state.edges = edges;
         self.begin_history(id);
-        self.register = Register::new(partitions.iter().map(|it| it.nodes).collect());
+        self.register =
+            Register::new(self.state.schema().map_or(0, |it| it.node_types.len()), partitions);
         self.clock =
             self.state.schema().and_then(|schema| Some(Clock::at(schema.timed?.first_clock)));
         self.state.log.base = Epoch::IMPORT;

@@ -3,11 +3,12 @@
 //! An entry first advances catalog time, which expires old epochs, the keys of old writes, and writes
 //! that have taken too long to commit. Then its commands run, with the commits last, so that they are
 //! checked against any restart of a server or move of a replica in the same entry. The accepted commits
-//! form the next epoch. An entry that neither commits a write nor moves the graph's clock makes no
-//! epoch.
+//! form the next epoch. An entry makes no epoch unless it commits a write, moves the graph's clock or
+//! changes its groups of features.
 
 mod clock;
 mod commits;
+mod features;
 pub(crate) mod graphs;
 mod history;
 mod import;
@@ -23,7 +24,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_protocol::ServerId;
-use shoal_types::{Epoch, Position};
+use shoal_types::{Epoch, Position, Schema};
 
 use crate::births::Register;
 use crate::bookmarks::Bookmarks;
@@ -114,12 +115,23 @@ impl Catalog {
                     *verdict = self.commit(commit, listing, &mut record).map(Outcome::Committed);
                 }
                 Command::MoveClock(to) => *verdict = self.move_clock(*to),
+                Command::ChangeFeatures { node_type, name, shape, nonce } => {
+                    let group = (node_type.as_str(), name.as_str());
+                    *verdict = self.once(*nonce, |this| {
+                        this.change_features(group, shape.clone(), record.epoch)
+                    });
+                }
                 _ => {}
             }
         }
         self.clock.iter_mut().for_each(|clock| clock.tick(self.state.now));
         record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
-        if !record.writes.is_empty() || record.new_clock.is_some() {
+        let has_changed =
+            |schema: &Schema| record.epoch > Epoch::IMPORT && schema.changed() == record.epoch;
+        if !record.writes.is_empty()
+            || record.new_clock.is_some()
+            || self.state.schema().is_some_and(has_changed)
+        {
             self.extend_history(record.epoch);
             self.state.log.records.push_back(Arc::new(record));
         }
@@ -200,7 +212,10 @@ impl Catalog {
                 let now = self.state.now;
                 Ok(Outcome::Homes(self.arbiter.claim(*key, homes, *looked, owners, now)))
             }
-            Command::Commit(_) | Command::Settle(..) | Command::MoveClock(_) => Ok(Outcome::Done),
+            Command::Commit(_)
+            | Command::Settle(..)
+            | Command::MoveClock(_)
+            | Command::ChangeFeatures { .. } => Ok(Outcome::Done),
         }
     }
 

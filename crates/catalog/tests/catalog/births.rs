@@ -15,7 +15,7 @@ fn first_row(rig: &mut Rig, commit: &Command) -> Result<u64, Refusal> {
     let Outcome::Committed(Ack { epoch, .. }) = rig.send(commit.clone())? else {
         panic!("no commit")
     };
-    Ok(rig.state().log.record(epoch).unwrap().writes[0].nodes.first_rows[0].1)
+    Ok(rig.state().log.record(epoch).unwrap().writes[0].nodes[0].first_rows[0].1)
 }
 
 /// Two partitions of this many nodes, with the clock at 100 and a window of ten if idle nodes are dropped.
@@ -29,7 +29,7 @@ pub fn import(mut rig: Rig, nodes: u64, drop_idle: bool) -> Rig {
     rig.must(Command::BeginImport { schema, fingerprint: 1 });
     let mut import = rig.import(1, &[0, 1, 2]);
     if let Command::CommitImport { partitions, .. } = &mut import {
-        partitions.iter_mut().for_each(|partition| partition.nodes = nodes);
+        partitions.iter_mut().for_each(|partition| partition.nodes = vec![nodes]);
     }
     rig.must(import);
     rig

@@ -185,6 +185,7 @@ impl StoreThenCommit {
             active_since: i64::MAX,
             edges: 1,
             rows: 0,
+            groups: Vec::new(),
             urgent: false,
             bookmark: None,
             times: None,

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use shoal_catalog::*;
-use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, mix};
+use shoal_types::{Epoch, Handle, NodeId, Owners, PartitionId, TableId, mix};
 
 use crate::births::import;
 use crate::rig::Rig;
@@ -19,7 +19,7 @@ pub fn creating(rig: &mut Rig, homes: &[(i64, u32)], looked: Epoch) -> Command {
     let node = |(at, &(id, home)): (usize, &(i64, u32))| {
         let place = homes[..at].iter().filter(|it| it.1 == home).count() as u32;
         let unborn = Some((PartitionId(home), place));
-        Unsettled { id: NodeId(id), unborn, found: None, is_refreshed: true }
+        Unsettled { table: TableId::NODES, id: NodeId(id), unborn, found: None, is_refreshed: true }
     };
     settling(rig.stored(&[0], &[0, 1, 2]), homes.iter().enumerate().map(node).collect(), looked)
 }
@@ -31,7 +31,8 @@ fn handles(rig: &mut Rig, command: &Command) -> Result<Vec<u64>, Refusal> {
     else {
         panic!("it is no commit")
     };
-    let settlement = &rig.state().log.record(ack.epoch).unwrap().writes[0].nodes;
+    let settlements = &rig.state().log.record(ack.epoch).unwrap().writes[0].nodes;
+    let settlement = shoal_types::Settlement::of(settlements, TableId::NODES);
     let bytes = shoal_wire::encode(settlement);
     let settlement: shoal_types::Settlement = shoal_wire::decode(&bytes).unwrap();
     let handle = |node: &Unsettled| match node.unborn {
@@ -42,10 +43,12 @@ fn handles(rig: &mut Rig, command: &Command) -> Result<Vec<u64>, Refusal> {
 }
 
 fn claim(rig: &mut Rig, of: &Command, homes: &[(i64, u32)]) -> Vec<(i64, u32)> {
-    let homes = homes.iter().map(|&(id, home)| (NodeId(id), PartitionId(home))).collect();
+    let homes = homes.iter().map(|&(id, home)| (NodeId(id).into(), PartitionId(home))).collect();
     let (key, looked) = (of.commit().unwrap().key, Epoch::IMPORT);
     match rig.must(Command::Claim { key, homes: Arc::new(homes), looked }) {
-        Outcome::Homes(homes) => homes.into_iter().map(|(id, home)| (id.0, home.0)).collect(),
+        Outcome::Homes(homes) => {
+            homes.into_iter().map(|(node, home)| (node.id.0, home.0)).collect()
+        }
         other => panic!("a claim gave {other:?}"),
     }
 }
@@ -158,6 +161,7 @@ fn every_commit_gets_exactly_the_nodes_that_are_alive_at_its_position() {
                         (PartitionId(home as u32), places[home] - 1)
                     });
                     nodes.push(Unsettled {
+                        table: TableId::NODES,
                         id: NodeId(id),
                         unborn,
                         found,

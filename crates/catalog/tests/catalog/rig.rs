@@ -47,7 +47,7 @@ impl Rig {
         let partition = ImportedPartition {
             manifest: Digest::of(b"manifest"),
             receipts: self.receipts(servers),
-            nodes: 10,
+            nodes: vec![10],
         };
         let partitions = vec![partition; self.state().layout.placements().len()];
         Command::CommitImport { graph: GraphId(graph), partitions, edges: 100 }
@@ -109,6 +109,7 @@ impl Rig {
             urgent: false,
             bookmark: None,
             times: None,
+            groups: Vec::new(),
         }
     }
 

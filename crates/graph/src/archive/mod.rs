@@ -96,7 +96,7 @@ impl Archive {
     pub fn open(folder: &Folder, manifest: &Manifest) -> Result<Self, StoreError> {
         let files = Files::default().of(folder, manifest)?;
         let last_row = files.all().filter_map(|file| file.keys().end().checked_sub(ROW)).max();
-        let slots = manifest.lists.totals.slots.into();
+        let slots = manifest.slots().into();
         let nodes = last_row.map_or(Some(0), |row| (row + 1).checked_sub(slots));
         let disagree = || Damage::new(&folder.dir, "its strings and its nodes do not agree");
         Ok(Self {

@@ -78,7 +78,7 @@ impl Archive {
         let blocks = sources.iter().flat_map(|file| file.first_keys());
         let mut blocks = Vec::from_iter(blocks.filter(|key| keys.contains(key)));
         blocks.sort_unstable();
-        let parts = (blocks.len() as u64 * BLOCK_BYTES).div_ceil(manifest.lists.stripe_bytes);
+        let parts = (blocks.len() as u64 * BLOCK_BYTES).div_ceil(manifest.layout.stripe_bytes);
         let parts = (parts as usize).min(blocks.len());
         let mut cuts = (1..parts).map(|part| blocks[part * blocks.len() / parts]).peekable();
 
@@ -116,7 +116,7 @@ impl Archive {
 
     fn due_bytes(&self, manifest: &Manifest) -> u64 {
         let stripes: u64 = self.files.stripes.iter().map(|stripe| stripe.entry.bytes).sum();
-        (stripes / RUNS_SHARE).max(manifest.lists.stripe_bytes.div_ceil(LEAST_RUNS_SHARE))
+        (stripes / RUNS_SHARE).max(manifest.layout.stripe_bytes.div_ceil(LEAST_RUNS_SHARE))
     }
 
     fn oldest_stripe(&self) -> Option<usize> {

@@ -1,7 +1,8 @@
 //! What a manifest says of one file, and reading a whole file against that.
 //!
 //! A file is called `KIND.EPOCH.SERIAL`, is written once, and means nothing until a manifest names it.
-//! One that would be empty is left out.
+//! One that would be empty is left out. The name ends in `.TABLE`, unless that is the table which has this kind of
+//! file in a graph without types.
 
 use std::fs::File;
 use std::io::{self, Read};
@@ -9,7 +10,7 @@ use std::path::Path;
 
 use xxhash_rust::xxh3::Xxh3Default;
 
-use crate::{Damage, Epoch, StoreError};
+use crate::{Damage, Epoch, StoreError, TableId};
 
 /// What a file holds. The module that reads a kind explains it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -87,6 +88,17 @@ impl Kind {
         Self::PastDegrees,
     ];
 
+    /// The table that has this kind of file in a graph without types. The log belongs to none.
+    fn plain_table(self) -> Option<TableId> {
+        match self {
+            Self::Log => None,
+            Self::Rows | Self::Versions | Self::RowTimes => Some(TableId::ROWS),
+            Self::Sealed | Self::SealedSlots | Self::SealedSteps => Some(TableId::ROWS),
+            kind if kind == Self::Ahead || Self::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
+            _ => Some(TableId::NODES),
+        }
+    }
+
     /// The kind of a file, if its name is one that a replica uses. Such a name has no `/` or `..`, so
     /// it is safe to join to a path.
     pub fn of(name: &str) -> Option<Self> {
@@ -99,6 +111,8 @@ impl Kind {
 pub(crate) struct FileSetName {
     pub epoch: Epoch,
     pub serial: u64,
+    /// Without one, it is the table of a graph without types.
+    pub table: Option<TableId>,
 }
 
 impl FileSetName {
@@ -106,7 +120,10 @@ impl FileSetName {
     pub fn of(self, kind: Kind) -> String {
         let (_, word) =
             KINDS.iter().find(|(known, _)| *known == kind).expect("every kind has a name");
-        format!("{word}.{}.{}", self.epoch, self.serial)
+        match self.table.filter(|&table| kind.plain_table().is_some_and(|it| it != table)) {
+            Some(table) => format!("{word}.{}.{}.{table}", self.epoch, self.serial),
+            None => format!("{word}.{}.{}", self.epoch, self.serial),
+        }
     }
 
     /// That file among `files`, unless it was left out.
@@ -119,9 +136,18 @@ impl FileSetName {
 fn parse(name: &str) -> Option<(Kind, FileSetName)> {
     let (word, numbers) = name.split_once('.')?;
     let (epoch, serial) = numbers.split_once('.')?;
-    let number = |text: &str| text.parse().ok().filter(|_| text.len() <= 20);
+    let number = |text: &str| text.parse::<u64>().ok().filter(|_| text.len() <= 20);
+    let (serial, table) = match serial.split_once('.') {
+        Some((serial, table)) => (serial, Some(TableId(number(table)?.try_into().ok()?))),
+        None => (serial, None),
+    };
     let (kind, _) = KINDS.iter().find(|(_, known)| *known == word)?;
-    Some((*kind, FileSetName { epoch: Epoch(number(epoch)?), serial: number(serial)? }))
+    Some((*kind, FileSetName { epoch: Epoch(number(epoch)?), serial: number(serial)?, table }))
+}
+
+/// The table that the file of this name belongs to.
+pub(crate) fn table_of(name: &str) -> Option<TableId> {
+    parse(name).and_then(|(kind, set)| set.table.or(kind.plain_table()))
 }
 
 /// One file of a replica.
@@ -165,6 +191,17 @@ impl FileEntry {
 
     pub(crate) fn is(&self, kind: Kind) -> bool {
         Kind::of(&self.name) == Some(kind)
+    }
+
+    /// The table that the file belongs to. A manifest has its files in this order.
+    pub(crate) fn table(&self) -> Option<TableId> {
+        table_of(&self.name)
+    }
+
+    /// Whether it belongs to another group of features than this one.
+    pub(crate) fn has_other_rows(&self, group: TableId) -> bool {
+        let is_of_rows = Kind::of(&self.name).and_then(Kind::plain_table) == Some(TableId::ROWS);
+        is_of_rows && self.table() != Some(group)
     }
 
     pub(crate) fn set(&self) -> FileSetName {

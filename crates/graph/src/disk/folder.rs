@@ -9,10 +9,10 @@ use std::path::{Path, PathBuf};
 use xxhash_rust::xxh3::{Xxh3Default, xxh3_64_with_seed};
 
 use super::companions::main_name;
-pub(crate) use super::entry::{FileEntry, FileSetName, Kind, drop_from_cache};
+pub(crate) use super::entry::{FileEntry, FileSetName, Kind, drop_from_cache, table_of};
 use super::pages::PagesWriter;
 use super::parity::ParityWriter;
-use crate::{Epoch, StoreError};
+use crate::{Epoch, StoreError, TableId};
 
 /// A file is written this much at a time, from a buffer that stays in the processor's cache.
 const PIECE_BYTES: usize = 256 << 10;
@@ -65,6 +65,8 @@ pub(crate) struct FileSet {
     pub epoch: Epoch,
     /// It counts the replica's sets.
     pub serial: u64,
+    /// See [`FileSet::of_table`].
+    pub table: Option<TableId>,
     /// What the files' salts are made from. It differs wherever files of the same name may differ.
     pub seed: u64,
     /// Whether each file is fsynced as it is finished, and gets its [companions](super::companions).
@@ -73,7 +75,13 @@ pub(crate) struct FileSet {
 
 impl FileSet {
     pub fn name(&self) -> FileSetName {
-        FileSetName { epoch: self.epoch, serial: self.serial }
+        FileSetName { epoch: self.epoch, serial: self.serial, table: self.table }
+    }
+
+    /// The same set, whose files belong to a table.
+    #[must_use]
+    pub fn of_table(&self, table: TableId) -> Self {
+        Self { table: Some(table), ..self.clone() }
     }
 
     pub fn create(&self, kind: Kind) -> FileWriter {

@@ -9,63 +9,103 @@ use crate::lists::begins_bucket;
 use crate::lists::count::EntryCount;
 use crate::lists::stripe::StripeLayout;
 use crate::retention::Retention;
+use crate::sections::{Sections, sections};
 use crate::{Epoch, Schema, Time};
-
-/// How much a partition has been given, up to some epoch.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(crate) struct Totals {
-    /// How many slots have ever been used.
-    pub slots: u32,
-    /// The entries that were imported or written, including those that have left the window.
-    pub entries: EntryCount,
-    /// The cost of replaying every record that the log has ever had, counted in neighbor entries. It
-    /// only grows, so it serves as a position in the log. In a graph with times, replicas may differ in it.
-    pub logged: u64,
-}
 
 /// How much of the log a stripe, or the files of nodes, already include.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) struct Progress {
     pub epoch: Epoch,
-    /// [`Totals::logged`] at that epoch.
+    /// [`Layout::logged`] at that epoch.
     pub logged: u64,
     /// The graph's clock at that epoch. No entry that is written later has an earlier time.
     pub clock: Time,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub(crate) struct ListsLayout {
-    /// How many nodes the import gave the partition.
-    pub imported: u32,
-    /// The totals at the manifest's epoch.
-    pub totals: Totals,
-    /// The entries that compaction has found to have left the window.
-    pub expired: EntryCount,
+pub(crate) struct Layout {
+    /// The cost of replaying every record that the log has ever had, counted in neighbor entries. It
+    /// only grows, so it serves as a position in the log. In a graph with times, replicas may differ in it.
+    pub logged: u64,
     /// The epochs that the files can answer for.
     pub kept: Retention,
     /// The size that stripes are meant to have.
     pub stripe_bytes: u64,
-    /// The stripes in order of slot, each with how much of the log it includes.
-    pub stripes: Vec<(StripeLayout, Progress)>,
-    /// How much of the log the files of nodes include.
-    pub nodes: Progress,
+    /// For each type.
+    pub nodes: Sections<NodesLayout>,
+    /// For each relation.
+    pub lists: Sections<ListsLayout>,
+    /// How much of the log the files of nodes include. All types are saved together.
+    pub nodes_saved: Progress,
     /// Idle nodes have been dropped up to this time. A node that was last active before it is kept only
     /// if a pinned epoch needs it.
     pub dropped_before: Time,
 }
 
-impl ListsLayout {
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(crate) struct NodesLayout {
+    /// How many nodes the import gave the partition.
+    pub imported: u32,
+    /// How many slots have ever been used.
+    pub slots: u32,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(crate) struct ListsLayout {
+    /// The entries that were imported or written, including those that have left the window.
+    pub entries: EntryCount,
+    /// The entries that compaction has found to have left the window.
+    pub expired: EntryCount,
+    /// The stripes in order of slot, each with how much of the log it includes.
+    pub stripes: Vec<(StripeLayout, Progress)>,
+}
+sections!(NodesLayout, ListsLayout);
+
+impl Layout {
     /// The point of the log that every stripe and the files of nodes have reached. Older records are no
     /// longer needed.
     pub fn oldest(&self) -> Progress {
-        let stripes = self.stripes.iter().map(|(_, progress)| *progress);
-        stripes.chain([self.nodes]).min_by_key(|it| (it.epoch, it.logged)).unwrap_or(self.nodes)
+        let stripes = self.stripes().map(|(_, progress)| *progress);
+        stripes
+            .chain([self.nodes_saved])
+            .min_by_key(|it| (it.epoch, it.logged))
+            .unwrap_or(self.nodes_saved)
+    }
+
+    /// The stripes of all relations.
+    pub fn stripes(&self) -> impl Iterator<Item = &(StripeLayout, Progress)> {
+        self.lists.values().flat_map(|lists| &lists.stripes)
     }
 
     /// Whether the numbers agree well enough that nothing computed from them overflows.
-    pub fn is_sound(&self, epoch: Epoch) -> bool {
-        let is_past =
-            |progress: &Progress| progress.epoch <= epoch && progress.logged <= self.totals.logged;
+    pub fn is_sound(&self, epoch: Epoch, schema: &Schema) -> bool {
+        let fits =
+            |it: &NodesLayout| (it.imported..=Schema::MAX_PARTITION_NODES).contains(&it.slots);
+        self.nodes.values().all(fits)
+            && schema.relations.iter().all(|it| {
+                self.has_sound_stripes(
+                    &self.lists[it.table].stripes,
+                    self.nodes[it.target].slots,
+                    epoch,
+                )
+            })
+            && self.logged < 1 << 60
+            && self.stripe_bytes > 0
+            && self.kept.is_sound()
+            && self.kept.horizon() <= epoch
+            && self.has_passed(&self.nodes_saved, epoch)
+    }
+
+    fn has_passed(&self, progress: &Progress, epoch: Epoch) -> bool {
+        progress.epoch <= epoch && progress.logged <= self.logged
+    }
+
+    fn has_sound_stripes(
+        &self,
+        stripes: &[(StripeLayout, Progress)],
+        slots: u32,
+        epoch: Epoch,
+    ) -> bool {
         let mut end = 0;
         let follows = |(index, (stripe, progress)): (usize, &(StripeLayout, Progress))| {
             let FileSetName { epoch: made, .. } = stripe.files;
@@ -74,21 +114,13 @@ impl ListsLayout {
             first == stripe.first.into()
                 && (index == 0) == (first == 0)
                 && begins_bucket(stripe.first)
-                && (stripe.nodes > 0 || self.stripes.len() == 1)
+                && (stripe.nodes > 0 || stripes.len() == 1)
                 && (1..=8).contains(&stripe.width)
                 && stripe.kept.is_sound()
                 && stripe.kept.horizon() <= self.kept.horizon()
                 && made <= progress.epoch
-                && is_past(progress)
+                && self.has_passed(progress, epoch)
         };
-        !self.stripes.is_empty()
-            && self.stripes.iter().enumerate().all(follows)
-            && end <= self.totals.slots.into()
-            && (self.imported..=Schema::MAX_PARTITION_NODES).contains(&self.totals.slots)
-            && self.totals.logged < 1 << 60
-            && self.stripe_bytes > 0
-            && self.kept.is_sound()
-            && self.kept.horizon() <= epoch
-            && is_past(&self.nodes)
+        !stripes.is_empty() && stripes.iter().enumerate().all(follows) && end <= slots.into()
     }
 }

@@ -10,9 +10,9 @@ use std::io::{self, Read, Write};
 use std::path::Path;
 
 use super::folder::{FileEntry, Kind, drop_from_cache};
-use super::layout::ListsLayout;
+use super::layout::Layout;
 use crate::envelope::Envelope;
-use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError};
+use crate::{Damage, DecodeError, Epoch, PartitionId, Schema, StoreError, TableId};
 
 /// The kind and version at the start of a manifest. The version also covers the format of every file
 /// that the manifest names.
@@ -22,7 +22,6 @@ const NAME: &str = "manifest";
 const DRAFT_NAME: &str = "manifest.new";
 const MAX_BYTES: u64 = 16 << 20;
 const MAX_FILE_BYTES: u64 = 1 << 46;
-const MAX_ROW_BYTES: usize = 64 << 20;
 
 /// A place in the series of steps that a partition's [orders](crate::Order) call for. Replicas whose manifests
 /// have the same mark should have the same manifest.
@@ -52,7 +51,7 @@ pub struct Manifest {
     pub epoch: Epoch,
     /// Every file but the manifest itself.
     pub files: Vec<FileEntry>,
-    pub(crate) lists: ListsLayout,
+    pub(crate) layout: Layout,
     /// How far the replica has carried out its orders.
     pub save: SaveMark,
     /// The last serial number that was given to a set of files.
@@ -125,19 +124,55 @@ impl Manifest {
         self.files.iter().map(|file| file.bytes).sum()
     }
 
-    /// How many places for nodes the partition has ever used.
+    /// How many places for nodes the partition has ever used, for the types of its schema.
     pub fn slots(&self) -> u32 {
-        self.lists.totals.slots
+        let slots = self.schema.node_types.iter().map(|it| self.layout.nodes[it.table].slots);
+        slots.fold(0, u32::saturating_add)
     }
 
-    /// The size of an imported partition: its number of nodes, and twice its [share of the
-    /// edges](crate::Stats::edge_ends).
-    pub fn base_size(&self) -> (u64, u64) {
-        (self.lists.imported.into(), self.lists.totals.entries.edge_ends(&self.schema))
+    /// The size of an imported partition: its number of nodes of each type, in the schema's order, and twice
+    /// its [share of the edges](crate::Stats::edge_ends).
+    pub fn base_size(&self) -> (Vec<u64>, u64) {
+        let Self { schema, layout, .. } = self;
+        let nodes = schema.node_types.iter().map(|it| layout.nodes[it.table].imported.into());
+        let ends = schema.relations.iter().map(|it| layout.lists[it.table].entries.edge_ends(it));
+        (nodes.collect(), ends.fold(0, u64::saturating_add))
+    }
+
+    /// For a manifest [of one group](Manifest::of_group), how many nodes the import gave a row.
+    pub(crate) fn imported_rows(&self) -> u32 {
+        let imported = self.layout.nodes[self.schema.node_type().table].imported;
+        if self.schema.group().added.is_none() { imported } else { 0 }
+    }
+
+    /// The manifest as the store of one group sees it: with [that table's schema](Schema::only), and
+    /// without the rows of any other group.
+    pub(crate) fn of_group(&self, schema: &Schema) -> Self {
+        let mut own = Self { schema: schema.clone(), ..self.clone() };
+        own.files.retain(|file| !file.has_other_rows(schema.group().table));
+        own
+    }
+
+    /// Lets the store of one group change its files.
+    pub(crate) fn change_group<T>(
+        &mut self,
+        schema: &Schema,
+        change: impl FnOnce(&mut Self) -> T,
+    ) -> T {
+        let mut own = self.of_group(schema);
+        let outcome = change(&mut own);
+        self.files.retain(|file| file.has_other_rows(schema.group().table));
+        self.files.extend(own.files);
+        outcome
     }
 
     pub(crate) fn files_of(&self, kind: Kind) -> impl DoubleEndedIterator<Item = &FileEntry> {
         self.files.iter().filter(move |file| file.is(kind))
+    }
+
+    /// A table's file of a kind of which it has at most one.
+    pub(crate) fn file_in(&self, table: TableId, kind: Kind) -> Option<&FileEntry> {
+        self.files_of(kind).find(|file| file.table() == Some(table))
     }
 
     /// The first step of replacing the manifest. It writes and syncs the new one under another name, so
@@ -164,15 +199,19 @@ impl Manifest {
         let schema = &self.schema;
         let mut names = HashSet::new();
         let is_plain = |file: &FileEntry| {
-            Kind::of(&file.name).is_some() && (1..=MAX_FILE_BYTES).contains(&file.bytes)
+            Kind::of(&file.name).is_some()
+                && file.table().is_none_or(|table| schema.type_of(table).is_some())
+                && (1..=MAX_FILE_BYTES).contains(&file.bytes)
         };
         schema.check().is_ok()
             && self.partition.0 < schema.partitions
-            && schema.row_bytes() <= MAX_ROW_BYTES
             && self.files.len() <= 1 << 16
             && self.files.iter().all(|file| is_plain(file) && names.insert(&file.name))
-            && schema.attr_bytes() <= MAX_ROW_BYTES
-            && self.lists.is_sound(self.epoch)
+            && schema
+                .relations
+                .iter()
+                .all(|relation| relation.attr_bytes() <= Schema::MAX_ROW_BYTES)
+            && self.layout.is_sound(self.epoch, schema)
             && self.serial.max(self.save.number) < 1 << 60
     }
 }

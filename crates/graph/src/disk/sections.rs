@@ -3,15 +3,18 @@
 //! A section has its table's number, its files, and what that kind of table must know to load them. The files
 //! of the replica's log belong to no table.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use shoal_types::TableId;
 use shoal_wire::{Malformed, Wire};
 
-use super::entry::{FileEntry, FileSetName, Kind};
-use super::layout::{ListsLayout, Progress, Totals};
+use super::entry::{FileEntry, FileSetName};
+use super::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use super::manifest::Manifest;
-use crate::Time;
 use crate::lists::count::EntryCount;
 use crate::lists::stripe::StripeLayout;
+use crate::sections::Sections;
+use crate::{Schema, Time};
 
 struct Section {
     table: u32,
@@ -29,7 +32,7 @@ shoal_wire::message! {
     Section { 1: table, 2: files, 3: contents }
     Progress { 1: epoch, 2: logged, 3: clock }
     EntryCount { 1: entries, 2: self_loops }
-    FileSetName { 1: epoch, 2: serial }
+    FileSetName { 1: epoch, 2: serial, 3: table }
     StripeLayout { 1: files, 2: first, 3: nodes, 4: width, 5: kept, 6: horizon, 7: oldest, 8: held }
 }
 shoal_wire::oneof! {
@@ -40,49 +43,32 @@ shoal_wire::oneof! {
     }
 }
 
-impl FileEntry {
-    /// The table that the file belongs to. A manifest has its files in this order.
-    pub(crate) fn table(&self) -> Option<TableId> {
-        match Kind::of(&self.name)? {
-            Kind::Log => None,
-            Kind::Rows | Kind::Versions | Kind::Sealed | Kind::SealedSlots | Kind::SealedSteps => {
-                Some(TableId::ROWS)
-            }
-            kind if Kind::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
-            _ => Some(TableId::NODES),
-        }
-    }
-}
-
 impl Wire for Manifest {
     fn put(&self, out: &mut Vec<u8>) {
-        let Self { schema, partition, epoch, files, lists, save, serial, uploaded_as } = self;
-        let ListsLayout {
-            imported,
-            totals,
-            expired,
-            kept,
-            stripe_bytes,
-            stripes,
-            nodes,
-            dropped_before,
-        } = lists.clone();
-        let Totals { slots, entries, logged } = totals;
-        let files_of =
-            |table| Vec::from_iter(files.iter().filter(|it| it.table() == table).cloned());
-        let section = |table: TableId, contents| Section {
+        let Self { schema, partition, epoch, files, layout, save, serial, uploaded_as } = self;
+        let Layout { logged, kept, stripe_bytes, nodes_saved, dropped_before, .. } = layout;
+        let mut by_table = BTreeMap::<_, Vec<_>>::new();
+        files.iter().for_each(|file| by_table.entry(file.table()).or_default().push(file.clone()));
+        let mut files_of = |table| by_table.remove(&table).unwrap_or_default();
+        let contents = |table| match (schema.group_of(table), schema.relation_of(table)) {
+            (Some(_), _) => Contents::Rows,
+            (_, Some(_)) => {
+                let ListsLayout { entries, expired, stripes } = layout.lists[table].clone();
+                Contents::Lists { entries, expired, stripes }
+            }
+            _ => {
+                let NodesLayout { imported, slots } = layout.nodes[table];
+                let (progress, dropped_before) = (*nodes_saved, *dropped_before);
+                Contents::Nodes { imported, slots, progress, dropped_before }
+            }
+        };
+        let section = |table: TableId| Section {
             table: table.0,
             files: files_of(Some(table)),
-            contents,
+            contents: contents(table),
         };
-        let sections = vec![
-            section(
-                TableId::NODES,
-                Contents::Nodes { imported, slots, progress: nodes, dropped_before },
-            ),
-            section(TableId::ROWS, Contents::Rows),
-            section(TableId::LISTS, Contents::Lists { entries, expired, stripes }),
-        ];
+        let sections =
+            Vec::from_iter(BTreeSet::from_iter(schema.tables()).into_iter().map(section));
         schema.put_field(1, out);
         partition.put_field(2, out);
         epoch.put_field(3, out);
@@ -102,32 +88,33 @@ impl Wire for Manifest {
             8: uploaded_as, 9: logged, 10: log, 11: sections
         );
         let (mut files, sections): (Vec<FileEntry>, Vec<Section>) = (log, sections);
-        let mut tables = Vec::new();
-        for section in sections {
-            files.extend(section.files);
-            tables.push((TableId(section.table), section.contents));
-        }
+        let schema: Schema = schema;
+        let (mut nodes, mut lists, mut saved) = (Sections::default(), Sections::default(), None);
+        let (mut missing, unfit) =
+            (BTreeSet::from_iter(schema.tables()), "a manifest lacks a table");
         // Any further table is skipped like an unknown field, which `Manifest::decode` notices.
-        let [
-            (TableId::NODES, Contents::Nodes { imported, slots, progress: nodes, dropped_before }),
-            (TableId::ROWS, Contents::Rows),
-            (TableId::LISTS, Contents::Lists { entries, expired, ref stripes }),
-            ..,
-        ] = tables[..]
-        else {
-            return Err(Malformed::new("a manifest lacks a table"));
-        };
-        let (totals, stripes) = (Totals { slots, entries, logged }, stripes.clone());
-        let lists = ListsLayout {
-            imported,
-            totals,
-            expired,
-            kept,
-            stripe_bytes,
-            stripes,
-            nodes,
-            dropped_before,
-        };
-        Ok(Self { schema, partition, epoch, files, lists, save, serial, uploaded_as })
+        for section in sections {
+            let table = TableId(section.table);
+            if !missing.remove(&table) {
+                continue;
+            }
+            files.extend(section.files);
+            match (section.contents, schema.group_of(table), schema.relation_of(table)) {
+                (Contents::Nodes { imported, slots, progress, dropped_before }, None, None) => {
+                    nodes[table] = NodesLayout { imported, slots };
+                    saved = Some((progress, dropped_before));
+                }
+                (Contents::Rows, Some(_), _) => {}
+                (Contents::Lists { entries, expired, stripes }, _, Some(_)) => {
+                    lists[table] = ListsLayout { entries, expired, stripes };
+                }
+                _ => return Err(Malformed::new(unfit)),
+            }
+        }
+        let (nodes_saved, dropped_before) =
+            saved.filter(|_| missing.is_empty()).ok_or_else(|| Malformed::new(unfit))?;
+        let layout =
+            Layout { logged, kept, stripe_bytes, nodes, lists, nodes_saved, dropped_before };
+        Ok(Self { schema, partition, epoch, files, layout, save, serial, uploaded_as })
     }
 }

@@ -9,9 +9,10 @@ pub(crate) struct EntryCount {
 
 impl EntryCount {
     /// Twice the number of edges that these entries stand for. An undirected edge has an entry at each
-    /// end, unless it is a self-loop, and a directed edge has only one.
-    pub fn edge_ends(self, schema: &crate::Schema) -> u64 {
-        self.entries.saturating_add(if schema.directed() { self.entries } else { self.self_loops })
+    /// end, unless it is a self-loop, and a directed edge has only one. A reverse has no edges of its own.
+    pub fn edge_ends(self, relation: &crate::Relation) -> u64 {
+        let more = if relation.directed { self.entries } else { self.self_loops };
+        if relation.reverse_of.is_some() { 0 } else { self.entries.saturating_add(more) }
     }
 
     pub fn without(self, other: Self) -> Self {

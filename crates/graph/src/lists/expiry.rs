@@ -59,7 +59,9 @@ impl Expiry {
             }
         }
 
-        for (slot, neighbor) in nodes.ahead.later_than(nodes.timeline.last().clock) {
+        for (slot, neighbor) in
+            nodes.ahead[schema.relation().table].later_than(nodes.timeline.last().clock)
+        {
             let self_loops = (nodes.handle(slot) == neighbor).into();
             expiry.held += EntryCount { entries: 1, self_loops };
         }

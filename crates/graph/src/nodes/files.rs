@@ -26,12 +26,12 @@ use super::imported::ImportedDirectory;
 use super::life::{Life, Readable};
 use super::slots::{SlotTable, VACANT};
 use super::timeline::{Moment, Timeline};
-use crate::ahead::{Ahead, NewEntries};
+use crate::ahead::NewEntries;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind};
 use crate::disk::loaded::Loaded;
 use crate::packed::{framed, frames};
-use crate::row_times::RowTimes;
-use crate::{Damage, Manifest, NodeId, StoreError, Time};
+use crate::sections::Sections;
+use crate::{Damage, Manifest, NodeId, NodeType, StoreError, Time};
 
 /// The kinds of file that compaction replaces.
 pub(crate) const KINDS: [Kind; 6] =
@@ -40,23 +40,25 @@ pub(crate) const KINDS: [Kind; 6] =
 impl Nodes {
     /// Loads the nodes as they were when their files were last written. The caller replays the log from
     /// there.
-    pub fn load(dir: &Path, manifest: &Manifest) -> Result<Self, StoreError> {
-        let load = |kind| Loaded::read(dir, manifest.files_of(kind).next());
+    pub fn load(dir: &Path, manifest: &Manifest, own: &NodeType) -> Result<Self, StoreError> {
+        let load_in = |table, kind| Loaded::read(dir, manifest.file_in(table, kind));
+        let load = |kind| load_in(own.table, kind);
         let nonsense = || Damage::new(dir, "its files of nodes do not agree");
         let moments = postcard::from_bytes(load(Kind::Timeline)?.bytes()).ok();
-        let (layout, schema) = (&manifest.lists, &manifest.schema);
+        let (layout, schema) = (manifest.layout.nodes[own.table], &manifest.schema);
         let mut nodes = Self {
+            of_type: own.table,
             owners: schema.owners(),
             partition: manifest.partition,
             drops_idle: schema.drops_idle(),
             imported: layout.imported,
             slot_count: 0,
             slots: Arc::default(),
-            table: SlotTable::for_nodes(layout.totals.slots),
+            table: SlotTable::for_nodes(layout.slots),
             directory: Arc::new(Directory::new(ImportedDirectory(load(Kind::Directory)?))),
             scanned: Arc::default(),
-            ahead: Ahead::default(),
-            row_times: RowTimes::default(),
+            ahead: Sections::default(),
+            row_times: Sections::default(),
             count: 0,
             census: Arc::default(),
             timeline: moments.and_then(Timeline::new).ok_or_else(nonsense)?,
@@ -68,21 +70,27 @@ impl Nodes {
         let (first, created) = (nodes.first_saved_slot(), &nodes.slots.created);
         let is_whole = nodes.slot_count == first
             && created.load(0..first, load(Kind::ImportedCreated)?.numbers())
-            && created.load(first..layout.totals.slots, load(Kind::Created)?.numbers());
+            && created.load(first..layout.slots, load(Kind::Created)?.numbers());
         Life::all_in(load(Kind::Slots)?.numbers()).for_each(|it| nodes.put(nodes.slot_count, it));
         Life::all_in(load(Kind::Names)?.numbers()).for_each(|it| nodes.directory.insert(it));
-        for run in items::<(_, NewEntries)>(load(Kind::Ahead)?.bytes()) {
-            let run = run.filter(|(_, entries)| entries.fits(nodes.slot_count, schema));
-            let (epoch, entries) = run.ok_or_else(nonsense)?;
-            nodes.ahead.push(epoch, entries.into());
+        for table in schema.relations.iter().filter(|it| it.target == own.table).map(|it| it.table)
+        {
+            let schema = schema.only(table).ok_or_else(nonsense)?;
+            for run in items::<(_, NewEntries)>(load_in(table, Kind::Ahead)?.bytes()) {
+                let run = run.filter(|(_, entries)| entries.fits(nodes.slot_count, &schema));
+                let (epoch, entries) = run.ok_or_else(nonsense)?;
+                nodes.ahead[table].push(epoch, entries.into());
+            }
         }
-        for changes in items(load(Kind::RowTimes)?.bytes()) {
-            nodes.row_times.apply(&changes.ok_or_else(nonsense)?);
+        for table in own.groups.iter().map(|group| group.table) {
+            for changes in items(load_in(table, Kind::RowTimes)?.bytes()) {
+                nodes.row_times[table].apply(&changes.ok_or_else(nonsense)?);
+            }
         }
         let last = nodes.timeline.last();
         let is_sound = is_whole
-            && last.epoch <= layout.nodes.epoch
-            && (nodes.imported..=layout.totals.slots).contains(&nodes.slot_count)
+            && last.epoch <= manifest.layout.nodes_saved.epoch
+            && (nodes.imported..=layout.slots).contains(&nodes.slot_count)
             && if nodes.drops_idle {
                 last.nodes < 1 << 48
             } else {
@@ -100,6 +108,7 @@ impl Nodes {
         files: &mut Vec<FileEntry>,
         pace: &mut dyn FnMut(usize),
     ) -> Result<(), StoreError> {
+        let set = &set.of_table(self.of_type);
         let life_in = |slot| {
             let id = self.slots.id(slot);
             match self.drops_idle.then(|| self.slots.life(slot)) {
@@ -134,8 +143,12 @@ impl Nodes {
             pace(lives.as_bytes().len());
         }
         names.finish(files)?;
-        save_items(self.ahead.runs(), set.create(Kind::Ahead), files, pace)?;
-        save_items(self.row_times.pieces(), set.create(Kind::RowTimes), files, pace)?;
+        for (table, ahead) in self.ahead.iter() {
+            save_items(ahead.runs(), set.of_table(table).create(Kind::Ahead), files, pace)?;
+        }
+        for (table, times) in self.row_times.iter() {
+            save_items(times.pieces(), set.of_table(table).create(Kind::RowTimes), files, pace)?;
+        }
         save_timeline(&Vec::from_iter(self.timeline.moments()), set, files)
     }
 
@@ -144,8 +157,7 @@ impl Nodes {
     pub fn saved_bytes(&self) -> u64 {
         let lives = 2 * (self.slot_count - self.first_saved_slot()) as usize;
         (lives * Life::BYTES + self.timeline.moments().len() * size_of::<Moment>()) as u64
-            + self.ahead.bytes()
-            + self.row_times.bytes()
+            + self.times_bytes()
     }
 
     /// The slots before this one never change, and their ids are in the import's file.

@@ -9,7 +9,7 @@ use parking_lot::Mutex;
 use super::Nodes;
 use super::life::Life;
 use crate::record::Record;
-use crate::{Handle, TableId, Time};
+use crate::{Handle, Schema, Time};
 
 /// The times that later epochs have replaced. It is empty unless the graph drops idle nodes.
 #[derive(Default)]
@@ -23,10 +23,11 @@ pub(super) struct Times(Mutex<HashMap<Handle, Time>>);
 
 impl Frozen {
     /// Notes the times that a record is about to replace.
-    pub fn note(&self, nodes: &Nodes, record: &Record) {
-        let changes = &record.nodes[TableId::NODES];
-        let slots =
-            record.lists.values().flat_map(|it| it.appended.lists.iter().chain(&it.ahead.lists));
+    pub fn note(&self, nodes: &Nodes, record: &Record, schema: &Schema) {
+        let changes = &record.nodes[nodes.of_type];
+        let slots = record
+            .lists_at(nodes.of_type, schema)
+            .flat_map(|(_, it)| it.appended.lists.iter().chain(&it.ahead.lists));
         let mut times = self.slots.0.lock();
         for &slot in slots.chain(changes.active_slots.iter().map(|(slot, _)| slot)) {
             if slot < nodes.slot_count {

@@ -1,4 +1,4 @@
-//! The nodes of one partition, and its share of the directory.
+//! The nodes of one type in one partition, and that partition's share of the type's directory.
 //!
 //! A node has an *id*, which is the user's; a *handle*, which is its partition and its *row number* there;
 //! and a *slot*, which is where this replica keeps it. Row numbers are given out in order of creation,
@@ -42,6 +42,7 @@ use crate::price::Owed;
 use crate::record::Record;
 use crate::retention::Retention;
 use crate::row_times::RowTimes;
+use crate::sections::{Sections, sections};
 use crate::{Epoch, Handle, Owners, PartitionId, Schema, TableId, Time};
 
 /// How many handles ahead the tables are prefetched.
@@ -51,6 +52,8 @@ const AHEAD: usize = 16;
 /// later epochs too.
 #[derive(Clone)]
 pub(crate) struct Nodes {
+    /// The table of their type.
+    pub of_type: TableId,
     owners: Owners,
     partition: PartitionId,
     pub drops_idle: bool,
@@ -63,9 +66,10 @@ pub(crate) struct Nodes {
     table: SlotTable,
     pub directory: Arc<Directory>,
     pub timeline: Timeline,
-    /// The entries that are later than the clock of some epoch in the timeline.
-    pub ahead: Ahead,
-    pub row_times: RowTimes,
+    /// For each relation that ends here, the entries that are later than the clock of some epoch in the timeline.
+    pub ahead: Sections<Ahead>,
+    /// For each of the type's groups.
+    pub row_times: Sections<RowTimes>,
     /// How many nodes exist at this value's epoch.
     pub count: u64,
     /// What keeps `count` up to date in a graph that drops idle nodes. All clones share it, and it is
@@ -75,6 +79,8 @@ pub(crate) struct Nodes {
     /// in order. The next page of the scan is taken from here.
     scanned: Arc<Mutex<(Epoch, Arc<[Handle]>)>>,
 }
+
+sections!(Ahead, RowTimes);
 
 /// The values that determine which nodes exist at one epoch.
 #[derive(Clone, Copy)]
@@ -182,9 +188,9 @@ impl Nodes {
     }
 
     /// Adds what an epoch changed. Only one thread may call this, and only on the newest clone.
-    pub fn apply(&mut self, record: &Record) {
+    pub fn apply(&mut self, record: &Record, schema: &Schema) {
         let (born, mut rows) = (record.epoch, self.timeline.last().nodes);
-        let changes = &record.nodes[TableId::NODES];
+        let changes = &record.nodes[self.of_type];
         let active = if self.drops_idle { Time::MIN } else { Time::MAX };
         for &(slot, id) in &changes.created {
             self.put(slot, Life { id, handle: self.handle_of_row(rows), born, active });
@@ -197,7 +203,9 @@ impl Nodes {
         }
         if self.drops_idle {
             self.directory.note_active(&changes.active_ids);
-            for entries in record.lists.values().flat_map(|it| [&it.appended, &it.ahead]) {
+            for entries in
+                record.lists_at(self.of_type, schema).flat_map(|(_, it)| [&it.appended, &it.ahead])
+            {
                 let slots = &entries.lists;
                 slots.iter().take(AHEAD).for_each(|&slot| self.slots.prefetch_life(slot));
                 for (at, (&slot, &time)) in slots.iter().zip(entries.edges.known()).enumerate() {
@@ -210,8 +218,16 @@ impl Nodes {
                 .iter()
                 .for_each(|&(slot, time)| self.slots.note_active(slot, time));
         }
-        self.ahead.push(record.epoch, record.lists[TableId::LISTS].ahead.clone());
-        self.row_times.apply(&record.rows[TableId::ROWS]);
+        for (table, changes) in record.lists_at(self.of_type, schema) {
+            if !changes.ahead.lists.is_empty() {
+                self.ahead[table].push(record.epoch, changes.ahead.clone());
+            }
+        }
+        for (table, changes) in record.rows.iter() {
+            if schema.type_of(table).is_some_and(|it| it.table == self.of_type) {
+                self.row_times[table].apply(changes);
+            }
+        }
         self.timeline.push(Moment { epoch: record.epoch, clock: record.clock, nodes: rows });
     }
 
@@ -223,7 +239,9 @@ impl Nodes {
 
     /// Forgets the entries that wait for the clock at none of the `kept` epochs.
     pub fn keep_ahead(&mut self, kept: &Retention) {
-        self.ahead.forget(|epoch| self.timeline.at(kept.first_from(epoch)).clock);
+        for (_, ahead) in self.ahead.iter_mut() {
+            ahead.forget(|epoch| self.timeline.at(kept.first_from(epoch)).clock);
+        }
     }
 
     /// Brings `count` up to the last epoch that was applied. `filled` gives the slots that have got a node
@@ -310,8 +328,8 @@ impl Nodes {
         (0..PIECES).inspect(|_| pace(piece_bytes)).all(|piece| self.directory.is_intact(piece))
             && self.directory.imported.0.is_intact()
             && self.timeline.is_intact()
-            && self.ahead.is_intact()
-            && self.row_times.is_intact()
+            && self.ahead.values().all(Ahead::is_intact)
+            && self.row_times.values().all(RowTimes::is_intact)
     }
 
     /// What it has yet to take. Its files of slots and of the directory now take `file_bytes`.
@@ -328,7 +346,14 @@ impl Nodes {
             + self.slots.created.0.bytes()
             + self.table.bytes()
             + self.directory.bytes()
-            + self.ahead.bytes()
-            + self.row_times.bytes()
+            + self.times_bytes()
+    }
+
+    fn times_bytes(&self) -> u64 {
+        self.ahead
+            .values()
+            .map(Ahead::bytes)
+            .chain(self.row_times.values().map(RowTimes::bytes))
+            .sum()
     }
 }

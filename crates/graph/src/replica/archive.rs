@@ -17,7 +17,10 @@ impl Replica {
     ///
     /// A replica that has archived anything goes on doing so, even after it has been opened again.
     pub fn archive_names(&self) {
-        self.archives.store(self.schema.names().is_some() && self.schema.timed.is_none(), Relaxed);
+        self.archives.store(
+            self.schema.names().is_some() && self.schema.timed.is_none() && !self.schema.is_typed(),
+            Relaxed,
+        );
     }
 
     /// Whether a look-up may have to read the disk.
@@ -47,8 +50,8 @@ impl Replica {
                 part.rows[TableId::ROWS].nodes.iter().copied().zip(0..),
             );
             for &id in &part.nodes[TableId::NODES].created {
-                let row = u64::from(state.totals.slots) + archive.nodes;
-                let place = places.get(&state.nodes.handle_of_row(row));
+                let row = u64::from(state.nodes[0].slot_count) + archive.nodes;
+                let place = places.get(&state.nodes[0].handle_of_row(row));
                 let place: usize = *place.ok_or_else(|| broken("a new node has no row"))?;
                 archive.add_node(
                     row,

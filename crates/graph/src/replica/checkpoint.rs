@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use super::Replica;
+use super::groups::is_needed;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
 use super::scrub::changed_in_memory;
@@ -35,34 +36,64 @@ impl Replica {
         let (mut manifest, epoch) = (Manifest::clone(&self.manifest.load()), order.epoch);
         let mut unsaved = self.applier.lock().unsaved.clone();
         unsaved.retain(|record| record.epoch <= epoch);
-        let kept = manifest.lists.kept.narrowed(&order.wanted, epoch);
+        let kept = manifest.layout.kept.narrowed(&order.wanted, epoch);
         let horizon = kept.horizon().max(Epoch(epoch.0.saturating_sub(MOST_KEPT_EPOCHS)));
         let kept = Retention::new(horizon, kept.pins().iter().copied());
         let mark = order.mark(manifest.save, order.work.is_none());
-        if (manifest.epoch, manifest.save, &manifest.lists.kept) == (epoch, mark, &kept) {
+        if (manifest.epoch, manifest.save, &manifest.layout.kept) == (epoch, mark, &kept) {
             return Ok(());
         }
         (manifest.epoch, manifest.save) = (epoch, mark);
-        (manifest.lists.totals, manifest.lists.kept) = (order.totals, kept.clone());
+        let (state, layout) = (self.state.load_full(), &mut manifest.layout);
+        manifest.schema = state.schema.at(epoch);
+        (layout.logged, layout.kept) = (order.logged, kept.clone());
+        order.nodes.iter().for_each(|nodes| layout.nodes[nodes.of_type].slots = nodes.slot_count);
+        for (lists, &entries) in state.lists.iter().zip(&order.entries) {
+            layout.lists[lists.table()].entries = entries;
+        }
         manifest.files.retain(|file| !file.is(Kind::Freed));
-        let readable = Arc::new(Readable::new(kept, &order.nodes.timeline, &self.schema));
-        let (set, archive) = (saver.next_files(), self.state.load().archive.clone());
+        let readable = Arc::new(Readable::new(kept, order.timeline(), &self.schema));
+        let (set, archive) = (saver.next_files(), state.archive.clone());
+        let groups = state.rows.clone();
+        drop(state);
         save_log(&unsaved, &set, &mut manifest.files, pacer)?;
         archive.save(&set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
         let archive_files = archive.prepare(&self.folder, &manifest)?;
         let mut first = Some(set);
-        let next_set = &mut || first.take().unwrap_or_else(|| saver.next_files());
-        let rows = self.rows.save(next_set, &mut manifest, &mut |bytes| pacer.add(bytes))?;
+        let (mut saved, mut gone) = (Vec::new(), Vec::new());
+        for rows in &groups {
+            let table = rows.table();
+            let Some(group) = manifest.schema.group_of(table) else { continue };
+            if !is_needed(group, &readable.epochs) {
+                manifest
+                    .files
+                    .retain(|file| file.table() != Some(table) || file.is(Kind::RowTimes));
+                gone.push(table);
+                continue;
+            }
+            let next_set =
+                &mut || first.take().unwrap_or_else(|| saver.next_files()).of_table(table);
+            let save = |own: &mut _| rows.store.save(next_set, own, &mut |bytes| pacer.add(bytes));
+            saved.push((&rows.store, manifest.change_group(&rows.schema, save)?));
+        }
         self.commit(saver, manifest)?;
-        self.rows.adopt(rows);
-        self.rows.expire(&readable.epochs);
+        for (store, files) in saved {
+            store.adopt(files);
+            store.expire(&readable.epochs);
+        }
+
+        groups
+            .iter()
+            .filter(|it| gone.contains(&it.table()))
+            .for_each(|it| self.leave(it.store.clone()));
 
         self.leftovers.lock().readable.push(Arc::downgrade(&readable));
         let mut applier = self.applier.lock();
         applier.unsaved.drain(..unsaved.len());
         self.publish(&mut applier, |state| {
             state.unsaved_bytes -= order.unsaved_bytes;
-            state.nodes.keep_ahead(&readable.epochs);
+            state.nodes.iter_mut().for_each(|nodes| nodes.keep_ahead(&readable.epochs));
+            state.rows.retain(|rows| !gone.contains(&rows.table()));
             state.readable = readable;
             state.archive.adopt(archive_files, epoch);
         });

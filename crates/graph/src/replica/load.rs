@@ -5,6 +5,7 @@
 //! Each reads its own stripes and then goes through the whole log, taking the entries that are for
 //! them.
 
+use std::ops::Range;
 use std::path::Path;
 
 use parking_lot::Mutex;
@@ -16,24 +17,40 @@ use crate::lists::appender::Appender;
 use crate::lists::stripe::Stripe;
 use crate::nodes::Nodes;
 use crate::record::Record;
-use crate::{Damage, Epoch, Manifest, StoreError};
+use crate::{Damage, Epoch, Manifest, Schema, StoreError, TableId};
 
 /// The most threads that load stripes. Each of them reads the whole log, so more would gain little.
 const MOST_SHARES: usize = 8;
 
-pub(super) fn load(dir: &Path, manifest: &Manifest) -> Result<(Nodes, Appender), StoreError> {
-    let loader = Loader::new(dir, manifest)?;
-    let count = manifest.lists.stripes.len();
-    let each = count.div_ceil(MOST_SHARES);
-    let shares =
-        Vec::from_iter((0..count).step_by(each).map(|first| first..count.min(first + each)));
+/// The nodes of each type and the lists of each relation, in the schema's order.
+pub(super) fn load(
+    dir: &Path,
+    manifest: &Manifest,
+) -> Result<(Vec<Nodes>, Vec<Appender>), StoreError> {
+    let (loader, layout) = (Loader::new(dir, manifest)?, &manifest.layout);
+    let each = layout.stripes().count().div_ceil(MOST_SHARES);
+    let shares_of = |table| {
+        let count = layout.lists[table].stripes.len();
+        (0..count).step_by(each).map(move |first| (table, first..count.min(first + each)))
+    };
+    let tables = manifest.schema.relations.iter().map(|relation| relation.table);
+    let shares = Vec::from_iter(tables.clone().flat_map(shares_of));
     let bytes = manifest.files_of(Kind::Neighbors).map(|file| file.bytes).sum();
-    let (shares, nodes) = parallel::join(
+    let (loaded, nodes) = parallel::join(
         bytes,
-        || parallel::map(&shares, bytes, |share| loader.stripes(share.clone())),
+        || parallel::map(&shares, bytes, |(table, share)| loader.stripes(*table, share.clone())),
         || loader.nodes(),
     );
-    Ok((nodes?, Appender::join(shares.into_iter().collect::<Result<_, _>>()?)))
+    let mut loaded = loaded.into_iter();
+    let join = |table| {
+        loaded.by_ref().take(shares_of(table).count()).collect::<Result<_, _>>().map(Appender::join)
+    };
+    Ok((nodes?, tables.map(join).collect::<Result<_, _>>()?))
+}
+
+/// The schema as one of its tables sees it, and the place of that table's type.
+pub(super) fn own_schema(schema: &Schema, table: TableId) -> (Schema, usize) {
+    schema.only(table).zip(schema.type_index(table)).expect("the schema has been checked")
 }
 
 struct Loader<'a> {
@@ -50,21 +67,26 @@ impl<'a> Loader<'a> {
         Ok(Self { dir, manifest, log: log.collect::<Result<_, _>>()?, turn: Mutex::default() })
     }
 
-    fn nodes(&self) -> Result<Nodes, StoreError> {
-        let (layout, mut nodes) = (&self.manifest.lists, Nodes::load(self.dir, self.manifest)?);
-        self.replay(layout.nodes.epoch, |record| {
-            nodes.apply(record);
+    fn nodes(&self) -> Result<Vec<Nodes>, StoreError> {
+        let Manifest { schema, layout, .. } = self.manifest;
+        let all = schema.node_types.iter().map(|own| Nodes::load(self.dir, self.manifest, own));
+        let mut all: Vec<_> = all.collect::<Result<_, _>>()?;
+        self.replay(layout.nodes_saved.epoch, |record| {
+            all.iter_mut().for_each(|nodes| nodes.apply(record, schema));
             true
         })?;
-        if nodes.slot_count != layout.totals.slots {
-            return Err(Damage::new(self.dir, "its log and its nodes do not agree").into());
+        for nodes in &mut all {
+            if nodes.slot_count != layout.nodes[nodes.of_type].slots {
+                return Err(Damage::new(self.dir, "its log and its nodes do not agree").into());
+            }
+            nodes.recount(0..nodes.slot_count, schema);
         }
-        nodes.recount(0..nodes.slot_count, &self.manifest.schema);
-        Ok(nodes)
+        Ok(all)
     }
 
-    fn stripes(&self, run: std::ops::Range<usize>) -> Result<Appender, StoreError> {
-        let Manifest { schema, lists, files, .. } = self.manifest;
+    fn stripes(&self, table: TableId, run: Range<usize>) -> Result<Appender, StoreError> {
+        let Manifest { schema, layout, files, .. } = self.manifest;
+        let (schema, lists) = (&own_schema(schema, table).0, &layout.lists[table]);
         let (own, end) = (&lists.stripes[run.clone()], lists.stripes.get(run.end));
         let load = |layout| Stripe::load(self.dir, schema, layout, files, &|_| ());
         let stripes = own.iter().map(|(layout, _)| load(layout)).collect::<Result<_, _>>()?;
@@ -83,13 +105,13 @@ impl<'a> Loader<'a> {
     /// Passes each record after an epoch to `each` in order, and stops if one is rejected as
     /// invalid.
     fn replay(&self, after: Epoch, mut each: impl FnMut(&Record) -> bool) -> Result<(), Damage> {
-        let (Manifest { schema, lists, epoch, .. }, mut last) = (self.manifest, Epoch::IMPORT);
+        let (Manifest { schema, layout, epoch, .. }, mut last) = (self.manifest, Epoch::IMPORT);
         self.log.iter().filter(|file| file.epoch > after).try_for_each(|file| {
             file.replay(&self.turn, |record| {
                 std::mem::replace(&mut last, record.epoch) < record.epoch
                     && record.epoch <= *epoch
                     && (record.epoch <= after
-                        || (record.fits(lists.totals.slots, schema) && each(record)))
+                        || (record.fits(|table| layout.nodes[table].slots, schema) && each(record)))
             })
         })
     }

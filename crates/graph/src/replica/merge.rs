@@ -15,7 +15,7 @@ use super::Replica;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
 use crate::disk::folder::{FileSet, Kind};
-use crate::disk::layout::{ListsLayout, Progress};
+use crate::disk::layout::{Layout, Progress};
 use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
 use crate::lists::late::Late;
@@ -26,15 +26,17 @@ use crate::lists::writer::{ListsWriter, Plan};
 use crate::lists::{Lists, LiveStripe};
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
-use crate::state::State;
-use crate::{FileEntry, Handle, Schema, StoreError};
+use crate::state::{ListsState, State};
+use crate::{FileEntry, Handle, Schema, StoreError, TableId};
 
 /// The new tails catch up with recent writes at most this many times while applying goes on. Then
 /// applying is paused for the rest.
 const CATCH_UP_ROUNDS: usize = 8;
 
-/// The lists and the nodes at the epoch that a step reads.
+/// A relation's lists, and the nodes that have them, at the epoch that a step reads.
 struct Source {
+    /// The schema as the relation sees it.
+    schema: Schema,
     progress: Progress,
     lists: Arc<Lists>,
     /// How far each stripe's tails were filled then.
@@ -85,7 +87,7 @@ struct Writing<'a, 'p> {
 
 impl Merger for Writing<'_, '_> {
     fn next_files(&mut self) -> FileSet {
-        self.saver.next_files()
+        self.saver.next_files().of_table(self.source.schema.relation().table)
     }
 
     fn handle(&self, slot: u32) -> Handle {
@@ -104,21 +106,26 @@ impl Replica {
         &self,
         saver: &mut Saver,
         order: &Pending,
-        slot: u32,
+        (table, slot): (TableId, u32),
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        let (run, lists) = (self.schedule(|it| it.run_from(slot)), self.state.load().lists.clone());
-        let (filled, nodes) = (order.filled.clone(), order.nodes.clone());
-        let source = &Source { progress: order.progress(), lists, filled, nodes };
+        let Some(at) = self.state.load().lists_index(table) else {
+            return self.commit(saver, self.manifest_after(order));
+        };
+        let run = self.schedule(|it| it.run_from(at, slot));
+        let ListsState { schema, of_type, lists, .. } = self.state.load().lists[at].clone();
+        let (filled, nodes) = (order.filled[at].clone(), order.nodes[of_type].clone());
+        let source = &Source { schema, progress: order.progress(), lists, filled, nodes };
+        let schema = &source.schema;
         let mut manifest = self.manifest_after(order);
         let (old, epoch) = (&source.lists.stripes[run.clone()], source.progress.epoch);
-        let kept = manifest.lists.kept.clone();
-        let readable = Readable::new(kept, &source.nodes.timeline, &self.schema);
+        let kept = manifest.layout.kept.clone();
+        let readable = Readable::new(kept, &source.nodes.timeline, schema);
         if let [only] = old
             && source.filled[run.start].entries == 0
             && !only.stripe.has_needless(&readable)
         {
-            manifest.lists.stripes[run.start].1 = source.progress;
+            manifest.layout.lists[table].stripes[run.start].1 = source.progress;
             let layout = self.commit_layout(saver, manifest)?;
             self.publish(&mut self.applier.lock(), |state| state.layout = layout);
             return Ok(());
@@ -134,17 +141,17 @@ impl Replica {
         check()?;
         // The room is not held while the files are written, which takes long. It is asked for beforehand
         // too, so that they are not written in vain.
-        let bytes = source.merged_bytes(run.clone(), &readable, &self.schema);
+        let bytes = source.merged_bytes(run.clone(), &readable, schema);
         drop(self.room(bytes)?);
         let (new_layouts, expired) =
             self.write_stripes(run.clone(), &readable, work, &mut files)?;
         check()?;
         let room = self.room(bytes)?;
         let load = |layout| {
-            Stripe::load(&self.folder.dir, &self.schema, layout, &files, &|bytes| room.take(bytes))
+            Stripe::load(&self.folder.dir, schema, layout, &files, &|bytes| room.take(bytes))
         };
         let stripes = new_layouts.iter().map(load).collect::<Result<_, _>>()?;
-        let appender = Appender::new(&self.schema, stripes, end);
+        let appender = Appender::new(schema, stripes, end);
         room.take_all();
 
         let names =
@@ -153,10 +160,10 @@ impl Replica {
         manifest.files.retain(|file| !names.contains(&file.name));
         manifest.files.extend(files);
         let new = new_layouts.into_iter().map(|stripe| (stripe, source.progress));
-        manifest.lists.stripes.splice(run.clone(), new);
-        manifest.lists.expired += expired;
+        manifest.layout.lists[table].stripes.splice(run.clone(), new);
+        manifest.layout.lists[table].expired += expired;
         let layout = self.commit_layout(saver, manifest)?;
-        self.switch_to(run, appender, layout);
+        self.switch_to((at, run), appender, layout);
         for live in old {
             live.stripe.successor.get_or_init(|| room.clone());
             self.leave(live.stripe.clone());
@@ -173,19 +180,19 @@ impl Replica {
         work: &mut Writing,
         files: &mut Vec<FileEntry>,
     ) -> Result<(Vec<StripeLayout>, EntryCount), StoreError> {
-        let source @ Source { progress, lists, filled, .. } = work.source;
+        let source @ Source { schema, progress, lists, filled, .. } = work.source;
         let (old, filled) = (&lists.stripes[run.clone()], &filled[run.clone()]);
         let width = source.width(run.clone());
         let bytes = old.iter().map(|live| live.stripe.bytes).sum::<u64>()
-            + filled.iter().map(|it| it.entries * entry_bytes(&self.schema, width)).sum::<u64>();
+            + filled.iter().map(|it| it.entries * entry_bytes(schema, width)).sum::<u64>();
         // A stripe that has grown to twice the target size is split into equal parts.
         let parts = bytes / self.state.load().layout.stripe_bytes;
         let plan = || Plan {
-            schema: self.schema.clone(),
+            schema: schema.clone(),
             stripe_bytes: if parts < 2 { u64::MAX } else { bytes.div_ceil(parts) },
             width,
             kept: readable.epochs.clone(),
-            horizon: self.schema.horizon(progress.clock),
+            horizon: schema.horizon(progress.clock),
         };
         let mut writer = ListsWriter::new(plan(), old[0].stripe.layout.first, &work.next_files())?;
         let plan = plan();
@@ -198,7 +205,7 @@ impl Replica {
 
     /// Brings the empty tails of new stripes up to the last epoch applied, and publishes them. The records
     /// that they lack are exactly those that are unsaved.
-    fn switch_to(&self, old: Range<usize>, mut new: Appender, layout: Arc<ListsLayout>) {
+    fn switch_to(&self, (at, old): (usize, Range<usize>), mut new: Appender, layout: Arc<Layout>) {
         let (mut applier, mut filled) = (self.applier.lock(), vec![new.filled()]);
         for round in 0..=CATCH_UP_ROUNDS {
             let behind = applier.unsaved[filled.len() - 1..].to_vec();
@@ -220,9 +227,9 @@ impl Replica {
         }
         for later in self.orders.lock().iter_mut() {
             let records = applier.unsaved.partition_point(|record| record.epoch <= later.epoch);
-            later.filled.splice(old.clone(), filled[records].iter().copied());
+            later.filled[at].splice(old.clone(), filled[records].iter().copied());
         }
-        let dropped = applier.appender.replace(old, new);
+        let dropped = applier.lists[at].0.replace(old, new);
         self.publish(&mut applier, |state| state.layout = layout);
         drop(applier);
         drop(dropped);
@@ -233,11 +240,14 @@ impl Replica {
     pub(super) fn publish(&self, applier: &mut super::Applier, change: impl FnOnce(&mut State)) {
         let mut state = State::clone(&self.state.load());
         change(&mut state);
-        state.lists = applier.appender.lists.clone();
-        state.filled = applier.appender.filled();
-        state.tail_bytes = applier.appender.bytes();
-        state.expiry_bytes = applier.expiry.as_ref().map_or(0, |expiry| expiry.bytes());
-        state.vacant = (applier.vacant.len() + applier.freed.len()) as u32;
+        for (lists, (appender, expiry)) in state.lists.iter_mut().zip(&applier.lists) {
+            lists.lists = appender.lists.clone();
+            lists.filled = appender.filled();
+            lists.tail_bytes = appender.bytes();
+            lists.expiry_bytes = expiry.as_ref().map_or(0, |expiry| expiry.bytes());
+            lists.held = expiry.as_ref().map_or(lists.entries, |expiry| expiry.held);
+        }
+        state.vacant = applier.free.iter().map(super::FreeSlots::count).sum();
         self.state.store(Arc::new(state));
     }
 }

@@ -11,6 +11,8 @@ mod alone;
 mod apply;
 mod archive;
 mod checkpoint;
+mod draft;
+mod groups;
 mod load;
 mod merge;
 mod nodes;
@@ -45,11 +47,9 @@ use crate::lists::appender::Appender;
 use crate::lists::expiry::Expiry;
 use crate::nodes::frozen::Frozen;
 use crate::nodes::life::Readable;
-use crate::pile::Pile;
 use crate::record::Record;
 use crate::retention::Retention;
-use crate::rows::{Lease, RowStore};
-use crate::state::State;
+use crate::state::{ListsState, State};
 use crate::{
     Epoch, FileEntry, Manifest, PartitionId, SaveMark, Schema, StoreError, View, ViewError,
 };
@@ -75,20 +75,23 @@ pub struct Replica {
     /// Whether [`Replica::archive_names`] has been called.
     archives: AtomicBool,
     leftovers: Mutex<Leftovers>,
-    rows: Arc<RowStore>,
 }
 
 struct Applier {
-    appender: Appender,
-    /// Only in a graph with a window.
-    expiry: Option<Expiry>,
+    /// For each relation, its appender, and its expiry if it has a window.
+    lists: Vec<(Appender, Option<Expiry>)>,
     /// What the epochs after the checkpoint changed, in order.
     unsaved: Vec<Arc<Record>>,
     /// The memory of the records since the last order, and the digests of their rows, combined by XOR.
     unordered_bytes: u64,
     unordered_rows_digest: u64,
-    /// What a pending save of the nodes must be told before their times change.
-    frozen: Weak<Frozen>,
+    /// What a pending save of the nodes must be told before their times change, for each type.
+    frozen: Weak<Vec<Frozen>>,
+    /// For each type.
+    free: Vec<FreeSlots>,
+}
+
+struct FreeSlots {
     /// The slots that the last order has freed, ascending. They become vacant with the next.
     freed: Vec<u32>,
     /// The slots that hold no node. The last is used first.
@@ -167,38 +170,48 @@ impl Replica {
         let (schema, partition, epoch) =
             (manifest.schema.clone(), manifest.partition, manifest.epoch);
         let folder = Folder::new(dir);
-        let layout = &manifest.lists;
+        let layout = &manifest.layout;
         let (loaded, rows) = parallel::join(
             manifest.bytes(),
             || load::load(dir, &manifest),
-            || RowStore::open(&folder, &manifest, layout.totals.slots),
+            || groups::open_all(&folder, &manifest),
         );
-        let ((nodes, appender), rows) = (loaded?, rows?);
-        let (mut vacant, mut freed) = (nodes.vacant(), nodes::freed_slots(dir, &manifest)?);
-        freed = Vec::from_iter(vacant.extract_if(.., |slot| freed.binary_search(slot).is_ok()));
-        freed.reverse();
-        rows.forget_earlier_nodes(nodes.births());
-        let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes.timeline, &schema));
+        let ((nodes, appenders), rows) = (loaded?, rows?);
+        let free = nodes.iter().map(|nodes| nodes::free_slots(dir, &manifest, nodes));
+        let free: Vec<_> = free.collect::<Result<_, _>>()?;
+        rows.iter().for_each(|it| it.store.forget_earlier_nodes(nodes[it.of_type].births()));
+        let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes[0].timeline, &schema));
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));
-        let expiry = Expiry::new(&appender.lists, &nodes, &schema);
+        let (mut lists, mut writers) = (Vec::new(), Vec::new());
+        for (relation, appender) in schema.relations.iter().zip(appenders) {
+            let (own, of_type) = load::own_schema(&schema, relation.table);
+            let expiry = Expiry::new(&appender.lists, &nodes[of_type], &own);
+            let entries = layout.lists[relation.table].entries;
+            lists.push(ListsState {
+                schema: own,
+                of_type,
+                lists: appender.lists.clone(),
+                entries,
+                held: expiry.as_ref().map_or(entries, |expiry| expiry.held),
+                filled: appender.filled(),
+                tail_bytes: appender.bytes(),
+                expiry_bytes: expiry.as_ref().map_or(0, Expiry::bytes),
+            });
+            writers.push((appender, expiry));
+        }
         let state = State {
             schema: schema.clone(),
             applied: epoch,
-            totals: layout.totals,
-            held: expiry.as_ref().map_or(layout.totals.entries, |expiry| expiry.held),
-            lists: appender.lists.clone(),
+            logged: layout.logged,
             nodes,
+            lists,
+            rows,
             archive: Archive::open(&folder, &manifest)?,
             readable,
             layout: Arc::new(layout.clone()),
-            filled: appender.filled(),
-            tail_bytes: appender.bytes(),
-            expiry_bytes: expiry.as_ref().map_or(0, Expiry::bytes),
-            vacant: (vacant.len() + freed.len()) as u32,
+            vacant: free.iter().map(FreeSlots::count).sum(),
             unsaved_bytes: 0,
-            recent: Pile::default(),
-            recent_since: epoch,
         };
         let replica = Self {
             schema,
@@ -207,14 +220,12 @@ impl Replica {
             state: ArcSwap::from_pointee(state),
             wanted: ArcSwap::from_pointee(layout.kept.clone()),
             applier: Mutex::new(Applier {
-                appender,
-                expiry,
+                lists: writers,
                 unsaved: Vec::new(),
                 unordered_bytes: 0,
                 unordered_rows_digest: 0,
                 frozen: Weak::new(),
-                freed,
-                vacant,
+                free,
             }),
             saver: Mutex::new(Saver::new(folder)),
             orders: Mutex::default(),
@@ -222,14 +233,13 @@ impl Replica {
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
             leftovers: Mutex::new(leftovers),
-            rows: Arc::new(rows),
             manifest: ArcSwap::new(manifest),
         };
         replica.sweep(&replica.saver.lock())?;
         Ok(replica)
     }
 
-    /// The graph's schema.
+    /// The graph's schema when the replica was opened. Only its groups can have changed since.
     pub fn schema(&self) -> &Schema {
         &self.schema
     }
@@ -252,14 +262,14 @@ impl Replica {
     /// How much it holds.
     pub fn stats(&self) -> Stats {
         let (state, manifest) = (self.state.load(), self.manifest.load());
-        let (rows, entries) =
-            (self.rows.memory(), state.totals.entries.without(state.layout.expired));
+        let stored = |it: &ListsState| it.entries.without(state.layout.lists[it.table()].expired);
         Stats {
-            nodes: u64::from(state.totals.slots - state.vacant) + state.archive.nodes,
-            existing_nodes: state.nodes.count + state.archive.nodes,
-            entries: entries.entries,
-            edge_ends: state.held.edge_ends(&self.schema),
-            memory_bytes: self.fixed_bytes() + rows.wanted_bytes,
+            nodes: state.stored_nodes(),
+            existing_nodes: state.nodes.iter().map(|it| it.count).sum::<u64>()
+                + state.archive.nodes,
+            entries: state.lists.iter().map(|it| stored(it).entries).sum(),
+            edge_ends: state.lists.iter().map(|it| it.held.edge_ends(it.schema.relation())).sum(),
+            memory_bytes: self.fixed_bytes() + self.row_memory().wanted_bytes,
             disk_bytes: manifest.bytes(),
         }
     }
@@ -268,19 +278,18 @@ impl Replica {
     pub fn fixed_bytes(&self) -> u64 {
         let state = self.state.load();
         self.settled_bytes()
-            + state.tail_bytes
+            + state.lists.iter().map(|it| it.tail_bytes).sum::<u64>()
             + state.unsaved_bytes
-            + state.recent.bytes()
-            + self.rows.memory().index_bytes
+            + state.rows.iter().map(|it| it.recent.bytes()).sum::<u64>()
+            + self.row_memory().index_bytes
     }
 
     /// The part of [`Replica::fixed_bytes`] that does not shrink by itself, as recent writes do when they are
     /// saved and compacted, and versions of rows when their epochs expire.
     pub fn settled_bytes(&self) -> u64 {
         let state = self.state.load();
-        state.lists.stripe_bytes()
-            + state.expiry_bytes
-            + state.nodes.bytes()
+        state.lists.iter().map(|it| it.lists.stripe_bytes() + it.expiry_bytes).sum::<u64>()
+            + state.nodes.iter().map(|it| it.bytes()).sum::<u64>()
             + state.archive.memory_bytes()
     }
 
@@ -288,14 +297,13 @@ impl Replica {
     /// window. Bytes that several pins need are counted for each of them. Compaction keeps it up to
     /// date.
     pub fn held_by_pins(&self) -> Vec<(Epoch, u64)> {
-        let mut held = std::collections::BTreeMap::from_iter(self.rows.held_by_pins());
-        let kept = &self.manifest.load().lists.kept;
-        for (pin, bytes) in self.rows.sealed_for_pins(kept, &|epoch| self.horizon_at(epoch)) {
-            *held.entry(pin).or_default() += bytes;
-        }
-        for (stripe, _) in &self.state.load().layout.stripes {
-            stripe.held.iter().for_each(|&(pin, bytes)| *held.entry(pin).or_default() += bytes);
-        }
+        let (state, mut held) = (self.state.load(), std::collections::BTreeMap::new());
+        let (kept, horizon_at) = (&self.manifest.load().layout.kept, &|it| self.horizon_at(it));
+        let of_rows = state.rows.iter().flat_map(|it| {
+            it.store.held_by_pins().into_iter().chain(it.store.sealed_for_pins(kept, horizon_at))
+        });
+        let of_lists = state.layout.stripes().flat_map(|(stripe, _)| stripe.held.iter().copied());
+        of_rows.chain(of_lists).for_each(|(pin, bytes)| *held.entry(pin).or_default() += bytes);
         held.into_iter().collect()
     }
 
@@ -306,14 +314,13 @@ impl Replica {
         self.wanted.store(Arc::new(Retention::new(horizon, pins.iter().copied())));
     }
 
-    /// The partition as it was at `epoch`.
+    /// The partition as it was at `epoch`. [`View::of`] chooses a table.
     pub fn view(&self, epoch: Epoch) -> Result<View, ViewError> {
         let state = self.state.load_full();
         if epoch > state.applied {
             Err(ViewError::NotYet)
         } else if self.wanted.load().holds(epoch) && state.readable.epochs.holds(epoch) {
-            let lease = Lease::new(&self.rows, epoch).ok_or(ViewError::Expired)?;
-            Ok(View::new(state, epoch, lease))
+            View::new(state, epoch)
         } else {
             Err(ViewError::Expired)
         }
@@ -322,5 +329,11 @@ impl Replica {
     /// The files as of [`Replica::checkpointed`].
     pub fn checkpoint(&self) -> Checkpoint {
         Checkpoint { manifest: self.manifest.load_full(), dir: self.folder.dir.clone() }
+    }
+}
+
+impl FreeSlots {
+    fn count(&self) -> u64 {
+        (self.vacant.len() + self.freed.len()) as u64
     }
 }

@@ -4,13 +4,14 @@ use std::path::Path;
 
 use zerocopy::IntoBytes;
 
-use super::Replica;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
+use super::{FreeSlots, Replica};
 use crate::disk::folder::Kind;
 use crate::disk::loaded::Loaded;
+use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
-use crate::{Manifest, StoreError, nodes};
+use crate::{Epoch, Manifest, StoreError, nodes};
 
 /// Applying is paused while this many slots of idle nodes are freed.
 const VACATED_TOGETHER: usize = 4096;
@@ -22,50 +23,71 @@ impl Replica {
         order: &Pending,
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        let (epoch, mut nodes) = (order.epoch, order.nodes.clone());
-        let kept = match nodes.drops_idle {
+        let kept = match self.schema.drops_idle() {
             true => self.epochs_in_use(order, || self.oldest_readable().epochs.clone())?,
-            false => self.manifest.load().lists.kept.clone(),
+            false => self.manifest.load().layout.kept.clone(),
         };
-        let readable = Readable::new(kept, &nodes.timeline, &self.schema);
-        let idle = nodes.idle(&readable, epoch);
-        // A node that only seems idle must not be dropped, since its rows would go with it.
-        if !idle.is_empty() {
+        let readable = Readable::new(kept, order.timeline(), &self.schema);
+        let (set, mut files) = (saver.next_files(), Vec::new());
+        for (at, (nodes, frozen)) in order.nodes.iter().zip(&*order.frozen).enumerate() {
+            let mut nodes = nodes.clone();
+            let freed = self.drop_idle((at, &nodes), &readable, order.epoch)?;
+            nodes.keep(&readable.epochs);
+            nodes.save((&readable, frozen), &set, &mut files, &mut |bytes| pacer.add(bytes))?;
+            let mut file = set.of_table(nodes.of_type).create(Kind::Freed);
+            file.write(freed.as_bytes())?;
+            file.finish(&mut files)?;
             self.check_nodes(&nodes, &mut |_| ())?;
         }
-        for slots in idle.chunks(VACATED_TOGETHER) {
-            let _applier = self.applier.lock();
-            nodes.vacate(slots);
-        }
-        nodes.forget_idle(&readable, epoch);
-        self.rows.forget(&idle);
-        let mut applier = self.applier.lock();
-        // An attempt that failed has left its slots there.
-        applier.freed.extend(idle);
-        let freed = applier.freed.clone();
-        self.publish(&mut applier, |state| state.nodes.keep(&readable.epochs));
-        drop(applier);
-
-        nodes.keep(&readable.epochs);
-        let (set, mut files) = (saver.next_files(), Vec::new());
-        nodes.save((&readable, &order.frozen), &set, &mut files, &mut |bytes| pacer.add(bytes))?;
-        let mut file = set.create(Kind::Freed);
-        file.write(freed.as_bytes())?;
-        file.finish(&mut files)?;
-        self.check_nodes(&nodes, &mut |_| ())?;
         let mut manifest = self.manifest_after(order);
         manifest.files.retain(|file| !nodes::files::KINDS.iter().any(|&kind| file.is(kind)));
         manifest.files.extend(files);
-        (manifest.lists.nodes, manifest.lists.dropped_before) =
+        (manifest.layout.nodes_saved, manifest.layout.dropped_before) =
             (order.progress(), readable.at_oldest);
         let layout = self.commit_layout(saver, manifest)?;
         self.publish(&mut self.applier.lock(), |state| state.layout = layout);
         Ok(())
     }
+
+    /// Drops those of a type's `nodes` at `epoch` that no `readable` epoch has. Returns the slots that this
+    /// order has freed.
+    fn drop_idle(
+        &self,
+        (of_type, nodes): (usize, &Nodes),
+        readable: &Readable,
+        epoch: Epoch,
+    ) -> Result<Vec<u32>, StoreError> {
+        let idle = nodes.idle(readable, epoch);
+        // A node that only seems idle must not be dropped, since its rows would go with it.
+        if !idle.is_empty() {
+            self.check_nodes(nodes, &mut |_| ())?;
+        }
+        for slots in idle.chunks(VACATED_TOGETHER) {
+            let _applier = self.applier.lock();
+            nodes.vacate(slots);
+        }
+        nodes.forget_idle(readable, epoch);
+        let state = self.state.load_full();
+        state.rows.iter().filter(|it| it.of_type == of_type).for_each(|it| it.store.forget(&idle));
+        let mut applier = self.applier.lock();
+        // An attempt that failed has left its slots there.
+        applier.free[of_type].freed.extend(idle);
+        self.publish(&mut applier, |state| state.nodes[of_type].keep(&readable.epochs));
+        Ok(applier.free[of_type].freed.clone())
+    }
 }
 
-/// The slots that the manifest's order has freed, ascending. They are not used before the next order.
-pub(super) fn freed_slots(dir: &Path, manifest: &Manifest) -> Result<Vec<u32>, StoreError> {
-    let file = Loaded::read(dir, manifest.files_of(Kind::Freed).next())?;
-    Ok(file.numbers().iter().copied().map(u32::from_le_bytes).collect())
+/// The slots of a type that hold no node. Those that the manifest's order has freed are not used before the next.
+pub(super) fn free_slots(
+    dir: &Path,
+    manifest: &Manifest,
+    nodes: &Nodes,
+) -> Result<FreeSlots, StoreError> {
+    let file = Loaded::read(dir, manifest.file_in(nodes.of_type, Kind::Freed))?;
+    let listed = Vec::from_iter(file.numbers().iter().copied().map(u32::from_le_bytes));
+    let mut vacant = nodes.vacant();
+    let mut freed =
+        Vec::from_iter(vacant.extract_if(.., |slot| listed.binary_search(slot).is_ok()));
+    freed.reverse();
+    Ok(FreeSlots { freed, vacant })
 }

@@ -14,6 +14,7 @@ use super::pending::Pending;
 use super::saver::{Pacer, Saver};
 use super::schedule::Work;
 use super::{Applier, Replica};
+use crate::nodes::frozen::Frozen;
 use crate::retention::Retention;
 use crate::{Epoch, StoreError};
 
@@ -74,10 +75,11 @@ impl Replica {
             wanted,
             work,
             is_saved: false,
-            totals: state.totals,
+            logged: state.logged,
+            entries: state.lists.iter().map(|it| it.entries).collect(),
             nodes: state.nodes.clone(),
-            frozen: Arc::default(),
-            filled: state.filled.to_vec(),
+            frozen: Arc::new(state.nodes.iter().map(|_| Frozen::default()).collect()),
+            filled: state.lists.iter().map(|it| it.filled.to_vec()).collect(),
             unsaved_bytes: std::mem::take(&mut applier.unordered_bytes),
             unsaved_rows_digest: std::mem::take(&mut applier.unordered_rows_digest),
         };
@@ -122,10 +124,14 @@ impl Replica {
         let before = Arc::downgrade(&self.manifest.load());
         let taken = self.begin_step(saver, &order).and_then(|()| match &order.work {
             _ if !order.is_saved => self.save(saver, &order, pacer),
-            Some(Work::Stripes { slot }) => self.merge_stripes(saver, &order, *slot, pacer),
+            Some(Work::Stripes { table, slot }) => {
+                self.merge_stripes(saver, &order, (*table, *slot), pacer)
+            }
             Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
             Some(Work::Rows { files }) => self.rewrite_rows(saver, &order, files, pacer),
-            Some(Work::Seal { through }) => self.seal_rows(saver, &order, *through, pacer),
+            Some(Work::Seal { table, through }) => {
+                self.seal_rows(saver, &order, (*table, *through), pacer)
+            }
             Some(Work::Strings) => self.merge_archive(saver, &order, pacer),
             None => self.commit(saver, self.manifest_after(&order)),
         });
@@ -149,9 +155,9 @@ impl Applier {
     /// Lets new nodes have the slots that were last freed. The lowest is always used first, as it is after
     /// the replica has been opened again.
     pub(super) fn release_freed(&mut self) {
-        if !self.freed.is_empty() {
-            self.vacant.extend(std::mem::take(&mut self.freed).into_iter().rev());
-            self.vacant.sort_by(|a, b| b.cmp(a));
+        for free in self.free.iter_mut().filter(|free| !free.freed.is_empty()) {
+            free.vacant.extend(std::mem::take(&mut free.freed).into_iter().rev());
+            free.vacant.sort_by(|a, b| b.cmp(a));
         }
     }
 }

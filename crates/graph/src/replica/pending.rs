@@ -4,10 +4,12 @@ use std::collections::VecDeque;
 use std::sync::Arc;
 
 use super::schedule::Work;
-use crate::disk::layout::{Progress, Totals};
+use crate::disk::layout::Progress;
+use crate::lists::count::EntryCount;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
 use crate::nodes::frozen::Frozen;
+use crate::nodes::timeline::Timeline;
 use crate::retention::Retention;
 use crate::{Epoch, SaveMark};
 
@@ -21,11 +23,14 @@ pub(super) struct Pending {
     pub work: Option<Work>,
     /// Whether its checkpoint has been made.
     pub is_saved: bool,
-    pub totals: Totals,
-    pub nodes: Nodes,
-    pub frozen: Arc<Frozen>,
-    /// How far the tails of the present stripes were filled. A merge keeps this up to date.
-    pub filled: Vec<Filled>,
+    pub logged: u64,
+    /// For each type.
+    pub nodes: Vec<Nodes>,
+    pub frozen: Arc<Vec<Frozen>>,
+    /// For each relation, the entries that it had been given.
+    pub entries: Vec<EntryCount>,
+    /// And how far the tails of its present stripes were filled. A merge keeps this up to date.
+    pub filled: Vec<Vec<Filled>>,
     /// The memory of the records since the order before, and a digest of their rows.
     pub unsaved_bytes: u64,
     pub unsaved_rows_digest: u64,
@@ -34,15 +39,16 @@ pub(super) struct Pending {
 impl Pending {
     /// How much of the replica's log the files of this order include.
     pub fn progress(&self) -> Progress {
-        Progress {
-            epoch: self.epoch,
-            logged: self.totals.logged,
-            clock: self.nodes.timeline.last().clock,
-        }
+        Progress { epoch: self.epoch, logged: self.logged, clock: self.timeline().last().clock }
+    }
+
+    /// A timeline for its clocks.
+    pub fn timeline(&self) -> &Timeline {
+        &self.nodes[0].timeline
     }
 
     pub fn frees_slots(&self) -> bool {
-        self.nodes.drops_idle && self.work == Some(Work::Nodes)
+        self.nodes[0].drops_idle && self.work == Some(Work::Nodes)
     }
 
     /// The mark of the manifest that follows one with the mark `last`.

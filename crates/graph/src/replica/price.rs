@@ -1,15 +1,18 @@
 //! Adds up what the tables say of themselves: for a plan, before a replica is opened, for each part, and for
 //! what a replica has yet to take.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
 use super::Replica;
+use super::groups::is_needed;
+use super::load::own_schema;
 use crate::archive::BLOCK_BYTES;
 use crate::disk::folder::Kind;
 use crate::part::{Outline, Part};
 use crate::price::{Cost, Counts, Owed};
 use crate::rows::RowStore;
-use crate::{Manifest, Schema, StoreError, lists, nodes, rows};
+use crate::{Manifest, Schema, StoreError, TableId, lists, nodes, rows};
 
 impl Counts {
     /// The memory that so much takes once it has been compacted, without the feature rows.
@@ -22,18 +25,55 @@ impl Counts {
     /// What an [encoded part](Part::encode) costs a replica that holds so much. A part's size says little,
     /// since a new node takes twenty bytes there, and hundreds once it is in every table.
     pub fn cost_of(self, part: &[u8], schema: &Schema) -> Cost {
-        let mut new_nodes = 0;
-        let sections = Part::outline(part).map(|section| match section {
-            Outline::Nodes { created, named, active } => {
-                new_nodes += created;
-                nodes::price::cost(schema, created, named, active)
-            }
-            Outline::Rows(rows) => rows::price::cost(schema, schema.group(), self, rows, new_nodes),
-            Outline::Lists(entries) => {
-                lists::price::cost(schema, self.nodes() + new_nodes, entries)
-            }
-        });
-        sections.sum::<Cost>() + Cost::new(0, part.len() as u64, 0)
+        let sections = Vec::from_iter(Part::outline(part));
+        let (mut new_nodes, mut cost) = (BTreeMap::new(), Cost::new(0, part.len() as u64, 0));
+        for &(table, ref section) in &sections {
+            let Some(own) = schema.only(table) else { continue };
+            let of_type = own.node_type().table;
+            let new = new_nodes.get(&of_type).copied().unwrap_or(0);
+            cost = cost
+                + match *section {
+                    Outline::Nodes { created, named, active } => {
+                        new_nodes.insert(table, created);
+                        nodes::price::cost(&own, created, named, active)
+                            + self.zeros_cost(schema, table, created, &sections)
+                    }
+                    Outline::Rows(rows) => match schema.group_of(table) {
+                        Some(group) if group.added.is_none() => {
+                            rows::price::cost(&own, group, self, rows, new.min(rows))
+                        }
+                        // Any of them may be its node's first, which may come after one of zeros.
+                        Some(group) => {
+                            let versions = if own.timed.is_some() { 2 * rows } else { rows };
+                            rows::price::cost(&own, group, self, versions, rows)
+                        }
+                        None => Cost::logged(16) * rows,
+                    },
+                    Outline::Lists(entries) => {
+                        lists::price::cost(&own, self.nodes() + new, entries)
+                    }
+                };
+        }
+        cost
+    }
+
+    /// The cost of the rows of zeros that the `created` nodes of a type may get, in the groups for which a part
+    /// with these `sections` gives them no row.
+    fn zeros_cost(
+        self,
+        schema: &Schema,
+        nodes: TableId,
+        created: u64,
+        sections: &[(TableId, Outline)],
+    ) -> Cost {
+        let Some(nodes) = schema.type_of(nodes) else { return Cost::default() };
+        let has_others = |own| {
+            let others =
+                sections.iter().filter(|it| it.0 != own && matches!(it.1, Outline::Rows(_)));
+            others.filter_map(|it| schema.type_of(it.0)).any(|it| it.table == nodes.table)
+        };
+        let groups = nodes.live_groups().filter(|it| it.added.is_none() && has_others(it.table));
+        groups.map(|group| rows::price::cost(schema, group, self, created, created)).sum()
     }
 }
 
@@ -41,27 +81,43 @@ impl Manifest {
     /// An estimate of the memory that opening these files takes, without the feature rows. It counts the
     /// least that the pages of row versions can take. [`Manifest::footprint`] may find up to twice that.
     pub fn least_footprint(&self) -> u64 {
-        self.list_and_node_bytes() + RowStore::least_index_bytes(self)
+        let of_rows = self.groups().map(|own| RowStore::least_index_bytes(&own));
+        self.list_and_node_bytes() + of_rows.sum::<u64>()
     }
 
     /// The same, once each node's row versions have been counted in the files, which must be in `dir`.
     pub fn footprint(&self, dir: &Path) -> Result<u64, StoreError> {
-        Ok(self.list_and_node_bytes() + RowStore::measure_index(dir, self)?)
+        let of_rows = self.groups().map(|own| RowStore::measure_index(dir, &own));
+        Ok(self.list_and_node_bytes() + of_rows.sum::<Result<u64, _>>()?)
+    }
+
+    /// The manifest as each of its stores of rows sees it.
+    fn groups(&self) -> impl Iterator<Item = Self> {
+        let needed = self.schema.groups().filter(|(_, it)| is_needed(it, &self.layout.kept));
+        needed.map(|(_, group)| self.of_group(&own_schema(&self.schema, group.table).0))
     }
 
     fn list_and_node_bytes(&self) -> u64 {
-        let layout = &self.lists;
-        let (stripes, log) = (self.bytes_of(&Kind::OF_STRIPE), self.bytes_of(&[Kind::Log]));
-        let counts = Counts {
-            imported_nodes: layout.imported.into(),
-            written_nodes: (layout.totals.slots - layout.imported).into(),
-            entries: layout.totals.entries.without(layout.expired).entries.min((stripes + log) / 4),
-            versions: 0,
+        let (Self { schema, layout, .. }, log) = (self, self.bytes_of(&[Kind::Log]));
+        let counts_of = |table: TableId| Counts {
+            imported_nodes: layout.nodes[table].imported.into(),
+            written_nodes: (layout.nodes[table].slots - layout.nodes[table].imported).into(),
+            ..Counts::default()
         };
+        let of_nodes = schema
+            .node_types
+            .iter()
+            .map(|it| nodes::price::resting_bytes(schema, counts_of(it.table)));
+        let of_lists = schema.relations.iter().map(|relation| {
+            let own = &layout.lists[relation.table];
+            let stripes = self.bytes_in(Some(relation.table), &Kind::OF_STRIPE);
+            let entries = own.entries.without(own.expired).entries.min((stripes + log) / 4);
+            let counts = Counts { entries, ..counts_of(relation.target) };
+            lists::price::loaded_bytes(&own_schema(schema, relation.table).0, counts, stripes)
+        });
         // Of an archive only the index is loaded, which has two numbers for each block.
         let archive = self.bytes_of(&[Kind::Strings, Kind::NewStrings]) / BLOCK_BYTES * 16;
-        nodes::price::resting_bytes(&self.schema, counts)
-            + lists::price::loaded_bytes(&self.schema, counts, stripes)
+        of_nodes.chain(of_lists).sum::<u64>()
             + self.interleaving_bytes()
             + self.bytes_of(&[Kind::Ahead, Kind::RowTimes])
             + archive
@@ -69,17 +125,24 @@ impl Manifest {
     }
 
     fn bytes_of(&self, kinds: &[Kind]) -> u64 {
+        self.bytes_in(None, kinds)
+    }
+
+    /// The size of one table's files of these kinds, or of every table's.
+    fn bytes_in(&self, table: Option<TableId>, kinds: &[Kind]) -> u64 {
         let is_wanted = |name| Kind::of(name).is_some_and(|kind| kinds.contains(&kind));
-        self.files.iter().filter(|file| is_wanted(&file.name)).map(|file| file.bytes).sum()
+        let files = self.files.iter().filter(|file| is_wanted(&file.name));
+        files.filter(|file| table.is_none() || file.table() == table).map(|file| file.bytes).sum()
     }
 }
 
 impl Replica {
     /// What an [encoded part](Part::encode) would cost this replica.
     pub fn cost_of(&self, part: &[u8]) -> Cost {
-        let written_nodes = self.state.load().totals.slots.into();
-        let held = Counts { written_nodes, versions: self.rows.versions(), ..Counts::default() };
-        held.cost_of(part, &self.schema)
+        let state = self.state.load();
+        let written_nodes = state.nodes.iter().map(|it| it.slot_count).max().unwrap_or(0).into();
+        let held = Counts { written_nodes, versions: self.row_versions(), ..Counts::default() };
+        held.cost_of(part, &state.schema)
     }
 
     /// What it has yet to take for the writes that it has applied, besides its
@@ -93,13 +156,18 @@ impl Replica {
             Owed { memory: unsaved + manifest.bytes_of(&[Kind::Log]) + 2 * largest, disk: unsaved };
         // A run of string ids is deleted only once all of it has been merged into the archive's stripes.
         let archive = Owed { memory: 0, disk: manifest.bytes_of(&[Kind::NewStrings]) };
-        // Entries that are ahead of the clock have yet to be appended, by an epoch that brings no room for that.
-        let ahead = state.nodes.ahead.count_after(state.nodes.timeline.last().clock);
-        let ahead = crate::lists::price::cost(&self.schema, state.totals.slots.into(), ahead);
-        log + archive
-            + Owed { memory: ahead.lasting_memory, disk: ahead.disk }
-            + state.nodes.owed(manifest.bytes_of(&[Kind::Slots, Kind::Names]))
-            + self.rows.owed()
-            + state.lists.owed(&self.schema, &state.filled, state.totals.slots)
+        let of_nodes = state.nodes.iter().map(|nodes| {
+            nodes.owed(manifest.bytes_in(Some(nodes.of_type), &[Kind::Slots, Kind::Names]))
+        });
+        let of_lists = state.lists.iter().map(|it| {
+            let nodes = &state.nodes[it.of_type];
+            // Entries that are ahead of the clock have yet to be appended, by an epoch that brings no room for that.
+            let ahead = nodes.ahead[it.table()].count_after(nodes.timeline.last().clock);
+            let ahead = lists::price::cost(&it.schema, nodes.slot_count.into(), ahead);
+            Owed { memory: ahead.lasting_memory, disk: ahead.disk }
+                + it.lists.owed(&it.schema, &it.filled, nodes.slot_count)
+        });
+        let of_rows = state.rows.iter().map(|it| it.store.owed());
+        of_nodes.chain(of_lists).chain(of_rows).fold(log + archive, |sum, it| sum + it)
     }
 }

@@ -11,7 +11,8 @@ use std::sync::atomic::Ordering::SeqCst;
 use super::Replica;
 use crate::disk::folder::Kind;
 use crate::lists::stripe::{LOADING_NODE_BYTES, Stripe, StripeLayout, loading_bytes};
-use crate::{Epoch, Manifest, StoreError};
+use crate::state::ListsState;
+use crate::{Epoch, Manifest, StoreError, Time};
 
 /// Grants a merge its room, or says why not.
 pub(super) type Grant = Box<dyn Fn(&Arc<MergeRoom>) -> Result<(), String> + Send + Sync>;
@@ -63,7 +64,13 @@ impl Replica {
     /// tails. It leaves out the imported stripes that have had no write, which only a window can change.
     pub fn largest_merge_bytes(&self) -> u64 {
         let state = self.state.load();
-        let clock = state.nodes.timeline.last().clock;
+        let clock = state.timeline().last().clock;
+        state.lists.iter().map(|it| it.largest_merge_bytes(clock)).max().unwrap_or(0)
+    }
+}
+
+impl ListsState {
+    fn largest_merge_bytes(&self, clock: Time) -> u64 {
         let bytes = |Stripe { layout, entries, late, past, .. }: &Stripe| {
             let stride = entries.stride_until(clock, layout.width.into());
             entries.count() * loading_bytes(&self.schema, layout.width, stride)
@@ -72,7 +79,7 @@ impl Replica {
                 + past.bytes()
         };
         let has_window = self.schema.timed.is_some_and(|it| it.window.is_some());
-        let stripes = state.lists.stripes.iter().zip(&*state.filled);
+        let stripes = self.lists.stripes.iter().zip(&*self.filled);
         let changing = stripes.filter(|(live, filled)| {
             has_window || filled.entries > 0 || live.stripe.epoch() > Epoch::IMPORT
         });
@@ -90,12 +97,12 @@ impl Manifest {
             let files = kinds.clone().filter_map(|kind| sizes.get(&layout.files.of(kind)));
             files.sum::<u64>() + u64::from(layout.nodes) * 2 * 8
         };
-        self.lists.stripes.iter().map(|(layout, _)| bytes(layout)).max().unwrap_or(0)
+        self.layout.stripes().map(|(layout, _)| bytes(layout)).max().unwrap_or(0)
     }
 
     /// What the copy of one stripe's times takes while it is loaded, beyond the size of an ordinary stripe.
     pub(super) fn interleaving_bytes(&self) -> u64 {
         let times = self.files_of(Kind::EdgeTimes).map(|file| file.bytes).max().unwrap_or(0);
-        times.saturating_sub(self.lists.stripe_bytes)
+        times.saturating_sub(self.layout.stripe_bytes)
     }
 }

@@ -19,6 +19,8 @@ enum Stage {
         is_last: bool,
     },
     Stripes {
+        /// The relation's place in the schema.
+        at: usize,
         slot: u32,
     },
     Nodes,
@@ -41,15 +43,17 @@ impl Round {
                 Stage::Rows { left, is_last } => match replica.rows_to_rewrite(true) {
                     Some(work) if left > 0 => (Some(work), Stage::Rows { left: left - 1, is_last }),
                     _ if is_last => (None, Stage::Done),
-                    _ => (replica.due_strings(), Stage::Stripes { slot: 0 }),
+                    _ => (replica.due_strings(), Stage::Stripes { at: 0, slot: 0 }),
                 },
-                Stage::Stripes { slot } => {
-                    let next = replica.schedule(|schedule| schedule.slot_after(slot));
-                    (
-                        Some(Work::Stripes { slot }),
-                        next.map_or(Stage::Nodes, |slot| Stage::Stripes { slot }),
-                    )
-                }
+                Stage::Stripes { at, slot } => match replica.schema.relations.get(at) {
+                    None => (None, Stage::Nodes),
+                    Some(relation) => {
+                        let next = replica.schedule(|schedule| schedule.slot_after(at, slot));
+                        let (at, next) = next.map_or((at + 1, 0), |next| (at, next));
+                        let work = Work::Stripes { table: relation.table, slot };
+                        (Some(work), Stage::Stripes { at, slot: next })
+                    }
+                },
                 Stage::Nodes if replica.schema.drops_idle() => {
                     (Some(Work::Nodes), Stage::DroppedNodes)
                 }

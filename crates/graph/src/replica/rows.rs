@@ -1,11 +1,15 @@
 //! The upkeep of a replica's feature rows: their memory, and the files of their versions.
 
+use std::sync::Arc;
+
 use super::Replica;
 use super::pending::Pending;
 use super::saver::{Pacer, Saver};
 use super::schedule::Work;
+use crate::disk::folder::table_of;
 use crate::rows::RowStore;
-use crate::{Damage, Epoch, RowMemory, StoreError, Time};
+use crate::state::RowsState;
+use crate::{Damage, Epoch, Manifest, RowMemory, StoreError, TableId, Time};
 
 impl Replica {
     /// A partition that holds this many unsealed versions of rows must be sent no more. Writes that are already
@@ -16,31 +20,51 @@ impl Replica {
     /// One epoch must give a node fewer rows than this, or it cannot be applied.
     pub const MAX_ROWS_IN_EPOCH: u64 = RowStore::MAX_ROWS_IN_EPOCH;
 
-    /// How many old versions of rows it holds in sealed steps. There is no limit on those.
-    pub fn sealed_versions(&self) -> u64 {
-        self.rows.sealed_versions()
+    /// The store of each group.
+    pub(super) fn stores(&self) -> impl Iterator<Item = Arc<RowStore>> + use<> {
+        Vec::from_iter(self.state.load().rows.iter().map(|rows| rows.store.clone())).into_iter()
     }
 
-    /// How many other versions of rows it holds. Each node has at least one.
+    /// How many old versions of rows it holds in sealed steps. There is no limit on those.
+    pub fn sealed_versions(&self) -> u64 {
+        self.stores().map(|store| store.sealed_versions()).sum()
+    }
+
+    /// How many other versions of rows it holds, in its largest group.
     pub fn row_versions(&self) -> u64 {
-        self.rows.versions()
+        self.stores().map(|store| store.versions()).max().unwrap_or(0)
     }
 
     /// The memory that the feature rows use, and what they would like to.
     pub fn row_memory(&self) -> RowMemory {
-        self.rows.memory()
+        self.stores().map(|store| store.memory()).sum()
     }
 
     /// Whether reads may need the disk, because the feature rows have filled the memory that they may
     /// take. Once there is room again, this stays true until nearly all evicted rows have been read back.
     pub fn has_evicted_rows(&self) -> bool {
-        self.rows.has_evicted_rows()
+        self.state.load().rows.iter().any(|rows| rows.store.has_evicted_rows())
     }
 
     /// Sets how much memory the feature rows may take. Rows that do not fit are read from disk. Until
     /// this is called there is no limit. A lower limit takes effect through [`Replica::evict`].
+    ///
+    /// Each group gets a share in proportion to what it wants. Sealed versions get only what the others leave.
     pub fn limit_row_memory(&self, bytes: u64) {
-        self.rows.limit(bytes);
+        let stores = Vec::from_iter(self.stores().map(|store| (store.memory(), store)));
+        let all: RowMemory = stores.iter().map(|it| it.0).sum();
+        let first = bytes.min(all.wanted_bytes);
+        let share = |bytes: u64, own: u64, all: u64| {
+            let all = u128::from(all) + stores.len() as u128;
+            (u128::from(bytes) * (u128::from(own) + 1) / all) as u64
+        };
+        for (own, store) in &stores {
+            let rest = match all.wanted_past_bytes {
+                0 => share(bytes - first, own.wanted_bytes, all.wanted_bytes),
+                past => share(bytes - first, own.wanted_past_bytes, past),
+            };
+            store.limit(share(first, own.wanted_bytes, all.wanted_bytes) + rest);
+        }
     }
 
     /// Frees memory. It evicts the rows that were already out of date at the epoch `in_use`. Few reads
@@ -48,39 +72,58 @@ impl Replica {
     /// And it gradually returns to the kernel what was needed only at a past peak. Call it about twice
     /// a second.
     pub fn evict(&self, in_use: Epoch) {
-        self.rows.expire(&self.state.load().readable.epochs);
-        self.rows.evict(in_use, &self.wanted.load());
-        self.rows.pack();
+        for store in self.stores() {
+            store.expire(&self.state.load().readable.epochs);
+            store.evict(in_use, &self.wanted.load());
+            store.pack();
+        }
     }
 
     /// Whether some rows have not been loaded since the replica was opened, and there is room for them.
     /// [`Replica::warm`] loads them.
     pub fn is_cold(&self) -> bool {
-        self.rows.is_cold()
+        self.stores().any(|store| store.is_cold())
     }
 
     /// Loads rows into memory, so that reads need not fetch them one by one. It stops when
     /// [`Replica::is_cold`] is false, or after reading about `bytes`. Several threads may call it at
     /// once.
     pub fn warm(&self, bytes: u64) -> Result<(), Damage> {
-        self.rows.warm(bytes)
+        self.stores().try_for_each(|store| store.warm(bytes))
     }
 
     /// Drops from memory the row versions that had expired by the last checkpoint.
     pub(super) fn prune_rows(&self, _: &Saver, is_thorough: bool, pacer: &mut Pacer) {
         let pace = &mut |bytes| pacer.add(bytes);
-        self.rows.expire(&self.manifest.load().lists.kept);
-        self.rows.prune(is_thorough, &|epoch| self.horizon_at(epoch), pace);
-        self.rows.pack_index(pace);
+        for store in self.stores() {
+            store.expire(&self.manifest.load().layout.kept);
+            store.prune(is_thorough, &|epoch| self.horizon_at(epoch), pace);
+            store.pack_index(pace);
+        }
     }
 
     pub(super) fn rows_to_rewrite(&self, is_thorough: bool) -> Option<Work> {
-        let manifest = self.manifest.load();
-        if self.rows.has_needless_steps(&manifest.lists.kept, &|epoch| self.horizon_at(epoch)) {
-            return Some(Work::Seal { through: Time::MIN });
-        }
-        let files = self.rows.files_to_rewrite(&manifest, is_thorough);
-        (!files.is_empty()).then_some(Work::Rows { files })
+        self.find_work(|rows, own| {
+            if rows.store.has_needless_steps(&own.layout.kept, &|epoch| self.horizon_at(epoch)) {
+                return Some(Work::Seal { table: rows.table(), through: Time::MIN });
+            }
+            let files = rows.store.files_to_rewrite(own, is_thorough);
+            (!files.is_empty()).then_some(Work::Rows { files })
+        })
+    }
+
+    /// The first work that `find` sees in a saved group, which it gets with the manifest as that group sees it.
+    fn find_work(&self, find: impl Fn(&RowsState, &Manifest) -> Option<Work>) -> Option<Work> {
+        let (groups, manifest) = (self.state.load().rows.clone(), self.manifest.load());
+        let mut saved = groups.iter().filter(|it| manifest.schema.group_of(it.table()).is_some());
+        saved.find_map(|rows| find(rows, &manifest.of_group(&rows.schema)))
+    }
+
+    /// A group, if the last checkpoint has it.
+    fn saved_group(&self, table: TableId) -> Option<RowsState> {
+        self.manifest.load().schema.group_of(table)?;
+        let state = self.state.load();
+        state.rows_index(table).map(|at| state.rows[at].clone())
     }
 
     pub(super) fn rewrite_rows(
@@ -90,44 +133,56 @@ impl Replica {
         names: &[String],
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        self.epochs_in_use(order, || self.rows.epochs_in_use())?;
-        if order.number.is_some() && !self.rows.await_readers_of_steps() {
+        let mut manifest = self.manifest_after(order);
+        let Some(rows) = names.first().and_then(|name| self.saved_group(table_of(name)?)) else {
+            return self.commit(saver, manifest);
+        };
+        self.epochs_in_use(order, || rows.store.epochs_in_use())?;
+        if order.number.is_some() && !rows.store.await_readers_of_steps() {
             return Err(StoreError::InUse);
         }
-        let mut manifest = self.manifest_after(order);
-        let horizon_at = &|epoch| self.schema.horizon(order.nodes.timeline.clock_by(epoch));
-        let (next_set, pace) = (&mut || saver.next_files(), &mut |bytes| pacer.add(bytes));
-        let files = self.rows.rewrite((names, horizon_at), next_set, &mut manifest, pace)?;
+        let horizon_at = &|epoch| self.schema.horizon(order.timeline().clock_by(epoch));
+        let next_set = &mut || saver.next_files().of_table(rows.table());
+        let files = manifest.change_group(&rows.schema, |own| {
+            rows.store.rewrite((names, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
+        })?;
         self.commit(saver, manifest)?;
-        self.rows.adopt(files);
+        rows.store.adopt(files);
         Ok(())
     }
 
     pub(super) fn due_sealing(&self) -> Option<Work> {
-        let clock = self.state.load().nodes.timeline.last().clock;
-        self.rows.due_sealing(&self.manifest.load(), clock).map(|through| Work::Seal { through })
+        let clock = self.state.load().timeline().last().clock;
+        self.find_work(|rows, own| {
+            rows.store
+                .due_sealing(own, clock)
+                .map(|through| Work::Seal { table: rows.table(), through })
+        })
     }
 
     pub(super) fn seal_rows(
         &self,
         saver: &mut Saver,
         order: &Pending,
-        through: Time,
+        (table, through): (TableId, Time),
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
-        let (mut manifest, timeline) = (self.manifest_after(order), &order.nodes.timeline);
+        let (mut manifest, timeline) = (self.manifest_after(order), order.timeline());
+        let Some(rows) = self.saved_group(table) else { return self.commit(saver, manifest) };
         // A row may yet be written with the time of the clock.
         let through = through.min(timeline.last().clock.saturating_sub(1));
         let horizon_at = &|epoch| self.schema.horizon(timeline.clock_by(epoch));
-        let (next_set, pace) = (&mut || saver.next_files(), &mut |bytes| pacer.add(bytes));
-        let steps = self.rows.seal((through, horizon_at), next_set, &mut manifest, pace)?;
+        let next_set = &mut || saver.next_files().of_table(table);
+        let steps = manifest.change_group(&rows.schema, |own| {
+            rows.store.seal((through, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
+        })?;
         self.commit(saver, manifest)?;
-        self.rows.adopt_steps(steps);
+        rows.store.adopt_steps(steps);
         Ok(())
     }
 
     /// A lower bound on the start of the graph's window at `epoch`.
     pub(super) fn horizon_at(&self, epoch: Epoch) -> Time {
-        self.schema.horizon(self.state.load().nodes.timeline.clock_by(epoch))
+        self.schema.horizon(self.state.load().timeline().clock_by(epoch))
     }
 }

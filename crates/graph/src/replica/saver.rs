@@ -7,7 +7,7 @@ use std::time::Duration;
 use super::Replica;
 use super::pending::Pending;
 use crate::disk::folder::{FileSet, Folder, Kind};
-use crate::disk::layout::ListsLayout;
+use crate::disk::layout::Layout;
 use crate::nodes::life::Readable;
 use crate::retention::Retention;
 use crate::{Epoch, FileEntry, Manifest, SaveMark, StoreError, mix};
@@ -32,7 +32,14 @@ pub(super) struct Saver {
 
 impl Saver {
     pub fn new(folder: Folder) -> Self {
-        let set = FileSet { folder, epoch: Epoch::IMPORT, serial: 0, seed: 0, durable: true };
+        let set = FileSet {
+            folder,
+            epoch: Epoch::IMPORT,
+            serial: 0,
+            table: None,
+            seed: 0,
+            durable: true,
+        };
         Self { set, in_doubt: None }
     }
 
@@ -78,7 +85,7 @@ impl<'a> Pacer<'a> {
 impl Replica {
     /// The size of what has been applied since the last checkpoint, and is only in memory.
     pub fn unsaved_bytes(&self) -> u64 {
-        self.state.load().unsaved_bytes + self.rows.memory().unsaved_bytes
+        self.state.load().unsaved_bytes + self.row_memory().unsaved_bytes
     }
 
     /// The marks and digests of its latest manifests, oldest first.
@@ -89,7 +96,7 @@ impl Replica {
     /// Whether [`Replica::tidy`] would free a useful amount of memory or disk.
     pub fn wants_tidying(&self) -> bool {
         let leftovers = self.leftovers.lock();
-        self.rows.wants_tidying(&|epoch| self.horizon_at(epoch))
+        self.stores().any(|store| store.wants_tidying(&|epoch| self.horizon_at(epoch)))
             || leftovers.memory.iter().any(|memory| Arc::strong_count(memory) == 1)
             || leftovers.manifests.iter().any(|manifest| manifest.strong_count() == 0)
     }
@@ -129,7 +136,7 @@ impl Replica {
     ) -> Result<Retention, StoreError> {
         for _ in 0..READERS_PATIENCE_MS {
             let in_use = in_use();
-            if order.number.is_none() || in_use == self.manifest.load().lists.kept {
+            if order.number.is_none() || in_use == self.manifest.load().layout.kept {
                 return Ok(in_use);
             }
             std::thread::sleep(Duration::from_millis(1));
@@ -149,8 +156,9 @@ impl Replica {
         &self,
         saver: &mut Saver,
         mut manifest: Manifest,
-    ) -> Result<Arc<ListsLayout>, StoreError> {
-        let (needless, layout) = (manifest.lists.oldest().epoch, Arc::new(manifest.lists.clone()));
+    ) -> Result<Arc<Layout>, StoreError> {
+        let (needless, layout) =
+            (manifest.layout.oldest().epoch, Arc::new(manifest.layout.clone()));
         manifest.files.retain(|file| !file.is(Kind::Log) || file.set().epoch > needless);
         self.commit(saver, manifest).map(|()| layout)
     }
@@ -171,7 +179,7 @@ impl Replica {
         mut manifest: Manifest,
     ) -> Result<(), StoreError> {
         (manifest.serial, manifest.uploaded_as) = (saver.set.serial, None);
-        manifest.files.sort_by_key(FileEntry::table);
+        manifest.files.sort_by_cached_key(FileEntry::table);
         manifest.draft(&self.folder.dir)?;
         if let Err(error) = Manifest::commit(&self.folder.dir) {
             saver.in_doubt = Some(manifest);

@@ -1,6 +1,6 @@
 //! Decides which step of compaction is due.
 //!
-//! The stripes and the table of nodes are rewritten one after another, and one *round* rewrites them
+//! The stripes of all relations and the tables of nodes are rewritten one after another, and one *round* rewrites them
 //! all. Each rewrite is a *step*. The steps are spread evenly over the writes, at such a rate that a
 //! large partition grows by a fourteenth during a round. So about fifteen entries are rewritten for
 //! each new one, the tails hold a twenty-eighth of the entries on average, and opening a replica
@@ -13,12 +13,13 @@
 use std::ops::Range;
 
 use super::Replica;
+use super::groups::is_needed;
 use crate::disk::layout::Progress;
 use crate::lists::stripe::entry_bytes;
 use crate::lists::tails::{MOST_ENTRIES, MOST_EPOCHS};
 use crate::retention::Retention;
-use crate::state::State;
-use crate::{Epoch, Time};
+use crate::state::{ListsState, State};
+use crate::{Epoch, Schema, TableId, Time};
 
 /// During one round, a large partition grows by its size divided by this.
 const LARGE_SHARE: u64 = 14;
@@ -52,6 +53,8 @@ const UNSAVED_BYTES: u64 = 16 << 20;
 pub enum Work {
     /// Merging the tails of a stripe.
     Stripes {
+        /// Its relation.
+        table: TableId,
         /// One of its slots.
         slot: u32,
     },
@@ -59,28 +62,36 @@ pub enum Work {
     Nodes,
     /// Copying the rows that are still needed out of some files.
     Rows {
-        /// Their names.
+        /// Their names. All are of one group.
         files: Vec<String>,
     },
     /// Sealing the old versions of rows, and deleting the sealed steps that have left the window.
     Seal {
+        /// Their group.
+        table: TableId,
         /// The end of the last step to seal.
         through: Time,
     },
     /// Merging the oldest stripe of archived string ids.
     Strings,
 }
-shoal_wire::oneof! { Work { 1: Stripes { 1: slot }, 2: Nodes, 3: Rows { 1: files }, 4: Strings, 9: Seal { 1: through } } }
+shoal_wire::oneof! {
+    Work {
+        1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
+        9: Seal { 1: through, 2: table },
+    }
+}
 
 impl Replica {
     /// Whether a checkpoint would free a useful amount of memory or disk. Rows are pruned only once a
     /// checkpoint has recorded that their epochs have expired.
     pub fn wants_checkpoint(&self) -> bool {
         let manifest = self.manifest.load();
-        let kept = manifest.lists.kept.narrowed(&self.wanted.load(), manifest.epoch);
+        let kept = manifest.layout.kept.narrowed(&self.wanted.load(), manifest.epoch);
         self.unsaved_bytes() >= UNSAVED_BYTES
-            || (kept != manifest.lists.kept
-                && self.rows.awaits_expiry(&kept, &|it| self.horizon_at(it)))
+            || (kept != manifest.layout.kept
+                && self.stores().any(|it| it.awaits_expiry(&kept, &|it| self.horizon_at(it))))
+            || self.state.load().rows.iter().any(|it| !is_needed(it.schema.group(), &kept))
     }
 
     /// The work on the lists or the nodes that is due. If memory is short, so is any that would free much of it.
@@ -102,19 +113,24 @@ impl Replica {
     pub(super) fn bytes_of(&self, work: &Work) -> u64 {
         let (state, manifest) = (self.state.load(), self.manifest.load());
         match work {
-            Work::Stripes { slot } => {
+            Work::Stripes { table, slot } => state.lists_index(*table).map_or(0, |relation| {
+                let ListsState { schema, lists, filled, .. } = &state.lists[relation];
                 let bytes = |at: usize| {
-                    state.lists.stripes[at].stripe.bytes
-                        + state.filled[at].entries * entry_bytes(&self.schema, 4)
+                    lists.stripes[at].stripe.bytes + filled[at].entries * entry_bytes(schema, 4)
                 };
-                Schedule::new(&state, &self.wanted.load()).run_from(*slot).map(bytes).sum()
-            }
-            Work::Nodes => state.nodes.saved_bytes(),
+                Schedule::new(&state, &self.wanted.load())
+                    .run_from(relation, *slot)
+                    .map(bytes)
+                    .sum()
+            }),
+            Work::Nodes => state.nodes.iter().map(|nodes| nodes.saved_bytes()).sum(),
             Work::Rows { files } => {
                 manifest.files.iter().filter(|it| files.contains(&it.name)).map(|it| it.bytes).sum()
             }
-            Work::Seal { through } => self.rows.sealing_bytes(*through),
-            Work::Strings => manifest.lists.stripe_bytes.min(manifest.bytes()),
+            Work::Seal { table, through } => state
+                .rows_index(*table)
+                .map_or(0, |at| state.rows[at].store.sealing_bytes(*through)),
+            Work::Strings => manifest.layout.stripe_bytes.min(manifest.bytes()),
         }
     }
 
@@ -132,8 +148,8 @@ pub(super) struct Schedule<'a> {
 /// One participant in a round of compaction: a stripe, or the table of nodes.
 #[derive(Clone, Copy)]
 struct Turn {
-    /// Which stripe, or none for the nodes.
-    stripe: Option<usize>,
+    /// The places of the relation and of its stripe, or none for the nodes.
+    stripe: Option<(usize, usize)>,
     progress: Progress,
     /// What rewriting it costs, in units of one entry.
     size: u64,
@@ -161,19 +177,27 @@ impl<'a> Schedule<'a> {
         self.full(epoch, 1)
     }
 
-    /// The first slot after the stripes that are merged together with this slot, if there is one.
-    pub fn slot_after(&self, slot: u32) -> Option<u32> {
-        self.state.lists.stripes.get(self.run_from(slot).end).map(|next| next.stripe.layout.first)
+    /// The first slot after those of a relation's stripes that are merged together with this slot, if there is one.
+    pub fn slot_after(&self, relation: usize, slot: u32) -> Option<u32> {
+        let next = self.state.lists[relation].lists.stripes.get(self.run_from(relation, slot).end);
+        next.map(|next| next.stripe.layout.first)
     }
 
     /// Finds a stripe whose tails have used at least `1 / share` of the entries or epochs that they
     /// have room for.
     fn full(&self, epoch: Epoch, share: u64) -> Option<Work> {
-        let mut stripes = self.state.lists.stripes.iter().zip(&*self.state.filled);
-        let full = stripes.position(|(live, filled)| {
-            live.tails.stamp(epoch) >= MOST_EPOCHS / share || filled.entries > MOST_ENTRIES / share
-        });
-        full.map(|stripe| self.step(Some(stripe)))
+        self.find_stripe(|it| {
+            it.lists.stripes.iter().zip(&*it.filled).position(|(live, filled)| {
+                live.tails.stamp(epoch) >= MOST_EPOCHS / share
+                    || filled.entries > MOST_ENTRIES / share
+            })
+        })
+    }
+
+    /// The step for the first stripe that `find` picks in any relation.
+    fn find_stripe(&self, find: impl Fn(&ListsState) -> Option<usize>) -> Option<Work> {
+        let found = self.state.lists.iter().enumerate().find_map(|(at, it)| Some((at, find(it)?)));
+        found.map(|stripe| self.step(Some(stripe)))
     }
 
     fn in_turn(&self) -> Option<Work> {
@@ -188,20 +212,27 @@ impl<'a> Schedule<'a> {
     }
 
     fn expired(&self) -> Option<Work> {
-        let State { schema, layout, nodes, applied, filled, .. } = self.state;
-        let window = schema.timed?.window?;
-        let horizon = |epoch: Epoch| schema.horizon(nodes.timeline.clock_by(epoch));
-        let horizon_of_oldest = horizon(self.wanted.horizon().min(*applied));
-        let slack = if horizon_of_oldest == horizon(*applied) { QUIET_SLACK } else { BUSY_SLACK };
-        let is_old = |time: Time| time.saturating_add(window / slack) < horizon_of_oldest;
-        let stripe =
-            layout.stripes.iter().zip(&**filled).position(|((stripe, progress), filled)| {
+        let State { schema, layout, .. } = self.state;
+        let stripe = self.find_stripe(|it| {
+            let is_old = self.is_old(&it.schema)?;
+            let mut stripes = layout.lists[it.table()].stripes.iter().zip(&*it.filled);
+            stripes.position(|((stripe, progress), filled)| {
                 is_old(stripe.oldest)
                     || (filled.entries > 0 && is_old(progress.clock))
                     || stripe.held.iter().any(|&(pin, _)| !self.wanted.holds(pin))
-            });
-        let has_idle = nodes.drops_idle && is_old(layout.dropped_before);
-        (stripe.is_some() || has_idle).then(|| self.step(stripe))
+            })
+        });
+        let has_idle = || self.is_old(schema).is_some_and(|is_old| is_old(layout.dropped_before));
+        stripe.or_else(|| (schema.drops_idle() && has_idle()).then_some(Work::Nodes))
+    }
+
+    /// If a schema has a window, the test of whether a time is so far outside it that its data should go.
+    fn is_old(&self, schema: &Schema) -> Option<impl Fn(Time) -> bool + use<>> {
+        let (window, applied) = (schema.timed?.window?, self.state.applied);
+        let horizon = |epoch: Epoch| schema.horizon(self.state.timeline().clock_by(epoch));
+        let horizon_of_oldest = horizon(self.wanted.horizon().min(applied));
+        let slack = if horizon_of_oldest == horizon(applied) { QUIET_SLACK } else { BUSY_SLACK };
+        Some(move |time: Time| time.saturating_add(window / slack) < horizon_of_oldest)
     }
 
     /// How much is written during a round, in units of one entry.
@@ -212,7 +243,7 @@ impl<'a> Schedule<'a> {
     }
 
     fn since(&self, progress: Progress) -> u64 {
-        self.state.totals.logged - progress.logged
+        self.state.logged - progress.logged
     }
 
     fn oldest(&self) -> Turn {
@@ -221,30 +252,34 @@ impl<'a> Schedule<'a> {
 
     fn turns(&self) -> impl Iterator<Item = Turn> {
         let State { schema, lists, layout, nodes, .. } = self.state;
-        let size = |bytes: u64| 1 + bytes / entry_bytes(schema, 4);
-        let stripes = lists.stripes.iter().zip(&layout.stripes).enumerate();
-        let stripes = stripes.map(move |(index, (live, &(_, progress)))| Turn {
-            stripe: Some(index),
-            progress,
-            size: size(live.stripe.bytes),
+        let size = |bytes: u64, schema| 1 + bytes / entry_bytes(schema, 4);
+        let stripes = lists.iter().enumerate().flat_map(move |(relation, it)| {
+            let stripes = it.lists.stripes.iter().zip(&layout.lists[it.table()].stripes);
+            stripes.enumerate().map(move |(index, (live, &(_, progress)))| Turn {
+                stripe: Some((relation, index)),
+                progress,
+                size: size(live.stripe.bytes, &it.schema),
+            })
         });
         stripes.chain([Turn {
             stripe: None,
-            progress: layout.nodes,
-            size: size(nodes.saved_bytes()),
+            progress: layout.nodes_saved,
+            size: size(nodes.iter().map(|nodes| nodes.saved_bytes()).sum(), schema),
         }])
     }
 
-    fn step(&self, stripe: Option<usize>) -> Work {
-        stripe.map_or(Work::Nodes, |at| Work::Stripes {
-            slot: self.state.lists.stripes[at].stripe.layout.first,
+    fn step(&self, stripe: Option<(usize, usize)>) -> Work {
+        stripe.map_or(Work::Nodes, |(relation, at)| {
+            let it = &self.state.lists[relation];
+            Work::Stripes { table: it.table(), slot: it.lists.stripes[at].stripe.layout.first }
         })
     }
 
-    /// The stripe of a slot, with those after it that are small enough to be joined to it.
-    pub fn run_from(&self, slot: u32) -> Range<usize> {
-        let (first, mut bytes) = (self.state.lists.index_of(slot), 0);
-        let small = self.state.lists.stripes[first..].iter().take_while(|live| {
+    /// A relation's stripe for a slot, with those after it that are small enough to be joined to it.
+    pub fn run_from(&self, relation: usize, slot: u32) -> Range<usize> {
+        let lists = &self.state.lists[relation].lists;
+        let (first, mut bytes) = (lists.index_of(slot), 0);
+        let small = lists.stripes[first..].iter().take_while(|live| {
             bytes += live.stripe.bytes;
             bytes < self.state.layout.stripe_bytes
         });

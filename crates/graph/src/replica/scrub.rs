@@ -10,6 +10,7 @@ use super::{Checkpoint, Replica};
 use crate::lists::Lists;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
+use crate::state::ListsState;
 use crate::{Damage, Epoch, FileEntry, Manifest, StoreError};
 
 impl Checkpoint {
@@ -74,20 +75,27 @@ impl Replica {
     /// Checks the rows, the nodes and the neighbor lists in memory for damage. `pace` is told each amount
     /// checked, and may sleep.
     pub fn scrub_memory(&self, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
-        self.rows.scrub(pace)?;
+        self.stores().try_for_each(|store| store.scrub(pace))?;
         self.state.load_full().archive.scrub_memory()?;
-        let nodes = self.state.load().nodes.clone();
-        self.check_nodes(&nodes, pace)?;
+        for at in 0..self.schema.node_types.len() {
+            let nodes = self.state.load().nodes[at].clone();
+            self.check_nodes(&nodes, pace)?;
+        }
+        (0..self.schema.relations.len()).try_for_each(|at| self.scrub_lists(at, pace))
+    }
+
+    fn scrub_lists(&self, relation: usize, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
         // Stripes may be replaced while `pace` sleeps, so each is found by a slot, and none is held.
         let mut next = Some(0);
         while let Some(slot) = next {
             let state = self.state.load_full();
-            let (index, slots) = (state.lists.index_of(slot), state.nodes.slot_count);
-            self.check_lists(&state.lists, index..index + 1, &state.filled, state.applied, slots)?;
-            let live = &state.lists.stripes[index];
+            let ListsState { lists, filled, of_type, .. } = &state.lists[relation];
+            let (index, slots) = (lists.index_of(slot), state.nodes[*of_type].slot_count);
+            self.check_lists(lists, index..index + 1, filled, state.applied, slots)?;
+            let live = &lists.stripes[index];
             live.forget_wrong_cuts();
-            let bytes = live.stripe.memory_bytes() + live.tails.bytes(&state.filled[index]);
-            next = state.lists.stripes.get(index + 1).map(|next| next.stripe.layout.first);
+            let bytes = live.stripe.memory_bytes() + live.tails.bytes(&filled[index]);
+            next = lists.stripes.get(index + 1).map(|next| next.stripe.layout.first);
             drop(state);
             pace(bytes);
         }
@@ -147,7 +155,7 @@ mod tests {
                 for epoch in 2..100 {
                     let id = |slot| NodeId(epoch * 1000 + i64::from(slot));
                     let new = |slot| NewRow { slot, id: id(slot), time: 0, bytes: &[0; 4] };
-                    replica.rows.append(
+                    replica.state.load().rows[0].store.append(
                         Epoch(epoch as u64),
                         0..1000,
                         &Vec::from_iter((0..1000).map(new)),

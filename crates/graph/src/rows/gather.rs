@@ -346,6 +346,11 @@ impl Lease {
         (MAX_BYTES / self.store.shape.cell_bytes).clamp(1, MAX_ROWS)
     }
 
+    /// Whether a slot has a version at this epoch.
+    pub fn has_row(&self, slot: u32) -> bool {
+        self.store.index.history(slot).count_at(self.epoch) > 0
+    }
+
     /// A node's id and row, if it has been rewritten since the epoch and the earlier row is in memory.
     #[cold]
     fn older_in_memory(&self, slot: u32) -> Option<(NodeId, Frame)> {

@@ -27,7 +27,7 @@ impl RowStore {
         let version_bytes = Shape::new(manifest.schema.row_bytes(), true).version_bytes();
         let imported = manifest.files_of(Kind::Rows).filter(|_| is_timed);
         let bytes: u64 = manifest.files_of(Kind::Versions).chain(imported).map(|it| it.bytes).sum();
-        index_bytes(is_timed, manifest.lists.totals.slots.into(), bytes / version_bytes)
+        index_bytes(is_timed, manifest.slots().into(), bytes / version_bytes)
             + Sealed::bytes_of(manifest)
     }
 
@@ -38,11 +38,11 @@ impl RowStore {
         }
         let (files, is_timed) = (Files::new(Folder::new(dir)), manifest.schema.timed.is_some());
         open_files(&files, manifest)?;
-        let counts = count_versions(&files.current(), is_timed, manifest.lists.totals.slots)?;
+        let counts = count_versions(&files.current(), is_timed, manifest.slots())?;
         let records = (0..).zip(counts).filter(|&(_, count)| count > 0).map(|(slot, count)| {
-            records_for(count + u32::from(!is_timed && slot < manifest.lists.imported))
+            records_for(count + u32::from(!is_timed && slot < manifest.imported_rows()))
         });
-        Ok(index_bytes(is_timed, manifest.lists.totals.slots.into(), records.sum())
+        Ok(index_bytes(is_timed, manifest.slots().into(), records.sum())
             + Sealed::bytes_of(manifest))
     }
 

@@ -51,6 +51,24 @@ pub struct RowMemory {
     row_bytes: u64,
 }
 
+/// The total of several groups, whose rows count as having the mean width of those that are wanted.
+impl std::iter::Sum for RowMemory {
+    fn sum<I: Iterator<Item = Self>>(groups: I) -> Self {
+        let (mut all, mut rows) = (Self::default(), 0);
+        for group in groups {
+            all.used_bytes += group.used_bytes;
+            all.wanted_bytes += group.wanted_bytes;
+            all.wanted_past_bytes += group.wanted_past_bytes;
+            all.index_bytes += group.index_bytes;
+            all.unsaved_bytes += group.unsaved_bytes;
+            all.checksum_bytes += group.checksum_bytes;
+            all.row_bytes = all.row_bytes.max(group.row_bytes);
+            rows += group.wanted_bytes.checked_div(group.row_bytes).unwrap_or(0);
+        }
+        Self { row_bytes: all.wanted_bytes.checked_div(rows).unwrap_or(all.row_bytes), ..all }
+    }
+}
+
 impl RowMemory {
     /// What so many bytes of rows take together with their checksums.
     pub fn with_checksums(self, bytes: u64) -> u64 {

@@ -89,7 +89,7 @@ impl RowStore {
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
     ) -> Result<NewSteps, StoreError> {
-        let (sealed, kept) = (self.sealed(), manifest.lists.kept.clone());
+        let (sealed, kept) = (self.sealed(), manifest.layout.kept.clone());
         let (mut listing, mut needless) = (sealed.listing(), HashSet::new());
         for step in sealed.held().filter(|step| first_reader(step, &kept, horizon_at).is_none()) {
             step.files.iter().try_for_each(|file| file.keep_open())?;

@@ -37,7 +37,7 @@ pub(super) fn imported_shape(schema: &Schema) -> Shape {
 
 /// Opens and publishes the files of rows that a manifest names, the imported one first.
 pub(super) fn open_files(files: &Files, manifest: &Manifest) -> Result<(), StoreError> {
-    let (schema, imported) = (&manifest.schema, manifest.lists.imported);
+    let (schema, imported) = (&manifest.schema, manifest.imported_rows());
     let open = |kind, shape| {
         let open = |entry| files.open(entry, shape, &[]).map(|file| files.publish(file));
         manifest.files_of(kind).try_for_each(open)
@@ -88,9 +88,9 @@ impl RowStore {
     /// Opens the rows of a replica that has this many nodes. It reads only which versions each file
     /// holds, and no row.
     pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
-        let (schema, kept) = (&manifest.schema, &manifest.lists.kept);
+        let (schema, kept) = (&manifest.schema, &manifest.layout.kept);
         let (row_bytes, step, imported) =
-            (schema.row_bytes(), step_of(schema), manifest.lists.imported);
+            (schema.row_bytes(), step_of(schema), manifest.imported_rows());
         let store = Self {
             shape: Shape::new(row_bytes, true),
             step,
@@ -189,10 +189,21 @@ impl RowStore {
         times
     }
 
+    /// Whether each slot has a version. In a group that was added to a live graph, most have none.
+    pub fn has_rows(&self, slots: &[u32]) -> Vec<bool> {
+        let mut found = Vec::with_capacity(slots.len());
+        for slots in slots.chunks(GROUP) {
+            let _ledger = self.ledger.lock();
+            found.extend(slots.iter().map(|&slot| self.index.history(slot).len() > 0));
+        }
+        found
+    }
+
     /// Adds the rows of an epoch, in commit order, and returns a digest of them. First it empties the slots of
     /// the `created` nodes, which may have been those of nodes that no lease can see any more.
     pub fn append(&self, epoch: Epoch, created: impl Iterator<Item = u32>, rows: &[NewRow]) -> u64 {
         if rows.is_empty() {
+            self.forget(&Vec::from_iter(created));
             return 0;
         }
         let vacant = self.arena.frames.take(rows.len(), Frame::MAX);

@@ -33,7 +33,7 @@ impl View {
         let schema = &self.state.schema;
         let archived_row = |node: Handle| {
             let row = schema.owners().place(node).1;
-            (row >= self.when.rows && self.state.nodes.handle_of_row(row) == node).then_some(row)
+            (row >= self.when.rows && self.nodes().handle_of_row(row) == node).then_some(row)
         };
         let rows = nodes.iter().filter_map(|&node| archived_row(node));
         let names = self.state.archive.names(rows, self.when.epoch)?;
@@ -65,11 +65,11 @@ impl View {
         limit: usize,
         nodes: &mut Vec<Handle>,
     ) -> Result<(), Damage> {
-        let (first, archive) = (u64::from(self.state.totals.slots), &self.state.archive);
+        let (first, archive) = (u64::from(self.nodes().slot_count), &self.state.archive);
         let rows = from.max(first)..from.saturating_add(limit as u64).min(first + archive.nodes);
         let names = archive.names(rows.clone(), self.when.epoch)?;
         let existing = rows.filter(|row| names.contains_key(row));
-        nodes.extend(existing.map(|row| self.state.nodes.handle_of_row(row)));
+        nodes.extend(existing.map(|row| self.nodes().handle_of_row(row)));
         Ok(())
     }
 }

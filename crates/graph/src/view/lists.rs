@@ -11,6 +11,7 @@ use super::picks::Picks;
 use super::spans::{BLOCK, Span, Spans};
 use crate::ahead::Waiting;
 use crate::draw::{self, LANES};
+use crate::state::ListsState;
 use crate::{EdgeData, Fanout, Handle, ReadError, Time};
 
 /// Up to this fanout, several lists are drawn from at once, in vector registers.
@@ -76,11 +77,15 @@ impl View {
         let Subgraphs { seeds, until, window, last } = subgraphs.unwrap_or(none);
         assert!(subgraphs.is_none() || seeds.len() == nodes.len());
         assert!(until.is_empty() || until.len() == nodes.len());
+        let Some(lists) = self.lists() else {
+            counts.resize(counts.len() + nodes.len(), 0);
+            return Ok(());
+        };
         let expected = nodes.len().saturating_mul(fanout.0 as usize);
-        let waiting = self.waiting(until);
+        let waiting = self.waiting(lists, until);
         let waiting = waiting.as_deref();
-        let mut picks = Picks::new(&self.state, waiting, expected, neighbors, edges);
-        let (mut spans, mut room) = (Spans::new(self, waiting, until, window)?, limit);
+        let mut picks = Picks::new(lists, waiting, expected, neighbors, edges);
+        let (mut spans, mut room) = (Spans::new(self, lists, waiting, until, window)?, limit);
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
                 let (block, start) = (spans.find(first, slots), counts.len());
@@ -102,8 +107,12 @@ impl View {
 
     /// The number of entries in each node's list.
     pub fn degrees(&self, nodes: &[Handle], degrees: &mut Vec<u64>) -> Result<(), ReadError> {
-        let waiting = self.waiting(&[]);
-        let mut spans = Spans::new(self, waiting.as_deref(), &[], None)?;
+        let Some(lists) = self.lists() else {
+            degrees.resize(degrees.len() + nodes.len(), 0);
+            return Ok(());
+        };
+        let waiting = self.waiting(lists, &[]);
+        let mut spans = Spans::new(self, lists, waiting.as_deref(), &[], None)?;
         self.with_slots(nodes, |slots| {
             for slots in slots.chunks(BLOCK) {
                 degrees.extend(spans.find(0, slots).iter().map(|span| span.len));
@@ -133,19 +142,19 @@ impl View {
         neighbors: &mut Vec<Handle>,
         mut edges: Option<&mut EdgeData>,
     ) -> Result<u64, ReadError> {
-        let waiting = self.waiting(&[]);
+        let Some(lists) = self.lists() else { return Ok(0) };
+        let waiting = self.waiting(lists, &[]);
         let waiting = waiting.as_deref();
-        let (mut spans, mut degree) = (Spans::new(self, waiting, &[], None)?, 0);
+        let (mut spans, mut degree) = (Spans::new(self, lists, waiting, &[], None)?, 0);
         self.with_slots(&[node], |slots| {
             let block = spans.find(0, slots);
             degree = block[0].len;
             let count = degree.saturating_sub(from).min(limit as u64) as usize;
-            let mut picks =
-                Picks::new(&self.state, waiting, count, neighbors, edges.as_deref_mut());
+            let mut picks = Picks::new(lists, waiting, count, neighbors, edges.as_deref_mut());
             let position = |at| block[0].first + from + at as u64;
             picks.add(block, 0, count, position);
             picks.read(block);
-            if let Some(edges) = edges.as_mut().filter(|_| self.state.schema.timed.is_some()) {
+            if let Some(edges) = edges.as_mut().filter(|_| lists.schema.timed.is_some()) {
                 let known_at = |position| match block[0].waiting(position, waiting) {
                     Some((run, at)) => run.edges.known()[at],
                     None => block[0].list.time(position),
@@ -157,9 +166,13 @@ impl View {
         Ok(degree)
     }
 
+    fn lists(&self) -> Option<&ListsState> {
+        self.relation.map(|at| &self.state.lists[at])
+    }
+
     /// The entries that are ahead of this epoch's clock, unless a read with these bounds sees none.
-    fn waiting(&self, until: &[Time]) -> Option<Arc<Waiting>> {
-        let (ahead, clock) = (&self.state.nodes.ahead, self.when.clock);
+    fn waiting(&self, lists: &ListsState, until: &[Time]) -> Option<Arc<Waiting>> {
+        let (ahead, clock) = (self.nodes().ahead.get(lists.table())?, self.when.clock);
         let is_past = || !until.is_empty() && until.iter().all(|&until| until <= clock);
         if ahead.bytes() == 0 || is_past() { None } else { ahead.at(self.when.epoch, clock) }
     }

@@ -1,4 +1,4 @@
-//! Reads a partition at one epoch.
+//! Reads a table of a partition at one epoch.
 //!
 //! A read names thousands of nodes at random, and each costs a chain of two or three dependent
 //! cache misses. So it follows one link of the chain at a time, for hundreds of nodes together, in loops that
@@ -19,10 +19,10 @@ use std::sync::Arc;
 pub use self::lists::{Draw, Subgraphs};
 pub use self::rows::Rows;
 use crate::machine::prefetch_all;
-use crate::nodes::When;
+use crate::nodes::{Nodes, When};
 use crate::rows::Lease;
 use crate::state::State;
-use crate::{Damage, Epoch, Handle, NodeId, ReadError, Time};
+use crate::{Damage, Epoch, Handle, NodeId, ReadError, TableId, Time, ViewError};
 
 /// A thread keeps room for this many slots between calls.
 const KEPT_SLOTS: usize = 1 << 16;
@@ -33,18 +33,56 @@ thread_local! {
 
 /// One partition at one epoch. Every call appends to its outputs.
 ///
+/// It shows the nodes of one type, with the rows of at most one group and the lists of at most one relation.
+/// Without a group its rows are empty, and without a relation its lists are. [`View::of`] chooses them.
+///
 /// A view stays exact for as long as it is held, whatever is applied, compacted or expired meanwhile.
 /// It also keeps what compaction has replaced from being freed, so take one for each request.
 #[derive(Clone)]
 pub struct View {
     state: Arc<State>,
     when: When,
-    lease: Lease,
+    /// The places of its tables in the state.
+    of_type: usize,
+    relation: Option<usize>,
+    group: Option<(usize, Lease)>,
 }
 
 impl View {
-    pub(crate) fn new(state: Arc<State>, epoch: Epoch, lease: Lease) -> Self {
-        Self { when: state.nodes.when(epoch, &state.schema), state, lease }
+    /// A view of the first type. In a graph without types, it has the relation and the first group too.
+    pub(crate) fn new(state: Arc<State>, epoch: Epoch) -> Result<Self, ViewError> {
+        let is_plain = !state.schema.is_typed();
+        let is_there = state.rows.first().is_some_and(|it| it.schema.group().is_in(epoch));
+        Self::with(state, epoch, 0, is_plain.then_some(0), (is_plain && is_there).then_some(0))
+    }
+
+    /// A view of a type, a group or a relation, at the same epoch. It is `None` if the epoch has no such table.
+    pub fn of(&self, table: TableId) -> Result<Option<Self>, ViewError> {
+        let (state, epoch) = (&self.state, self.when.epoch);
+        let is_there = state.schema.group_of(table).is_none_or(|group| group.is_in(epoch));
+        let of_type = state.schema.type_index(table).filter(|_| is_there);
+        let (relation, group) = (state.lists_index(table), state.rows_index(table));
+        of_type
+            .map(|of_type| Self::with(state.clone(), epoch, of_type, relation, group))
+            .transpose()
+    }
+
+    fn with(
+        state: Arc<State>,
+        epoch: Epoch,
+        of_type: usize,
+        relation: Option<usize>,
+        group: Option<usize>,
+    ) -> Result<Self, ViewError> {
+        let lease = |at: usize| Lease::new(&state.rows[at].store, epoch).map(|it| (at, it));
+        let group = group.map(|at| lease(at).ok_or(ViewError::Expired)).transpose()?;
+        let when = state.nodes[of_type].when(epoch, &state.schema);
+        Ok(Self { state, when, of_type, relation, group })
+    }
+
+    #[inline(always)]
+    fn nodes(&self) -> &Nodes {
+        &self.state.nodes[self.of_type]
     }
 
     /// The epoch that this view shows.
@@ -57,14 +95,14 @@ impl View {
         self.when.clock
     }
 
-    /// The earliest time of any entry in this epoch. Without a window it is `Time::MIN`.
+    /// The start of the graph's window at this epoch. Without a window it is `Time::MIN`.
     pub fn horizon(&self) -> Time {
         self.when.horizon
     }
 
-    /// How many nodes the replica is keeping, for this epoch or any other.
+    /// How many nodes of all types the replica is keeping, for this epoch or any other.
     pub fn stored_nodes(&self) -> u64 {
-        u64::from(self.state.totals.slots - self.state.vacant) + self.state.archive.nodes
+        self.state.stored_nodes()
     }
 
     /// Appends the handle of each id, or `None` unless the id is in this partition's share of the
@@ -102,7 +140,7 @@ impl View {
         ids: &[NodeId],
         handles: &mut Vec<Option<Handle>>,
     ) -> Result<(), Damage> {
-        if self.state.nodes.drops_idle {
+        if self.nodes().drops_idle {
             handles.resize(handles.len() + ids.len(), None);
             Ok(())
         } else {
@@ -129,7 +167,7 @@ impl View {
         ids: &[NodeId],
         mut each: impl FnMut(Option<(Handle, Time)>),
     ) {
-        self.state.nodes.directory.get_each(ids, (epoch, self.when.horizon), |life| {
+        self.nodes().directory.get_each(ids, (epoch, self.when.horizon), |life| {
             each(life.map(|life| (life.handle, life.active)));
         });
     }
@@ -139,7 +177,7 @@ impl View {
         if self.state.archive.nodes > 0 {
             return self.rows_with_archive(nodes, &mut |id, _| ids.push(id));
         }
-        let table = &*self.state.nodes.slots;
+        let table = &*self.nodes().slots;
         self.with_slots(nodes, |slots| {
             for slots in slots.chunks(spans::BLOCK) {
                 prefetch_all(slots, |&slot, fetch| fetch.add(Some(table.id_word(slot))));
@@ -153,7 +191,7 @@ impl View {
     /// that was created before the horizon, it may be any time up to the horizon.
     pub fn created(&self, nodes: &[Handle], times: &mut Vec<Time>) -> Result<(), ReadError> {
         self.with_slots(nodes, |slots| {
-            times.extend(slots.iter().map(|&slot| self.state.nodes.slots.created.get(slot)));
+            times.extend(slots.iter().map(|&slot| self.nodes().slots.created.get(slot)));
             Ok(())
         })
     }
@@ -161,7 +199,7 @@ impl View {
     /// Up to `limit` of the partition's nodes, after the first `from`. Fewer means that there are no
     /// more. The order is that of their row numbers, so it is the same on every replica.
     pub fn scan(&self, from: u64, limit: usize, nodes: &mut Vec<Handle>) -> Result<(), ReadError> {
-        self.state.nodes.scan(&self.when, from, limit, nodes);
+        self.nodes().scan(&self.when, from, limit, nodes);
         Ok(self.scan_archive(from, limit, nodes)?)
     }
 
@@ -174,7 +212,7 @@ impl View {
         rest: impl FnOnce(&[u32]) -> Result<(), ReadError>,
     ) -> Result<(), ReadError> {
         let mut slots = SLOTS.take();
-        let found = self.state.nodes.find(nodes, &self.when, &mut slots);
+        let found = self.nodes().find(nodes, &self.when, &mut slots);
         let result = found.map_err(ReadError::Unknown).and_then(|()| rest(&slots));
         slots.clear();
         slots.shrink_to(KEPT_SLOTS);

@@ -13,7 +13,7 @@ use crate::lists::entries::Entry;
 use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
-use crate::state::State;
+use crate::state::ListsState;
 use crate::{EdgeData, Handle, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
@@ -54,7 +54,7 @@ pub(super) struct Picks<'a> {
 impl<'a> Picks<'a> {
     /// `expected` is about how many entries will be picked in all.
     pub fn new(
-        State { schema, lists, .. }: &'a State,
+        ListsState { schema, lists, .. }: &'a ListsState,
         waiting: Option<&'a Waiting>,
         expected: usize,
         neighbors: &'a mut Vec<Handle>,

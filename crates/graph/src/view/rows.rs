@@ -1,9 +1,11 @@
 //! Reading feature rows, now or as of a time, and telling which have changed.
+//!
+//! In a group that was added to a live graph, a node has no row until one is written, and reads as zeros.
 
 use std::ops::{Range, RangeInclusive};
 
 use super::View;
-use crate::rows::{Gathered, gathering_bytes};
+use crate::rows::{Gathered, Lease, gathering_bytes};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
 /// The rows of some nodes, to be read in order, as few at a time as suits the reader.
@@ -39,16 +41,21 @@ impl Rows<'_> {
         count: usize,
         mut each: impl FnMut(NodeId, &[u8]),
     ) -> Result<(), ReadError> {
-        if self.view.state.archive.nodes == 0 {
+        let view = self.view;
+        if view.state.archive.nodes == 0 && !view.is_sparse() {
             return self.for_each_in_slots(count, each);
         }
-        let (first, left) = (self.found, &self.nodes[self.found..]);
-        let nodes = &left[..count.min(left.len())];
-        self.found += nodes.len();
-        self.view.rows_with_archive(nodes, &mut each).map_err(|error| error.after(first))
+        let wanted = self.found..self.nodes.len().min(self.found.saturating_add(count));
+        let (first, nodes) = (wanted.start, &self.nodes[wanted.clone()]);
+        self.found = wanted.end;
+        let outcome = match view.is_sparse() {
+            true => view.rows_or_zeros(nodes, self.as_of.map(|times| &times[wanted]), &mut each),
+            false => view.rows_with_archive(nodes, &mut each),
+        };
+        outcome.map_err(|error| error.after(first))
     }
 
-    /// As [`Rows::for_each`], for nodes that are not in the archive.
+    /// As [`Rows::for_each`], for nodes that have rows in the store.
     #[inline(always)]
     pub(super) fn for_each_in_slots(
         &mut self,
@@ -62,7 +69,7 @@ impl Rows<'_> {
             }
             let count = left.min(self.gathered.left());
             let first = self.found - self.gathered.len();
-            let lent = self.gathered.for_each(&self.view.lease, count, &mut each);
+            let lent = self.gathered.for_each(self.view.lease(), count, &mut each);
             lent.map_err(|error| error.after(first))?;
             left -= count;
         }
@@ -80,9 +87,9 @@ impl Rows<'_> {
 
     fn find_more(&mut self) -> Result<(), ReadError> {
         let (view, first) = (self.view, self.found);
-        let end = self.nodes.len().min(first + view.lease.rows_at_a_time());
+        let end = self.nodes.len().min(first + view.lease().rows_at_a_time());
         let as_of = self.as_of.map(|times| &times[first..end]);
-        let find = |slots: &[u32]| self.gathered.begin(&view.lease, slots, as_of);
+        let find = |slots: &[u32]| self.gathered.begin(view.lease(), slots, as_of);
         view.with_slots(&self.nodes[first..end], find).map_err(|error| error.after(first))?;
         self.found = end;
         Ok(())
@@ -90,6 +97,51 @@ impl Rows<'_> {
 }
 
 impl View {
+    /// Only a node that [has a row](View::has_row) may be read through it.
+    #[inline(always)]
+    fn lease(&self) -> &Lease {
+        &self.group.as_ref().expect("without a group, no node has a row").1
+    }
+
+    fn is_sparse(&self) -> bool {
+        self.group.as_ref().is_none_or(|&(at, _)| self.state.rows[at].is_sparse())
+    }
+
+    fn has_row(&self, slot: u32) -> bool {
+        self.group.as_ref().is_some_and(|(_, lease)| lease.has_row(slot))
+    }
+
+    fn zeros(&self) -> &[u8] {
+        self.group.as_ref().map_or(&[], |&(at, _)| &self.state.rows[at].zeros)
+    }
+
+    /// Calls `each` with the id and the row of every node, in order.
+    fn rows_or_zeros(
+        &self,
+        nodes: &[Handle],
+        as_of: Option<&[Time]>,
+        each: &mut dyn FnMut(NodeId, &[u8]),
+    ) -> Result<(), ReadError> {
+        // The ids of the nodes that have no row.
+        let mut blanks = Vec::with_capacity(nodes.len());
+        self.with_slots(nodes, |slots| {
+            let blank = |&slot| (!self.has_row(slot)).then(|| self.nodes().slots.id(slot));
+            blanks.extend(slots.iter().map(blank));
+            Ok(())
+        })?;
+        let places = (0..nodes.len()).filter(|&at| blanks[at].is_none());
+        let stored = Vec::from_iter(places.clone().map(|at| nodes[at]));
+        let times = as_of.map(|times| Vec::from_iter(places.map(|at| times[at])));
+        let mut rows = Rows { as_of: times.as_deref(), ..self.rows(&stored) };
+        for run in blanks.chunk_by(|a, b| a.is_none() && b.is_none()) {
+            match run[0] {
+                Some(id) => each(id, self.zeros()),
+                None => rows.for_each_in_slots(run.len(), &mut *each)?,
+            }
+        }
+        Ok(())
+    }
+
     /// The newest rows of these nodes at this epoch. None is read yet.
     pub fn rows<'a>(&'a self, nodes: &'a [Handle]) -> Rows<'a> {
         Rows { view: self, nodes, as_of: None, gathered: Gathered::default(), found: 0 }
@@ -122,9 +174,23 @@ impl View {
         ranges: &mut Vec<RangeInclusive<Time>>,
     ) -> Result<(), ReadError> {
         assert_eq!(nodes.len(), times.len());
-        let created = |slot| self.state.nodes.slots.created.get(slot);
         self.with_slots(nodes, |slots| {
-            self.lease.ranges((slots, times), self.when.horizon, created, ranges)
+            let (horizon, created) =
+                (self.when.horizon, |slot| self.nodes().slots.created.get(slot));
+            if !self.is_sparse() {
+                return self.lease().ranges((slots, times), horizon, created, ranges);
+            }
+            let places = Vec::from_iter((0..slots.len()).filter(|&at| self.has_row(slots[at])));
+            let (stored, mut found) =
+                (Vec::from_iter(places.iter().map(|&at| slots[at])), Vec::new());
+            if !stored.is_empty() {
+                let times = Vec::from_iter(places.iter().map(|&at| times[at]));
+                self.lease().ranges((&stored, &times), horizon, created, &mut found)?;
+            }
+            let first = ranges.len();
+            ranges.resize(first + slots.len(), Time::MIN..=Time::MAX);
+            places.into_iter().zip(found).for_each(|(at, range)| ranges[first + at] = range);
+            Ok(())
         })
     }
 
@@ -146,10 +212,15 @@ impl View {
         node: Handle,
         horizon: Time,
         wanted: Range<usize>,
-        each: impl FnMut(Time, &[u8]),
+        mut each: impl FnMut(Time, &[u8]),
     ) -> Result<(), ReadError> {
         self.with_slots(&[node], |slots| {
-            Ok(self.lease.versions(slots[0], horizon, wanted, each)?)
+            if self.has_row(slots[0]) {
+                self.lease().versions(slots[0], horizon, wanted, each)?;
+            } else if wanted.contains(&0) {
+                each(self.nodes().slots.created.get(slots[0]), self.zeros());
+            }
+            Ok(())
         })
     }
 
@@ -170,15 +241,16 @@ impl View {
         limit: usize,
         changed: &mut Vec<(Handle, Epoch)>,
     ) -> bool {
-        if since >= self.when.epoch {
+        let Some((at, _)) = self.group.as_ref().filter(|_| since < self.when.epoch) else {
             return true;
-        }
-        let pieces = self.state.recent.pieces().map(|piece| {
+        };
+        let group = &self.state.rows[*at];
+        let pieces = group.recent.pieces().map(|piece| {
             let after = |epoch| piece.partition_point(|&(_, written)| written <= epoch);
             &piece[after(since)..after(self.when.epoch)]
         });
-        let known = since >= self.state.recent_since
-            && pieces.clone().map(<[_]>::len).sum::<usize>() <= limit;
+        let known =
+            since >= group.recent_since && pieces.clone().map(<[_]>::len).sum::<usize>() <= limit;
         if known {
             pieces.for_each(|piece| changed.extend_from_slice(piece));
         }

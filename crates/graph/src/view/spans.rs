@@ -8,11 +8,12 @@ use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
 use crate::ahead::{NewEntries, Waiting};
+use crate::lists::Lists;
 use crate::lists::list::{List, Place};
 use crate::lists::search::Search;
 use crate::lists::tails::TailRecord;
 use crate::machine::{Subset, prefetch_all};
-use crate::nodes::When;
+use crate::state::ListsState;
 use crate::{NodeId, ReadError, Time};
 
 /// The most nodes in a block.
@@ -50,6 +51,9 @@ impl Span<'_> {
 /// Finds the spans of one request.
 pub(super) struct Spans<'a> {
     view: &'a View,
+    lists: &'a Lists,
+    /// The start of the relation's window.
+    horizon: Time,
     waiting: Option<&'a Waiting>,
     /// For each node of the request, the latest time that an entry may have. Empty if there is no bound.
     until: &'a [Time],
@@ -64,17 +68,20 @@ pub(super) struct Spans<'a> {
 }
 
 impl<'a> Spans<'a> {
-    /// Fails if the bounds reach below the horizon. A graph without times ignores them.
+    /// Fails if the bounds reach below the horizon. A relation without times ignores them.
     pub fn new(
         view: &'a View,
+        ListsState { schema, lists, .. }: &'a ListsState,
         waiting: Option<&'a Waiting>,
         until: &'a [Time],
         window: Option<i64>,
     ) -> Result<Self, ReadError> {
-        let until = if view.state.schema.timed.is_some() { until } else { &[] };
+        let until = if schema.timed.is_some() { until } else { &[] };
         let (places, records, found, searches) = Default::default();
-        let spans = Self { view, waiting, until, window, places, records, found, searches };
-        let has_expired = until.iter().any(|&until| spans.since(until) < view.when.horizon);
+        let horizon = schema.horizon(view.when.clock);
+        let spans =
+            Self { view, lists, horizon, waiting, until, window, places, records, found, searches };
+        let has_expired = until.iter().any(|&until| spans.since(until) < horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
     }
 
@@ -83,7 +90,7 @@ impl<'a> Spans<'a> {
         self.find_lists(slots);
         if !self.until.is_empty() {
             self.cut_to_times(first);
-        } else if self.view.when.horizon > Time::MIN {
+        } else if self.horizon > Time::MIN {
             self.cut_to_window();
         }
         if let Some(waiting) = self.waiting {
@@ -94,11 +101,10 @@ impl<'a> Spans<'a> {
 
     #[inline(never)]
     fn find_lists(&mut self, slots: &[u32]) {
-        let (state, epoch) = (&*self.view.state, self.view.when.epoch);
+        let (lists, ids, epoch) = (self.lists, &*self.view.nodes().slots, self.view.when.epoch);
         let Self { places, records, found, .. } = self;
         places.clear();
-        places
-            .extend(slots.iter().map(|&it| (state.lists.place(it), state.nodes.slots.id_word(it))));
+        places.extend(slots.iter().map(|&it| (lists.place(it), ids.id_word(it))));
         prefetch_all(&*places, |(place, id), fetch| {
             place.prefetch(fetch);
             fetch.add(Some(*id));
@@ -139,7 +145,7 @@ impl<'a> Spans<'a> {
     /// Cuts each span down to the graph's window. Most lists remember where that begins.
     #[inline(never)]
     fn cut_to_window(&mut self) {
-        let When { horizon, clock, .. } = self.view.when;
+        let (horizon, clock) = (self.horizon, self.view.when.clock);
         let Self { places, found, searches, .. } = self;
         let mut unknown = Subset::<BLOCK>::default();
         for (at, (span, (place, _))) in found.iter_mut().zip(&*places).enumerate() {

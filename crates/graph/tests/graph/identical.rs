@@ -72,14 +72,17 @@ fn lead(pair: &mut Pair) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
                         && random.below(3) == 0 =>
                     {
                         let through = model.clock(replica.applied()) - random.skewed(60) as Time;
-                        Some(Work::Seal { through })
+                        Some(Work::Seal { table: shoal_graph::TableId::ROWS, through })
                     }
                     0 => None,
                     1 => Some(Work::Nodes),
                     2 => {
                         Some(Work::Rows { files: files.filter(|_| random.below(2) == 0).collect() })
                     }
-                    _ => Some(Work::Stripes { slot: random.below(80) as u32 }),
+                    _ => Some(Work::Stripes {
+                        table: shoal_graph::TableId::LISTS,
+                        slot: random.below(80) as u32,
+                    }),
                 };
                 let order =
                     Order { number: replica.last_order() + 1, horizon, pins: pins.clone(), work };

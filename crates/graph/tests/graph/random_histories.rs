@@ -106,7 +106,12 @@ impl Run {
             Step::Merge => replica.merge(&mut |_| ()).unwrap(),
             Step::Seal(ago) => {
                 let through = model.clock(applied).saturating_sub(ago);
-                replica.save_alone(Some(Work::Seal { through }), &mut |_| ()).unwrap();
+                replica
+                    .save_alone(
+                        Some(Work::Seal { table: shoal_graph::TableId::ROWS, through }),
+                        &mut |_| (),
+                    )
+                    .unwrap();
                 replica.tidy(&mut |_| ()).unwrap();
             }
             Step::Wait(_) if model.schema.timed.is_none() => (),

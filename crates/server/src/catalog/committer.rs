@@ -174,6 +174,7 @@ mod tests {
             urgent: false,
             bookmark: None,
             times: None,
+            groups: Vec::new(),
         }))
     }
 

@@ -70,7 +70,8 @@ impl Gateway {
         homes: &mut [PartitionId],
         deadline: Instant,
     ) -> Result<(), Error> {
-        let mut wanted: Homes = created.iter().copied().zip(homes.iter().copied()).collect();
+        let mut wanted: Homes =
+            created.iter().map(|&id| id.into()).zip(homes.iter().copied()).collect();
         wanted.sort_unstable();
         let claim =
             |homes: &[_]| Command::Claim { key, homes: Arc::new(homes.into()), looked: *looked };
@@ -83,7 +84,7 @@ impl Gateway {
             changed.extend(homes);
         }
         for (id, home) in created.iter().zip(homes) {
-            *home = changed.get(id).copied().unwrap_or(*home);
+            *home = changed.get(&(*id).into()).copied().unwrap_or(*home);
         }
         Ok(())
     }

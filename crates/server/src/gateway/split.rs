@@ -121,6 +121,7 @@ impl Split {
             write.keeps_rows.then(|| write.ids()[..write.rows().start].iter().collect());
         let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
         let mut unsettled = Vec::from_iter(created.iter().chain(only_fading).map(|id| Unsettled {
+            table: TableId::NODES,
             id: *id,
             unborn: unborn.get(id).and_then(|node| node.unborn_place()),
             found: fading.get(id).map(|node| (node.handle, node.active)),

@@ -278,11 +278,12 @@ pub(crate) struct Surveyed {
 shoal_wire::message! { Surveyed { 1: receipt, 2: uploads } }
 
 /// One installed partition of an import.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Upload {
     pub partition: PartitionId,
     pub manifest: Digest,
-    pub nodes: u64,
+    /// For each type, in the schema's order.
+    pub nodes: Vec<u64>,
     pub edge_ends: u64,
 }
 shoal_wire::message! { Upload { 1: partition, 2: manifest, 3: nodes, 4: edge_ends } }

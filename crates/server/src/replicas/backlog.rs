@@ -110,7 +110,11 @@ fn write_bytes(
     partitions: u32,
     is_held: impl Fn(&PartitionId) -> bool,
 ) -> usize {
-    let nodes = size_of_val(&write.nodes.first_rows[..]) + size_of_val(&write.nodes.existing[..]);
+    let nodes: usize = write
+        .nodes
+        .iter()
+        .map(|it| size_of_val(&it.first_rows[..]) + size_of_val(&it.existing[..]))
+        .sum();
     let parts = write.partitions.iter().filter(is_held).count();
     WRITE_BYTES + COPIES * (nodes + partitions as usize / 8) + parts * PART_BYTES
 }

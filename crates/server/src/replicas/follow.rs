@@ -19,7 +19,7 @@ use shoal_catalog::{Log, Save, SaveRecord, State, WriteId, WriteRecord};
 use shoal_graph::{ApplyError, BrokenInvariant, Order, Part, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_protocol::hedging::Hedged;
-use shoal_types::Epoch;
+use shoal_types::{Epoch, Schema};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use super::slot::Slot;
@@ -157,8 +157,10 @@ impl<'a> Follower<'a> {
         }
         let (slot, replica) = (self.slot.clone(), self.replica.clone());
         let (replicas, mut unsaved) = (self.replicas.clone(), std::mem::take(&mut self.unsaved));
-        let log = state.log.clone();
-        let job = move || (apply(&replicas, &slot, &replica, &mut unsaved, &log, &step), unsaved);
+        let (log, schema) = (state.log.clone(), state.schema()?.clone());
+        let job = move || {
+            (apply(&replicas, &slot, &replica, &mut unsaved, (&log, &schema), &step), unsaved)
+        };
         let result;
         (result, self.unsaved) = self.replicas.ports.disk.run(job).await;
         match result {
@@ -312,9 +314,10 @@ fn apply(
     slot: &Slot,
     replica: &Replica,
     unsaved: &mut BTreeMap<WriteId, SealedPart>,
-    log: &Log,
+    (log, schema): (&Log, &Schema),
     step: &Step,
 ) -> Result<Option<Shortage>, ApplyError> {
+    replica.learn(schema)?;
     let name = |write| PartName { write, partition: slot.partition };
     for (epoch, writes) in step {
         if !writes.is_empty() {
@@ -334,9 +337,9 @@ fn apply(
             let mut part = Part::decode(part.bytes())
                 .map_err(|error| BrokenInvariant { epoch: *epoch, problem: error.to_string() })?;
             part.position = position;
-            part.place(nodes, slot.partition, replica.schema());
+            part.place(nodes, slot.partition, schema);
             if let Some(clock) = clock {
-                part.stamp(clock, replica.schema());
+                part.stamp(clock, schema);
             }
             parts.push(part);
         }

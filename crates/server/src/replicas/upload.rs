@@ -259,11 +259,11 @@ impl Replicas {
         let (mut partitions, mut weak, mut edge_ends) = (Vec::new(), Vec::new(), 0);
         for (partition, placement) in (0..).map(PartitionId).zip(&graph.placements) {
             let uploads = uploads.get(&partition).map_or(&[][..], Vec::as_slice);
-            let agreed = uploads.iter().find_map(|&(_, upload)| {
+            let agreed = uploads.iter().find_map(|(_, upload)| {
                 let alike = uploads.iter().filter(|(_, other)| other.manifest == upload.manifest);
                 let receipts: Vec<Receipt> = alike.map(|&(receipt, _)| receipt).collect();
                 let has_it = |server| receipts.iter().any(|receipt| receipt.server == server);
-                placement.is_durable(has_it).then_some((upload, receipts))
+                placement.is_durable(has_it).then(|| (upload.clone(), receipts))
             });
             match agreed {
                 Some((Upload { manifest, nodes, edge_ends: ends, .. }, receipts)) => {

@@ -209,6 +209,7 @@ fn undo_commits(
                         | Checkpointed { .. }
                         | Command::Save { .. }
                         | Command::SetFeeds { .. }
+                        | Command::ChangeFeatures { .. }
                         | Command::Retry { .. }
                         | Pin { .. }
                         | Unpin { .. }

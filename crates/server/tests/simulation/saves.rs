@@ -194,7 +194,9 @@ fn the_replicas_take_turns_at_a_large_merge() {
         // Each job takes a random time, so the shortest of many shows how long a replica waits.
         let mut least_ms = [u32::MAX; 3];
         for number in 100..112 {
-            world.order(number, Work::Stripes { slot: 0 }).await;
+            world
+                .order(number, Work::Stripes { table: shoal_graph::TableId::LISTS, slot: 0 })
+                .await;
             let mut waited_ms = [0; 3];
             for _ in 0..2000 {
                 for (waited, replica) in waited_ms.iter_mut().zip(&replicas) {

@@ -228,7 +228,7 @@ impl Arbiter {
         clock: shoal_types::Time,
         active_since: shoal_types::Time,
     ) -> Settlement {
-        let settlement = Settlement { first_rows, existing };
+        let settlement = Settlement { first_rows, existing, ..Settlement::default() };
         active.iter_mut().for_each(|(_, node)| *node = settlement.handle(*node, owners));
         if !active.is_empty() || active_since < shoal_types::Time::MAX {
             self.recent_nodes += active.len();

@@ -134,7 +134,7 @@ impl Catalog {
         let (now, clock) = (self.state.now, self.clock.unwrap_or(Time::MIN));
         let Some(arbiter) = &mut self.arbiter else {
             let first_rows = self.register.add(births, epoch, now);
-            return Settlement { first_rows, existing: Vec::new() };
+            return Settlement { first_rows, ..Settlement::default() };
         };
         arbiter.release(commit.key);
         let first_rows = self.register.give_rows(&ruling.counts);
