@@ -53,3 +53,9 @@ end in six minutes, so the test allows one meeting for each side at a time. It h
 - A server that has stopped cannot serve an export after a restart, because starting needs the catalog.
 - A server without a seat knows only what its note has. That can lack the last 0.2 s, and a folder that has just been converted from format 10 has none until it has joined once. It then joins any catalog of its cluster, as before.
 - Waiting at a cold start for addresses on `--cluster` that the roster lacks would narrow the impossible case, but only for a list that is kept up to date. The documents say that it need not be, so this was not built.
+
+## Found by the first full run of the tests
+
+- A server that was told to stop first asked its catalog for the newest state. That catalog had often stopped already, so the server went on answering reads for the second that it waited. It now asks its own mirror first. The server that
+  tells the others no longer syncs its own note before it does.
+- A server that gave way stayed down if it could not write `catalog/seen`. Without that note it can only meet the same rival again, so it now carries on.

@@ -93,7 +93,10 @@ pub(crate) fn complete(
             // Otherwise it might join again the history that it has left.
             if let Some(rival) = &former.rival {
                 fs::create_dir(folder.catalog())?;
-                folder.note_seen(rival)?;
+                // It would then meet the same rival again, so the note is not worth staying down for.
+                if let Err(error) = folder.note_seen(rival) {
+                    tracing::warn!(%error, "cannot note which history this server has joined");
+                }
             }
         }
         Pending::Refound if has_next => {

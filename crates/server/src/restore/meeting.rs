@@ -122,7 +122,7 @@ impl Server {
             return Err("it is about to change its history".into());
         }
         let side = self.side().await?;
-        if side.cluster.is_none() || side.cluster != self.peers.charter().map(|it| it.cluster) {
+        if !self.is_ours(&side) {
             return Ok(None);
         }
         if other.cluster.is_some() && side.has_parted_from(other) {
@@ -135,21 +135,33 @@ impl Server {
         Ok(Some(side))
     }
 
+    /// Whether this is a history of the cluster that the server runs in.
+    fn is_ours(&self, side: &Side) -> bool {
+        side.cluster.is_some() && side.cluster == self.peers.charter().map(|it| it.cluster)
+    }
+
     /// Stops this server and all others of its history.
     async fn stop_side(&self, rival: Side) -> Result<(), String> {
         let (request, everyone) = (Step::Stop(rival.clone().into()).request(), self.everyone());
-        let stopped = self.stop_for(rival).await;
         let tell =
             |address| timeout(PROMPT, self.peers.ask::<Result<(), String>>(address, &request));
         join_all(everyone.iter().map(String::as_str).map(tell)).await;
-        stopped
+        // This server has told itself too, so that its disk held up no other's stop. That call may have failed.
+        self.stop_for(rival).await
     }
 
     /// Takes the step [`Step::Stop`]. A server that lags may not be on either side yet.
     pub(super) async fn stop_for(&self, rival: Side) -> Result<(), String> {
-        if self.folder.rival().is_ok_and(|noted| noted.is_some())
-            || !self.be_met(&rival, false).await?.is_some_and(|own| own.has_parted_from(&rival))
-        {
+        if self.folder.rival().is_ok_and(|noted| noted.is_some()) {
+            return Ok(());
+        }
+        // The mirror is asked first. The catalog may have stopped already, and this server would go on
+        // answering reads while it waited for that.
+        let mirrored = self.side_with(None)?;
+        let is_parted = |own: &Side| self.is_ours(own) && own.has_parted_from(&rival);
+        if is_parted(&mirrored) && !self.member.hold().is_leaving() {
+            self.peers.hear_of_another_history(&rival.address);
+        } else if !self.be_met(&rival, false).await?.as_ref().is_some_and(is_parted) {
             return Ok(());
         }
         self.member.hold().stop_for(rival.clone());

@@ -64,7 +64,7 @@ pub(super) struct LogSummary {
 shoal_wire::message! { LogSummary { 1: end, 2: removed, 3: side } }
 
 /// A member's whole log, committed or not.
-struct Logged {
+pub(super) struct Logged {
     end: (u64, u64),
     voters: Vec<String>,
     /// The root catalog after its last entry.
@@ -126,7 +126,7 @@ impl Server {
 
     /// The same without the catalog's word: from the log, the mirror or the folder's note, whichever goes
     /// furthest.
-    fn side_with(&self, logged: Option<&Logged>) -> Result<Side, String> {
+    pub(super) fn side_with(&self, logged: Option<&Logged>) -> Result<Side, String> {
         let mirrored = self.mirror.state();
         let side = match logged.and_then(|it| Some((it, it.committed?))) {
             Some((Logged { root, voters, .. }, committed)) => {
