@@ -44,3 +44,6 @@ With only the later writes timed, the old workload was refused in 1.5 to 1.7 s i
 The header `shoal-new-nodes` came later. Another tester raised a server's limit in 48 steps, and no write of 300,000 new nodes that was refused with the header was then taken without it.
 Every repeat of a committed write was acknowledged, even with a count of four billion in the header. So it was in full clusters of unequal servers and with a server of 3343da7, where no refused write appeared,
 although with that server two of six refusals took 18 s on a busy machine.
+
+**On format 11** the header `shoal-new-nodes` is gone, since a full gateway asks its neighbors itself. Both scripts still fail, at a load of about 110: the first with 1.6 to 26 s, and the second with 2.9 to 9.7 s.
+A gateway had also begun to refuse an unread write for good by its counts alone, which kept a full window's clock from following that writer. Such a write is now told that memory is full, as it was before.

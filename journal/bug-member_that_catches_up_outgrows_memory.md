@@ -32,3 +32,6 @@ Refusing new nodes from then on does not help, since these were committed before
 **Cost.** None.
 
 **Review.** There is no fix to review. The script showed the bug in three of three runs.
+
+**On format 11** the peak is 195 MiB, as before. Two more designs were rejected on paper. A needed member could decline entries that do not fit, but the catalog would then stop for good, since the list empties only as entries commit.
+And the log and the list could be mapped from files, but so would the snapshot and the log at a restart have to be, and a failing disk would then kill the process.
