@@ -36,13 +36,17 @@ fn main() {
         after: Incarnation(0),
         zone: None,
         versions: shoal_protocol::version::Versions::own(),
+        memory_bytes: 0,
     };
     let found =
         [Command::Found { cluster: ClusterId(1), addresses }].into_iter().chain((0..5).map(start));
     let (name, schema) = ("default".to_owned(), Box::new(rig::schema(GRAPH.0, 5)));
     apply(
         &mut catalogs,
-        found.map(order).chain([Order::BeginImport { name, schema, fingerprint: 1 }]).collect(),
+        found
+            .map(order)
+            .chain([Order::BeginImport { name, schema, fingerprint: 1, width: 0 }])
+            .collect(),
     );
     apply(&mut catalogs, vec![order(rig.import(GRAPH.0, &[0, 1, 2, 3, 4]))]);
 

@@ -68,6 +68,8 @@ pub enum Command {
         zone: Option<String>,
         /// The format versions that its program supports. They must include the one in use.
         versions: Versions,
+        /// The memory that its process can have.
+        memory_bytes: u64,
     },
     /// Begins to use the newest format version that every server on the roster supports.
     Upgrade,
@@ -102,6 +104,8 @@ pub enum Command {
         schema: Schema,
         /// A hash of the input and of the options that shape the files.
         fingerprint: u64,
+        /// How many partitions fit on a server with room to spare. It is zero if servers take no readers.
+        width: u32,
     },
     /// Commits an import, so that the uploaded graph becomes epoch 1.
     CommitImport {
@@ -170,6 +174,23 @@ pub enum Command {
         from: Option<ServerId>,
         /// Where the new one is built.
         to: ServerId,
+    },
+    /// Makes these the only partitions of which a server has [readers](crate::readers). It leaves alone
+    /// those in which the server votes.
+    SetReaders {
+        /// The server.
+        server: ServerId,
+        /// The partitions.
+        partitions: Vec<PartitionId>,
+    },
+    /// A server says how many replicas it has room to spare for, and which of its readers can answer.
+    Offer {
+        /// The server that reports this.
+        by: Receipt,
+        /// Voters count too.
+        places: u32,
+        /// The partitions of those readers.
+        ready: Vec<PartitionId>,
     },
     /// Gives up a move, whose target cannot finish it.
     CancelMove {
@@ -285,13 +306,14 @@ pub enum Command {
 shoal_wire::oneof! {
     Command {
         1: Found { 1: cluster, 2: addresses }, 2: Restore { 1: cluster, 2: overruled },
-        3: Add { 1: address }, 4: Start { 1: server, 2: after, 3: zone, 4: versions }, 5: Upgrade,
+        3: Add { 1: address }, 4: Start { 1: server, 2: after, 3: zone, 4: versions, 5: memory_bytes }, 5: Upgrade,
         6: SetSilent { 1: server, 2: silent }, 7: SetShortOfSpace { 1: by, 2: short },
-        8: SetStanding { 1: server, 2: standing }, 9: BeginImport { 1: schema, 2: fingerprint },
+        8: SetStanding { 1: server, 2: standing }, 9: BeginImport { 1: schema, 2: fingerprint, 3: width },
         10: CommitImport { 1: graph, 2: partitions, 3: edges }, 11: AbortImport(1: it),
         12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
         15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce },
         17: Unpin { 1: name, 2: nonce }, 18: Checkpointed { 1: by, 2: checkpoints },
+        70: SetReaders { 1: server, 2: partitions }, 71: Offer { 1: by, 2: places, 3: ready },
         40: Save { 1: by, 2: saves },
         19: BeginMove { 1: partition, 2: from, 3: to }, 20: CancelMove { 1: partition, 2: moving },
         21: FinishMove { 1: by, 2: partition, 3: durable }, 22: Settle(1: a, 2: b),

@@ -10,6 +10,10 @@
 //! servers should be linked by a short chain of shared partitions, so that clients can shift a busy
 //! server's load to the whole cluster. The first server of each copyset is never swapped: with as many
 //! partitions as servers, server `p` holds partition `p`.
+//!
+//! A large cluster with more servers than partitions leaves most of them to [readers](crate::readers).
+//! Each band of partitions then gets three servers of its own, so that a write, and the confirmation of a
+//! batch's epoch, call few servers.
 
 use std::collections::BTreeMap;
 
@@ -18,7 +22,8 @@ use shoal_types::PartitionId;
 use shoal_types::mix;
 
 use crate::placement::REPLICAS;
-use crate::spread::{Spread, pair};
+use crate::readers::MOST_PLACES;
+use crate::spread::{Spread, gathers_voters, pair};
 use crate::{Layout, Placement, Standing};
 
 /// On a ring of up to this many servers, each already shares a partition with almost all the others, so
@@ -41,22 +46,54 @@ pub(crate) fn servers(layout: &Layout) -> Vec<ServerId> {
 }
 
 /// Places every partition on `servers`, of which there must be at least one.
-pub(crate) fn place(layout: &Layout, partitions: u32, servers: &[ServerId]) -> Vec<Placement> {
+pub(crate) fn place(
+    layout: &Layout,
+    partitions: u32,
+    width: u32,
+    servers: &[ServerId],
+) -> Vec<Placement> {
     let partitions = partitions as usize;
+    let width = width.min(MOST_PLACES) as usize;
+    if width > 0
+        && gathers_voters(layout, partitions)
+        && REPLICAS * partitions.div_ceil(width) <= servers.len()
+    {
+        return in_bands(layout, partitions, width, servers);
+    }
     let mut copysets = Copysets::ring(layout, partitions.min(servers.len()), servers);
     copysets.shuffle(servers.len() > SMALL_RING);
-    let placement = |partition: usize| Placement {
-        replicas: copysets.sets[partition * copysets.sets.len() / partitions].clone(),
-        moving: None,
-        placed: layout.version,
+    let placement = |partition: usize| {
+        let replicas = copysets.sets[partition * copysets.sets.len() / partitions].clone();
+        Placement::new(replicas, layout.version)
     };
     // If the copysets have unequal numbers of partitions, or the zones differ in size, the result is
     // still a little uneven. Correct that by moving single replicas.
-    let mut spread = Spread::new(layout, (0..partitions).map(placement).collect());
+    let mut spread = Spread::new(layout, (0..partitions).map(placement).collect()).evenly();
     while let Some(step) = spread.improve(servers) {
         spread.make(step);
     }
     spread.into_placements()
+}
+
+/// Gives each run of `width` partitions three servers of its own.
+fn in_bands(
+    layout: &Layout,
+    partitions: usize,
+    width: usize,
+    servers: &[ServerId],
+) -> Vec<Placement> {
+    let bands = partitions.div_ceil(width);
+    let mut spread = Spread::new(layout, vec![Placement::new(Vec::new(), layout.version); bands]);
+    for band in (0..bands as u32).map(PartitionId).flat_map(|band| [band; REPLICAS]) {
+        spread.replace(band, None, servers).into_iter().for_each(|step| spread.make(step));
+    }
+    let bands = spread.into_placements();
+    let placement = |partition: usize| {
+        let mut placement = bands[partition / width].clone();
+        placement.replicas.rotate_left(partition % REPLICAS);
+        placement
+    };
+    (0..partitions).map(placement).collect()
 }
 
 /// In an unfinished import, replaces the servers that are down in each partition that has no majority

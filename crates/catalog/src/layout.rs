@@ -66,11 +66,15 @@ pub struct Server {
     pub silent_since: Option<Time>,
     /// Whether it lacks the disk or the memory for another replica.
     pub short_of_space: bool,
+    /// The memory that its process could have when it last started, or zero if that is not known.
+    pub memory_bytes: u64,
+    /// How many replicas of this graph it has last [offered](crate::Command::Offer) to hold.
+    pub places: Option<u32>,
 }
 shoal_wire::message! {
     Server {
         1: address, 2: zone, 3: incarnation, 4: versions, 5: standing, 6: silent_since,
-        7: short_of_space
+        7: short_of_space, 10: memory_bytes, 11: places
     }
 }
 
@@ -139,12 +143,30 @@ impl Layout {
             .filter(|(_, server)| server.standing != Standing::Removed)
     }
 
+    /// The servers that should hold replicas.
+    pub fn serving(&self) -> impl Iterator<Item = (ServerId, &Server)> {
+        self.roster().filter(|(_, server)| server.standing == Standing::Serving)
+    }
+
+    /// The memory of the smallest server that has started.
+    pub fn least_memory_bytes(&self) -> Option<u64> {
+        self.roster().map(|(_, server)| server.memory_bytes).filter(|&bytes| bytes > 0).min()
+    }
+
     /// Where each partition is; empty until an import is begun.
     pub fn placements(&self) -> &[Placement] {
         self.graph.as_ref().map_or(&[], |graph| &graph.placements)
     }
 
-    /// The partitions of which a server has a replica, or is building one.
+    /// The partitions of which a server has a voter or a reader, or is building one.
+    pub fn kept_by(&self, server: ServerId) -> impl Iterator<Item = PartitionId> + '_ {
+        let placements = (0..).map(PartitionId).zip(self.placements());
+        placements
+            .filter(move |(_, it)| it.is_held_by(server) || it.is_read_by(server))
+            .map(|(partition, _)| partition)
+    }
+
+    /// The partitions of which a server has a voter, or is building one.
     pub fn held_by(&self, server: ServerId) -> impl Iterator<Item = PartitionId> + '_ {
         let placements = (0..).map(PartitionId).zip(self.placements());
         placements

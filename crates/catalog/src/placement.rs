@@ -4,6 +4,9 @@
 //! From the first step on, a write needs a majority both of the replicas as they are and of the
 //! replicas as they will be. The second step waits until the new replica has on its disk every write
 //! from before the first. So a move can be finished or cancelled at any moment.
+//!
+//! All of that is about the *voters*. A partition may also have [readers](crate::readers), which are sent
+//! no part and count towards no majority.
 
 use shoal_protocol::ServerId;
 use shoal_types::Epoch;
@@ -11,18 +14,33 @@ use shoal_types::Epoch;
 /// How many replicas a partition has, where there are that many servers.
 pub(crate) const REPLICAS: usize = 3;
 
+/// How many readers fetch their parts from one replica.
+const FAN_OUT: usize = 4;
+
 /// One partition's replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Placement {
-    /// The servers that hold a replica. Only these answer reads.
+    /// The servers that hold a voter. Only these make up a majority.
     pub replicas: Vec<ServerId>,
     /// A replica that is being built.
     pub moving: Option<Move>,
-    /// The [version of the catalog's layout](crate::Layout::version) in which this placement last
-    /// changed.
+    /// The [version of the catalog's layout](crate::Layout::version) in which this placement's voters
+    /// last changed.
     pub(crate) placed: u64,
+    /// The replicas that do not vote, oldest first. One of them may also be the target of the move.
+    pub readers: Vec<Reader>,
 }
-shoal_wire::message! { Placement { 1: replicas, 2: moving, 3: placed } }
+shoal_wire::message! { Placement { 1: replicas, 2: moving, 3: placed, 10: readers } }
+
+/// A replica that answers reads, and does not vote.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Reader {
+    /// Where it is.
+    pub server: ServerId,
+    /// Whether its server has said that it can answer.
+    pub is_ready: bool,
+}
+shoal_wire::message! { Reader { 1: server, 2: is_ready } }
 
 /// A replica that is being built.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,14 +55,65 @@ pub struct Move {
 shoal_wire::message! { Move { 1: from, 2: to, 3: since } }
 
 impl Placement {
+    pub(crate) fn new(replicas: Vec<ServerId>, placed: u64) -> Self {
+        Self { replicas, moving: None, placed, readers: Vec::new() }
+    }
+
+    /// A number that changes whenever the voters do.
+    pub fn placed(&self) -> u64 {
+        self.placed
+    }
+
     /// The servers that a part is sent to: the replicas, and the one being built.
     pub fn holders(&self) -> impl Iterator<Item = ServerId> + '_ {
         self.replicas.iter().copied().chain(self.moving.map(|moving| moving.to))
     }
 
-    /// Whether a server has a replica, or is building one.
-    pub(crate) fn is_held_by(&self, server: ServerId) -> bool {
+    /// Whether a server has a voter, or is building one.
+    pub fn is_held_by(&self, server: ServerId) -> bool {
         self.holders().any(|holder| holder == server)
+    }
+
+    /// Whether a server has a reader, or is building one.
+    pub fn is_read_by(&self, server: ServerId) -> bool {
+        self.readers.iter().any(|reader| reader.server == server)
+    }
+
+    /// The servers that keep a replica of either kind, or are building one.
+    pub fn keepers(&self) -> impl Iterator<Item = ServerId> + '_ {
+        let readers = self.readers.iter().map(|reader| reader.server);
+        self.holders().chain(readers.filter(|&server| !self.is_held_by(server)))
+    }
+
+    /// The readers that can answer.
+    pub fn ready_readers(&self) -> impl Iterator<Item = ServerId> + '_ {
+        self.readers.iter().filter(|reader| reader.is_ready).map(|reader| reader.server)
+    }
+
+    /// The servers that a replica asks for parts and files, in order. There are only a few, however many
+    /// readers there are.
+    ///
+    /// The readers that are `up` form a tree below the voters, and each first asks the one above it. One
+    /// that is being built first asks a replica that no other is copying.
+    pub fn sources_for(&self, own: ServerId, up: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
+        let readers = |is_ready| {
+            let those = self.readers.iter().filter(|it| it.is_ready == is_ready);
+            let those = those.map(|it| it.server).filter(|&it| !self.is_held_by(it));
+            Vec::from_iter(those.filter(|&it| it == own || up(it)))
+        };
+        let (ready, voters) = (readers(true), self.replicas.len());
+        let tree = [&self.replicas[..], &ready].concat();
+        let place = |among: &[ServerId]| among.iter().position(|&it| it == own);
+        let (place, above) = match (place(&ready), place(&readers(false))) {
+            (Some(at), _) => (at, if at < voters * FAN_OUT { at % voters } else { at / FAN_OUT }),
+            (_, Some(at)) => (at, tree.len() - 1 - at % tree.len()),
+            _ => {
+                let others = self.holders().filter(|&it| it != own);
+                return others.chain(ready.into_iter().take(REPLICAS)).collect();
+            }
+        };
+        let others = (0..voters).map(|step| (place + step) % voters).filter(|&at| at != above);
+        [above].into_iter().chain(others).map(|at| tree[at]).collect()
     }
 
     /// The replicas as they will be once the move, if any, is finished.
@@ -57,6 +126,7 @@ impl Placement {
     pub(crate) fn finish_move(&mut self) {
         self.replicas = self.future().collect();
         self.moving = None;
+        self.readers.retain(|reader| !self.replicas.contains(&reader.server));
     }
 
     /// Whether a part that these servers have synced may be committed.

@@ -1,10 +1,12 @@
 //! Decides which replicas should move next.
 //!
 //! The leader calls this every second or so. It keeps no state between calls, so a new leader carries
-//! on where the last one stopped. First come the partitions that lack a replica, or have one on a
+//! on where the last one stopped. First come the partitions that have lost their majority, which wait
+//! for only a hundredth of the usual time. Next come those that lack a replica, or have one on a
 //! server that is *lost* (silent for too long) or *draining* (told by an operator to give up its
 //! replicas). Then replicas are separated that share a *zone*, which is a group of machines that may
-//! fail together. Last the load is evened out, which is how an added server gets its share.
+//! fail together. Last the load is evened out, which is how an added server gets its share. The places
+//! that are left go to [readers](crate::readers).
 //!
 //! A server whose disk fails still answers, and cannot tell the catalog by itself. So the leader names
 //! the servers that it has found to be *failing*, and they are given no replica and no seat.
@@ -17,7 +19,7 @@ use shoal_types::{Epoch, PartitionId};
 
 use crate::placement::REPLICAS;
 use crate::spread::{Spread, Step};
-use crate::{Command, Layout, Standing, State};
+use crate::{Command, Layout, Standing, State, readers};
 
 /// The number of catalog members, if the cluster has that many servers.
 pub const SEATS: usize = 5;
@@ -38,6 +40,9 @@ const MAX_MOVES: usize = 64;
 /// A move is cancelled once the server that is to get the replica has been silent this long. A shorter
 /// silence may be only a restart. It is not waited out if the partition's writes would have to wait too.
 const TARGET_PATIENCE: Duration = Duration::from_secs(30);
+
+/// A partition without a majority stops every batch, so it waits for its servers this many times less long.
+const URGENCY: u32 = 100;
 
 /// Returns commands that bring the cluster nearer to having three replicas of every partition, evenly
 /// spread.
@@ -60,8 +65,15 @@ pub fn plan(state: &State, replace_after: Duration, failing: &BTreeSet<ServerId>
         }
     }
     let mut spread = Spread::new(layout, layout.placements().to_vec());
+    let is_split = is_split(layout);
+    let is_gone = |id| {
+        let silent_since = layout.servers[&id].silent_since.filter(|_| !is_split);
+        silent_since.is_some_and(|since| state.now.since(since) >= replace_after / URGENCY)
+    };
+    let before_moves = commands.len();
     for _ in 0..MAX_MOVES {
-        let restoring = spread.restore(&spread.with_room(MAX_RESTORING, failing));
+        let targets = spread.with_room(MAX_RESTORING, failing);
+        let restoring = spread.revive(&targets, is_gone).or_else(|| spread.restore(&targets));
         let improving = || spread.improve(&spread.with_room(MAX_IMPROVING, failing));
         let Some(step) = restoring.or_else(improving) else {
             break;
@@ -69,6 +81,10 @@ pub fn plan(state: &State, replace_after: Duration, failing: &BTreeSet<ServerId>
         spread.begin(step, state.newest());
         let Step { partition, from, to } = step;
         commands.push(Command::BeginMove { partition, from, to });
+    }
+    // The next plan will know of the places that these moves take.
+    if commands.len() == before_moves {
+        commands.extend(readers::plan(layout, |id| failing.contains(&id)));
     }
     commands
 }
@@ -166,15 +182,19 @@ fn seat_count(layout: &Layout) -> usize {
     if is_lopsided { FEWER_SEATS } else { SEATS }
 }
 
-/// Declares lost the servers that have been silent too long. It does nothing if half or more are
-/// silent, since that suggests a split network, and the rest would have no room for their replicas.
+/// Whether half or more of the servers are silent. That suggests a split network, and the rest would have
+/// no room for their replicas.
+fn is_split(layout: &Layout) -> bool {
+    let silent = layout.serving().filter(|(_, server)| server.silent_since.is_some());
+    2 * silent.count() >= layout.serving().count()
+}
+
+/// Declares lost the servers that have been silent too long, unless the network [seems split](is_split).
 fn give_up(state: &State, replace_after: Duration) -> Vec<Command> {
-    let serving =
-        || state.layout.roster().filter(|(_, server)| server.standing == Standing::Serving);
-    let silent = || serving().filter_map(|(id, server)| Some((id, server.silent_since?)));
-    if 2 * silent().count() >= serving().count() {
+    if is_split(&state.layout) {
         return Vec::new();
     }
-    let overdue = silent().filter(|&(_, since)| state.now.since(since) >= replace_after);
+    let silent = state.layout.serving().filter_map(|(id, server)| Some((id, server.silent_since?)));
+    let overdue = silent.filter(|&(_, since)| state.now.since(since) >= replace_after);
     overdue.map(|(server, _)| Command::SetStanding { server, standing: Standing::Lost }).collect()
 }

@@ -85,7 +85,7 @@ impl Checkpoints {
                     self.0.get(&(partition, server)).is_some_and(|&epoch| epoch >= record.epoch)
                 };
                 let placement = &state.layout.placements()[partition.index()];
-                placement.holders().all(holds) || (overdue && placement.is_durable(holds))
+                placement.keepers().all(holds) || (overdue && placement.is_durable(holds))
             });
             if !needless {
                 return;

@@ -5,6 +5,10 @@
 //! different zones. Every server holds the same number, which is called its *load*. The second aim
 //! gives way where it would give a server more than twice the mean load. That would happen to a server
 //! that is alone in its zone, beside two large zones, since it would get a replica of every partition.
+//!
+//! All of this is about voters. A large cluster that has [readers](crate::readers) evens out its work with
+//! those, and moves a voter for the sake of load only if its server has more than it has room for. So it
+//! gains no pairs of servers whose loss stops reads as it grows.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -13,7 +17,16 @@ use shoal_protocol::ServerId;
 use shoal_types::{Epoch, PartitionId};
 
 use crate::placement::REPLICAS;
+use crate::readers::{self, MOST_PLACES};
 use crate::{Layout, Move, Placement, Standing};
+
+/// In a cluster of up to this many servers, almost any two share a partition however the voters lie.
+const SMALL_CLUSTER: usize = 8;
+
+/// Whether the voters of this many partitions are best kept on few servers.
+pub(crate) fn gathers_voters(layout: &Layout, partitions: usize) -> bool {
+    readers::are_wanted_for(layout, partitions.max(SMALL_CLUSTER))
+}
 
 /// One move of a replica.
 #[derive(Clone, Copy, Debug)]
@@ -33,6 +46,7 @@ pub(crate) struct Spread<'a> {
     shared: BTreeMap<(ServerId, ServerId), isize>,
     /// No server is given more replicas than this for the sake of zones.
     ceiling: isize,
+    gathers_voters: bool,
 }
 
 impl<'a> Spread<'a> {
@@ -40,9 +54,16 @@ impl<'a> Spread<'a> {
         let serving = layout.roster().filter(|(_, server)| server.standing == Standing::Serving);
         let mean = (REPLICAS * placements.len()).div_ceil(serving.count().max(1));
         let (replicas, shared) = Default::default();
-        let mut spread = Self { layout, placements, replicas, shared, ceiling: 2 * mean as isize };
+        let (ceiling, gathers_voters) =
+            (2 * mean as isize, gathers_voters(layout, placements.len()));
+        let mut spread = Self { layout, placements, replicas, shared, ceiling, gathers_voters };
         (0..spread.placements.len()).for_each(|index| spread.count(index, 1));
         spread
+    }
+
+    /// Has voters spread over all servers, even if that leaves none to readers.
+    pub fn evenly(self) -> Self {
+        Self { gathers_voters: false, ..self }
     }
 
     pub fn into_placements(self) -> Vec<Placement> {
@@ -53,7 +74,8 @@ impl<'a> Spread<'a> {
     /// fewer replicas than `limit`.
     pub fn with_room(&self, limit: usize, failing: &BTreeSet<ServerId>) -> Vec<ServerId> {
         let mut building = BTreeMap::<ServerId, usize>::new();
-        for moving in self.placements.iter().filter_map(|placement| placement.moving) {
+        let copying = |it: &Placement| it.moving.filter(|moving| !is_ready_at(it, moving.to));
+        for moving in self.placements.iter().filter_map(copying) {
             *building.entry(moving.to).or_default() += 1;
         }
         let available =
@@ -89,25 +111,41 @@ impl<'a> Spread<'a> {
         })
     }
 
+    /// A move that gives a majority back to a partition whose voters are `gone`.
+    pub fn revive(&self, targets: &[ServerId], gone: impl Fn(ServerId) -> bool) -> Option<Step> {
+        self.at_rest().find_map(|(partition, replicas)| {
+            let placement = &self.placements[partition.index()];
+            let has_source = placement.keepers().any(|id| self.layout.is_available(id));
+            let from = replicas.iter().copied().filter(|&id| gone(id));
+            let from = from.min_by_key(|id| self.layout.servers[id].silent_since);
+            let is_lost = !placement.is_durable(|id| !gone(id));
+            self.replace(partition, from.filter(|_| is_lost && has_source).map(Some)?, targets)
+        })
+    }
+
     /// A move that separates two replicas in one zone, or else one that evens out the load.
     pub fn improve(&self, targets: &[ServerId]) -> Option<Step> {
         self.separate(targets).or_else(|| self.even_out(targets))
     }
 
-    /// The move of a partition's replica to the target that suits it best.
+    /// The move of a partition's replica to the target that suits it best. A reader of the partition has
+    /// nothing to copy, and of those the best is one that votes beside the same servers already.
     pub fn replace(
         &self,
         partition: PartitionId,
         from: Option<ServerId>,
         targets: &[ServerId],
     ) -> Option<Step> {
-        let replicas = &self.placements[partition.index()].replicas;
+        let placement = &self.placements[partition.index()];
+        let replicas = &placement.replicas;
         // Break ties towards the last server, since the first ones are usually the catalog's members
         // too.
         let targets = targets.iter().rev().copied().filter(|to| !replicas.contains(to));
         let to = targets.min_by_key(|&to| {
-            let (is_full, load) = (self.load(to) >= self.ceiling, self.load(to));
-            (is_full, self.in_zone_of(to, replicas, from), load, self.shared(to, replicas))
+            let (load, shared) = (self.load(to), self.shared(to, replicas));
+            let as_reader = is_ready_at(placement, to).then_some(shared);
+            let is_full = load >= self.ceiling && as_reader.is_none();
+            (is_full, self.in_zone_of(to, replicas, from), Reverse(as_reader), load, shared)
         })?;
         Some(Step { partition, from, to })
     }
@@ -118,7 +156,9 @@ impl<'a> Spread<'a> {
             let crowded = replicas.iter().copied().filter(|&id| crowding(id, id) > 0);
             let from = crowded.max_by_key(|&id| self.load(id))?;
             self.replace(partition, Some(from), targets).filter(|step| {
-                crowding(step.to, from) < crowding(from, from) && self.load(step.to) < self.ceiling
+                crowding(step.to, from) < crowding(from, from)
+                    && (self.load(step.to) < self.ceiling
+                        || is_ready_at(&self.placements[partition.index()], step.to))
             })
         })
     }
@@ -140,15 +180,20 @@ impl<'a> Spread<'a> {
         });
         let allowed = choices.filter(|&(_, replicas, from)| {
             let crowding = |server| self.in_zone_of(server, replicas, Some(from));
-            self.load(from) >= self.load(to) + 2 && crowding(to) <= crowding(from)
+            self.load(from) >= self.load(to) + 2
+                && self.is_overloaded(from)
+                && crowding(to) <= crowding(from)
         });
-        // Take a replica from the most loaded server, of the partition whose other servers are the most
-        // loaded too. Prefer not to move a partition's first replica, because trainers on that host may
+        // First take a replica whose fellows both share a partition with the target already, since that
+        // makes no new pair of servers whose loss stops reads. Otherwise take one from the most loaded
+        // server, of the partition whose other servers are the most loaded too. Prefer not to move a partition's first replica, because trainers on that host may
         // be taking their seeds from it.
         let (partition, _, from) = allowed.min_by_key(|&(_, replicas, from)| {
             let idlest = replicas.iter().map(|&id| self.load(id)).min();
             let shared = self.shared(to, replicas);
-            (Reverse(self.load(from)), Reverse(idlest), from == replicas[0], shared)
+            let adds_pair = replicas.iter().any(|&id| id != from && self.shared(to, &[id]) == 0);
+            let adds_pair = adds_pair && self.replicas.len() > SMALL_CLUSTER;
+            (adds_pair, Reverse(self.load(from)), Reverse(idlest), from == replicas[0], shared)
         })?;
         Some(Step { partition, from: Some(from), to })
     }
@@ -169,6 +214,12 @@ impl<'a> Spread<'a> {
 
     fn load(&self, server: ServerId) -> isize {
         self.replicas.get(&server).copied().unwrap_or(0)
+    }
+
+    fn is_overloaded(&self, server: ServerId) -> bool {
+        // A server that has yet to offer its places is about to.
+        let places = self.layout.servers[&server].places.unwrap_or(MOST_PLACES);
+        !self.gathers_voters || self.load(server) > places as isize
     }
 
     fn shared(&self, server: ServerId, peers: &[ServerId]) -> isize {
@@ -196,6 +247,10 @@ impl<'a> Spread<'a> {
             }
         }
     }
+}
+
+fn is_ready_at(placement: &Placement, server: ServerId) -> bool {
+    placement.ready_readers().any(|reader| reader == server)
 }
 
 /// The same key for two servers in either order.

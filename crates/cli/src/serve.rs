@@ -46,6 +46,13 @@ pub struct Args {
     /// How long a server may be unreachable before its replicas are rebuilt on other servers.
     #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
     replace_after: Duration,
+    // This keeps the cluster at three copies of the graph, which saves their disk and the work of applying
+    // writes to them. It is off because readers are what makes added servers add batches. Turn it on if
+    // the servers' spare memory is needed for something else. See journal/readers.md.
+    /// Hold only a share of three copies of each graph, and no further replicas that serve reads. Give it
+    /// to every server.
+    #[arg(long, env = "SHOAL_NO_READERS", value_parser = clap::builder::FalseyValueParser::new())]
+    no_readers: bool,
     // Keys keep strangers from reading or changing the graph. In benchmarks/fixes a job made 70
     // batches a second with TLS, and 92 over plain sockets. They are off because they must first be
     // made and handed out. Use them on any server that listens beyond loopback. See
@@ -72,6 +79,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster_name,
         retention,
         replace_after,
+        no_readers,
         keys,
         insecure,
     } = args;
@@ -89,6 +97,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         cluster_name: cluster_name.unwrap_or_default(),
         retention,
         replace_after,
+        takes_readers: !no_readers,
         keys,
         insecure,
     };

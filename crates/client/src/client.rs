@@ -161,9 +161,9 @@ impl Client {
     pub fn local_partitions(&self) -> Vec<PartitionId> {
         let (map, process) = (self.cluster.map.load(), self.cluster.process.get());
         let health = lock(&process.health);
-        let is_local = |&server: &ServerId| health.location(server) == Location::Local;
+        let is_local = |server| health.location(server) == Location::Local;
         let all = (0..self.schema().partitions).map(PartitionId);
-        all.filter(|&partition| map.replicas(partition).iter().any(is_local)).collect()
+        all.filter(|&partition| map.answerers(partition).any(is_local)).collect()
     }
 
     /// Reads the newest epoch, and [hands over](Self::hand_over) the answer.

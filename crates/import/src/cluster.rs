@@ -92,10 +92,12 @@ impl<'a> Cluster<'a> {
     pub fn begin(&self, plan: &Plan<'_>) -> Result<Placement, Error> {
         let schema = plan.schema(GraphId::default());
         let encoded = shoal_wire::encode(&schema);
+        let partitions = (0..schema.partitions).map(PartitionId);
         let request = BeginImportRequest {
             name: self.options.graph.clone(),
             schema: encoded.into(),
             fingerprint: plan.fingerprint(),
+            partition_bytes: partitions.map(|it| plan.bytes(it)).max().unwrap_or(0),
         };
         let reply = self.ask_any(async |mut client| client.begin(request.clone()).await)?;
         if reply.partitions.len() != schema.partitions as usize {

@@ -12,6 +12,7 @@
 mod cluster;
 mod error;
 mod share;
+mod sizing;
 mod upload;
 
 use std::collections::BTreeMap;
@@ -39,7 +40,7 @@ const MAX_ROUNDS: usize = 5;
 pub struct Options {
     /// The name that the graph gets in the cluster.
     pub graph: String,
-    /// How many partitions to make. By default, one for each server.
+    /// How many partitions to make. By default, that follows the graph's size and the servers' memory.
     pub partitions: Option<u32>,
     /// The settings that shape the graph, and the resources that building it may use.
     pub build: shoal_partition::Options,
@@ -107,7 +108,8 @@ pub fn import_with_progress(
             "the cluster holds a graph of this name already: checking whether it is this one",
         );
     }
-    let partitions = options.partitions.unwrap_or(survey.servers);
+    let partitions =
+        options.partitions.unwrap_or_else(|| sizing::partitions(&survey, source.shape()));
     let plan = Plan::new(source, partitions, &options.build, progress)?;
     let names = source
         .names()

@@ -47,11 +47,19 @@ pub struct ClusterMap {
     pub servers: BTreeMap<ServerId, String>,
     /// For each partition, the replicas that count towards its majority: not those still being built.
     pub placement: Vec<Vec<ServerId>>,
+    /// For each partition, the replicas that answer reads too, but count towards no majority.
+    pub readers: Vec<Vec<ServerId>>,
 }
-shoal_wire::message! { ClusterMap { 1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest } }
+shoal_wire::message! { ClusterMap { 1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers } }
 
 impl ClusterMap {
-    /// The servers that hold a partition.
+    /// The servers that can answer for a partition: its voters, and then its readers.
+    pub fn answerers(&self, partition: PartitionId) -> impl Iterator<Item = ServerId> + Clone {
+        let readers = self.readers.get(partition.index()).into_iter().flatten();
+        self.replicas(partition).iter().chain(readers).copied()
+    }
+
+    /// The servers that vote in a partition.
     pub fn replicas(&self, partition: PartitionId) -> &[ServerId] {
         self.placement.get(partition.index()).map_or(&[], Vec::as_slice)
     }

@@ -45,6 +45,10 @@ pub struct ClusterStatus {
     pub servers: Vec<ServerStatus>,
     /// Every partition, in order.
     pub partitions: Vec<PartitionStatus>,
+    /// How many readers have yet to be placed or copied. Until none has, batches come more slowly than
+    /// they will.
+    #[serde(default)]
+    pub unfinished_readers: usize,
     /// The name of the graph that the epoch, counts, pins and partitions above are of.
     pub graph: Option<String>,
     /// Every graph of the cluster, in the order of their names.
@@ -181,8 +185,11 @@ pub struct ServerStatus {
     pub state: ServerState,
     /// Whether it should hold replicas and be a member of the catalog.
     pub standing: Standing,
-    /// The replicas that it has or is building.
+    /// The voting replicas that it has or is building.
     pub replicas: usize,
+    /// The replicas that only serve reads, likewise.
+    #[serde(default)]
+    pub readers: usize,
     /// Its CPU time over the last moments, in cores.
     pub cores_busy: f64,
     /// The read calls that it answered each second, over the same interval.
@@ -253,8 +260,11 @@ pub struct PartitionStatus {
     pub nodes: u64,
     /// The entries in their lists, likewise.
     pub entries: u64,
-    /// Its replicas, and last the one being built, if any.
+    /// Its voting replicas, and last the one being built, if any.
     pub replicas: Vec<ReplicaStatus>,
+    /// The replicas that only serve reads.
+    #[serde(default)]
+    pub readers: Vec<ReplicaStatus>,
 }
 
 impl PartitionStatus {

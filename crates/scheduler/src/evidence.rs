@@ -2,7 +2,8 @@
 //!
 //! A *witness* of a partition is a replica that has said that it holds the epoch. A read is returned
 //! only when a majority of the replicas of every partition that it touched are witnesses. Only answers
-//! to this read's own calls count, so the majority was reachable while the read ran.
+//! to this read's own calls count, so the majority was reachable while the read ran. Only voters count
+//! too: a *reader* may supply any of a read's bytes, and offer its epoch, but is never a witness.
 //!
 //! Every reply ends with a *report* of the epochs that the server holds. It also gives the server's
 //! *start epoch*: the newest epoch when it started or last opened a replica. A server that comes back

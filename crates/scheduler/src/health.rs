@@ -91,6 +91,8 @@ pub struct Health {
     usual_byte_s: Option<f32>,
     pub(crate) hosts: Hosts,
     pub(crate) window: Window,
+    /// Decides which of many replicas this client keeps to. It is the seed of its first read.
+    pub(crate) taste: Option<u64>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -121,11 +123,16 @@ impl Record {
 impl Default for Health {
     fn default() -> Self {
         let (servers, hosts, window) = Default::default();
-        Self { servers, usual_silence: 0.05, usual_byte_s: None, hosts, window }
+        Self { servers, usual_silence: 0.05, usual_byte_s: None, hosts, window, taste: None }
     }
 }
 
 impl Health {
+    /// Puts the servers in this client's own order, which never changes.
+    pub(crate) fn rank(&self, server: ServerId) -> u64 {
+        shoal_types::mix(self.taste.unwrap_or(0) ^ shoal_types::mix(server.0.into()))
+    }
+
     /// How long a call may be silent before another replica is asked.
     pub(crate) fn hedge_delay(&self) -> Duration {
         Duration::from_secs_f32(SILENCE_FACTOR * self.usual_silence)

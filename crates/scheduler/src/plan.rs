@@ -21,6 +21,8 @@ use crate::health::{Location, Opinion};
 /// The bounds on the fixed cost of a call. If it were higher, even large requests for rows would gather
 /// on a few servers, and clients that start together would all choose the same ones.
 const CALL_COST: (usize, usize) = (256 << 10, 1 << 20);
+/// A call that costs less than this is small.
+pub const SMALL_COST: usize = CALL_COST.0;
 /// Once a round has this many calls to keep servers busy, more would only add to its cost.
 const ENOUGH_CALLS: usize = 24;
 /// The fixed cost of a small call is this many times higher on a server that has already answered this
@@ -38,7 +40,8 @@ const LONGEST_CHAIN: usize = 8;
 pub struct Candidate {
     pub server: ServerId,
     pub opinion: Opinion,
-    /// Whether it has already answered a call of this read.
+    /// Whether its answer would add nothing to a majority, because it has already answered a call of this
+    /// read or does not vote.
     pub heard: bool,
 }
 
@@ -162,7 +165,7 @@ impl Plan {
             if count == 0 {
                 continue;
             }
-            let is_small = cost < CALL_COST.0;
+            let is_small = cost < SMALL_COST;
             let fixed_cost = match self.places.contains_key(&candidate.server) {
                 true => 0.0,
                 false => call_cost as f32 * if is_small && candidate.heard { HEARD } else { 1.0 },

@@ -27,6 +27,8 @@ pub struct Config {
     pub retention: Duration,
     /// How long a server may be silent before what it holds is rebuilt elsewhere.
     pub replace_after: Duration,
+    /// Whether the server may fill its spare memory with replicas that only serve reads.
+    pub takes_readers: bool,
     /// The folder of certificates and tokens. Without it, whoever can connect can do anything.
     pub keys: Option<PathBuf>,
     /// Whether it may listen beyond loopback without keys.

@@ -44,6 +44,15 @@ pub(crate) struct ClusterIdentity {
 shoal_wire::message! { ClusterIdentity { 1: cluster, 2: founders, 3: predecessors } }
 
 impl ClusterIdentity {
+    /// The identity without its list of founders, which may be as long as the cluster is large.
+    pub fn without_founders(&self) -> Self {
+        Self {
+            cluster: self.cluster,
+            founders: Vec::new(),
+            predecessors: self.predecessors.clone(),
+        }
+    }
+
     /// Whether this cluster came from the other by one restore or more.
     pub fn succeeds(&self, other: &Self) -> bool {
         self.predecessors.contains(&other.cluster)

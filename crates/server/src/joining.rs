@@ -12,8 +12,10 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::join_all;
 use futures::stream::FuturesUnordered;
+use rand::seq::IteratorRandom;
 use shoal_catalog::repair::SEATS;
 use shoal_catalog::{ClusterId, Command, Layout, Outcome, Receipt, Refusal, Standing};
+use shoal_graph::Memory;
 use shoal_protocol::version::Versions;
 use shoal_replication::{Role, Waiting};
 use tokio::task::spawn_blocking;
@@ -28,12 +30,18 @@ use crate::server::Server;
 const ATTEMPT: Duration = Duration::from_secs(5);
 /// How long another server has to answer a question that follows a greeting.
 const QUESTION: Duration = Duration::from_secs(3);
-/// A server that waits to start greets all the others again, but more seldom in a larger cluster, so
+/// How many servers are greeted besides the first founders.
+const GREETED_AT_RANDOM: usize = 8;
+/// A server that waits to start greets others again, but more seldom in a larger cluster, so
 /// that the greetings do not keep the catalog's members from their work.
 const GREETING_PAUSE_PER_SERVER: Duration = Duration::from_millis(200);
 
 /// Asks the servers on the `list` and on the folder's saved roster which cluster they belong to. If the
 /// data folder belongs to no cluster yet, it adopts that of a server which has started.
+///
+/// All servers may start at once, so each asks only the first founders and a few at random. Two kinds ask
+/// everyone: a server that could found a cluster, since any sign of an existing one must stop that, and
+/// one that has met a server of another cluster.
 ///
 /// If some server has started in the folder's cluster, all is well, unless it knows that this one has
 /// been removed. Servers of another cluster prove
@@ -49,7 +57,14 @@ pub(crate) async fn greet(
     let roster = folder.roster();
     let others = BTreeSet::from_iter(list.iter().chain(&roster).filter(|&peer| peer != own));
     let greet = async |peer: String| (peers.greet(&peer).await, peer);
-    let mut greetings: FuturesUnordered<_> = others.into_iter().cloned().map(greet).collect();
+    let founders = &list[..list.len().min(SEATS)];
+    let may_found =
+        peers.charter().is_none() && roster.is_empty() && founders.iter().any(|it| it == own);
+    let (mut first, mut rest): (BTreeSet<_>, BTreeSet<_>) =
+        others.into_iter().cloned().partition(|peer| may_found || founders.contains(peer));
+    first.extend(rest.iter().cloned().choose_multiple(&mut rand::rng(), GREETED_AT_RANDOM));
+    rest.retain(|peer| !first.contains(peer));
+    let mut greetings: FuturesUnordered<_> = first.into_iter().map(greet).collect();
     let mut strangers = BTreeMap::new();
     while let Some((greeting, peer)) = greetings.next().await {
         let Some(Greeting { charter: Some(other), started: true, .. }) = greeting else { continue };
@@ -63,6 +78,7 @@ pub(crate) async fn greet(
         // The founders of a cluster that was founded by mistake leave it one by one (see `claims`).
         if folder.has_never_left(other.cluster) {
             strangers.insert(peer, other);
+            greetings.extend(std::mem::take(&mut rest).into_iter().map(greet));
         }
     }
     let (Some(charter), Some((peer, other))) = (peers.charter(), strangers.first_key_value())
@@ -209,7 +225,8 @@ impl Server {
             }
             Some(server) => {
                 let after = state.layout.servers[&server].incarnation;
-                Command::Start { server, after, zone: self.zone.clone(), versions: Versions::own() }
+                let (zone, memory_bytes) = (self.zone.clone(), Memory::now().total_bytes);
+                Command::Start { server, after, zone, versions: Versions::own(), memory_bytes }
             }
             None => Command::Add { address: self.address.clone() },
         };

@@ -77,7 +77,9 @@ pub async fn serve(config: Config, stop: impl Future<Output = ()>) -> Result<(),
         let (data, mirror, proposer) =
             (server.folder.path().to_owned(), server.mirror.clone(), server.proposer.clone());
         let group = server.member.group().clone();
-        let context = Context { me, data: data.clone(), mirror, proposer, keys, group };
+        let takes_readers = server.takes_readers;
+        let context =
+            Context { me, data: data.clone(), mirror, proposer, keys, group, takes_readers };
         let open = || async {
             let opened = Serving::start(context.clone()).await;
             *server.opening_error.lock() = opened.as_ref().err().map(ToString::to_string);
@@ -180,6 +182,7 @@ impl Server {
         let server = Arc::new(Self {
             address,
             zone: config.zone.clone(),
+            takes_readers: config.takes_readers,
             folder,
             peers,
             member,

@@ -21,6 +21,8 @@ pub(crate) struct Server {
     /// The address under which the cluster lists this server.
     pub address: String,
     pub zone: Option<String>,
+    /// As [`Config::takes_readers`](crate::Config::takes_readers).
+    pub takes_readers: bool,
     pub folder: DataFolder,
     pub peers: Peers,
     pub member: Member,

@@ -31,6 +31,7 @@ pub(crate) struct Context {
     pub keys: Keys,
     /// The server's end of the catalog's Raft group.
     pub group: Group,
+    pub takes_readers: bool,
 }
 
 pub(crate) struct Serving {
@@ -44,8 +45,8 @@ impl Serving {
     /// Starts the components, and returns them with a future that does their work until it is
     /// dropped.
     pub async fn start(context: Context) -> io::Result<(Self, impl Future<Output = ()>)> {
-        let Context { me, data, mirror, proposer, keys, group } = context;
-        let budget = Arc::new(Budget::beside(group));
+        let Context { me, data, mirror, proposer, keys, group, takes_readers } = context;
+        let budget = Arc::new(Budget::beside(group, takes_readers));
         crate::budget::rivals::watch(&budget)?;
         let intake = Intake::new(budget.clone());
         let peers = Arc::new(Lines::new(mirror.clone(), keys.dialer(), intake.clone()));

@@ -11,6 +11,7 @@ mod owners;
 mod schema;
 mod schema_rules;
 mod schema_tables;
+pub mod sizing;
 mod tables;
 mod time;
 

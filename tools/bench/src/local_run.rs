@@ -63,13 +63,14 @@ impl LocalRun {
         &self,
         servers: u32,
         zones: u32,
+        settings: Vec<String>,
         spec: &Spec,
         import: &[String],
     ) -> Result<String> {
         eprintln!("starting {servers} servers");
         let mut plan =
             shoal_local::Plan::new(&self.program, self.dir.join("cluster"), servers as usize);
-        plan.zones = zones as usize;
+        (plan.zones, plan.settings) = (zones as usize, settings);
         let address = self.owned.lock().1.insert(Cluster::start(plan)?).address().to_owned();
 
         let Spec { shape, nodes, edges, dim, seed } = spec;

@@ -16,7 +16,11 @@ static IMPORTED: LazyLock<Catalog> = LazyLock::new(|| {
     let partition = ImportedPartition { manifest: Digest::of(b""), receipts, nodes: vec![1] };
     let commands = vec![
         Command::Found { cluster: ClusterId(0), addresses },
-        Command::BeginImport { schema: shoal_fuzz::schema(Repeats::Keep), fingerprint: 0 },
+        Command::BeginImport {
+            schema: shoal_fuzz::schema(Repeats::Keep),
+            fingerprint: 0,
+            width: 0,
+        },
         Command::CommitImport { graph: GraphId(0), partitions: vec![partition; 2], edges: 0 },
     ];
     let mut catalog = Catalog::default();

@@ -37,6 +37,8 @@ pub enum Order {
         schema: Box<Schema>,
         /// A hash of the input and of the options that shape the files.
         fingerprint: u64,
+        /// How many partitions fit on a server with room to spare.
+        width: u32,
     },
     /// Deletes a graph.
     Drop {
@@ -64,7 +66,7 @@ pub enum Order {
 }
 shoal_wire::oneof! {
     Order {
-        1: Command(1: a, 2: b), 2: BeginImport { 1: name, 2: schema, 3: fingerprint },
+        1: Command(1: a, 2: b), 2: BeginImport { 1: name, 2: schema, 3: fingerprint, 4: width },
         3: Drop { 1: name, 2: nonce, 3: conditions }, 4: Swap { 1: names, 2: nonce, 3: conditions },
         15: Become(1: result),
     }
@@ -266,8 +268,8 @@ impl Catalogs {
             return verdict;
         }
         let verdict = match order {
-            Order::BeginImport { name, schema, fingerprint } => {
-                self.begin_import(name, *schema, fingerprint)
+            Order::BeginImport { name, schema, fingerprint, width } => {
+                self.begin_import(name, *schema, fingerprint, width)
             }
             Order::Drop { name, conditions, .. } => self.drop_graph(&name, &conditions),
             Order::Swap { names, conditions, .. } => self.swap(&names, &conditions),
@@ -276,7 +278,13 @@ impl Catalogs {
         self.root.decided.note(nonce, verdict)
     }
 
-    fn begin_import(&mut self, name: String, schema: Schema, fingerprint: u64) -> Verdict {
+    fn begin_import(
+        &mut self,
+        name: String,
+        schema: Schema,
+        fingerprint: u64,
+        width: u32,
+    ) -> Verdict {
         check_graph_name(&name).or_else(|error| invalid(error.to_string()))?;
         if self.is_left_over(&name, fingerprint) {
             let id = self.root.edit().names.remove(&name);
@@ -293,7 +301,7 @@ impl Catalogs {
             graph.edit().overruled.clear();
             graph
         });
-        let verdict = graph.begin_import(schema, fingerprint);
+        let verdict = graph.begin_import(schema, fingerprint, width);
         // The graph is filed again under its present id, which is a new one if this import replaced an
         // unfinished one.
         if let Some(id) = graph.state.schema().map(|schema| schema.graph) {

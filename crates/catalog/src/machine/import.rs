@@ -9,7 +9,7 @@ use crate::clock::Clock;
 use crate::{Graph, ImportedPartition, Outcome, Refusal, Verdict, first_placement};
 
 impl Catalog {
-    pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64) -> Verdict {
+    pub(super) fn begin_import(&mut self, schema: Schema, fingerprint: u64, width: u32) -> Verdict {
         let resumes = |graph: &Graph| {
             graph.fingerprint == fingerprint
                 && Schema { graph: schema.graph, ..graph.schema.clone() } == schema
@@ -29,7 +29,7 @@ impl Catalog {
         // Any bookmarks are those of the unfinished import that this one replaces.
         self.bookmarks = Bookmarks::default();
         let layout = self.edit();
-        let placements = first_placement::place(layout, schema.partitions, &servers);
+        let placements = first_placement::place(layout, schema.partitions, width, &servers);
         let graph = Graph { schema, fingerprint, placements, manifests: None };
         layout.graph = Some(graph.clone());
         Ok(Outcome::Placed(graph))

@@ -16,6 +16,7 @@ mod inheriting;
 mod moves;
 mod pins;
 mod proof;
+mod readers;
 mod roster;
 mod saves;
 
@@ -149,15 +150,15 @@ impl Catalog {
                 self.once(cluster.0, |this| this.restore(*cluster, overruled))
             }
             Command::Add { address } => self.add(address),
-            Command::Start { server, after, zone, versions } => {
-                self.start(*server, *after, zone.as_deref(), *versions)
+            Command::Start { server, after, zone, versions, memory_bytes } => {
+                self.start(*server, *after, zone.as_deref(), *versions, *memory_bytes)
             }
             Command::Upgrade => self.upgrade(),
             Command::SetSilent { server, silent } => self.set_silent(*server, *silent),
             Command::SetShortOfSpace { by, short } => self.set_short_of_space(*by, *short),
             Command::SetStanding { server, standing } => self.set_standing(*server, *standing),
-            Command::BeginImport { schema, fingerprint } => {
-                self.begin_import(schema.clone(), *fingerprint)
+            Command::BeginImport { schema, fingerprint, width } => {
+                self.begin_import(schema.clone(), *fingerprint, *width)
             }
             Command::CommitImport { graph, partitions, edges } => {
                 self.commit_import(*graph, partitions, *edges)
@@ -174,6 +175,8 @@ impl Catalog {
                 Ok(Outcome::Done)
             }
             Command::BeginMove { partition, from, to } => self.begin_move(*partition, *from, *to),
+            Command::SetReaders { server, partitions } => self.set_readers(*server, partitions),
+            Command::Offer { by, places, ready } => self.offer(*by, *places, ready),
             Command::CancelMove { partition, moving } => self.cancel_move(*partition, *moving),
             Command::FinishMove { by, partition, durable } => {
                 self.finish_move(*by, *partition, *durable)

@@ -5,7 +5,7 @@ use shoal_types::{Epoch, PartitionId};
 
 use super::{Catalog, invalid};
 use crate::placement::REPLICAS;
-use crate::{Move, Outcome, Placement, Receipt, Refusal, Standing, Verdict};
+use crate::{Move, Outcome, Placement, Reader, Receipt, Refusal, Standing, Verdict, readers};
 
 impl Catalog {
     pub(super) fn checkpointed(
@@ -18,7 +18,7 @@ impl Catalog {
             if self
                 .state
                 .placement(partition)
-                .is_some_and(|placement| placement.is_held_by(by.server))
+                .is_some_and(|placement| placement.keepers().any(|it| it == by.server))
             {
                 self.checkpoints.report(partition, by.server, epoch.min(self.state.newest()));
             }
@@ -88,8 +88,19 @@ impl Catalog {
                 by.server
             ));
         };
-        self.edit_placement(partition, Placement::finish_move);
-        if let Some(from) = moving.from {
+        // A server with places to spare keeps its replica as a reader, and so need not copy one.
+        let layout = &self.state.layout;
+        let stays = moving.from.filter(|from| {
+            let places = layout.servers[from].places.unwrap_or(0) as usize;
+            readers::are_wanted(layout)
+                && layout.is_available(*from)
+                && layout.kept_by(*from).count() <= places
+        });
+        self.edit_placement(partition, |placement| {
+            placement.finish_move();
+            placement.readers.extend(stays.map(|server| Reader { server, is_ready: true }));
+        });
+        if let Some(from) = moving.from.filter(|_| stays.is_none()) {
             self.checkpoints.forget(partition, from);
         }
         Ok(Outcome::Done)

@@ -51,6 +51,7 @@ impl Catalog {
         after: Incarnation,
         zone: Option<&str>,
         versions: Versions,
+        memory_bytes: u64,
     ) -> Verdict {
         if zone.is_some_and(|zone| zone.is_empty() || zone.len() > MAX_NAME_BYTES) {
             return invalid(format!("a zone's name must have from 1 to {MAX_NAME_BYTES} bytes"));
@@ -74,12 +75,13 @@ impl Catalog {
         self.edit_server(id, |server| {
             server.incarnation = incarnation;
             server.versions = Some(versions);
+            server.memory_bytes = memory_bytes;
             server.zone = zone.map(str::to_owned);
             hear(server);
         });
         // A server that starts may have an old or empty disk, so the checkpoints that it has reported
         // no longer count.
-        self.state.layout.held_by(id).for_each(|partition| self.checkpoints.forget(partition, id));
+        self.state.layout.kept_by(id).for_each(|partition| self.checkpoints.forget(partition, id));
         Ok(Outcome::Started { incarnation, epoch: self.state.newest() })
     }
 
@@ -175,12 +177,14 @@ impl Catalog {
             // Servers report this flag to each graph's catalog directly, so it is not copied from the
             // root. A restart clears it.
             let short_of_space = same_run.is_some_and(|own| own.short_of_space);
-            let server = Server { short_of_space, ..server.clone() };
+            // They report their places in the same way, and those outlast a restart.
+            let places = own.and_then(|own| own.places);
+            let server = Server { short_of_space, places, ..server.clone() };
             if own == Some(&server) {
                 continue;
             }
             if same_run.is_none() {
-                self.state.layout.held_by(id).for_each(|held| self.checkpoints.forget(held, id));
+                self.state.layout.kept_by(id).for_each(|held| self.checkpoints.forget(held, id));
             }
             self.edit().servers.insert(id, server);
         }
@@ -216,6 +220,8 @@ fn newcomer(address: &str) -> Server {
         standing: Standing::Serving,
         silent_since: None,
         short_of_space: false,
+        memory_bytes: 0,
+        places: None,
     }
 }
 

@@ -26,7 +26,7 @@ fn imported(nodes: u64, drop_idle: bool) -> Rig {
 pub fn import(mut rig: Rig, nodes: u64, drop_idle: bool) -> Rig {
     let timed = Timed { first_clock: 100, window: Some(10), drop_idle, ..Timed::default() };
     let schema = Schema { timed: drop_idle.then_some(timed), ..schema(1, 2) };
-    rig.must(Command::BeginImport { schema, fingerprint: 1 });
+    rig.must(Command::BeginImport { schema, fingerprint: 1, width: 0 });
     let mut import = rig.import(1, &[0, 1, 2]);
     if let Command::CommitImport { partitions, .. } = &mut import {
         partitions.iter_mut().for_each(|partition| partition.nodes = vec![nodes]);

@@ -12,7 +12,11 @@ use crate::rig::{Rig, schema};
 fn timed(max_late: Option<i64>, max_jump: Option<i64>) -> Rig {
     let mut rig = Rig::founded(3);
     let timed = Some(Timed { first_clock: 100, max_late, max_jump, ..Timed::default() });
-    rig.must(Command::BeginImport { schema: Schema { timed, ..schema(1, 2) }, fingerprint: 1 });
+    rig.must(Command::BeginImport {
+        schema: Schema { timed, ..schema(1, 2) },
+        fingerprint: 1,
+        width: 0,
+    });
     rig.must(rig.import(1, &[0, 1, 2]));
     rig
 }

@@ -50,6 +50,7 @@ fn a_restart_in_the_same_entry_comes_first() {
                 after,
                 zone: None,
                 versions: shoal_protocol::version::Versions::own(),
+                memory_bytes: 0,
             },
         ],
     );
@@ -67,7 +68,8 @@ fn a_dead_process_cannot_start_again() {
             server,
             after,
             zone: None,
-            versions: shoal_protocol::version::Versions::own()
+            versions: shoal_protocol::version::Versions::own(),
+            memory_bytes: 0
         }),
         Err(Refusal::Superseded(living.incarnation))
     );

@@ -25,7 +25,7 @@ impl Cluster {
         (0..3).for_each(|id| cluster.restart(id));
         for (id, name) in (1..).zip(names) {
             let (name, schema) = (name.to_string(), Box::new(schema(id, 3)));
-            cluster.send(Order::BeginImport { name, schema, fingerprint: 1 }).unwrap();
+            cluster.send(Order::BeginImport { name, schema, fingerprint: 1, width: 0 }).unwrap();
             cluster.command(id, Rig::imported(3, 3).import(id, &[0, 1, 2])).unwrap();
         }
         cluster
@@ -58,6 +58,7 @@ impl Cluster {
                 after,
                 zone: None,
                 versions: shoal_protocol::version::Versions::own(),
+                memory_bytes: 0,
             },
         )
         .unwrap();
@@ -138,7 +139,7 @@ fn a_graph_keeps_its_string_ids_wherever_a_drop_of_them_falls_in_its_import() {
     let begin = |name: &str, id| {
         let names = Some(NameTable { digest: 1, width: 8 });
         let schema = Box::new(schema(id, 3).with_node_type(|it| it.names = names));
-        Order::BeginImport { name: name.into(), schema, fingerprint: 1 }
+        Order::BeginImport { name: name.into(), schema, fingerprint: 1, width: 0 }
     };
     let commit = |id| {
         Order::Command(Some(GraphId(id)), Box::new(Rig::imported(3, 3).import(id, &[0, 1, 2])))
@@ -194,7 +195,7 @@ impl Cluster {
     /// Imports the graph "b" with these bookmarks.
     fn import_copy(&mut self, bookmarks: Vec<(String, Vec<u8>)>) {
         let (name, schema) = ("b".into(), Box::new(schema(2, 3)));
-        self.send(Order::BeginImport { name, schema, fingerprint: 1 }).unwrap();
+        self.send(Order::BeginImport { name, schema, fingerprint: 1, width: 0 }).unwrap();
         self.command(2, Command::ImportBookmarks(bookmarks)).unwrap();
         self.command(2, Rig::imported(3, 3).import(2, &[0, 1, 2])).unwrap();
         self.catalogs = Catalogs::from_snapshot(&self.catalogs.snapshot()).unwrap();

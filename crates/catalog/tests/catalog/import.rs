@@ -6,7 +6,7 @@ use shoal_types::{Epoch, GraphId};
 use crate::rig::{Rig, schema};
 
 fn begin(rig: &mut Rig, graph: u64, fingerprint: u64) -> Result<u64, Refusal> {
-    match rig.send(Command::BeginImport { schema: schema(graph, 5), fingerprint })? {
+    match rig.send(Command::BeginImport { schema: schema(graph, 5), fingerprint, width: 0 })? {
         Outcome::Placed(graph) => Ok(graph.schema.graph.0),
         other => panic!("an import began with {other:?}"),
     }

@@ -14,6 +14,7 @@ mod model;
 mod moves;
 mod placement;
 mod races;
+mod readers;
 mod repair;
 mod rig;
 mod safety;

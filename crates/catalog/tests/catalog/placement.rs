@@ -75,7 +75,7 @@ fn a_server_that_is_down_gets_nothing_unless_a_replica_would_be_missing() {
 #[test]
 fn an_import_whose_servers_went_down_is_resumed_on_others() {
     let mut rig = Rig::founded(7);
-    let begin = Command::BeginImport { schema: schema(1, 7), fingerprint: 1 };
+    let begin = Command::BeginImport { schema: schema(1, 7), fingerprint: 1, width: 0 };
     rig.must(begin.clone());
     let before = Vec::from_iter((0..7).map(|partition| rig.replicas(partition)));
     [0, 1].into_iter().for_each(|server| rig.set_silent(server, true));

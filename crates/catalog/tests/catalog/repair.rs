@@ -155,7 +155,8 @@ fn a_server_is_removed_only_when_empty_and_stays_out_until_added() {
             server,
             after,
             zone: None,
-            versions: shoal_protocol::version::Versions::own()
+            versions: shoal_protocol::version::Versions::own(),
+            memory_bytes: 0
         })
         .is_err()
     );
@@ -179,7 +180,7 @@ fn a_server_that_is_short_of_space_is_given_no_replica() {
 #[test]
 fn a_drain_takes_an_unfinished_import_off_its_server_and_the_commit_counts_the_new_one() {
     let mut rig = Rig::founded(4);
-    rig.must(Command::BeginImport { schema: schema(1, 1), fingerprint: 1 });
+    rig.must(Command::BeginImport { schema: schema(1, 1), fingerprint: 1, width: 0 });
     let before = rig.replicas(0);
     rig.set_standing(before[0], Standing::Draining).unwrap();
     assert_eq!((plan(&mut rig), plan(&mut rig)), (1, 0));

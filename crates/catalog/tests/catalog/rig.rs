@@ -36,7 +36,7 @@ impl Rig {
     }
 
     pub fn with_graph(mut self, partitions: u32) -> Self {
-        self.must(Command::BeginImport { schema: schema(1, partitions), fingerprint: 1 });
+        self.must(Command::BeginImport { schema: schema(1, partitions), fingerprint: 1, width: 0 });
         let servers = self.state().layout.servers.len() as u32;
         self.must(self.import(1, &Vec::from_iter(0..servers)));
         self
@@ -90,7 +90,13 @@ impl Rig {
 
     pub fn start_in(&mut self, server: u32, zone: Option<String>) {
         let Receipt { server, incarnation } = self.receipt(server);
-        self.must(Command::Start { server, after: incarnation, zone, versions: Versions::own() });
+        self.must(Command::Start {
+            server,
+            after: incarnation,
+            zone,
+            versions: Versions::own(),
+            memory_bytes: 0,
+        });
     }
 
     /// A new write to these partitions, which these servers have just stored.

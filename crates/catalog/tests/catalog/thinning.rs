@@ -29,7 +29,7 @@ fn stuck(mut rig: Rig, later_writes: usize) -> Rig {
 fn timed() -> Rig {
     let mut rig = Rig::founded(5);
     let schema = Schema { timed: Some(Timed::default()), ..schema(1, PARTITIONS) };
-    rig.must(Command::BeginImport { schema, fingerprint: 1 });
+    rig.must(Command::BeginImport { schema, fingerprint: 1, width: 0 });
     rig.must(rig.import(1, &[0, 1, 2, 3, 4]));
     rig
 }

@@ -35,7 +35,7 @@ pub struct Args {
     /// The edges, in the same way. With --generate, how many edges.
     #[arg(long, value_name = "PATH")]
     edges: String,
-    /// How many partitions to make [default: one for each server].
+    /// How many partitions to make [default: one for each server up to 24, and more as the graph's size needs].
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
     // This lists each edge at one end and not at both. The gain was not measured. It is off so that

@@ -15,7 +15,7 @@ use shoal_protocol::frames::Malformed;
 use shoal_protocol::limits::{MAX_BATCH_EDGES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::{MAX_REPLY_BYTES, Reply, Report, Request, Work};
 use shoal_protocol::urgency::Urgency;
-use shoal_protocol::{ClusterMap, Error, ServerId, edge_data};
+use shoal_protocol::{ClusterMap, Error, edge_data};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
 use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
@@ -156,8 +156,8 @@ impl<'a> Session<'a> {
     /// The partitions that no working server on this host has, in ascending order. Only their rows are cached.
     pub fn remote_partitions(&self) -> Vec<PartitionId> {
         let health = lock(&self.process.health);
-        let is_local = |&server: &ServerId| health.serves_locally(server);
-        let is_remote = |&partition: &_| !self.map.replicas(partition).iter().any(is_local);
+        let is_local = |server| health.serves_locally(server);
+        let is_remote = |&partition: &_| !self.map.answerers(partition).any(is_local);
         (0..self.cluster.schema.partitions).map(PartitionId).filter(is_remote).collect()
     }
 

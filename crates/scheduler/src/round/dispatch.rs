@@ -13,7 +13,7 @@ use super::{Action, Context, Goal, RETRY_AFTER, Round};
 use crate::call::{Ask, Call};
 use crate::evidence::Witnesses;
 use crate::health::Location;
-use crate::plan::{Candidate, Piece, Plan, Planned};
+use crate::plan::{Candidate, Piece, Plan, Planned, SMALL_COST};
 use crate::window::WINDOW_BYTES;
 
 /// How often a round that is stuck asks some other server whether the replicas have moved.
@@ -22,6 +22,12 @@ pub const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
 /// lower one limits the number of small calls in flight. The upper one is about the most that a
 /// server's send buffer lets one reply have in flight.
 const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
+/// Of a partition with more replicas, a client keeps to this many, and so needs few connections. Fewer
+/// would spread the clients less evenly, and leave each too little choice when one is busy.
+const FAVORITES: usize = 6;
+/// Once this many readers have failed or refused a piece, it goes to the voters. Only those can show that
+/// the read cannot succeed.
+const READERS_TRIED: usize = 2;
 /// A round is taken to be limited by CPU if it has been busy for this much longer than it has waited.
 const SENDING_TIME: Duration = Duration::from_millis(5);
 
@@ -32,6 +38,7 @@ impl Round {
         cx: &mut Context,
         take_connection: &mut impl FnMut(ServerId) -> bool,
     ) -> Result<(), Error> {
+        cx.health.taste.get_or_insert(self.terms.rank.1);
         self.send_planned(cx, take_connection);
         if cx.now < self.next_plan {
             return Ok(());
@@ -86,7 +93,7 @@ impl Round {
         let mut pieces = Vec::new();
         for partition in unassigned {
             let cost = self.left(partition).len() * self.step.node_cost;
-            match self.candidates(partition, cx, |_| true) {
+            match self.takers(partition, cost, cx) {
                 candidates if candidates.is_empty() => self.unassigned.push(partition),
                 candidates => pieces.push(Piece { partition, cost, candidates }),
             }
@@ -155,20 +162,55 @@ impl Round {
         Plan::new(self.planned.drain(..), in_flight, self.terms.random.fork())
     }
 
-    /// The replicas that can be asked now.
-    ///
-    /// A server is *avoided* for a while after it has failed, been slow or fallen behind, and is a
-    /// candidate only if all the others are avoided too. Even then, one whose last few calls were all
-    /// silent *seems down*, and is a candidate only if all the others seem down too.
+    /// The replicas that may be given a piece of this cost now.
+    fn takers(&self, partition: PartitionId, cost: usize, cx: &Context) -> Vec<Candidate> {
+        let voters = cx.map.replicas(partition);
+        let readers = cx.map.answerers(partition).skip(voters.len());
+        if readers.filter(|&it| self.setbacks.contains_key(&(partition, it))).count()
+            >= READERS_TRIED
+        {
+            return self.candidates(partition, cx, |_| true);
+        }
+        let mut takers = self.among(cx.map.answerers(partition), partition, cx);
+        // A voter that takes a small piece confirms the epoch for free. But the epoch is chosen in the first
+        // round, and must be one that the readers have.
+        let seeks_witness = !self.explores && cost < SMALL_COST;
+        for it in takers.iter_mut().filter(|it| !voters.contains(&it.server)) {
+            it.heard |= !self.explores;
+        }
+        if takers.len() > FAVORITES {
+            let is_remote = |it: &Candidate| cx.health.location(it.server) != Location::Local;
+            takers.sort_by_cached_key(|it| (is_remote(it), cx.health.rank(it.server)));
+            let others = takers.split_off(FAVORITES).into_iter();
+            takers.extend(others.filter(|it| seeks_witness && !it.heard));
+        }
+        takers
+    }
+
+    /// The voters that can be asked now.
     fn candidates(
         &self,
         partition: PartitionId,
         cx: &Context,
         wanted: impl Fn(ServerId) -> bool,
     ) -> Vec<Candidate> {
-        let usable = cx.map.replicas(partition).iter().copied().filter(|&server| {
-            wanted(server)
-                && self.setbacks.get(&(partition, server)).is_none_or(|it| cx.now >= it.until)
+        let voters = cx.map.replicas(partition).iter().copied();
+        self.among(voters.filter(|&server| wanted(server)), partition, cx)
+    }
+
+    /// Those of a partition's replicas that can be asked now.
+    ///
+    /// A server is *avoided* for a while after it has failed, been slow or fallen behind, and is a
+    /// candidate only if all the others are avoided too. Even then, one whose last few calls were all
+    /// silent *seems down*, and is a candidate only if all the others seem down too.
+    fn among(
+        &self,
+        replicas: impl Iterator<Item = ServerId>,
+        partition: PartitionId,
+        cx: &Context,
+    ) -> Vec<Candidate> {
+        let usable = replicas.filter(|&server| {
+            self.setbacks.get(&(partition, server)).is_none_or(|it| cx.now >= it.until)
                 && self.call(server).is_none_or(|call| !call.late)
         });
         let mut candidates = Vec::from_iter(usable.map(|server| Candidate {

@@ -242,6 +242,7 @@ impl Round {
                 && !self.call(other).is_some_and(is_lost)
         };
         if let Some(epoch) = held
+            && replicas.contains(&server)
             && replicas.iter().filter(may_serve).count() < majority(replicas.len())
             && cx.now - self.began > SETTLE_AFTER
             && (!self.left(partition).is_empty() || self.witnesses_missing(partition, cx.map) > 0)

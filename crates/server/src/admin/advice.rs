@@ -282,9 +282,14 @@ mod tests {
             };
             ReplicaStatus { server: ServerId(server), state, epoch: Epoch(1), copied: None }
         };
-        let partitions = (0..).map(PartitionId).zip(placement).map(|(id, servers)| {
-            PartitionStatus { id, nodes: 0, entries: 0, replicas: servers.map(replica).into() }
-        });
+        let partitions =
+            (0..).map(PartitionId).zip(placement).map(|(id, servers)| PartitionStatus {
+                id,
+                nodes: 0,
+                entries: 0,
+                replicas: servers.map(replica).into(),
+                readers: Vec::new(),
+            });
         of_partitions(&Vec::from_iter(partitions)).unwrap_or_default()
     }
 

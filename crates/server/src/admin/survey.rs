@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use shoal_catalog::{Layout, Placement, Standing, State, repair};
+use shoal_catalog::{Layout, Placement, Standing, State, readers, repair};
 use shoal_protocol::status::{
     CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
     ServerStatus,
@@ -194,6 +194,10 @@ impl Survey {
                 majority: self.majority,
             },
             servers: self.servers.iter().map(|(&id, address)| self.server(id, address)).collect(),
+            unfinished_readers: match partitions.is_empty() {
+                true => 0,
+                false => readers::unfinished(&state.layout),
+            },
             partitions,
             graph: None,
             graphs: Vec::new(),
@@ -292,6 +296,7 @@ impl Survey {
                 .get(&id)
                 .map_or(Standing::Serving, |server| server.standing),
             replicas: self.state.layout.held_by(id).count(),
+            readers: self.state.layout.kept_by(id).count() - self.state.layout.held_by(id).count(),
             format_versions: self.state.layout.servers.get(&id).and_then(|it| it.versions),
             cores_busy: report.map_or(0.0, |report| report.vitals.cores_busy),
             reads_per_s: report.map_or(0.0, |report| report.vitals.reads_per_s),
@@ -305,11 +310,15 @@ impl Survey {
     }
 
     fn partition(&self, id: PartitionId, placement: &Placement) -> PartitionStatus {
+        let is_built = |server| match placement.is_held_by(server) {
+            true => placement.replicas.contains(&server),
+            false => placement.ready_readers().any(|reader| reader == server),
+        };
         let replica = |server| {
             let report = self.replica(server, id);
             let state = match report {
                 _ if !self.reports.contains_key(&server) => ReplicaState::Down,
-                _ if !placement.replicas.contains(&server) => ReplicaState::Building,
+                _ if !is_built(server) => ReplicaState::Building,
                 Some(report) if report.serving && self.is_fresh(report) => ReplicaState::Serving,
                 Some(report) if report.serving => ReplicaState::Behind,
                 _ => ReplicaState::CatchingUp,
@@ -319,7 +328,9 @@ impl Survey {
         };
         let (nodes, entries) =
             self.foremost(id).map_or((0, 0), |report| (report.nodes, report.entries));
-        PartitionStatus { id, nodes, entries, replicas: placement.holders().map(replica).collect() }
+        let mut replicas = Vec::from_iter(placement.keepers().map(replica));
+        let readers = replicas.split_off(placement.holders().count());
+        PartitionStatus { id, nodes, entries, replicas, readers }
     }
 
     /// The numbers of nodes and edges, or `None` if some partition has no replica that has reached

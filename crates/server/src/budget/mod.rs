@@ -102,6 +102,8 @@ pub struct Budget {
     measuring: tokio::sync::Mutex<()>,
     /// Rows and writes leave room for the copies that this member of the catalog makes.
     group: Option<Group>,
+    /// Whether spare room may go to readers.
+    pub(crate) takes_readers: bool,
 }
 
 impl Default for Budget {
@@ -121,14 +123,15 @@ impl Default for Budget {
             measurements,
             measuring,
             group: None,
+            takes_readers: true,
         }
     }
 }
 
 impl Budget {
     /// The budget of a server that has this end of the catalog's group.
-    pub(crate) fn beside(group: Group) -> Self {
-        Self { group: Some(group), ..Self::default() }
+    pub(crate) fn beside(group: Group, takes_readers: bool) -> Self {
+        Self { group: Some(group), takes_readers, ..Self::default() }
     }
 
     pub(crate) fn add(&self, replica: &Arc<Replica>) {

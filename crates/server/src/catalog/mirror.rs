@@ -13,7 +13,7 @@ use std::time::Instant;
 use futures::Stream;
 use parking_lot::{Mutex, RwLock};
 use shoal_catalog::{Cursors, State, States};
-use shoal_protocol::ClusterMap;
+use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, GraphId};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -237,12 +237,17 @@ fn map_of(state: &State) -> ClusterMap {
     let schema = state.schema().cloned().filter(|_| state.newest() >= Epoch::IMPORT);
     let is_imported = schema.is_some();
     let placements = layout.placements().iter().filter(|_| is_imported);
+    let is_up = |id: &ServerId| layout.servers[id].silent_since.is_none();
     ClusterMap {
         version: layout.version,
         schema,
         lineage: layout.lineage.clone(),
         newest: state.newest(),
         servers: layout.roster().map(|(id, server)| (id, server.address.clone())).collect(),
+        readers: placements
+            .clone()
+            .map(|placement| placement.ready_readers().filter(is_up).collect())
+            .collect(),
         placement: placements.map(|placement| placement.replicas.clone()).collect(),
     }
 }

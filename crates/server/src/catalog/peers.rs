@@ -109,13 +109,19 @@ impl Peers {
         self.greet_with(Bytes::new(), address).await
     }
 
-    /// As [`Peers::greet`], and tells the server that it is on this cluster's roster.
+    /// As [`Peers::greet`], and tells the server that it is on this cluster's roster. The answer of a
+    /// server that is in this cluster may lack the founders.
     pub async fn claim(&self, address: &str) -> Option<Greeting> {
-        let claim = self.charter().map(|charter| {
+        let Some(own) = self.charter() else { return self.greet(address).await };
+        let claim = |charter, is_brief| {
             let (from, to) = (self.own.to_string(), address.to_owned());
-            Claim { from, to, charter: charter.clone() }
-        });
-        self.greet_with(wire::encode(&claim), address).await
+            self.greet_with(wire::encode(&Some(Claim { from, to, charter, is_brief })), address)
+        };
+        let greeting = claim(own.without_founders(), true).await?;
+        match greeting.charter.as_ref().is_some_and(|theirs| theirs.cluster == own.cluster) {
+            true => Some(greeting),
+            false => claim(own.clone(), false).await,
+        }
     }
 
     /// The claim that came with a request, unless its sender has another `--cluster-name`.

@@ -75,8 +75,11 @@ pub(crate) struct Claim {
     /// The address on the roster. The server that answers there may know itself by another.
     pub to: String,
     pub charter: ClusterIdentity,
+    /// Whether the charter's founders are left out, since the receiver is expected to be in that cluster.
+    /// If it is, its answer leaves them out too. If not, it ignores the claim, and gets a whole one next.
+    pub is_brief: bool,
 }
-shoal_wire::message! { Claim { 1: from, 2: to, 3: charter } }
+shoal_wire::message! { Claim { 1: from, 2: to, 3: charter, 4: is_brief } }
 
 /// The members, by address, as someone last knew them.
 #[derive(Clone, Debug, Default, PartialEq)]

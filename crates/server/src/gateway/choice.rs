@@ -96,6 +96,8 @@ mod tests {
             standing: Standing::Serving,
             silent_since: (id == 4).then_some(Time(0)),
             short_of_space: false,
+            memory_bytes: 0,
+            places: None,
             versions: Default::default(),
         };
         let at = |count, load| {

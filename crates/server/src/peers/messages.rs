@@ -53,7 +53,6 @@ questions! {
     6: Survey on Repairs gives Surveyed;
     7: LocateActive on Writes gives Vec<Option<(Located, Activity)>>;
     8: Releases on Writes gives ();
-    9: Capacity on Writes gives u64;
     10: Reserve on Writes gives ();
     11: HoldLog on Repairs gives ();
     12: Turn on Writes gives bool;
@@ -161,11 +160,6 @@ pub(crate) struct Releases {
 }
 shoal_wire::message! { Releases { 1: attempts } }
 
-/// Asks for the most memory that the server could ever give to one write.
-/// A server that does not answer is taken to have enough.
-pub(crate) struct Capacity;
-shoal_wire::message! { Capacity {} }
-
 /// Asks whether the server could now give this much memory to a write, as its gateway. It keeps none.
 pub(crate) struct Fits {
     pub bytes: u64,
@@ -204,8 +198,14 @@ impl Superseded {
 pub(crate) struct Fetch {
     pub partition: PartitionId,
     pub writes: Vec<WriteId>,
+    /// The server first waits for [`Fetch::WAIT`] at most, until its replica has applied this epoch.
+    pub after: Epoch,
 }
-shoal_wire::message! { Fetch { 1: partition, 2: writes } }
+shoal_wire::message! { Fetch { 1: partition, 2: writes, 10: after } }
+
+impl Fetch {
+    pub const WAIT: Duration = Duration::from_millis(250);
+}
 
 pub(crate) struct Fetched {
     pub parts: Vec<(WriteId, SealedPart)>,

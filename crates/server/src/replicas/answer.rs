@@ -131,12 +131,14 @@ impl Replicas {
             Request::Reserve(question) => self.reply(self.reserve_to_settle(question).await?),
             Request::RealTime(_) => self.reply(crate::ports::real_time()),
             Request::Superseded(question) => self.reply(self.superseded(question).await),
-            Request::Capacity(_) => self.reply(self.headroom.most_memory()),
             Request::Fits(Fits { bytes }) => self.reply(self.room(bytes as usize).await.map(drop)?),
             Request::Turn(question) => {
                 self.reply(self.budget.turns.lock().ask(graph, question, Instant::now()))
             }
             Request::Fetch(question) => {
+                if let Some(slot) = self.slot(question.partition) {
+                    slot.serving_at(question.after, Instant::now() + Fetch::WAIT).await;
+                }
                 let _room = self.room_to_fetch(&question).await?;
                 self.reply(self.fetch(question).await)
             }
@@ -171,7 +173,7 @@ impl Replicas {
     /// The parts are read, encoded, and copied to the connection.
     async fn room_to_fetch(
         &self,
-        Fetch { partition, writes }: &Fetch,
+        Fetch { partition, writes, .. }: &Fetch,
     ) -> Result<Promise, Shortage> {
         let size = |&write: &_| self.parts.size(PartName { write, partition: *partition });
         let add = |sum, size| if sum < FETCH_BYTES { sum + size } else { sum };
@@ -237,7 +239,7 @@ impl Replicas {
             && oldest.is_none_or(|record| state.now.since(record.at) <= MAX_BACKLOG)
     }
 
-    async fn fetch(&self, Fetch { partition, writes }: Fetch) -> Fetched {
+    async fn fetch(&self, Fetch { partition, writes, .. }: Fetch) -> Fetched {
         let store = self.parts.clone();
         let job = move || {
             let (mut parts, mut bytes) = (Vec::new(), 0);

@@ -7,33 +7,25 @@
 //! majority has saved them. The replica that is away will then [copy](super::repair::copy) a peer's checkpoint.
 //! A partition without a majority keeps its own last writes in the log, and the later ones go all the same.
 //!
-//! A server that returns loads the whole log before it can ask for anything. So the others remember how
-//! much memory it has, and keep the log within that too.
+//! A server that returns loads the whole log before it can ask for anything. So the roster says how
+//! much memory each has, and the others keep the log within that too.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use futures::future::{join, join_all};
-use parking_lot::Mutex;
 use shoal_catalog::{Command, EpochRecord, State, WriteRecord};
-use shoal_protocol::ServerId;
 use shoal_types::{Epoch, PartitionId};
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep};
 
 use super::Replicas;
-use crate::peers::messages::Capacity;
 
 const TICK: Duration = Duration::from_millis(500);
 const CUT_TIMEOUT: Duration = Duration::from_secs(5);
 /// The logs may take one byte in this many of a server's memory.
 const SHARE: u64 = 8;
-/// They may take one byte in this many of any server's [`Capacity`], which is at least half its memory.
-const SHARE_OF_CAPACITY: u64 = SHARE / 2;
-const ASK_CAPACITY_EVERY: Duration = Duration::from_secs(30);
-const CAPACITY_TIMEOUT: Duration = Duration::from_secs(5);
 /// They may take this much however full the server is.
 const LEAST_BYTES: u64 = 8 << 20;
 /// About what an epoch, a write and a stored part take, with the slack of the tables that hold them.
@@ -122,29 +114,6 @@ fn write_bytes(
 impl Replicas {
     /// Has the catalog cut the log whenever it takes too much of a server's memory, for ever.
     pub(super) async fn bound_log(self: Arc<Self>) {
-        let capacities = Mutex::default();
-        join(self.ask_capacities(&capacities), self.cut_log(&capacities)).await;
-    }
-
-    /// Keeps the last answer of each server on the roster.
-    async fn ask_capacities(&self, capacities: &Mutex<BTreeMap<ServerId, u64>>) {
-        loop {
-            let state = self.ports.state_where(|state| state.newest() >= Epoch::IMPORT).await;
-            let graph = state.schema().map(|schema| schema.graph).unwrap_or_default();
-            let roster = Vec::from_iter(state.layout.roster().map(|(id, _)| id));
-            drop(state);
-            let ask = |&id| timeout(CAPACITY_TIMEOUT, self.ask(graph, id, Capacity));
-            let answers = join_all(Vec::from_iter(roster.iter().map(ask))).await;
-            let known = roster.into_iter().zip(answers).filter_map(|(id, answer)| {
-                let answer = answer.ok().and_then(Result::ok);
-                Some((id, answer.or_else(|| capacities.lock().get(&id).copied())?))
-            });
-            *capacities.lock() = BTreeMap::from_iter(known);
-            sleep(ASK_CAPACITY_EVERY).await;
-        }
-    }
-
-    async fn cut_log(&self, capacities: &Mutex<BTreeMap<ServerId, u64>>) {
         let all_graphs = &self.budget.log_bytes;
         let mut backlog = Backlog { all_graphs, epochs: VecDeque::new(), bytes: 0 };
         loop {
@@ -159,9 +128,8 @@ impl Replicas {
             if all_graphs.load(Relaxed) <= LEAST_BYTES {
                 continue;
             }
-            let least = capacities.lock().values().copied().min().unwrap_or(u64::MAX);
-            let share =
-                (self.ports.disk.memory().total_bytes / SHARE).min(least / SHARE_OF_CAPACITY);
+            let least = state.layout.least_memory_bytes().unwrap_or(u64::MAX);
+            let share = self.ports.disk.memory().total_bytes.min(least) / SHARE;
             let allowed = share.min(self.headroom.spare_memory() / 2).max(LEAST_BYTES);
             if let Some(through) = backlog.excess(allowed, state.log.thinned()) {
                 let cut = Command::CutLog { through };

@@ -5,6 +5,8 @@
 //! peer has the part, the follower waits for as long as that takes, since a late replica is safe
 //! and a wrong one is not. Each partition has its own follower, so one that waits delays no other.
 //!
+//! A [reader](super::reading) is sent no parts, and so fetches them all.
+//!
 //! Between the epochs, the log has orders to [save](super::saving). The follower hands each to the replica just
 //! after its epoch, and carries it out itself if the replica's memory cannot wait.
 //!
@@ -35,6 +37,8 @@ const STEP_PARTS: usize = 1024;
 const THIRD_STORE: Duration = Duration::from_millis(25);
 /// How long one peer may be silent before the next is asked too.
 const FETCH_HEDGE: Duration = Duration::from_millis(100);
+/// A reader that has had to ask another peer goes back to its place in the tree after this long.
+const DETOUR: Duration = Duration::from_secs(3);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(100);
 /// The pause after a part did not fit in memory. Each attempt reads or fetches it again.
@@ -59,8 +63,8 @@ pub(super) struct Follower<'a> {
     unsaved: BTreeMap<WriteId, SealedPart>,
     /// The bytes fetched since the disk or the memory became critically full.
     overdraft: u64,
-    /// The peer that last had what was missing.
-    helper: Option<ServerId>,
+    /// The peer that last had what was missing, and since when it has been asked first.
+    helper: Option<(ServerId, Instant)>,
     /// Whether a problem may have been noted for `shoal status` that applying the next epoch would
     /// clear.
     was_stuck: bool,
@@ -85,7 +89,7 @@ impl<'a> Follower<'a> {
     /// Follows the log until the replica can only be repaired by a copy, and returns the epoch that
     /// the copy must reach. It returns `None` if the replica is sound, but is to take a peer's files.
     pub async fn run(mut self) -> Option<Epoch> {
-        let mut retained = None;
+        let (mut retained, mut stop) = (None, Epoch(0));
         loop {
             if let Some(broken) = self.slot.halted() {
                 self.replicas.keep_readable(&broken).await;
@@ -107,12 +111,16 @@ impl<'a> Follower<'a> {
                 self.replica.retain(state.horizon, &state.pinned());
             }
             let save = state.saves.after(self.slot.partition, self.replica.last_order());
+            let is_reader = self.replicas.is_reader(&state, self.slot.partition);
+            let last = if is_reader { stop } else { state.newest() };
             if let Some((record, save)) = save.filter(|(record, _)| record.epoch <= applied) {
                 self.hand_over(record, save).await;
             } else if applied >= state.newest() {
                 self.replicas.ports.catalog.state_after(state.revision).await;
+            } else if applied >= last {
+                stop = self.replicas.next_stop(self.slot, applied).await;
             } else if let Some(epoch) =
-                self.advance(&state, save.map_or(state.newest(), |it| it.0.epoch)).await
+                self.advance(&state, save.map_or(last, |it| it.0.epoch.min(last))).await
             {
                 return Some(epoch);
             }
@@ -144,7 +152,8 @@ impl<'a> Follower<'a> {
         }
         let step = self.next_step(state, last);
         let (next, writes) = step.first()?;
-        if !self.await_parts(writes).await {
+        let is_reader = self.replicas.is_reader(state, self.slot.partition);
+        if !self.await_parts(writes, is_reader).await {
             if self.is_overdrawn() {
                 self.wait_for_room(RETRY).await;
                 return None;
@@ -236,10 +245,13 @@ impl<'a> Follower<'a> {
             || self.unsaved.contains_key(&write)
     }
 
-    /// Whether these parts are here, or arrive in a moment.
-    async fn await_parts(&self, writes: &[WriteId]) -> bool {
-        let all_here = self.replicas.parts.until(|| writes.iter().all(|&write| self.has(write)));
-        timeout(THIRD_STORE, all_here).await.is_ok()
+    /// Whether these parts are here, or arrive in a moment. None is on its way to a reader.
+    async fn await_parts(&self, writes: &[WriteId], is_reader: bool) -> bool {
+        let are_here = || writes.iter().all(|&write| self.has(write));
+        match is_reader {
+            true => are_here(),
+            false => timeout(THIRD_STORE, self.replicas.parts.until(are_here)).await.is_ok(),
+        }
     }
 
     /// Fetches the step's missing parts. If no peer has the first of them, returns the epoch of the
@@ -247,15 +259,23 @@ impl<'a> Follower<'a> {
     async fn fetch(&mut self, state: &State, step: &Step) -> Option<Epoch> {
         let (replicas, graph, partition) = (self.replicas, self.slot.graph, self.slot.partition);
         let writes = step.iter().flat_map(|(_, writes)| writes).copied();
-        let question = Fetch { partition, writes: writes.filter(|&w| !self.has(w)).collect() };
+        // The replica above a reader may itself be fetching these parts, and is worth waiting for.
+        let is_reader = replicas.is_reader(state, partition);
+        let (after, hedge) = match is_reader {
+            true => (step.last()?.0, FETCH_HEDGE + Fetch::WAIT),
+            false => (Epoch(0), FETCH_HEDGE),
+        };
+        let writes = writes.filter(|&w| !self.has(w)).collect();
+        let question = Fetch { partition, writes, after };
         let first = *question.writes.first()?;
         let mut peers = replicas.peers_of(state, partition);
-        peers.sort_by_key(|&peer| Some(peer) != self.helper);
+        let helper = self.helper.filter(|(_, since)| !is_reader || since.elapsed() < DETOUR);
+        peers.sort_by_key(|&peer| Some(peer) != helper.map(|it| it.0));
         let ask = |peer| {
             let question = question.clone();
             async move { (peer, replicas.ask(graph, peer, question).await) }
         };
-        let mut answers = Hedged::new(peers.into_iter().map(ask), FETCH_HEDGE, FETCH_TIMEOUT);
+        let mut answers = Hedged::new(peers.into_iter().map(ask), hedge, FETCH_TIMEOUT);
         let (mut deadline, mut checkpoint) = (Instant::now() + FETCH_TIMEOUT, None);
         let mut lacks_room = false;
         loop {
@@ -272,7 +292,7 @@ impl<'a> Follower<'a> {
                 continue;
             };
             if answer.parts.first().is_some_and(|(write, _)| *write == first) {
-                self.helper = Some(peer);
+                self.helper = helper.filter(|it| it.0 == peer).or(Some((peer, Instant::now())));
                 self.keep(answer.parts).await;
                 return None;
             }

@@ -10,7 +10,7 @@
 //!
 //! | subject | modules |
 //! | --- | --- |
-//! | following the log | [`follow`], [`halt`], [`reserved`], [`backlog`], [`chase`] |
+//! | following the log | [`follow`], [`halt`], [`reserved`], [`backlog`], [`chase`], [`reading`] |
 //! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`] |
 //! | getting a replica | [`repair`], [`upload`], [`staging`] |
 //! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers |
@@ -31,6 +31,7 @@ pub(crate) mod home;
 mod inventory;
 mod lineage;
 mod memory;
+mod reading;
 mod relaying;
 mod repair;
 mod report;
@@ -63,6 +64,7 @@ use self::home::Home;
 pub(crate) use self::inventory::Inventory;
 use self::lineage::LineageFile;
 pub(crate) use self::lineage::last_shared_epoch;
+pub(crate) use self::reading::places_in;
 use self::repair::copy;
 use self::repair::tenancy::Tenancy;
 pub(crate) use self::report::ReplicaReport;
@@ -194,11 +196,13 @@ impl Replicas {
         Home::new(&self.root, graph, partition)
     }
 
-    /// The other servers that have or are building a replica of the partition. Those that are known to
+    /// The other servers that this one asks for a partition's parts and files. Those that are known to
     /// be silent come last.
     fn peers_of(&self, state: &State, partition: PartitionId) -> Vec<ServerId> {
-        let holders = state.placement(partition).into_iter().flat_map(|placed| placed.holders());
-        let mut peers: Vec<_> = holders.filter(|&peer| peer != self.ports.me.server).collect();
+        let is_up = |peer| state.layout.servers.get(&peer).is_some_and(|it| it.is_available());
+        let sources =
+            state.placement(partition).map(|it| it.sources_for(self.ports.me.server, is_up));
+        let mut peers = sources.unwrap_or_default();
         peers.sort_by_key(|peer| state.layout.servers.get(peer).map(|peer| peer.silent_since));
         peers
     }
@@ -216,6 +220,7 @@ impl Replicas {
         tasks.spawn(self.clone().manage_memory());
         tasks.spawn(self.clone().scrub_memory());
         tasks.spawn(self.clone().report());
+        tasks.spawn(self.clone().offer_places());
         tasks.spawn(self.clone().bound_log());
         tasks.spawn(self.clone().chase_log());
         let mut keepers = BTreeMap::new();
@@ -251,7 +256,7 @@ impl Replicas {
         let state = self.ports.state();
         let mut homes = BTreeMap::new();
         if let Some(schema) = state.schema() {
-            let held = state.layout.held_by(self.ports.me.server);
+            let held = state.layout.kept_by(self.ports.me.server);
             homes.extend(held.map(|partition| (partition, self.home(schema.graph, partition))));
         }
         self.upload_claims.lock().retain(|partition, _| homes.contains_key(partition));

@@ -10,7 +10,7 @@ use parking_lot::Mutex;
 use shoal_graph::{BrokenInvariant, Checkpoint, FileEntry, Replica, SaveMark};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, PartitionId};
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, timeout_at};
 
 use super::chase::{Chase, LEASE};
@@ -71,6 +71,8 @@ pub(super) struct Slot {
     tenant: Mutex<Option<Tenant>>,
     /// Wakes the reads that wait for an epoch.
     advanced: Notify,
+    /// The latest epoch that a read has waited for.
+    wanted: watch::Sender<Epoch>,
     /// Wakes the task that must find another replica.
     pub vacated: Notify,
     loans: Mutex<Vec<(Arc<Checkpoint>, Instant)>>,
@@ -102,6 +104,7 @@ impl Slot {
             home,
             tenant,
             advanced,
+            wanted: watch::Sender::default(),
             vacated,
             loans,
             lent_at: Mutex::default(),
@@ -139,10 +142,21 @@ impl Slot {
             // Subscribe before checking the epoch, so that no epoch applied in between is missed.
             let advanced = self.advanced.notified();
             let replica = self.serving()?;
-            if replica.applied() >= epoch || timeout_at(until, advanced).await.is_err() {
+            if replica.applied() >= epoch {
+                return Some(replica);
+            }
+            self.wanted.send_modify(|wanted| *wanted = epoch.max(*wanted));
+            if timeout_at(until, advanced).await.is_err() {
+                // The epoch may be one that never comes.
+                self.wanted.send_replace(Epoch(0));
                 return Some(replica);
             }
         }
+    }
+
+    /// Returns once a read waits for a later epoch than this.
+    pub async fn until_wanted_after(&self, epoch: Epoch) {
+        drop(self.wanted.subscribe().wait_for(|&wanted| wanted > epoch).await);
     }
 
     /// Records what keeps the replica from working, or clears that with `None`.

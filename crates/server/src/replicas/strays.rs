@@ -46,7 +46,9 @@ impl Replicas {
         let Some(placed) = placed.filter(|_| *home == self.home(schema.graph, partition)) else {
             return true;
         };
-        let ask = |&peer| self.ask(schema.graph, peer, Fetch { partition, writes: Vec::new() });
+        let ask = |&peer| {
+            self.ask(schema.graph, peer, Fetch { partition, writes: Vec::new(), after: Epoch(0) })
+        };
         let answers = FuturesUnordered::from_iter(placed.replicas.iter().map(ask));
         let holders = answers.filter_map(|answer| ready(answer.ok().and_then(|it| it.checkpoint)));
         let needed = majority(placed.replicas.len());

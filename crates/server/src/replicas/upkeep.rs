@@ -33,10 +33,11 @@ impl Replicas {
         (moving.to == self.ports.me.server).then_some(moving.since)
     }
 
-    /// If this replica is being moved here, has the catalog move it elsewhere. Call it when the replica
+    /// If this replica is being moved here, or is a reader, has the catalog move it elsewhere. Call it when the replica
     /// meets an error of this server's disk, since the move might otherwise never end.
     pub(super) fn decline_move(&self, slot: &Slot) {
-        if self.moving_since(&self.ports.state(), slot).is_some() {
+        let state = self.ports.state();
+        if self.moving_since(&state, slot).is_some() || self.is_reader(&state, slot.partition) {
             self.headroom.note_misfit(AFTER_DISK_ERROR);
         }
     }

@@ -41,12 +41,17 @@ impl Catalog for Server {
         // A server of another format version is told so, and not that its claim is malformed.
         let claim = claim?;
         let is_alias = claim.as_ref().is_some_and(|claim| claim.to != self.address);
-        if let Some(claim) = claim {
+        let own = self.peers.charter().map(|charter| charter.cluster);
+        let is_ours = claim.as_ref().is_some_and(|claim| Some(claim.charter.cluster) == own);
+        if let Some(claim) = claim.filter(|claim| is_ours || !claim.is_brief) {
             self.heed(claim);
         }
         let reply = match wire::decode(&request)? {
             Request::Hello => wire::encode(&Greeting {
-                charter: self.peers.charter().cloned(),
+                charter: self.peers.charter().map(|charter| match is_ours {
+                    true => charter.without_founders(),
+                    false => charter.clone(),
+                }),
                 started: self.serving.get().is_some() && !is_alias,
                 disk_fails: self.vitals.lock().is_disk_broken,
             }),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use shoal_catalog::{Command, Order, Outcome, Refusal};
+use shoal_catalog::{Command, Layout, Order, Outcome, Refusal};
 use shoal_protocol::Error;
 use shoal_protocol::limits::{MAX_IMPORTED_BOOKMARKS, MAX_NAME_BYTES};
 use shoal_protocol::proto::import_server::Import;
@@ -17,8 +17,8 @@ use tonic::{Request, Response, Status, Streaming, async_trait};
 
 use super::deadline;
 use crate::catalog::ProposeError;
-use crate::replicas::Replicas;
 use crate::replicas::upload::{HEARING, next_chunk};
+use crate::replicas::{Replicas, places_in};
 use crate::server::Server;
 
 #[async_trait]
@@ -33,6 +33,7 @@ impl Import for Server {
         let state = self.mirror.named(&request.get_ref().name).map(|(_, graph)| graph.state());
         Ok(Response::new(SurveyReply {
             servers: root.layout.roster().count() as u32,
+            memory_bytes: self.memory_for_readers(&root.layout),
             fingerprint: state.as_ref().and_then(|it| Some(it.layout.graph.as_ref()?.fingerprint)),
             committed: state.is_some_and(|state| state.newest() >= Epoch::IMPORT),
         }))
@@ -44,13 +45,17 @@ impl Import for Server {
     ) -> Result<Response<BeginImportReply>, Status> {
         self.started()?;
         let deadline = deadline(&request);
-        let BeginImportRequest { name, schema, fingerprint } = request.into_inner();
+        let BeginImportRequest { name, schema, fingerprint, partition_bytes } =
+            request.into_inner();
         let schema: Schema = shoal_wire::decode(&schema).map_err(|error| {
             Error::InvalidArgument(format!("import with the servers' release: {error}"))
         })?;
         schema.check().map_err(Error::InvalidArgument)?;
         let schema = Box::new(Schema { graph: GraphId(rand::random()), ..schema });
-        let begun = self.proposer.order(Order::BeginImport { name, schema, fingerprint }, deadline);
+        let memory_bytes = self.memory_for_readers(&self.mirror.state().layout);
+        let width = places_in(memory_bytes, partition_bytes);
+        let order = Order::BeginImport { name, schema, fingerprint, width };
+        let begun = self.proposer.order(order, deadline);
         let Outcome::Placed(graph) = begun.await.map_err(Error::from)? else {
             return Err(Status::internal("the catalog placed no graph"));
         };
@@ -128,6 +133,11 @@ impl Import for Server {
 }
 
 impl Server {
+    /// The memory of the smallest server, or zero if servers take no readers.
+    fn memory_for_readers(&self, layout: &Layout) -> u64 {
+        layout.least_memory_bytes().filter(|_| self.takes_readers).unwrap_or(0)
+    }
+
     /// The replicas of a graph whose import has been begun, perhaps through another server.
     async fn importing(&self, graph: u64) -> Result<Arc<Replicas>, Error> {
         let hosted =

@@ -48,7 +48,7 @@ impl World {
     }
 
     async fn begin_import(&self) {
-        self.decide(Command::BeginImport { schema: self.schema.clone(), fingerprint: 0 })
+        self.decide(Command::BeginImport { schema: self.schema.clone(), fingerprint: 0, width: 0 })
             .await
             .unwrap();
         sleep(TIMEOUT / 50).await;

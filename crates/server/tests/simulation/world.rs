@@ -247,6 +247,7 @@ impl Process {
                             after,
                             zone: None,
                             versions: shoal_protocol::version::Versions::own(),
+                            memory_bytes: 0,
                         },
                         deadline,
                     )

@@ -32,7 +32,7 @@ pub struct Args {
     #[command(subcommand)]
     role: Option<Role>,
     /// Use this cluster, which holds the graph already, instead of starting one.
-    #[arg(long, value_name = "ADDRS", requires = "logs", conflicts_with_all = ["servers", "zones", "partitions", "partitioner"])]
+    #[arg(long, value_name = "ADDRS", requires = "logs", conflicts_with_all = ["servers", "zones", "partitions", "partitioner", "no_readers"])]
     cluster: Option<String>,
     /// Keep the logs here. Checking a run needs the logs of all earlier runs against the same
     /// cluster.
@@ -50,9 +50,14 @@ pub struct Args {
     /// Spread the servers over this many zones.
     #[arg(long, value_parser = clap::value_parser!(u32).range(1..=256))]
     zones: Option<u32>,
-    /// Partitions to make [default: one for each server].
+    /// Partitions to make [default: as `shoal import` chooses].
     #[arg(long)]
     partitions: Option<u32>,
+    // This measures a cluster that holds three copies and no more. It is off because servers take readers
+    // by default. Turn it on to see what they gain. See journal/readers.md.
+    /// Passed on to `shoal serve`.
+    #[arg(long)]
+    no_readers: bool,
     /// Passed on to `shoal import`.
     #[arg(long)]
     partitioner: Option<String>,
@@ -207,13 +212,20 @@ fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
     let servers = args.servers.unwrap_or(args.workload.size.processes().0);
     let mut import: Vec<_> =
         args.partitioner.iter().map(|name| format!("--partitioner={name}")).collect();
-    import.push(format!("--partitions={}", args.partitions.unwrap_or(servers)));
+    import.extend(args.partitions.map(|count| format!("--partitions={count}")));
+    let settings = Vec::from_iter(args.no_readers.then(|| "--no-readers".to_owned()));
     if let Some(timed) = plan.timed {
         import.extend(timed.import_flags(&Graph::new(plan.spec)?));
     }
     plan.cluster = match &args.cluster {
         Some(cluster) => cluster.clone(),
-        None => local_run.start_cluster(servers, args.zones.unwrap_or(0), &plan.spec, &import)?,
+        None => local_run.start_cluster(
+            servers,
+            args.zones.unwrap_or(0),
+            settings,
+            &plan.spec,
+            &import,
+        )?,
     };
     let logs = args.logs.clone().unwrap_or_else(|| local_run.dir().join("logs"));
     local_run.perform(&plan, &logs)?;

@@ -120,6 +120,8 @@ struct Estimate {
     ledger: Ledger,
     /// When a replica that was being moved here last did not fit.
     misfit: Option<Instant>,
+    /// When any replica last found no room.
+    pinched: Option<Instant>,
     /// The last refusal of a write for lack of room, and when it was.
     refusal: Option<(Trouble, Instant)>,
 }
@@ -136,8 +138,16 @@ pub(crate) enum Margin {
 impl Default for Headroom {
     fn default() -> Self {
         let ample = Gauge { free: 1 << 60, reserve: 0, most: u64::MAX, for_merging: 0 };
-        let (claims, ledger, misfit, refusal) = Default::default();
-        Self(Mutex::new(Estimate { disk: ample, memory: ample, claims, ledger, misfit, refusal }))
+        let (claims, ledger, misfit, pinched, refusal) = Default::default();
+        Self(Mutex::new(Estimate {
+            disk: ample,
+            memory: ample,
+            claims,
+            ledger,
+            misfit,
+            pinched,
+            refusal,
+        }))
     }
 }
 
@@ -200,6 +210,17 @@ impl Headroom {
         disk.is_short() || memory.is_short() || misfit.is_some_and(|until| Instant::now() < until)
     }
 
+    /// Whether a replica or a write has just found no room, so that readers should give way.
+    pub(crate) fn is_pinched(&self) -> bool {
+        let Estimate { pinched, refusal, .. } = &*self.0.lock();
+        let last = (*pinched).max(refusal.as_ref().map(|(_, when)| *when));
+        last.is_some_and(|when| when.elapsed() < AFTER_REFUSAL)
+    }
+
+    pub(crate) fn free_disk(&self) -> u64 {
+        self.0.lock().disk.free
+    }
+
     /// `None` unless less than half of a reserve is free. Then it is how many more bytes of writes a
     /// replica may fetch from its peers before it stops following the log.
     pub(crate) fn overdraft_limit(&self) -> Option<u64> {
@@ -218,10 +239,12 @@ impl Headroom {
 
     /// Promises room to a replica, if it fits beside those that were promised room before.
     pub(crate) fn claim(&self, need: Need, margin: Margin) -> Result<Arc<Claim>, Shortage> {
-        let estimate = self.0.lock();
+        let mut estimate = self.0.lock();
         let (claimed, promised) = (estimate.claimed(), estimate.ledger.promised());
-        estimate.disk.admit(Disk, need.disk + claimed.disk + promised.disk, margin)?;
-        estimate.memory.admit(Memory, need.memory + claimed.memory + promised.memory, margin)?;
+        let disk = estimate.disk.admit(Disk, need.disk + claimed.disk + promised.disk, margin);
+        let memory = need.memory + claimed.memory + promised.memory;
+        let admitted = disk.and(estimate.memory.admit(Memory, memory, margin));
+        admitted.inspect_err(|_| estimate.pinched = Some(Instant::now()))?;
         Ok(estimate.add_claim(need, false, margin))
     }
 

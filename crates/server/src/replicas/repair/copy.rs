@@ -436,7 +436,7 @@ impl Copier<'_> {
     /// Reserves disk and memory for the copy. The server normally keeps a reserve of each free. A
     /// replica that belongs here already may use half of that, since it usually replaces an old copy.
     /// One that is being moved here must leave twice the reserve free, or the catalog moves it
-    /// elsewhere.
+    /// elsewhere. So must a reader.
     fn claim_room(
         &self,
         manifest: &Manifest,
@@ -461,6 +461,8 @@ impl Copier<'_> {
         let moving = ports.state().placement(self.slot.partition).and_then(|placed| placed.moving);
         if moving.is_some_and(|moving| moving.to == ports.me.server) {
             claim(Margin::Wide).inspect_err(|_| headroom.note_misfit(AFTER_MISFIT))
+        } else if self.replicas.is_reader(&ports.state(), self.slot.partition) {
+            claim(Margin::Wide)
         } else {
             claim(Margin::Narrow)
         }

@@ -91,13 +91,22 @@ impl Replicas {
                 }
             }
             for slot in slots {
-                self.judge(&slot, &all.remove(&slot.partition).unwrap_or_default());
+                let voters = all.remove(&slot.partition).unwrap_or_default();
+                self.judge(&slot, voters, self.is_reader(&state, slot.partition));
             }
         }
     }
 
-    fn judge(&self, slot: &Slot, all: &[(ServerId, Saved)]) {
-        let me = self.ports.me.server;
+    fn judge(&self, slot: &Slot, mut all: Vec<(ServerId, Saved)>, is_reader: bool) {
+        let (me, mut to_copy) = (self.ports.me.server, first_to_copy(&all));
+        if is_reader {
+            // A reader has no say in whose files count. It waits until the voters agree, and then copies them.
+            let own = self.saved(slot.partition);
+            let differs = |(_, it): &&(_, Saved)| agree(&own.recent, &it.recent) == Some(false);
+            let model = all.iter().find(differs).filter(|_| to_copy.is_none() && own.has_room);
+            to_copy = model.map(|(model, _)| (*model, me));
+            all.push((me, own));
+        }
         let own = all.iter().find(|(server, _)| *server == me);
         let Some(latest) = own.and_then(|(_, own)| own.recent.last()) else { return };
         let saving = &mut *slot.saving.lock();
@@ -108,7 +117,7 @@ impl Replicas {
         }
         let rest = TICK * (1 << saving.copies.min(MOST_DOUBLINGS));
         let rested = saving.copied_at.map_or(Duration::MAX, |at| at.elapsed());
-        if let Some((model, first)) = first_to_copy(all)
+        if let Some((model, first)) = to_copy
             && first == me
             && rested >= rest
             && all.iter().all(|(_, it)| it.is_keeping_up)

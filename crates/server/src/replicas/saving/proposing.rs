@@ -1,7 +1,7 @@
 //! Asks the catalog to order the saves that this server's replicas need.
 //!
 //! A replica proposes only once it has carried out every earlier order. So the quickest of them sets the pace,
-//! and one that is short of memory or disk makes all of them save early.
+//! and one that is short of memory or disk makes all of them save early. A reader only carries out orders.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -65,7 +65,9 @@ impl Replicas {
     }
 
     fn due_save(&self, state: &State, slot: &Slot) -> Option<Save> {
-        let replica = slot.compactable().filter(|_| !slot.saving.lock().is_reclaiming)?;
+        let may_propose =
+            !slot.saving.lock().is_reclaiming && !self.is_reader(state, slot.partition);
+        let replica = slot.compactable().filter(|_| may_propose)?;
         let number = next_save(state, slot, &replica, None)?.number;
         let saving = *slot.saving.lock();
         // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.

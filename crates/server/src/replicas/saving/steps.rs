@@ -110,7 +110,10 @@ impl Replicas {
             let holders = Vec::from_iter(
                 state.placement(slot.partition).into_iter().flat_map(|it| it.holders()),
             );
-            let place = holders.iter().position(|&server| server == self.ports.me.server);
+            // Readers share the voters' turns.
+            let mut keepers =
+                state.placement(slot.partition).into_iter().flat_map(|it| it.keepers());
+            let place = keepers.position(|server| server == self.ports.me.server);
             // Each partition begins with another of its servers.
             let place = place.map_or(0, |place| (place + slot.partition.index()) % holders.len());
             let length =

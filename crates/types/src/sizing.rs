@@ -1,0 +1,42 @@
+//! The number of partitions that a graph gets unless its importer chooses.
+//!
+//! A batch calls a server of every few partitions in each round, so fewer partitions are cheaper to read.
+//! But only a new import changes their number, and a partition must fit one server. So they are made small
+//! enough for years of writes, and the servers that this leaves over hold further copies.
+
+use crate::Schema;
+
+/// A cluster of up to this many servers gives each a partition, and a larger one makes at least this many.
+const FEW: u32 = 24;
+/// A partition begins at one part in this many of a server's memory. It can then grow eightfold before it
+/// takes half.
+const SHARE: u64 = 16;
+/// Servers hold partitions in threes.
+const BAND: u64 = 3;
+
+/// The partitions for a graph of `graph_bytes`, on servers with this much memory each. If either size is
+/// zero, and so tells nothing, each server gets one.
+pub fn default_partitions(servers: u32, memory_bytes: u64, graph_bytes: u64) -> u32 {
+    let servers = servers.min(Schema::MAX_PARTITIONS);
+    if memory_bytes < SHARE || graph_bytes == 0 {
+        return servers;
+    }
+    let by_size = graph_bytes.div_ceil(memory_bytes / SHARE).next_multiple_of(BAND);
+    by_size.max(FEW.into()).min(servers.into()) as u32
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn partitions_follow_the_size_of_the_graph_and_not_the_number_of_servers() {
+        const GIB: u64 = 1 << 30;
+        let for_graph =
+            |gib| [5, 64, 248, 1000].map(|it| default_partitions(it, 4 * GIB, gib * GIB));
+        assert_eq!(for_graph(5), [5, 24, 24, 24]);
+        assert_eq!(for_graph(22), [5, 64, 90, 90]);
+        assert_eq!(for_graph(0), [5, 64, 248, 1000]);
+        assert_eq!(default_partitions(248, 0, 5 * GIB), 248);
+    }
+}
