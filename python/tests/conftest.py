@@ -13,6 +13,9 @@ from reference import Reference, write_parquet
 # Tests run side by side, and PyTorch would start a thread a core in each.
 os.environ.setdefault("OMP_NUM_THREADS", "1")
 
+# A test that takes a partition's majority away must find it gone until the test brings it back.
+os.environ.setdefault("SHOAL_REPLACE_AFTER", "8h")
+
 # Without a list of their programs, the Rust tests are left to cargo.
 collect_ignore = [] if "SHOAL_RUST_TESTS" in os.environ else ["test_rust.py"]
 

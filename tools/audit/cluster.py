@@ -50,7 +50,7 @@ class Injector:
 
 class Cluster:
     def __init__(
-        self, folder, size, routed=False, retention=20, replace_after=300, tmpfs=False, zones=0
+        self, folder, size, routed=False, retention=20, replace_after=28800, tmpfs=False, zones=0
     ):
         self.zones = zones
         self.folder, self.ids = folder, list(range(size))

@@ -6,7 +6,7 @@
 
 use serde::Serialize;
 
-use crate::Scenario;
+use crate::{Layout, Scenario};
 
 /// The most edges that a batch can have. It has this many if no node is sampled twice, and every node
 /// has at least as many neighbors as the fanout.
@@ -21,6 +21,8 @@ const EDGE_BYTES: f64 = 5.5;
 /// The calls that one batch makes to each server, on average, over all its rounds. The small early
 /// rounds call few servers, and the last round calls nearly all.
 const CALLS_A_SERVER: f64 = 3.25;
+/// With readers, the calls for each set of partitions that servers hold together.
+const CALLS_A_BAND: f64 = 8.0;
 
 /// How much it helps a trainer to take its seeds from a partition on its own host. Of the bytes that
 /// would cross the network with seeds from anywhere, this share is then found on the host.
@@ -55,7 +57,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub(crate) fn of(scenario: &Scenario) -> Self {
+    pub(crate) fn of(scenario: &Scenario, layout: &Layout) -> Self {
         let Scenario { graph, load, servers, .. } = scenario;
         let curves = if load.home_seeds { HOME } else { SHUFFLED };
         let [small, large] = MEASURED_AT;
@@ -72,9 +74,12 @@ impl Batch {
         let row_bytes = nodes * (1.0 - cache_hits) * (load.row_bytes + ROW_OVERHEAD_BYTES);
         let all_bytes = row_bytes + edges * (EDGE_BYTES + graph.edge_data_bytes);
         let at_home = if load.home_seeds { HOME_SHARE } else { 0.0 };
-        let remote = (1.0 - scenario.share_held()) * (1.0 - at_home);
+        let remote = (1.0 - layout.share_held) * (1.0 - at_home);
         let bytes = all_bytes * if scenario.beside_servers { remote } else { 1.0 };
-        let calls = CALLS_A_SERVER * f64::from(servers.count);
+        let calls = match layout.partitions < servers.count {
+            true => CALLS_A_BAND / layout.share_held,
+            false => CALLS_A_SERVER * f64::from(servers.count),
+        };
         Self { nodes, edges, cache_hits, bytes, calls }
     }
 

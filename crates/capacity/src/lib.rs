@@ -5,6 +5,7 @@
 //! must hold. `docs/planning.md` says how the constants were fitted, and how far to trust them.
 
 mod batch;
+mod layout;
 mod memory;
 mod scenario;
 mod speed;
@@ -12,6 +13,7 @@ mod speed;
 use serde::Serialize;
 
 pub use self::batch::Batch;
+pub use self::layout::Layout;
 pub use self::memory::Memory;
 pub use self::scenario::{Graph, Load, Machines, Network, Scenario};
 pub use self::speed::{Ceiling, Resource, Speed};
@@ -19,6 +21,8 @@ pub use self::speed::{Ceiling, Resource, Speed};
 /// What the model expects of a scenario.
 #[derive(Clone, Debug, Serialize)]
 pub struct Estimate {
+    /// The partitions, and their copies.
+    pub layout: Layout,
     /// The size of one batch, and the traffic that it causes.
     pub batch: Batch,
     /// The throughput, and the resource that limits it.
@@ -30,7 +34,9 @@ pub struct Estimate {
 impl Scenario {
     /// Evaluates the model.
     pub fn estimate(&self) -> Estimate {
-        let batch = Batch::of(self);
-        Estimate { speed: Speed::of(self, &batch), memory: Memory::of(self, &batch), batch }
+        let layout = Layout::of(self);
+        let batch = Batch::of(self, &layout);
+        let (speed, memory) = (Speed::of(self, &layout, &batch), Memory::of(self, &batch));
+        Estimate { layout, batch, speed, memory }
     }
 }

@@ -7,7 +7,7 @@ pub struct Scenario {
     pub graph: Graph,
     /// The reads and writes that the cluster must serve.
     pub load: Load,
-    /// The servers. The model assumes one partition for each.
+    /// The servers.
     pub servers: Machines,
     /// The trainers. Each counts as one machine, with its share of its host's cores and link.
     pub trainers: Machines,
@@ -15,6 +15,8 @@ pub struct Scenario {
     pub beside_servers: bool,
     /// The memory of each server.
     pub server_memory_bytes: f64,
+    /// Whether servers fill spare memory with replicas that only serve reads.
+    pub takes_readers: bool,
     /// What using the network costs a machine.
     pub network: Network,
 }
@@ -78,7 +80,7 @@ pub struct Network {
 }
 
 impl Scenario {
-    /// The share of the graph that each server holds.
+    /// The share of the graph that each server holds, of its three voting copies.
     pub(crate) fn share_held(&self) -> f64 {
         f64::from(self.servers.count.min(3)) / f64::from(self.servers.count)
     }

@@ -2,7 +2,7 @@
 
 use serde::Serialize;
 
-use crate::{Batch, Scenario};
+use crate::{Batch, Layout, Scenario};
 
 /// A server's CPU time to sample one neighbor, to find one row, and to copy one byte of a row.
 const DRAW_S: f64 = 70e-9;
@@ -66,7 +66,7 @@ pub struct Speed {
 }
 
 impl Speed {
-    pub(crate) fn of(scenario: &Scenario, batch: &Batch) -> Self {
+    pub(crate) fn of(scenario: &Scenario, layout: &Layout, batch: &Batch) -> Self {
         let Scenario { graph, load, servers, trainers, network, .. } = scenario;
         let network_s = batch.bytes / network.core_bytes_per_s + batch.calls * network.call_s;
         let server_s = network_s
@@ -74,7 +74,7 @@ impl Speed {
             + batch.rows_fetched() * (FIND_ROW_S + graph.row_bytes * SERVER_BYTE_S);
         let trainer_s = network_s + batch.nodes * (NODE_S + load.row_bytes * TRAINER_BYTE_S);
         let write_calls_per_s = if load.edges_per_s > 0.0 { WRITE_CALLS_PER_S } else { 0.0 };
-        let write_cores = load.edges_per_s * scenario.share_held() * WRITTEN_EDGE_S
+        let write_cores = load.edges_per_s * layout.share_held * WRITTEN_EDGE_S
             + write_calls_per_s * network.call_s;
 
         let (server_count, trainer_count) = (f64::from(servers.count), f64::from(trainers.count));

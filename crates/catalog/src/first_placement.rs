@@ -20,9 +20,9 @@ use std::collections::BTreeMap;
 use shoal_protocol::ServerId;
 use shoal_types::PartitionId;
 use shoal_types::mix;
+use shoal_types::sizing::MOST_PLACES;
 
 use crate::placement::REPLICAS;
-use crate::readers::MOST_PLACES;
 use crate::spread::{Spread, gathers_voters, pair};
 use crate::{Layout, Placement, Standing};
 

@@ -68,7 +68,8 @@ pub struct Server {
     pub short_of_space: bool,
     /// The memory that its process could have when it last started, or zero if that is not known.
     pub memory_bytes: u64,
-    /// How many replicas of this graph it has last [offered](crate::Command::Offer) to hold.
+    /// How many replicas of this graph it has last [offered](crate::Command::Offer) to hold. Until it
+    /// does, this is what the import expected.
     pub places: Option<u32>,
 }
 shoal_wire::message! {

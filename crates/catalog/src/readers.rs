@@ -13,12 +13,9 @@ use std::collections::BTreeMap;
 
 use shoal_protocol::ServerId;
 use shoal_types::PartitionId;
+use shoal_types::sizing::MOST_PLACES;
 
 use crate::{Command, Layout, Standing};
-
-/// The most replicas of one graph that a server is filled up to. Each applies all of its partition's
-/// writes, so more would cost a server more than the calls that they save.
-pub const MOST_PLACES: u32 = 3;
 
 /// Whether a cluster has the servers for readers of this many partitions.
 pub(crate) fn are_wanted_for(layout: &Layout, partitions: usize) -> bool {
@@ -46,7 +43,10 @@ pub fn unfinished(layout: &Layout) -> usize {
 pub(crate) fn plan(layout: &Layout, is_failing: impl Fn(ServerId) -> bool) -> Vec<Command> {
     let (mut copies, mut commands) = (Copies::new(layout), Vec::new());
     let mut has_rebalanced = false;
-    for (&id, server) in &layout.servers {
+    // The empty servers come last, since they have the most choice.
+    let mut servers = Vec::from_iter(&layout.servers);
+    servers.sort_by_key(|&(&id, _)| copies.of(id).len() == 0);
+    for (&id, server) in servers {
         let before = copies.of(id).readers.clone();
         let is_gone = server.standing != Standing::Serving || is_failing(id);
         let places = if is_gone { 0 } else { copies.places(id) };
@@ -176,7 +176,12 @@ impl<'a> Copies<'a> {
         let band = move |first: usize| (first..first + width).map(move |at| at % partitions);
         let first = (0..partitions).min_by_key(|&first| {
             let in_zone: usize = band(first).filter_map(|at| self.in_zone.get(&(zone, at))).sum();
-            (band(first).map(|at| self.counts[at]).sum::<usize>(), first % width != 0, in_zone)
+            // If bands do not divide the partitions, each goes on where the last one ended.
+            let is_aligned = match partitions % width {
+                0 => first % width == 0,
+                _ => self.counts[(first + partitions - 1) % partitions] > self.counts[first],
+            };
+            (band(first).map(|at| self.counts[at]).sum::<usize>(), !is_aligned, in_zone)
         });
         band(first.unwrap_or(0))
     }

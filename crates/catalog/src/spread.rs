@@ -17,8 +17,7 @@ use shoal_protocol::ServerId;
 use shoal_types::{Epoch, PartitionId};
 
 use crate::placement::REPLICAS;
-use crate::readers::{self, MOST_PLACES};
-use crate::{Layout, Move, Placement, Standing};
+use crate::{Layout, Move, Placement, Standing, readers};
 
 /// In a cluster of up to this many servers, almost any two share a partition however the voters lie.
 const SMALL_CLUSTER: usize = 8;
@@ -193,7 +192,18 @@ impl<'a> Spread<'a> {
             let shared = self.shared(to, replicas);
             let adds_pair = replicas.iter().any(|&id| id != from && self.shared(to, &[id]) == 0);
             let adds_pair = adds_pair && self.replicas.len() > SMALL_CLUSTER;
-            (adds_pair, Reverse(self.load(from)), Reverse(idlest), from == replicas[0], shared)
+            // Begin with a copyset that no other target has begun to take apart.
+            let together =
+                replicas.iter().filter(|&&id| id != from).map(|&id| self.shared(from, &[id]));
+            let together = together.min().filter(|_| self.replicas.len() > SMALL_CLUSTER);
+            (
+                adds_pair,
+                Reverse(self.load(from)),
+                Reverse(together),
+                Reverse(idlest),
+                from == replicas[0],
+                shared,
+            )
         })?;
         Some(Step { partition, from: Some(from), to })
     }
@@ -217,8 +227,7 @@ impl<'a> Spread<'a> {
     }
 
     fn is_overloaded(&self, server: ServerId) -> bool {
-        // A server that has yet to offer its places is about to.
-        let places = self.layout.servers[&server].places.unwrap_or(MOST_PLACES);
+        let places = self.layout.servers[&server].places.unwrap_or(0);
         !self.gathers_voters || self.load(server) > places as isize
     }
 

@@ -89,6 +89,11 @@ pub struct Args {
     /// describe the whole machine, and --cache is the cache that the machine's trainers share.
     #[arg(long, conflicts_with_all = ["trainer_cores", "trainer_gbit"], help_heading = "Hardware")]
     beside_servers: bool,
+    // This plans for servers that have the same option, and is off because theirs is. Turn it on if yours
+    // will have it. See journal/readers.md.
+    /// Servers hold only their share of three copies, as with `shoal serve --no-readers`.
+    #[arg(long, help_heading = "Hardware")]
+    no_readers: bool,
     /// Each server's cores.
     #[arg(long, value_name = "N", default_value = "32", value_parser = positive, help_heading = "Hardware")]
     server_cores: f64,
@@ -149,6 +154,7 @@ impl Args {
             trainers: machines(self.trainers, self.trainer_cores, self.trainer_gbit),
             beside_servers: self.beside_servers,
             server_memory_bytes: self.server_memory.as_u64() as f64,
+            takes_readers: !self.no_readers,
             network: Network {
                 core_bytes_per_s: self.core_moves.as_u64() as f64,
                 call_s: self.call_cost.as_secs_f64(),
@@ -169,12 +175,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn describe(Estimate { batch, speed, memory }: &Estimate) -> String {
+fn describe(Estimate { layout, batch, speed, memory }: &Estimate) -> String {
     let (hits, bytes) = (100.0 * batch.cache_hits, size(batch.bytes));
     let gbit = |bytes_per_s: f64| format!("{:.1} Gbit/s", bytes_per_s / GBIT_BYTES);
     let (sent, received) = (gbit(speed.server_bytes_per_s), gbit(speed.trainer_bytes_per_s));
     let bottleneck = name(speed.ceilings[0].resource);
     let mut lines = vec![
+        ("layout", format!("{} partitions, in {:.0} copies", layout.partitions, layout.copies)),
         ("a batch", format!("{:.0} nodes, {hits:.0}% of them cached", batch.nodes)),
         ("", format!("{bytes} and {:.0} calls over the network", batch.calls)),
         ("speed", format!("{:.0} batches/s, limited by {bottleneck}", speed.batches_per_s)),

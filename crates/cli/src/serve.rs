@@ -43,8 +43,9 @@ pub struct Args {
     /// How long an epoch stays readable after a newer one replaced it.
     #[arg(long, default_value = "10m", value_parser = humantime::parse_duration)]
     retention: Duration,
-    /// How long a server may be unreachable before its replicas are rebuilt on other servers.
-    #[arg(long, default_value = "5m", value_parser = humantime::parse_duration)]
+    /// How long a server may be unreachable before its replicas are rebuilt on other servers. A partition
+    /// that has lost its majority waits a hundredth of this.
+    #[arg(long, env = "SHOAL_REPLACE_AFTER", default_value = "5m", value_parser = humantime::parse_duration)]
     replace_after: Duration,
     // This keeps the cluster at three copies of the graph, which saves their disk and the work of applying
     // writes to them. It is off because readers are what makes added servers add batches. Turn it on if

@@ -67,6 +67,14 @@ fn describe(status: &ClusterStatus) -> String {
     };
     let mut text = labelled("health", health);
     text += &describe_graph(status);
+    let readers: usize = status.servers.iter().map(|server| server.readers).sum();
+    if readers + status.unfinished_readers > 0 {
+        let waiting = match status.unfinished_readers {
+            0 => String::new(),
+            count => format!("; {count} are yet to be copied"),
+        };
+        text += &labelled("readers", &format!("{readers}, shown after a + below{waiting}"));
+    }
     if let Some(clock) = &status.clock {
         let unit = status.schema.as_ref().and_then(|schema| schema.timed?.unit);
         text.extend(clock.time.map(|time| labelled("clock", &format_time(time, unit))));
@@ -138,7 +146,10 @@ fn cells(server: &ServerStatus, status: &ClusterStatus) -> [String; HEADINGS.len
         server.address.clone(),
         server.zone.clone().unwrap_or_default(),
         state,
-        server.replicas.to_string(),
+        match server.readers {
+            0 => server.replicas.to_string(),
+            readers => format!("{}+{readers}", server.replicas),
+        },
         figure(format!("{:.1}", server.cores_busy)),
         figure(format!("{:.0}", server.reads_per_s)),
         size(server.memory_bytes),

@@ -1,4 +1,4 @@
-//! The number of partitions that a graph gets unless its importer chooses.
+//! The number of partitions that a graph gets unless its importer chooses, and how many a server holds.
 //!
 //! A batch calls a server of every few partitions in each round, so fewer partitions are cheaper to read.
 //! But only a new import changes their number, and a partition must fit one server. So they are made small
@@ -11,8 +11,26 @@ const FEW: u32 = 24;
 /// A partition begins at one part in this many of a server's memory. It can then grow eightfold before it
 /// takes half.
 const SHARE: u64 = 16;
-/// Servers hold partitions in threes.
-const BAND: u64 = 3;
+/// The most replicas of one graph that a server is filled up to with readers. Each applies all of its
+/// partition's writes, so more would cost a server more than the calls that they save.
+pub const MOST_PLACES: u32 = 3;
+/// A server takes readers while all its replicas fit in one part in this many of its memory and its disk.
+pub const TAKES_WITHIN: u64 = 3;
+/// About the memory for a node besides its row, and for one end of an edge besides its data.
+const NODE_BYTES: u64 = 40;
+const ENTRY_BYTES: u64 = 4;
+
+/// About the memory for one copy of a graph. Its nodes and its edges each come as a count, and the bytes of
+/// data that each has.
+pub fn graph_bytes((nodes, row_bytes): (u64, u64), (edges, edge_data_bytes): (u64, u64)) -> u64 {
+    let lists = edges.saturating_mul(2 * (ENTRY_BYTES + edge_data_bytes));
+    nodes.saturating_mul(NODE_BYTES + row_bytes).saturating_add(lists)
+}
+
+/// How many replicas of this size a server with this much memory is filled up to.
+pub fn places(memory_bytes: u64, replica_bytes: u64) -> u32 {
+    (memory_bytes / TAKES_WITHIN / replica_bytes.max(1)).min(MOST_PLACES.into()) as u32
+}
 
 /// The partitions for a graph of `graph_bytes`, on servers with this much memory each. If either size is
 /// zero, and so tells nothing, each server gets one.
@@ -21,7 +39,10 @@ pub fn default_partitions(servers: u32, memory_bytes: u64, graph_bytes: u64) -> 
     if memory_bytes < SHARE || graph_bytes == 0 {
         return servers;
     }
-    let by_size = graph_bytes.div_ceil(memory_bytes / SHARE).next_multiple_of(BAND);
+    let by_size = graph_bytes
+        .div_ceil(memory_bytes / SHARE)
+        .min(servers.into())
+        .next_multiple_of(MOST_PLACES.into());
     by_size.max(FEW.into()).min(servers.into()) as u32
 }
 

@@ -16,7 +16,9 @@ use std::time::{Duration, Instant, SystemTime};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
+use shoal_client::admin::{Admin, ClusterStatus};
 use shoal_client::{Call, Client, Error, Options};
+use shoal_protocol::Dialer;
 use shoal_workload::Graph;
 
 use crate::dealer::Dealer;
@@ -26,6 +28,8 @@ use crate::plan::{IN_FLIGHT, Phase};
 use crate::time::Clock;
 use crate::{Moment, PhaseKind, Plan, SeedKind};
 
+/// A run begins anyway once no reader has been copied for this long.
+const READERS_PATIENCE: Duration = Duration::from_secs(120);
 /// How long roles have to join, or to get ready.
 pub(crate) const PATIENCE: Duration = Duration::from_secs(300);
 /// A role that has not finished a phase this long after its last call's deadline is treated as lost.
@@ -83,6 +87,7 @@ fn survey(plan: &Plan) -> Result<ConductorLog> {
         "the graph's times do not fit the run: import it with {:?}",
         plan.timed.map(|timed| timed.import_flags(&graph)).unwrap_or_default().join(" ")
     );
+    wait_for_readers(plan)?;
     Ok(ConductorLog {
         plan: plan.clone(),
         graph: schema.graph.0,
@@ -93,6 +98,23 @@ fn survey(plan: &Plan) -> Result<ConductorLog> {
         phases: Vec::new(),
         steps: Vec::new(),
     })
+}
+
+/// Waits until the servers have copied their readers, since a run would otherwise measure the copying.
+fn wait_for_readers(plan: &Plan) -> Result<()> {
+    let admin = Admin::new(&plan.cluster, &Dialer::from_environment()?)?;
+    let (mut fewest, mut since) = (usize::MAX, Instant::now());
+    while let Ok(ClusterStatus { unfinished_readers: left @ 1.., .. }) = admin.status() {
+        if left < fewest {
+            eprintln!("waiting for {left} readers to be copied");
+            (fewest, since) = (left, Instant::now());
+        } else if since.elapsed() > READERS_PATIENCE {
+            eprintln!("going on without {left} readers");
+            break;
+        }
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    Ok(())
 }
 
 struct Member {

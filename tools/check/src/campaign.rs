@@ -32,6 +32,8 @@ pub struct Campaign {
     pub faults: usize,
     /// Whether the graphs have times.
     pub timed: bool,
+    /// Whether they have so few partitions that the servers hold readers.
+    pub readers: bool,
     /// Extra time that is added to every time limit, for a machine too busy to meet them.
     pub slack: Duration,
 }
@@ -74,6 +76,7 @@ impl Campaign {
             kinds: &self.kinds,
             faults: self.faults,
             timed: self.timed,
+            readers: self.readers,
         };
         let records = trial.run()?;
         let mut run = Run::of(&records[0], self.slack)?;

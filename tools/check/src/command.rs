@@ -52,6 +52,11 @@ struct Local {
     /// How many servers. Given several numbers, seeds take them in turn.
     #[arg(long, value_delimiter = ',', default_value = "5", value_parser = clap::value_parser!(u8).range(3..))]
     servers: Vec<u8>,
+    // This also checks readers, and has no measured gain. It is off so that a seed keeps playing the same
+    // layout. Turn it on after a change to replicas or to the scheduler. See journal/readers.md.
+    /// Make fewer partitions than servers, so that the servers also hold replicas that only serve reads.
+    #[arg(long)]
+    readers: bool,
     /// The folder for the clusters' data, which is kept if a promise is broken [default: a
     /// temporary folder].
     #[arg(long)]
@@ -129,6 +134,7 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
         kinds: if local.only.is_empty() { Fault::ALL.to_vec() } else { local.only.clone() },
         faults: local.faults,
         timed: args.time,
+        readers: local.readers,
         slack,
     };
     campaign.run(|run| eprintln!("{}", run.headline()))

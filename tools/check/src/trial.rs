@@ -48,6 +48,8 @@ pub struct Trial<'a> {
     pub faults: usize,
     /// Whether the graph has times.
     pub timed: bool,
+    /// Whether it has so few partitions that the servers hold readers.
+    pub readers: bool,
 }
 
 impl Trial<'_> {
@@ -57,11 +59,14 @@ impl Trial<'_> {
         let planned_faults = faults::deal(self.kinds, self.faults, &mut random);
         let mut plan = Plan::new(self.program, self.dir, self.servers);
         plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
+        // The judge must know for how long a partition has no majority, so no repair may end that early.
+        plan.settings.extend(["--replace-after".into(), "8h".into()]);
 
         let recorder = Recorder::new();
         let mut rig = Rig::start(plan, &recorder, random)?;
         let address = rig.address().to_owned();
-        let import = import(&address, self.seed, self.servers, self.timed)?;
+        let least_partitions = if self.readers { self.servers / 4 + 1 } else { self.servers };
+        let import = import(&address, self.seed, least_partitions, self.timed)?;
         rig.prepare()?;
         let (mut planned_faults, mut records, mut earlier) =
             (planned_faults.into_iter(), Vec::new(), Earlier::default());
@@ -166,14 +171,19 @@ fn written_owners(
 
 /// Generates and imports a small graph. The seed also chooses whether it is directed, whether repeated
 /// edges are merged, and the number of partitions, which need not divide evenly among the servers.
-fn import(address: &str, seed: u64, servers: usize, timed: bool) -> anyhow::Result<Import> {
+fn import(
+    address: &str,
+    seed: u64,
+    least_partitions: usize,
+    timed: bool,
+) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let mut import = Import {
         graph: Spec { shape: Shape::Payments, nodes: 3000, edges: 20_000, dim, seed },
         directed: seed % 4 == 3,
         merge: seed % 7 >= 5 && !timed,
         time: timed.then(|| TimeRules::of(seed)),
-        partitions: servers as u32 + (seed % 3) as u32,
+        partitions: least_partitions as u32 + (seed % 3) as u32,
         owners: Default::default(),
     };
     let contents = import.contents()?;

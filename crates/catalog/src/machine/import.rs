@@ -29,6 +29,7 @@ impl Catalog {
         // Any bookmarks are those of the unfinished import that this one replaces.
         self.bookmarks = Bookmarks::default();
         let layout = self.edit();
+        layout.servers.values_mut().for_each(|server| server.places = Some(width));
         let placements = first_placement::place(layout, schema.partitions, width, &servers);
         let graph = Graph { schema, fingerprint, placements, manifests: None };
         layout.graph = Some(graph.clone());

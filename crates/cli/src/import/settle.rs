@@ -27,5 +27,6 @@ pub fn wait(cluster: &str, graph: &str) -> anyhow::Result<()> {
 fn is_opening(status: &ClusterStatus) -> bool {
     let mut replicas = status.partitions.iter().flat_map(|partition| &partition.replicas);
     status.schema.is_none()
+        || status.unfinished_readers > 0
         || replicas.any(|one| !matches!(one.state, ReplicaState::Serving | ReplicaState::Down))
 }

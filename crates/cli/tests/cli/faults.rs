@@ -68,3 +68,9 @@ fn every_disk_is_put_back() {
 fn servers_fail_while_a_window_moves_and_clients_read_the_past() {
     check_with(&["--time"], "5", &["kill", "wipe", "rollback", "power-loss-all"]);
 }
+
+#[test]
+fn servers_with_readers_fail() {
+    let kinds = ["kill", "pause", "wipe", "rollback", "replace", "two-replicas-gone", "trap"];
+    check_with(&["--readers", "--servers", "6"], "3", &kinds);
+}

@@ -4,7 +4,7 @@ use serde_json::Value;
 
 /// The machines of `benchmarks/full-size/capacity`.
 const MACHINES: &str = "--server-cores 2 --server-memory 8GiB --server-gbit 3 --trainer-cores 1 \
-                        --trainer-gbit 3 --core-moves 300MB --call-cost 150us";
+                        --trainer-gbit 3 --core-moves 300MB --call-cost 150us --no-readers";
 const L: &str = "--nodes 50e6 --edges 1e9 --dim 64 --cache 256MB --servers 64 --trainers 200";
 
 fn plan(arguments: &str) -> Value {
@@ -113,4 +113,13 @@ fn beside_servers_it_expects_the_bytes_that_the_full_size_had_and_fits_a_termina
     let words = Vec::from_iter(["plan"].into_iter().chain(arguments.split_whitespace()));
     let text = String::from_utf8(crate::common::shoal(&words).stdout).expect("text");
     assert!(text.contains("its trainers") && text.lines().all(|line| line.len() <= 80), "{text}");
+}
+
+#[test]
+fn with_readers_more_servers_add_copies_and_no_calls() {
+    let [few, many] = [64, 256].map(|servers| {
+        plan(&format!("--nodes 50e6 --edges 1e9 --dim 64 --trainers 1 --servers {servers}"))
+    });
+    assert_eq!(few["batch"]["calls"], many["batch"]["calls"]);
+    assert_eq!([&few, &many].map(|it| number(&it["layout"]["copies"])), [8.0, 32.0]);
 }

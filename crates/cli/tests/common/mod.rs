@@ -54,6 +54,14 @@ pub fn payments() -> Contents {
     Contents { src, dst, ids: graph.node_ids(0..spec.nodes).collect(), version: 0 }
 }
 
+/// Unless the settings say otherwise, a partition that loses its majority stays lost until a server returns.
+fn plan(dir: &TempDir, servers: usize, settings: &[&str]) -> Plan {
+    let patient = ["--replace-after", "8h"];
+    let patient = patient.iter().filter(|_| !settings.contains(&patient[0]));
+    let settings = settings.iter().chain(patient).map(|&word| word.to_owned()).collect();
+    Plan { settings, ..Plan::new(SHOAL, dir.path(), servers) }
+}
+
 impl Service {
     /// [`payments`] in as many partitions as servers.
     pub fn start(servers: usize) -> Self {
@@ -62,22 +70,21 @@ impl Service {
 
     pub fn holding(graph: Contents, servers: usize, partitions: u32, settings: &[&str]) -> Self {
         let dir = TempDir::new().unwrap();
-        let mut plan = Plan::new(SHOAL, dir.path(), servers);
-        plan.settings = settings.iter().map(|&word| word.to_owned()).collect();
+        let plan = plan(&dir, servers, settings);
         Self::running(Cluster::stopped(plan).unwrap(), dir, graph, partitions)
     }
 
     /// As [`Service::start`], with server `i` in zone `i % zones`.
     pub fn in_zones(servers: usize, zones: usize) -> Self {
         let dir = TempDir::new().unwrap();
-        let plan = Plan { zones, ..Plan::new(SHOAL, dir.path(), servers) };
+        let plan = Plan { zones, ..plan(&dir, servers, &[]) };
         Self::running(Cluster::stopped(plan).unwrap(), dir, payments(), servers as u32)
     }
 
     /// As [`Service::start`], on links that can be cut.
     pub fn on_a_network(servers: usize) -> (Self, Network) {
         let dir = TempDir::new().unwrap();
-        let (network, cluster) = Network::around(Plan::new(SHOAL, dir.path(), servers)).unwrap();
+        let (network, cluster) = Network::around(plan(&dir, servers, &[])).unwrap();
         (Self::running(cluster, dir, payments(), servers as u32), network)
     }
 

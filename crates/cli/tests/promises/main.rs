@@ -12,6 +12,7 @@ mod forward;
 mod layout;
 mod one_epoch;
 mod races;
+mod readers;
 mod traffic;
 mod uniform;
 mod whole;

@@ -39,7 +39,7 @@ impl Server {
         text
     }
 
-    fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 17] {
+    fn gauges(&self, state: &State, report: &Report) -> [(&'static str, f64, &'static str); 19] {
         let default = self.mirror.named(DEFAULT_GRAPH).map(|(_, graph)| graph.state().newest());
         let graphs = Vec::from_iter(self.mirror.graphs().into_iter().map(|(_, _, it)| it.state()));
         let sum = |of: fn(&State) -> usize| graphs.iter().map(|it| of(it)).sum::<usize>() as f64;
@@ -51,6 +51,16 @@ impl Server {
             state.layout.roster().filter(|(_, server)| server.silent_since.is_some()).count();
         let moves =
             sum(|it| it.layout.placements().iter().filter(|it| it.moving.is_some()).count());
+        let readers =
+            sum(|it| it.layout.placements().iter().flat_map(|it| it.ready_readers()).count());
+        let building = sum(|it| {
+            it.layout
+                .placements()
+                .iter()
+                .flat_map(|it| &it.readers)
+                .filter(|it| !it.is_ready)
+                .count()
+        });
         let (resident, private) = resident_bytes().unwrap_or_default();
         let days_left = report.vitals.days_left;
         let failing = report.vitals.disk_trouble().is_some();
@@ -65,6 +75,8 @@ impl Server {
             ("partitions", partitions, "The partitions of all graphs"),
             ("silent_servers", silent as f64, "Servers that the leader does not hear"),
             ("moves", moves, "Replicas being built on another server"),
+            ("readers", readers, "Replicas that serve reads and do not vote"),
+            ("readers_building", building, "Readers that cannot answer yet"),
             ("disk_failing", failing.into(), "Whether the disk fails or is nearly full"),
             ("memory_full", memory_full.into(), "Whether writes are refused for lack of memory"),
             ("free_bytes", report.free_bytes as f64, "Free bytes on the data disk"),
@@ -80,7 +92,7 @@ impl Server {
         ]
     }
 
-    /// Adds the metrics of each replica, leaving out those that are still being moved to this server.
+    /// Adds the metrics of each replica, leaving out readers, and those that are still being moved to this server.
     fn register_replicas(&self, state: &State, replicas: &[ReplicaReport], page: &mut Registry) {
         let (graphs, me) = (self.mirror.graphs(), state.layout.server_at(&self.address));
         let graph = |of: &ReplicaReport| graphs.iter().find(|graph| graph.1 == of.graph);

@@ -64,7 +64,6 @@ use self::home::Home;
 pub(crate) use self::inventory::Inventory;
 use self::lineage::LineageFile;
 pub(crate) use self::lineage::last_shared_epoch;
-pub(crate) use self::reading::places_in;
 use self::repair::copy;
 use self::repair::tenancy::Tenancy;
 pub(crate) use self::report::ReplicaReport;

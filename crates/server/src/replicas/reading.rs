@@ -11,9 +11,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::readers::{self, MOST_PLACES};
-use shoal_catalog::{Command, State, Time};
+use shoal_catalog::{Command, State, Time, readers};
 use shoal_graph::Replica;
+use shoal_types::sizing::{MOST_PLACES, TAKES_WITHIN};
 use shoal_types::{Epoch, PartitionId};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -25,15 +25,8 @@ use crate::budget::headroom::AFTER_MISFIT;
 const STRIDE: Duration = Duration::from_millis(100);
 const TICK: Duration = Duration::from_millis(500);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(5);
-/// A server takes readers while all its replicas fit in one part in three of its memory and its disk.
-const TAKES_WITHIN: u64 = 3;
-/// It gives them up once they no longer fit in one part in two.
+/// A server gives readers up once its replicas no longer fit in one part in this many of its memory and its disk.
 const KEEPS_WITHIN: u64 = 2;
-
-/// How many replicas of this size a server with this much memory should be given to begin with.
-pub(crate) fn places_in(memory_bytes: u64, replica_bytes: u64) -> u32 {
-    (memory_bytes / TAKES_WITHIN / replica_bytes.max(1)).min(MOST_PLACES.into()) as u32
-}
 
 fn stride_of(time: Time) -> u128 {
     time.since(Time(0)).as_millis() / STRIDE.as_millis()
@@ -80,7 +73,7 @@ impl Replicas {
             }
             let offered = state.layout.servers.get(&by.server).and_then(|it| it.places);
             let (least, most) = self.places(&state).await;
-            let may_rise = offered.is_none() || Instant::now() >= rests_until;
+            let may_rise = Instant::now() >= rests_until;
             let places = offered.unwrap_or(0).max(if may_rise { least } else { 0 }).min(most);
             if Some(places) < offered {
                 rests_until = Instant::now() + AFTER_MISFIT;

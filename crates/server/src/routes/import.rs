@@ -11,14 +11,14 @@ use shoal_protocol::proto::{
     CommitImportRequest, OfferReply, OfferRequest, SetBookmarksReply, SetBookmarksRequest,
     SurveyReply, SurveyRequest, UploadChunk, UploadReply,
 };
-use shoal_types::{Epoch, GraphId, Schema};
+use shoal_types::{Epoch, GraphId, Schema, sizing};
 use tokio::time::Instant;
 use tonic::{Request, Response, Status, Streaming, async_trait};
 
 use super::deadline;
 use crate::catalog::ProposeError;
+use crate::replicas::Replicas;
 use crate::replicas::upload::{HEARING, next_chunk};
-use crate::replicas::{Replicas, places_in};
 use crate::server::Server;
 
 #[async_trait]
@@ -53,7 +53,7 @@ impl Import for Server {
         schema.check().map_err(Error::InvalidArgument)?;
         let schema = Box::new(Schema { graph: GraphId(rand::random()), ..schema });
         let memory_bytes = self.memory_for_readers(&self.mirror.state().layout);
-        let width = places_in(memory_bytes, partition_bytes);
+        let width = sizing::places(memory_bytes, partition_bytes);
         let order = Order::BeginImport { name, schema, fingerprint, width };
         let begun = self.proposer.order(order, deadline);
         let Outcome::Placed(graph) = begun.await.map_err(Error::from)? else {

@@ -1,6 +1,7 @@
 //! The cluster as `shoal status` shows it to any operator.
 
 use shoal_client::admin::{Admin, ClusterStatus};
+use shoal_protocol::status::ReplicaState;
 use shoal_types::PartitionId;
 
 /// What faults need to know of a healthy cluster, with servers named by id.
@@ -15,13 +16,26 @@ pub struct Status {
 impl Status {
     /// The status if the cluster is healthy and no replica is about to move, or else what is amiss.
     pub fn if_settled(admin: &Admin) -> Result<Self, String> {
-        let ClusterStatus { healthy, problems, catalog, servers, partitions, .. } =
-            admin.status().map_err(|error| error.to_string())?;
+        let ClusterStatus {
+            healthy,
+            problems,
+            catalog,
+            servers,
+            partitions,
+            unfinished_readers,
+            ..
+        } = admin.status().map_err(|error| error.to_string())?;
         let held = || servers.iter().map(|server| server.replicas);
         if !healthy || !problems.is_empty() {
             return Err(problems.join("; "));
         }
-        if held().max() > held().min().map(|least| least + 1) {
+        let readers = || partitions.iter().flat_map(|partition| &partition.readers);
+        if unfinished_readers > 0 || readers().any(|it| it.state != ReplicaState::Serving) {
+            return Err("some readers do not serve yet".to_owned());
+        }
+        // A large cluster with readers keeps its voters on few servers.
+        let is_gathered = servers.len() > 8 && readers().next().is_some();
+        if !is_gathered && held().max() > held().min().map(|least| least + 1) {
             return Err(format!("servers hold {:?} replicas", held().collect::<Vec<_>>()));
         }
         let placement = partitions.iter().map(|partition| {

@@ -54,7 +54,7 @@ function drawGraphs({ graph, graphs }) {
 
 function describe(server) {
   const zone = server.zone === null ? "" : `, zone ${server.zone}`;
-  const head = `Server ${server.id} (${server.address}${zone}): ${server.state}, ${server.standing}, ${server.replicas} replicas`;
+  const head = `Server ${server.id} (${server.address}${zone}): ${server.state}, ${server.standing}, ${server.replicas} replicas, ${server.readers} readers`;
   if (server.state === "down") return head;
   return `${head}, ${count(server.reads_per_s)} reads/s, ${server.cores_busy.toFixed(1)} cores, ` +
     `${bytes(server.memory_bytes)} of ${bytes(server.memory_limit_bytes)} of memory, ${bytes(server.free_bytes)} of disk free`;
