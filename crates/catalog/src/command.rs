@@ -313,7 +313,7 @@ shoal_wire::oneof! {
         12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
         15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce },
         17: Unpin { 1: name, 2: nonce }, 18: Checkpointed { 1: by, 2: checkpoints },
-        70: SetReaders { 1: server, 2: partitions }, 71: Offer { 1: by, 2: places, 3: ready },
+        80: SetReaders { 1: server, 2: partitions }, 81: Offer { 1: by, 2: places, 3: ready },
         40: Save { 1: by, 2: saves },
         19: BeginMove { 1: partition, 2: from, 3: to }, 20: CancelMove { 1: partition, 2: moving },
         21: FinishMove { 1: by, 2: partition, 3: durable }, 22: Settle(1: a, 2: b),

@@ -59,11 +59,6 @@ impl Placement {
         Self { replicas, moving: None, placed, readers: Vec::new() }
     }
 
-    /// A number that changes whenever the voters do.
-    pub fn placed(&self) -> u64 {
-        self.placed
-    }
-
     /// The servers that a part is sent to: the replicas, and the one being built.
     pub fn holders(&self) -> impl Iterator<Item = ServerId> + '_ {
         self.replicas.iter().copied().chain(self.moving.map(|moving| moving.to))

@@ -165,6 +165,11 @@ impl<'a> Spread<'a> {
     /// Finds a move from one server to another that has at least two replicas fewer.
     fn even_out(&self, targets: &[ServerId]) -> Option<Step> {
         let mut targets = targets.to_vec();
+        // While the emptiest servers are busy copying, one that has its share would only take replicas that
+        // it must pass on to them later.
+        if self.at_rest().count() < self.placements.len() {
+            targets.retain(|&to| self.load(to) < self.ceiling / 2);
+        }
         targets.sort_by_key(|&to| self.load(to));
         // If a zone's emptiest server can take nothing, then no other server of that zone can.
         let mut zones = BTreeSet::new();
@@ -185,8 +190,8 @@ impl<'a> Spread<'a> {
         });
         // First take a replica whose fellows both share a partition with the target already, since that
         // makes no new pair of servers whose loss stops reads. Otherwise take one from the most loaded
-        // server, of the partition whose other servers are the most loaded too. Prefer not to move a partition's first replica, because trainers on that host may
-        // be taking their seeds from it.
+        // server, of the partition whose other servers are the most loaded too. Prefer not to move a
+        // partition's first replica, because trainers on that host may be taking their seeds from it.
         let (partition, _, from) = allowed.min_by_key(|&(_, replicas, from)| {
             let idlest = replicas.iter().map(|&id| self.load(id)).min();
             let shared = self.shared(to, replicas);
