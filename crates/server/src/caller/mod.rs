@@ -147,6 +147,8 @@ impl Caller {
             .timer(TokioTimer::new())
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(32 << 20)
+            // Each frame takes a system call to send.
+            .max_frame_size(64 << 10)
             .max_concurrent_streams(4_096)
             // A caller that gives up resets its HTTP/2 stream. A server that was paused finds many such
             // resets at once, and must not take them for an attack.

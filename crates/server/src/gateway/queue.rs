@@ -33,6 +33,9 @@ const AMPLE_BYTES: u64 = 4 << 30;
 const MOST_FACTOR: u64 = 16;
 /// A larger write is slow by itself, so its time says nothing about the window.
 const TIMED_BYTES: usize = 1 << 20;
+/// If writes take this long while so many are under way, the whole cluster is short of time.
+const SLOW: Duration = Duration::from_millis(600);
+const MANY: usize = 8;
 
 #[derive(Default)]
 pub(super) struct Queue(Mutex<Writes>);
@@ -49,6 +52,8 @@ struct Writes {
     arrivals: u64,
     window: Window,
     last_commit: Option<Instant>,
+    /// Whether that write took very long, and did so among many.
+    is_slow: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -121,10 +126,10 @@ impl Queue {
         self.0.lock().is_crowded()
     }
 
-    /// Whether the gateway is crowded, and commits writes all the same.
+    /// Whether the gateway is crowded or all its writes are slow, and it commits writes all the same.
     pub fn has_backlog(&self) -> bool {
         let writes = self.0.lock();
-        writes.is_crowded() && writes.is_moving()
+        (writes.is_crowded() || writes.is_slow) && writes.is_moving()
     }
 }
 
@@ -222,6 +227,7 @@ impl Ticket<'_> {
         let (took, allowed) = (now - at, self.call.deadline.duration_since(at));
         if is_committed {
             writes.window.note(took, among);
+            writes.is_slow = took > SLOW && among > MANY;
         }
         if took > writes.window.aim().min(allowed * 3 / 4) {
             writes.window.narrow();

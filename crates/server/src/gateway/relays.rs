@@ -6,7 +6,8 @@
 //! Each gateway chooses other relays.
 //!
 //! A relay is only a short cut. The questions that it does not get answered go to a second relay, and then straight
-//! to their servers. That is safe because any question may be asked twice.
+//! to their servers. That is safe because any question may be asked twice. When every server is slow, asking
+//! again would only add to the load, so a gateway's patience follows its relays' usual waits.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -28,11 +29,16 @@ use crate::shortage::Declined;
 pub(super) const MOST_DIRECT: usize = 24;
 /// A relay saves nothing for fewer questions than this.
 const LEAST_RELAYED: usize = 3;
-/// A relay is given up after this many times the usual wait for one, within these bounds.
+/// A relay is given up after this many times the usual wait for one, and no sooner than this.
 const PATIENCE_FACTOR: u32 = 4;
 const LEAST_PATIENCE: Duration = Relay::HOLD.saturating_mul(3);
-const MOST_PATIENCE: Duration = Relay::LIFE;
-/// A server that has failed as a relay is not used as one for this long.
+const MOST_USUAL: Duration = Duration::from_secs(1);
+/// A relay that answers, but has heard from no other server, gets this many times that patience. So does the second
+/// relay, since the first may not have been at fault.
+const FURTHER_PATIENCE: u32 = 3;
+/// Only this many of a group's servers are ever its relay, since each one needs connections to all the others.
+const CANDIDATES: usize = 3;
+/// A server that has failed as a relay comes last for this long.
 const SHUNNED: Duration = Duration::from_secs(5);
 
 /// An encoded question for a relay to pass on. If this is dropped, its caller asks the server itself.
@@ -78,6 +84,7 @@ impl Relays {
                 candidates.extend((id != me && !members.contains(&server.address)).then_some(id));
             }
             candidates.sort_by_cached_key(|id| mix(u64::from(me.0) << 32 | u64::from(id.0)));
+            candidates.truncate(CANDIDATES);
             groups.push(Group { candidates, parcels: Vec::new() });
         }
         for parcel in parcels {
@@ -89,16 +96,16 @@ impl Relays {
     }
 
     /// Gets as many of a group's questions answered as two relays can.
-    pub async fn carry(&self, graph: GraphId, Group { candidates, mut parcels }: Group) {
-        let is_trusted = |id: &ServerId| {
-            self.shunned_until.lock().get(id).is_none_or(|&until| until <= Instant::now())
-        };
-        for relay in candidates.into_iter().filter(is_trusted).take(2) {
+    pub async fn carry(&self, graph: GraphId, Group { mut candidates, mut parcels }: Group) {
+        let now = Instant::now();
+        candidates.sort_by_key(|id| self.shunned_until.lock().get(id).copied().filter(|&it| it > now));
+        for (relay, factor) in candidates.into_iter().zip([1, FURTHER_PATIENCE]) {
             if parcels.len() < LEAST_RELAYED {
                 return;
             }
+            let patience = (*self.usual_wait.lock() * PATIENCE_FACTOR).max(LEAST_PATIENCE) * factor;
             let mut open = Vec::from_iter(parcels.into_iter().map(Some));
-            if self.pass(graph, relay, &mut open).await.is_some() {
+            if self.pass(graph, relay, &mut open, patience).await.is_some() {
                 return;
             }
             self.shunned_until.lock().insert(relay, Instant::now() + SHUNNED);
@@ -113,21 +120,30 @@ impl Relays {
         graph: GraphId,
         relay: ServerId,
         open: &mut [Option<Parcel>],
+        patience: Duration,
     ) -> Option<()> {
         let questions = open.iter().flatten().map(|it| (it.to, it.question.clone())).collect();
-        let mut installment = self.ask(graph, relay, Relay { questions }).await?;
+        let (began, mut reaches_others) = (Instant::now(), false);
+        let mut installment = self.ask(graph, relay, Relay { questions }, patience).await?;
         loop {
             for (place, answer) in installment.answers {
                 // A server that the relay cannot reach may still answer this one.
                 if let Some(parcel) = open.get_mut(place as usize)?.take()
                     && !matches!(answer, Err(Declined::Failed(_)))
                 {
+                    reaches_others |= parcel.to != relay;
                     let _ = parcel.answer.send(answer);
                 }
             }
             let is_wanted = open.iter().flatten().any(|it| !it.answer.is_closed());
-            let Some(ticket) = installment.ticket.filter(|_| is_wanted) else { return Some(()) };
-            installment = self.ask(graph, relay, Collect { ticket }).await?;
+            let Some(ticket) = installment.ticket else { return reaches_others.then_some(()) };
+            if !reaches_others && began.elapsed() > patience * FURTHER_PATIENCE {
+                return None;
+            }
+            if !is_wanted {
+                return Some(());
+            }
+            installment = self.ask(graph, relay, Collect { ticket }, patience).await?;
         }
     }
 
@@ -136,13 +152,13 @@ impl Relays {
         graph: GraphId,
         relay: ServerId,
         question: impl Question<Answer = Relayed>,
+        patience: Duration,
     ) -> Option<Relayed> {
-        let patience =
-            (*self.usual_wait.lock() * PATIENCE_FACTOR).clamp(LEAST_PATIENCE, MOST_PATIENCE);
         let began = Instant::now();
         let answer = timeout(patience, self.replicas.ask(graph, relay, question)).await;
         let mut usual = self.usual_wait.lock();
-        *usual = (*usual * 63 + began.elapsed()) / 64;
+        // Waits that ran out count only up to a bound, or a dead zone would raise the patience without end.
+        *usual = (*usual * 31 + began.elapsed().min(MOST_USUAL)) / 32;
         answer.ok()?.ok()
     }
 }

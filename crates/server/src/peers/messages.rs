@@ -124,8 +124,6 @@ shoal_wire::message! { Relay { 1: questions } }
 impl Relay {
     /// A relay sends what answers it has within this time of being asked.
     pub const HOLD: Duration = Duration::from_millis(100);
-    /// It gives up on the servers that have not answered within this time.
-    pub const LIFE: Duration = Duration::from_secs(1);
 }
 
 /// Asks a relay for the answers that have come since it gave this ticket.

@@ -9,6 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::{Either, select};
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::mpsc;
@@ -21,6 +22,10 @@ use crate::shortage::Declined;
 
 /// An installment waits this long for further answers, once it has one.
 const LINGER: Duration = Duration::from_millis(20);
+/// Answers that a gateway has not asked for in this time are given up.
+const KEPT: Duration = Duration::from_secs(2);
+/// So are the servers that have not answered in this time.
+const LIFE: Duration = Duration::from_secs(10);
 
 type Answers = mpsc::UnboundedReceiver<RelayedAnswer>;
 
@@ -30,10 +35,12 @@ pub(super) struct Uncollected(Mutex<BTreeMap<u64, (Answers, Instant)>>);
 
 impl Replicas {
     pub(super) async fn relay(self: &Arc<Self>, relay: Relay) -> Result<Relayed, Declined> {
+        let now = Instant::now();
+        self.uncollected.0.lock().retain(|_, (_, until)| now < *until);
         // Each question is copied to its connection.
         let room = self.room(relay.questions.iter().map(|(_, it)| 2 * it.len()).sum()).await?;
         let ((answered, answers), this) = (mpsc::unbounded_channel(), self.clone());
-        tokio::spawn(timeout(Relay::LIFE, async move {
+        tokio::spawn(timeout(LIFE, async move {
             let this = &this;
             let ask = |(place, (to, question))| async move {
                 if to != this.ports.me.server {
@@ -42,34 +49,33 @@ impl Replicas {
                 (place, async { this.dispatch(Addressed::decode(&question)?).await }.await)
             };
             let mut calls = FuturesUnordered::from_iter((0..).zip(relay.questions).map(ask));
-            while let Some(answer) = calls.next().await {
+            let mut abandoned = std::pin::pin!(answered.closed());
+            while let Either::Left((Some(answer), _)) = select(calls.next(), &mut abandoned).await {
                 let _ = answered.send(answer);
             }
             drop(room);
         }));
         // A ticket is random, so that a restarted relay cannot take an old one for another gateway's.
         let ticket = rand::random::<u64>() | 1 << 63;
-        Ok(self.installment(ticket, answers, Instant::now() + Relay::LIFE).await)
+        Ok(self.installment(ticket, answers).await)
     }
 
     pub(super) async fn collect(&self, Collect { ticket }: Collect) -> Relayed {
         let kept = self.uncollected.0.lock().remove(&ticket);
         match kept {
-            Some((answers, until)) => self.installment(ticket, answers, until).await,
+            Some((answers, _)) => self.installment(ticket, answers).await,
             None => Relayed { answers: Vec::new(), ticket: None },
         }
     }
 
-    async fn installment(&self, ticket: u64, mut rest: Answers, until: Instant) -> Relayed {
+    async fn installment(&self, ticket: u64, mut rest: Answers) -> Relayed {
         let (mut answers, mut due) = (Vec::new(), Instant::now() + Relay::HOLD);
         while let Ok(answer) = timeout_at(due, rest.recv()).await {
             let Some(answer) = answer else { return Relayed { answers, ticket: None } };
             answers.push(answer);
             due = due.min(Instant::now() + LINGER);
         }
-        let (mut uncollected, now) = (self.uncollected.0.lock(), Instant::now());
-        uncollected.retain(|_, (_, until)| now < *until);
-        uncollected.insert(ticket, (rest, until));
+        self.uncollected.0.lock().insert(ticket, (rest, Instant::now() + KEPT));
         Relayed { answers, ticket: Some(ticket) }
     }
 }
