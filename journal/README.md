@@ -32,6 +32,8 @@ in the history, at the commit that its entry names.
 | [write-path](write-path.md) | What a write waits for, and how that is tested. |
 | [budget](budget.md) | A write's memory and disk are reserved before they are used. |
 | [write-cost](write-cost.md) | Small writes meet at one gateway, and share their calls. |
+| [wide-writes](wide-writes.md) | In a large cluster several gateways call through relays, and mirrors feed each other differences. |
+| [write-overload](write-overload.md) | A busy gateway is waited for, and a write has one reservation. |
 | [small-writes](small-writes.md) | A writer that waits for each acknowledgement gets shorter timers. |
 | [part-store](part-store.md) | Parts wait in an append-only file, and not in a key-value store. |
 | [full-disks](full-disks.md) | A server keeps a reserve, and pushes back before its disk is full. |

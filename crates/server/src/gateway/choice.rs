@@ -7,6 +7,7 @@
 //! In a small cluster the catalog's leader comes first, since its commits need no call. In a large one the members
 //! come last, since a gateway's work would delay Raft.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use rand::seq::IndexedRandom;
@@ -52,6 +53,7 @@ impl Gateway {
         let me = self.ports().me.server;
         let first = leader.and_then(|leader| state.layout.server_at(leader)).unwrap_or(me);
         let gateways = gateways(&state.layout, first, &members, load);
+        self.traffic.gateways.store(gateways.len(), Ordering::Relaxed);
         gateways.choose(&mut rand::rng()).copied().unwrap_or(me)
     }
 }

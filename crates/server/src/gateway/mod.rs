@@ -92,7 +92,7 @@ use self::rounds::{Rounds, Traffic};
 use self::stalled::Stall;
 use self::superseded::WrittenRows;
 pub(crate) use self::turn::{Outline, Place};
-use crate::peers::messages::{Releases, Store};
+use crate::peers::messages::{Releases, Store, Superseded};
 use crate::ports::Ports;
 use crate::replicas::Replicas;
 use crate::shortage::Problem;
@@ -113,6 +113,7 @@ pub struct Gateway {
     directory: Directory,
     stores: Arc<Rounds<Store>>,
     releases: Arc<Rounds<Releases>>,
+    counts: Arc<Rounds<Superseded>>,
     /// The servers that had no room for the last parts that they were sent.
     full: Mutex<BTreeSet<ServerId>>,
     traffic: Arc<Traffic>,
@@ -161,6 +162,7 @@ impl Gateway {
             directory: Directory::new(replicas.clone(), &traffic),
             stores: Rounds::new(replicas.clone(), &traffic),
             releases: Rounds::new(replicas.clone(), &traffic),
+            counts: Rounds::new(replicas.clone(), &traffic),
             full: Mutex::default(),
             traffic,
             cost: Mutex::default(),
@@ -189,16 +191,15 @@ impl Gateway {
         let is_urgent = request.urgent;
         let (mut ticket, mut job, write) = self.admit(request, call).await?;
         let servers = self.ports().state().layout.servers.len();
-        let (under_way, name) = (self.traffic.enter(is_urgent, servers), job.name.clone());
+        let (_under_way, name) = (self.traffic.enter(is_urgent, servers), job.name.clone());
         let carrying = self.carry(&mut job, &mut ticket, write);
         let outcome = self.unless_committed(&name, carrying, call.deadline).await;
         ticket.end(outcome.is_ok());
-        drop(under_way);
 
         let outcome = outcome.map_err(|error| job.losses.explain(error, call.deadline));
         self.held_up.note(&name, matches!(outcome, Err(Error::Unavailable { .. })));
         let ack = self.note_stall(&job.schema, name.times, outcome)?;
-        let counting = job.rows.superseded(&self.replicas, &job.schema, ack);
+        let counting = job.rows.superseded(&self.replicas, &self.counts, &job.schema, ack);
         let counted = timeout_at(call.deadline, counting).await;
         let cause =
             "it is committed, but no replica has said yet how many of its rows were superseded";

@@ -52,6 +52,8 @@ pub(super) struct Parcel {
 pub(super) struct Relays {
     replicas: Arc<Replicas>,
     usual_wait: Mutex<Duration>,
+    /// The same, without the calls that got no answer.
+    usual_answer: Mutex<Duration>,
     shunned_until: Mutex<BTreeMap<ServerId, Instant>>,
 }
 
@@ -64,7 +66,13 @@ pub(super) struct Group {
 
 impl Relays {
     pub fn new(replicas: Arc<Replicas>) -> Self {
-        Self { replicas, usual_wait: Mutex::default(), shunned_until: Mutex::default() }
+        let (usual_wait, usual_answer, shunned_until) = Default::default();
+        Self { replicas, usual_wait, usual_answer, shunned_until }
+    }
+
+    /// How long a relay that works takes to answer, up to a second.
+    pub fn usual_answer(&self) -> Duration {
+        *self.usual_answer.lock()
     }
 
     /// Sorts questions into groups. Those for silent servers are dropped, since a relay would wait for them in vain.
@@ -98,7 +106,8 @@ impl Relays {
     /// Gets as many of a group's questions answered as two relays can.
     pub async fn carry(&self, graph: GraphId, Group { mut candidates, mut parcels }: Group) {
         let now = Instant::now();
-        candidates.sort_by_key(|id| self.shunned_until.lock().get(id).copied().filter(|&it| it > now));
+        candidates
+            .sort_by_key(|id| self.shunned_until.lock().get(id).copied().filter(|&it| it > now));
         for (relay, factor) in candidates.into_iter().zip([1, FURTHER_PATIENCE]) {
             if parcels.len() < LEAST_RELAYED {
                 return;
@@ -156,9 +165,10 @@ impl Relays {
     ) -> Option<Relayed> {
         let began = Instant::now();
         let answer = timeout(patience, self.replicas.ask(graph, relay, question)).await;
-        let mut usual = self.usual_wait.lock();
-        // Waits that ran out count only up to a bound, or a dead zone would raise the patience without end.
-        *usual = (*usual * 31 + began.elapsed().min(MOST_USUAL)) / 32;
-        answer.ok()?.ok()
+        // A wait counts only up to a bound, or a dead zone would raise the patience without end.
+        let note =
+            |usual: &mut Duration| *usual = (*usual * 31 + began.elapsed().min(MOST_USUAL)) / 32;
+        note(&mut self.usual_wait.lock());
+        answer.ok()?.ok().inspect(|_| note(&mut self.usual_answer.lock()))
     }
 }

@@ -27,7 +27,9 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep_until};
 
 use super::relays::{MOST_DIRECT, Parcel, Relays};
-use crate::peers::messages::{Addressed, Locate, LocateActive, Question, Releases, Store};
+use crate::peers::messages::{
+    Addressed, Locate, LocateActive, Question, Releases, Store, Superseded,
+};
 use crate::replicas::Replicas;
 use crate::shortage::{Declined, Problem, Shortage};
 
@@ -38,6 +40,8 @@ const RELAXED: Gap =
     (Duration::from_millis(60), Duration::from_micros(800), Duration::from_millis(150));
 const URGENT: Gap =
     (Duration::from_millis(2), Duration::from_micros(100), Duration::from_millis(30));
+/// With more gateways than this, their rounds are further apart, up to twice.
+const FEW_GATEWAYS: usize = 4;
 /// Rounds stay close together for this long after such an *urgent* write has arrived.
 const URGENCY: Duration = Duration::from_millis(200);
 /// Writes that were woken by the same answer are ready for their next step within about this time
@@ -116,6 +120,23 @@ impl Shared for Store {
     }
 }
 
+impl Shared for Superseded {
+    const ROUNDS_A_GAP: u32 = 4;
+
+    fn bytes(&self) -> usize {
+        size_of_val(&self.parts[..])
+    }
+
+    fn join(&mut self, other: Self) -> usize {
+        self.parts.extend(&other.parts);
+        other.parts.len()
+    }
+
+    fn part_with(answer: &mut Self::Answer, items: usize) -> Self::Answer {
+        answer.split_off(answer.len().saturating_sub(items))
+    }
+}
+
 impl Shared for Releases {
     const ROUNDS_A_GAP: u32 = 1;
 
@@ -136,6 +157,8 @@ pub(super) struct Traffic {
     writes: AtomicUsize,
     /// Whether the cluster is so large that even a write that is alone needs the relays.
     is_wide: AtomicBool,
+    /// How many gateways are thought to share the writes.
+    pub gateways: AtomicUsize,
     relays: Relays,
     urgent_until: Mutex<Option<Instant>>,
 }
@@ -145,8 +168,8 @@ pub(super) struct UnderWay<'a>(&'a Traffic);
 
 impl Traffic {
     pub fn new(replicas: Arc<Replicas>) -> Arc<Self> {
-        let (writes, is_wide, urgent_until) = Default::default();
-        Arc::new(Self { writes, is_wide, relays: Relays::new(replicas), urgent_until })
+        let (writes, is_wide, gateways, urgent_until) = Default::default();
+        Arc::new(Self { writes, is_wide, gateways, relays: Relays::new(replicas), urgent_until })
     }
 
     pub fn enter(&self, urgent: bool, servers: usize) -> UnderWay<'_> {
@@ -168,7 +191,13 @@ impl Traffic {
 
     fn gap(&self, calls: u32) -> Duration {
         let (least, per_call, most) = if self.is_urgent() { URGENT } else { RELAXED };
-        (least + per_call * calls).min(most)
+        let gap = (least + per_call * calls).min(most);
+        if calls as usize <= MOST_DIRECT {
+            return gap;
+        }
+        // Every server answers each gateway's rounds. And servers that are slow to answer gain from larger rounds.
+        let crowding = self.gateways.load(Ordering::Relaxed).clamp(FEW_GATEWAYS, 2 * FEW_GATEWAYS);
+        (gap * crowding as u32 / FEW_GATEWAYS as u32).max(self.relays.usual_answer())
     }
 }
 

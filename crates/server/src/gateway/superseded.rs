@@ -3,7 +3,8 @@
 //! Only the replicas know that, once they have applied the write, since another may have come just before it.
 //! So they are asked, unless no earlier row can have had a later time than any of this write's.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
 use futures::StreamExt;
@@ -13,6 +14,7 @@ use shoal_protocol::proto::WriteRequest;
 use shoal_types::{PartitionId, Schema, Time};
 use tokio::time::{sleep, timeout};
 
+use super::rounds::Rounds;
 use crate::peers::messages::Superseded;
 use crate::replicas::Replicas;
 
@@ -34,7 +36,13 @@ impl WrittenRows {
     }
 
     /// How many were superseded. It goes on asking until a replica of each partition has answered.
-    pub async fn superseded(self, replicas: &Replicas, schema: &Schema, ack: Ack) -> u64 {
+    pub async fn superseded(
+        self,
+        replicas: &Replicas,
+        rounds: &Arc<Rounds<Superseded>>,
+        schema: &Schema,
+        ack: Ack,
+    ) -> u64 {
         let Some(rules) = schema.timed.filter(|_| !self.is_empty) else { return 0 };
         if !ack.has_feeds && self.earliest.or(ack.clock) >= ack.clock.max(rules.last_time) {
             return 0;
@@ -47,20 +55,22 @@ impl WrittenRows {
         let (mut open, mut total) = (own.map_or_else(all, |it| it.1), 0);
         while !open.is_empty() {
             let (state, mut asked) = (replicas.ports().state(), FuturesUnordered::new());
-            for (server, _) in state.layout.roster() {
-                let partitions =
-                    Vec::from_iter(state.layout.held_by(server).filter(|it| open.contains(it)));
-                if !partitions.is_empty() {
-                    let question = Superseded { partitions, epoch: ack.epoch, write: ack.position };
-                    asked.push(timeout(
-                        4 * Superseded::WAIT,
-                        replicas.ask(schema.graph, server, question),
-                    ));
+            let mut held = BTreeMap::<_, Vec<_>>::new();
+            for &partition in &open {
+                for &server in state.placement(partition).into_iter().flat_map(|it| &it.replicas) {
+                    held.entry(server).or_default().push(partition);
                 }
             }
+            for (server, partitions) in held {
+                let parts = partitions.iter().map(|&it| (it, (ack.epoch, ack.position))).collect();
+                let counts = rounds.ask(schema.graph, server, Superseded { parts });
+                asked.push(timeout(4 * Superseded::WAIT, async move {
+                    partitions.into_iter().zip(counts.await.unwrap_or_default())
+                }));
+            }
             while let Some(answer) = asked.next().await {
-                for (partition, count) in answer.into_iter().flatten().flatten() {
-                    total += if open.remove(&partition) { count } else { 0 };
+                for (partition, count) in answer.into_iter().flatten() {
+                    total += count.filter(|_| open.remove(&partition)).unwrap_or(0);
                 }
                 if open.is_empty() {
                     return total;

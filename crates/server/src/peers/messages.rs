@@ -60,7 +60,7 @@ questions! {
     14: Fits on Writes gives ();
     20: Compare on Repairs gives Vec<Saved>;
     21: RealTime on Writes gives Duration;
-    22: Superseded on Writes gives Vec<(PartitionId, u64)>;
+    22: Superseded on Writes gives Vec<Option<u64>>;
     30: Relay on Writes gives Relayed;
     31: Collect on Writes gives Relayed;
 }
@@ -178,14 +178,12 @@ shoal_wire::message! { Reserve { 1: write, 2: bytes } }
 pub(crate) struct RealTime;
 shoal_wire::message! { RealTime {} }
 
-/// Asks how many rows of a committed write each of these partitions has left out as superseded. A replica
-/// that has not applied the write's epoch within [`Superseded::WAIT`] is missing from the answer.
+/// Asks how many rows each of these committed parts has had left out as superseded. There is no count from a
+/// replica that has not applied the part's epoch within [`Superseded::WAIT`].
 pub(crate) struct Superseded {
-    pub partitions: Vec<PartitionId>,
-    pub epoch: Epoch,
-    pub write: Position,
+    pub parts: Vec<(PartitionId, (Epoch, Position))>,
 }
-shoal_wire::message! { Superseded { 1: partitions, 2: epoch, 3: write } }
+shoal_wire::message! { Superseded { 1: parts } }
 
 impl Superseded {
     pub const WAIT: Duration = Duration::from_millis(250);

@@ -192,17 +192,13 @@ impl Replicas {
         if is_quick { job() } else { self.ports.disk.run(job).await }
     }
 
-    async fn superseded(&self, question: Superseded) -> Vec<(PartitionId, u64)> {
-        let (until, mut counts) = (Instant::now() + Superseded::WAIT, Vec::new());
-        for partition in question.partitions {
-            if let Some(slot) = self.slot(partition)
-                && let Some(replica) = slot.serving_at(question.epoch, until).await
-                && replica.applied() >= question.epoch
-            {
-                counts.push((partition, replica.superseded(question.write)));
-            }
-        }
-        counts
+    async fn superseded(&self, Superseded { parts }: Superseded) -> Vec<Option<u64>> {
+        let until = Instant::now() + Superseded::WAIT;
+        let count = |(partition, (epoch, write))| async move {
+            let replica = self.slot(partition)?.serving_at(epoch, until).await?;
+            (replica.applied() >= epoch).then(|| replica.superseded(write))
+        };
+        futures::future::join_all(parts.into_iter().map(count)).await
     }
 
     async fn store(&self, Store { parts }: Store) -> Result<Stored, Declined> {
