@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use shoal_client::{Bookmark, Call, Client, Options, Write};
-use shoal_import::source::Origin;
+use shoal_import::source::{DESCRIPTION, Origin};
 use shoal_protocol::bookmarks::writes_of;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -43,6 +43,21 @@ impl Export {
         let is_own = |table, name| Origin::of_table(table, name).map(|it| it.is_some());
         let is_whole =
             is_own(edges, "edges")? && nodes.map_or(Ok(false), |it| is_own(it, "nodes"))?;
+        Self::named_or(beside, is_whole, named)
+    }
+
+    /// The export of a graph with types that is in `folder`, or else the one with the `named` description.
+    pub fn of_typed(folder: &str, named: Option<&str>) -> Result<Option<Self>> {
+        let beside = Origin::read(&format!("{folder}{DESCRIPTION}"))?;
+        let is_whole = beside.is_some();
+        Self::named_or(beside, is_whole, named)
+    }
+
+    fn named_or(
+        beside: Option<Origin>,
+        is_whole: bool,
+        named: Option<&str>,
+    ) -> Result<Option<Self>> {
         let Some(place) = named else {
             return Ok(beside.map(|origin| Self { origin, is_named: false, is_whole }));
         };

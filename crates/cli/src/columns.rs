@@ -1,6 +1,6 @@
 //! The options of `shoal import` and `shoal ingest` that say how to read their tables.
 
-use shoal_import::source::{Casts, Columns, Tables};
+use shoal_import::source::{Casts, Columns, GroupColumns, Tables};
 
 #[derive(clap::Args)]
 #[group(id = "columns")]
@@ -13,6 +13,9 @@ pub struct Args {
     /// is such a column].
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     features: Vec<String>,
+    /// A named group of features and its columns, as in codes=mcc,bin. Give it once for each group.
+    #[arg(long, value_name = "NAME=COLUMNS", value_parser = group)]
+    group: Vec<GroupColumns>,
     /// The column of the node that each edge starts at.
     #[arg(long, value_name = "COLUMN", default_value = "src")]
     src: String,
@@ -44,7 +47,7 @@ pub struct Args {
 
 impl Args {
     pub fn columns(&self) -> Columns {
-        Columns {
+        let mut columns = Columns {
             id: self.id.clone(),
             features: self.features.clone(),
             src: self.src.clone(),
@@ -54,19 +57,27 @@ impl Args {
             edge_id: self.edge_id.clone(),
             casts: Casts { round: self.round, fill_nulls: self.fill_nulls, rounds_twice: false },
             ..Columns::default()
-        }
+        };
+        columns.set_groups(self.group.clone());
+        columns
     }
 }
 
-/// Says which columns are not being read.
-pub fn report_left_out(tables: &Tables) {
+fn group(text: &str) -> Result<GroupColumns, &'static str> {
+    let (name, columns) = text.split_once('=').ok_or("write a group as codes=mcc,bin")?;
+    let columns = columns.split(',').map(str::to_owned).collect();
+    Ok(GroupColumns { name: name.into(), columns, dtype: None })
+}
+
+/// Says which columns are not being read. `title` names the tables' type, if they have one.
+pub fn report_left_out(tables: &Tables, title: Option<&str>) {
     for (table, names, flags) in [
-        ("nodes", tables.unread_node_columns(), "--features"),
-        ("edges", tables.unread_edge_columns(), "--time or --edge-attr"),
+        ("the nodes", tables.unread_node_columns(), "--features"),
+        ("the edges", tables.unread_edge_columns(), "--time or --edge-attr"),
     ] {
         if !names.is_empty() {
-            let names = names.join(", ");
-            eprintln!("note: these columns of the {table} are left out: {names} (see {flags})");
+            let (table, names) = (title.unwrap_or(table), names.join(", "));
+            eprintln!("note: these columns of {table} are left out: {names} (see {flags})");
         }
     }
 }

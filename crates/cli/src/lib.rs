@@ -138,8 +138,22 @@ fn refuse_urls_as_paths(command: clap::Command) -> clap::Command {
 ///
 /// That is 0 for success, 1 for a failure, and 2 for a command line that makes no sense.
 pub fn run(args: impl IntoIterator<Item = impl Into<OsString> + Clone>) -> ExitCode {
-    let matches = refuse_urls_as_paths(Cli::command()).try_get_matches_from(args);
-    let cli = match matches.and_then(|matches| Cli::from_arg_matches(&matches)) {
+    let mut args = Vec::from_iter(args.into_iter().map(Into::into));
+    let parse = |args: &[OsString]| {
+        let matches = refuse_urls_as_paths(Cli::command()).try_get_matches_from(args);
+        matches.and_then(|matches| Cli::from_arg_matches(&matches))
+    };
+    let mut parsed = parse(&args);
+    if let Ok(Cli { command: Command::Import(import), .. }) = &parsed {
+        let flags = match import.flags_of_schema() {
+            Ok(flags) => flags,
+            Err(error) => return exit_status(Err(error)),
+        };
+        let after = args.iter().position(|arg| arg == "import").map_or(args.len(), |at| at + 1);
+        args.splice(after..after, flags.into_iter().map(OsString::from));
+        parsed = parse(&args);
+    }
+    let cli = match parsed {
         Ok(cli) => cli,
         Err(usage) => {
             // If the help cannot be printed, an error about that could not be printed either.

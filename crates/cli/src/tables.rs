@@ -11,7 +11,7 @@ use arrow_array::types::{
     TimestampMicrosecondType, TimestampMillisecondType, TimestampNanosecondType,
 };
 use arrow_array::{
-    ArrayRef, BooleanArray, FixedSizeListArray, Float16Array, Float32Array, Int64Array,
+    ArrayRef, BooleanArray, FixedSizeListArray, Float16Array, Float32Array, Int32Array, Int64Array,
     RecordBatch, StringArray, UInt16Array,
 };
 use arrow_schema::Field;
@@ -125,6 +125,12 @@ fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> 
         }
         // Parquet has no bfloat16, so the values' bits are stored as uint16.
         Dtype::Bfloat16 => Arc::new(UInt16Array::from_iter_values(narrow())),
+        Dtype::Int32 => Arc::new(Int32Array::from_iter_values(
+            rows.as_chunks().0.iter().copied().map(i32::from_le_bytes),
+        )),
+        Dtype::Int64 => Arc::new(Int64Array::from_iter_values(
+            rows.as_chunks().0.iter().copied().map(i64::from_le_bytes),
+        )),
         Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
     };
     let item = Arc::new(Field::new_list_field(features.data_type().clone(), true));

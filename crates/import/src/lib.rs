@@ -19,7 +19,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::Serialize;
-use shoal_partition::source::{Names, Source};
+use shoal_partition::source::{Input, Names};
 use shoal_partition::{Partitioner, Plan, Progress, Report, Silent};
 use shoal_protocol::Dialer;
 use shoal_protocol::limits::COMPANION_PREFIX;
@@ -90,30 +90,32 @@ pub struct Imported {
 /// Imports a graph into the cluster that any of `addresses`, separated by commas, belongs to.
 ///
 /// It blocks, so it must not be called on a thread of an asynchronous runtime.
-pub fn import(addresses: &str, source: &dyn Source, options: &Options) -> Result<Imported, Error> {
-    import_with_progress(addresses, source, options, &Silent)
+pub fn import<'a>(
+    addresses: &str,
+    input: impl Into<Input<'a>>,
+    options: &Options,
+) -> Result<Imported, Error> {
+    import_with_progress(addresses, input, options, &Silent)
 }
 
 /// As [`import`], telling `progress` how far it has come.
-pub fn import_with_progress(
+pub fn import_with_progress<'a>(
     addresses: &str,
-    source: &dyn Source,
+    input: impl Into<Input<'a>>,
     options: &Options,
     progress: &dyn Progress,
 ) -> Result<Imported, Error> {
-    let cluster = Cluster::new(addresses, options, progress)?;
+    let (input, cluster) = (input.into(), Cluster::new(addresses, options, progress)?);
     let survey = cluster.survey()?;
     if survey.committed {
         progress.note(
             "the cluster holds a graph of this name already: checking whether it is this one",
         );
     }
-    let partitions =
-        options.partitions.unwrap_or_else(|| sizing::partitions(&survey, source.shape()));
-    let plan = Plan::new(source, partitions, &options.build, progress)?;
-    let names = source
-        .names()
-        .filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
+    let partitions = options.partitions.unwrap_or_else(|| sizing::partitions(&survey, &input));
+    let names =
+        input.names().filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
+    let plan = Plan::new(input, partitions, &options.build, progress)?;
     let outcome = names
         .map_or(Ok(()), |names| import_names(addresses, names, options, progress))
         .and_then(|()| load(&cluster, &plan, options, progress));

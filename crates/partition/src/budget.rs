@@ -30,14 +30,15 @@ impl Budget {
     const DIRECTORY_ID_BYTES: u64 = 33;
 
     /// Divides `memory_bytes` for a graph of this many nodes and partitions. `assigning_bytes` is what
-    /// giving the nodes their partitions needs, besides the tables.
+    /// giving the nodes their partitions needs, besides the tables. `lists` is how many lengths of
+    /// lists are kept, which only a graph with types does.
     pub fn new(
         memory_bytes: u64,
-        nodes: u64,
+        [nodes, lists]: [u64; 2],
         partitions: u32,
         assigning_bytes: u64,
     ) -> Result<Self> {
-        let tables = nodes * Self::NODE_BYTES + Self::FIXED_BYTES;
+        let tables = nodes * Self::NODE_BYTES + lists * size_of::<u32>() as u64 + Self::FIXED_BYTES;
         let builder = Self::THREAD_BYTES + nodes / u64::from(partitions) * Self::DIRECTORY_ID_BYTES;
         let needed_bytes = tables + builder.max(assigning_bytes);
         if memory_bytes < needed_bytes {

@@ -1,12 +1,12 @@
 //! Checks the times, attributes and ids of edges, and sorts the neighbor lists that have them.
 
 use shoal_graph::EdgeData;
-use shoal_types::{Schema, Time, Timed, format_time, mix};
+use shoal_types::{Time, Timed, format_time, mix};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use crate::nodes::Nodes;
-use crate::source::{EdgeColumns, EdgeRun, Source};
+use crate::source::{EdgeColumns, EdgeRun, Input};
 use crate::{Error, Result};
 
 /// A summary of all edges' times, attributes and ids. An import reads the edges once to check them and
@@ -25,16 +25,16 @@ impl Summary {
     pub const EMPTY: Self = Self { digest: 0, earliest_time: Time::MAX, latest_time: Time::MIN };
 
     /// Checks the data of a run of edges, and adds it to the summary. `ends` holds the ranks of the
-    /// edges' two ends.
+    /// edges' two ends, and `salt` tells their relation from the others.
     pub fn add(
         &mut self,
         run: &EdgeRun<'_>,
         ends: &[Vec<u32>; 2],
-        columns: EdgeColumns,
+        (columns, salt): (EdgeColumns, u64),
         nodes: &Nodes,
-        source: &dyn Source,
+        input: &Input<'_>,
     ) -> Result<()> {
-        if columns == EdgeColumns::default() {
+        if !(columns.time || columns.ids || columns.attr_dim > 0 || input.is_typed()) {
             return Ok(());
         }
         let EdgeData { times, attrs, ids, .. } = run.data;
@@ -51,11 +51,11 @@ impl Summary {
             }
             let mut ranks = ends.iter().map(|ranks| ranks[at]);
             if let Some(rank) = ranks.find(|&rank| known[at] < nodes.first_time(rank)) {
-                let id = source.format_id(nodes.ids[rank as usize]);
+                let node = input.format_node(nodes.type_of(rank), nodes.ids[rank as usize]);
                 let [time, first] =
                     [time, nodes.first_time(rank)].map(|it| format_time(it, columns.time_unit));
                 let problem =
-                    format!("the edge's time is {time}, and node {id} has no row before {first}");
+                    format!("the edge's time is {time}, and {node} has no row before {first}");
                 let remedy = "Give the node a row that is as early as its first edge";
                 return Err(Error::input(run.place.after(at), problem, remedy));
             }
@@ -65,7 +65,7 @@ impl Summary {
         for at in 0..edges {
             let late = known.get(at).filter(|&&known| known != times[at]);
             let numbers = [run.src.get(at), run.dst.get(at), times.get(at), ids.get(at), late];
-            let seed = numbers.into_iter().flatten().fold(0, |seed, &it| mix(!seed ^ it as u64));
+            let seed = numbers.into_iter().flatten().fold(salt, |seed, &it| mix(!seed ^ it as u64));
             let digest = xxh3_64_with_seed(&attrs[at * attr_bytes..][..attr_bytes], seed);
             self.digest = self.digest.wrapping_add(digest);
         }
@@ -96,12 +96,12 @@ pub(crate) struct EntryFormat {
 type Entry<'a> = (Option<[Time; 2]>, u32, Option<i64>, &'a [u8]);
 
 impl EntryFormat {
-    pub fn of(schema: &Schema, columns: EdgeColumns) -> Self {
+    pub fn of(columns: EdgeColumns) -> Self {
         Self {
             known_bytes: if columns.known_at { size_of::<Time>() } else { 0 },
-            time_bytes: if schema.timed.is_some() { size_of::<Time>() } else { 0 },
-            id_bytes: if schema.edge_ids() { size_of::<i64>() } else { 0 },
-            attr_bytes: schema.attr_bytes(),
+            time_bytes: if columns.time { size_of::<Time>() } else { 0 },
+            id_bytes: if columns.ids { size_of::<i64>() } else { 0 },
+            attr_bytes: columns.attr_dim as usize * size_of::<f32>(),
         }
     }
 

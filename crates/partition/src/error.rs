@@ -56,6 +56,16 @@ impl Error {
         Self::Input { place: place.to_string(), problem: problem.to_string(), remedy }
     }
 
+    /// Puts the `title` of a type or relation before the place of an error in the input.
+    pub(crate) fn within(mut self, title: &str) -> Self {
+        if let Self::Input { place, .. } | Self::Unreadable { place, .. } = &mut self
+            && !title.is_empty()
+        {
+            *place = format!("{title}, {place}");
+        }
+        self
+    }
+
     pub(crate) fn unreadable(place: impl Display, cause: impl Display) -> Self {
         Self::Unreadable { place: place.to_string(), cause: cause.to_string() }
     }

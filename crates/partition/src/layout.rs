@@ -1,6 +1,6 @@
 //! Chooses each node's row number in its partition, and so its handle.
 //!
-//! A row number says two things about a node, at no cost in storage.
+//! Each type of node has its own row numbers. A row number says two things about a node, at no cost in storage.
 //!
 //! **Its community,** which is a closely connected part of its partition. A partition's nodes are
 //! ordered so that neighbors are close, and that order is cut into communities of equal size. A node's
@@ -17,6 +17,7 @@ use shoal_types::{Owners, PartitionId, Schema, mix};
 
 use crate::adjacency::Adjacency;
 use crate::assign::Assignment;
+use crate::nodes::Nodes;
 use crate::{Error, Result};
 
 /// A community has at least about this many nodes, which is enough for the seeds of a few batches.
@@ -24,8 +25,8 @@ const MIN_COMMUNITY_NODES: usize = 4096;
 
 /// Where every node is.
 pub(crate) struct Layout {
-    /// For each partition, the ranks of its nodes in order of row number.
-    pub members: Vec<Vec<u32>>,
+    /// For each type and partition, the ranks of its nodes in order of row number.
+    pub members: Vec<Vec<Vec<u32>>>,
     /// Each rank's handle.
     pub handles: Vec<u32>,
     /// How many communities each partition has.
@@ -33,16 +34,27 @@ pub(crate) struct Layout {
 }
 
 impl Layout {
-    pub fn new(graph: &Adjacency, assignment: &Assignment, partitions: u32) -> Result<Self> {
+    pub fn new(
+        graph: &Adjacency,
+        nodes: &Nodes,
+        assignment: &Assignment,
+        partitions: u32,
+    ) -> Result<Self> {
         let Assignment { labels, closeness } = assignment;
-        let mut counts = vec![0; partitions as usize];
-        labels.iter().for_each(|&label| counts[usize::from(label)] += 1);
-        let mut members: Vec<Vec<u32>> = counts.into_iter().map(Vec::with_capacity).collect();
-        (0..).zip(labels).for_each(|(rank, &label)| members[usize::from(label)].push(rank));
+        let mut members = Vec::from_iter(nodes.types().map(|ranks| {
+            let label = |rank: u32| usize::from(labels[rank as usize]);
+            let mut counts = vec![0; partitions as usize];
+            ranks.clone().for_each(|rank| counts[label(rank)] += 1);
+            let mut members = Vec::from_iter(counts.into_iter().map(Vec::with_capacity));
+            ranks.for_each(|rank| members[label(rank)].push(rank));
+            members
+        }));
 
-        let most = (closeness.len() / partitions as usize / MIN_COMMUNITY_NODES).max(1);
+        let largest_type = nodes.types().map(|ranks| ranks.len()).max().unwrap_or(0);
+        let most =
+            (closeness.len().min(largest_type) / partitions as usize / MIN_COMMUNITY_NODES).max(1);
         let communities = (1 << most.ilog2()).min(Schema::MAX_COMMUNITIES);
-        members.par_iter_mut().for_each(|ranks| {
+        members.par_iter_mut().flatten().for_each(|ranks| {
             if communities > 1 {
                 ranks
                     .par_sort_unstable_by_key(|&rank| (closeness[rank as usize], mix(rank.into())));
@@ -51,7 +63,9 @@ impl Layout {
         });
 
         let (owners, mut handles) = (Owners::new(partitions), vec![0; labels.len()]);
-        for (partition, ranks) in (0..).map(PartitionId).zip(&members) {
+        for (partition, ranks) in
+            members.iter().flat_map(|of_type| (0..).map(PartitionId).zip(of_type))
+        {
             for (row, &rank) in (0..).zip(ranks) {
                 handles[rank as usize] = owners.index_of(partition, row).ok_or_else(|| {
                     let problem = format!(

@@ -2,13 +2,14 @@
 //! nothing of a cluster.
 //!
 //! Only tables of a few bytes a node are kept in memory. Edges and rows stay on disk, and are read
-//! in order. An import passes through five modules:
+//! in order. `outline` says which tables the input becomes, and an import then passes through five modules:
 //!
-//! - `nodes` reads and checks every node, and numbers the nodes by ascending id. That number is a
-//!   node's *rank*.
-//! - `adjacency` reads and checks every edge, and sorts them on disk into a list for each rank.
+//! - `nodes` reads and checks every node, and numbers the nodes by type and then by ascending id. That
+//!   number is a node's *rank*.
+//! - `adjacency` reads and checks every edge, and sorts them on disk into a list for each rank. It holds
+//!   the edges of all relations together, so the partitioner need not know of types.
 //! - `assign` streams those lists a few times and gives each node a partition.
-//! - `layout` numbers each partition's rows by descending degree, which fixes the handles.
+//! - `layout` numbers each partition's rows of each type by descending degree, which fixes the handles.
 //! - `segments` sorts lists and rows by partition and row, and writes each partition's files.
 //!
 //! The first four make a [`Plan`], and by then every error in the input has been found. The fifth
@@ -28,6 +29,7 @@ mod error;
 mod layout;
 mod nodes;
 mod options;
+mod outline;
 mod plan;
 mod progress;
 mod report;
@@ -36,12 +38,14 @@ mod segments;
 pub mod source;
 mod spill;
 mod time_options;
+mod wave;
 mod workers;
 
 pub use error::{Error, Result};
 pub use options::{Balanced, Options, Partitioner};
 pub use plan::Plan;
 pub use progress::{Progress, Silent, Step};
-pub use report::{Hub, PartitionReport, Report};
+pub use report::{Count, Hub, PartitionReport, Report};
 pub use segments::Built;
-pub use time_options::{Span, TimeOptions};
+pub use source::Span;
+pub use time_options::TimeOptions;

@@ -1,9 +1,10 @@
 //! Checks the nodes and numbers them.
 //!
-//! A node's *rank* is the position of its id among all ids. Ranks fit in 32 bits and index every table
-//! of an import. They keep the ids' order, so a neighbor list that is sorted by rank is also sorted by
+//! A node's *rank* is its position among all nodes, by type and then by id. Ranks fit in 32 bits and index
+//! every table of an import. They keep the ids' order, so a neighbor list that is sorted by rank is also sorted by
 //! id, as an imported list must be.
 
+use std::ops::Range;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use parking_lot::Mutex;
@@ -13,16 +14,21 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::budget::Budget;
 use crate::scratch::Scratch;
-use crate::source::{NodeRun, Source};
+use crate::source::{Input, NodeRun, Source};
 use crate::{Error, Progress, Result, Step, workers};
 
 /// Every node's id, and a digest of every row.
 pub(crate) struct Nodes {
-    /// Each node's id, by rank, and therefore in ascending order.
+    /// Each node's id, by rank, and therefore in ascending order within each type.
     pub ids: Vec<i64>,
-    /// The sum of [`digest`] over the input.
-    pub digest: u64,
-    /// By rank, the time of each node's first row and how many rows it has. Empty if rows have no times.
+    /// For each type, the rank after its last node.
+    ends: Vec<u32>,
+    /// For each type, whether its rows have times.
+    timed: Vec<u8>,
+    /// For each type, the sum of [`digest`] over the input.
+    pub digests: Vec<u64>,
+    /// By rank, the time of each node's first row and how many rows it has. They end with the last type
+    /// whose rows have times.
     first_times: Vec<Time>,
     versions: Vec<u32>,
     /// The latest time of any row.
@@ -30,17 +36,35 @@ pub(crate) struct Nodes {
 }
 
 impl Nodes {
-    pub fn read(source: &dyn Source, budget: Budget, progress: &dyn Progress) -> Result<Self> {
-        let shape = source.shape();
-        progress.begin(Step::ReadNodes, shape.nodes);
-        let read = Mutex::new((Vec::with_capacity(shape.nodes as usize), Vec::new()));
+    pub fn read(input: &Input<'_>, budget: Budget, progress: &dyn Progress) -> Result<Self> {
+        progress.begin(Step::ReadNodes, input.size()[0]);
+        let (ids, ends, timed, digests, first_times, versions) = Default::default();
+        let latest_time = Time::MIN;
+        let mut nodes = Self { ids, ends, timed, digests, first_times, versions, latest_time };
+        for of_type in &input.node_types {
+            nodes
+                .add_type(of_type.nodes, budget, progress)
+                .map_err(|error| of_type.blame(error))?;
+        }
+        Ok(nodes)
+    }
+
+    fn add_type(
+        &mut self,
+        source: &dyn Source,
+        budget: Budget,
+        progress: &dyn Progress,
+    ) -> Result<()> {
+        let (shape, row_bytes, first) = (source.shape(), source.row_bytes(), self.ids.len());
+        self.ids.reserve_exact(shape.nodes as usize);
+        let read = Mutex::new((&mut self.ids, Vec::new()));
         let read_chunk = |sum: &mut u64, chunk| {
             source.read_nodes(chunk, &mut |run| {
                 if let Some(at) = run.ids.iter().position(|&id| id < 0) {
                     let problem = format!("the id {} is negative", run.ids[at]);
                     return Err(Error::input(run.place.after(at), problem, "Use ids from 0 up"));
                 }
-                *sum = sum.wrapping_add(digest(&run, shape.row_bytes()));
+                *sum = sum.wrapping_add(digest(&run, row_bytes));
                 let (ids, timed_ids) = &mut *read.lock();
                 match run.time {
                     [] => ids.extend_from_slice(run.ids),
@@ -51,30 +75,56 @@ impl Nodes {
             })
         };
         let sums = workers::run(budget.threads, shape.node_chunks, || 0, read_chunk)?;
-        let (mut ids, mut timed_ids) = read.into_inner();
-        ids.par_sort_unstable();
+        let (ids, mut timed_ids) = read.into_inner();
+        ids[first..].par_sort_unstable();
         timed_ids.par_sort_unstable();
-        if let Some(pair) = ids.par_windows(2).find_first(|pair| pair[0] == pair[1]) {
+        if let Some(pair) = ids[first..].par_windows(2).find_first(|pair| pair[0] == pair[1]) {
             return Err(listed_twice(source, RowKey::new(pair[0], Time::MIN, 1)));
         }
         if let Some(pair) = timed_ids.par_windows(2).find_first(|pair| pair[0] == pair[1]) {
             return Err(listed_twice(source, pair[0]));
         }
-        let (mut first_times, mut versions) = (Vec::new(), Vec::new());
+        if !timed_ids.is_empty() {
+            self.first_times.resize(first, Time::MIN);
+            self.versions.resize(first, 1);
+        }
         for rows in timed_ids.chunk_by(|a, b| a.id() == b.id()) {
             ids.push(rows[0].id());
-            first_times.push(rows[0].time());
-            versions.push(rows.len() as u32);
+            self.first_times.push(rows[0].time());
+            self.versions.push(rows.len() as u32);
         }
         ids.shrink_to_fit();
-        let latest_time = timed_ids.iter().fold(Time::MIN, |latest, row| latest.max(row.time()));
-        let digest = sums.into_iter().fold(0, u64::wrapping_add);
-        Ok(Self { ids, digest, first_times, versions, latest_time })
+        self.ends.push(ids.len() as u32);
+        self.timed.push((!timed_ids.is_empty()).into());
+        self.latest_time = timed_ids.iter().map(|row| row.time()).fold(self.latest_time, Time::max);
+        self.digests.push(sums.into_iter().fold(0, u64::wrapping_add));
+        Ok(())
     }
 
-    /// Whether rows have times, so that a node may have several.
-    pub fn have_times(&self) -> bool {
-        !self.versions.is_empty()
+    /// The ranks of each type's nodes.
+    pub fn types(&self) -> impl Iterator<Item = Range<u32>> {
+        (0..self.ends.len()).map(|at| self.of_type(at))
+    }
+
+    /// The ranks of one type's nodes.
+    pub fn of_type(&self, at: usize) -> Range<u32> {
+        at.checked_sub(1).map_or(0, |before| self.ends[before])..self.ends[at]
+    }
+
+    /// Which type a node has.
+    pub fn type_of(&self, rank: u32) -> usize {
+        self.ends.partition_point(|&end| end <= rank)
+    }
+
+    /// For each type, a table from its ids to their ranks.
+    pub fn ranks(&self) -> Vec<Ranks<'_>> {
+        let ids = |ranks: &Range<u32>| &self.ids[ranks.start as usize..ranks.end as usize];
+        self.types().map(|ranks| Ranks { first: ranks.start, ..Ranks::new(ids(&ranks)) }).collect()
+    }
+
+    /// Whether a type's rows have times, so that a node may have several.
+    pub fn have_times(&self, node_type: usize) -> bool {
+        self.timed[node_type] != 0
     }
 
     /// How many rows a node has.
@@ -101,12 +151,16 @@ impl Nodes {
         scratch.save("first-times", &self.first_times)?;
         scratch.save("versions", &self.versions)?;
         scratch.save("latest-row", &[self.latest_time])?;
-        scratch.save("digest", &[self.digest])
+        scratch.save("type-ends", &self.ends)?;
+        scratch.save("timed-types", &self.timed)?;
+        scratch.save("digest", &self.digests)
     }
 
     pub fn load(scratch: &Scratch) -> Option<Self> {
         Some(Self {
-            digest: *scratch.load("digest")?.first()?,
+            digests: scratch.load("digest")?,
+            ends: scratch.load("type-ends")?,
+            timed: scratch.load("timed-types")?,
             ids: scratch.load("ids")?,
             first_times: scratch.load("first-times")?,
             versions: scratch.load("versions")?,
@@ -174,11 +228,13 @@ fn listed_twice(source: &dyn Source, key: RowKey) -> Error {
     found.err().unwrap_or_else(Error::changed)
 }
 
-/// A hash table from ids to ranks, with open addressing. Its slots hold only ranks, and a rank's id is
-/// looked up in [`Nodes::ids`].
+/// A hash table from one type's ids to their ranks, with open addressing. Its slots hold only
+/// positions in `ids`.
 pub(crate) struct Ranks<'a> {
     ids: &'a [i64],
     slots: Vec<AtomicU32>,
+    /// The rank of the first id.
+    first: u32,
 }
 
 impl<'a> Ranks<'a> {
@@ -186,7 +242,7 @@ impl<'a> Ranks<'a> {
 
     pub fn new(ids: &'a [i64]) -> Self {
         let slots = (0..2 * ids.len() + 1).into_par_iter().map(|_| AtomicU32::new(Self::EMPTY));
-        let table = Self { ids, slots: slots.collect() };
+        let table = Self { ids, slots: slots.collect(), first: 0 };
         ids.par_iter().enumerate().for_each(|(rank, &id)| {
             let mut slot = table.home(id);
             let order = Ordering::Relaxed;
@@ -220,6 +276,7 @@ impl<'a> Ranks<'a> {
                 ranks[at] = self.probe(ids[at]).ok_or(at)?;
             }
         }
+        ranks.iter_mut().for_each(|rank| *rank += self.first);
         Ok(())
     }
 

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema, Timed};
+use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::IntoBytes;
 
@@ -11,20 +11,20 @@ use crate::assign::{self, Assignment, Weights};
 use crate::budget::Budget;
 use crate::layout::Layout;
 use crate::nodes::Nodes;
+use crate::outline::Outline;
 use crate::scratch::Scratch;
-use crate::source::{Shape, Source};
+use crate::source::Input;
 use crate::{Error, Options, Partitioner, Progress, Report, Result, time_options};
 
 /// Everything that an import has computed before it builds the partitions' files.
 pub struct Plan<'a> {
-    pub(crate) source: &'a dyn Source,
+    pub(crate) outline: Outline<'a>,
     pub(crate) options: &'a Options,
     pub(crate) budget: Budget,
     pub(crate) nodes: Nodes,
     pub(crate) graph: Adjacency,
     pub(crate) layout: Layout,
     pub(crate) scratch: Scratch,
-    timed: Option<Timed>,
     report: Report,
     fingerprint: u64,
 }
@@ -32,25 +32,36 @@ pub struct Plan<'a> {
 impl<'a> Plan<'a> {
     /// Reads the whole input, and fails if anything is wrong with it.
     pub fn new(
-        source: &'a dyn Source,
+        input: impl Into<Input<'a>>,
         partitions: u32,
         options: &'a Options,
         progress: &dyn Progress,
     ) -> Result<Self> {
-        check_size(source, partitions, options)?;
-        let rules = options.time.rules(source.shape().edge_data, options.repeats)?;
-        let Shape { nodes, edges, .. } = source.shape();
+        let input = input.into();
+        check_size(&input, partitions, options)?;
+        let mut outline = Outline::new(input, partitions, options)?;
+        let Outline { input, schema, .. } = &outline;
+        let [nodes, edges] = input.size();
         let assigning_bytes = assign::memory_bytes(&options.partitioner, edges);
-        let budget = Budget::new(options.memory_bytes, nodes, partitions, assigning_bytes)?;
+        let targets =
+            (0..schema.relations.len()).map(|at| &input.node_types[outline.target_of(at)]);
+        let lists = targets.map(|it| it.nodes.shape().nodes).chain([nodes]);
+        let lists = lists.filter(|_| input.is_typed()).sum();
+        let budget =
+            Budget::new(options.memory_bytes, [nodes, lists], partitions, assigning_bytes)?;
         if let Partitioner::Given(name) = &options.partitioner {
+            if input.is_typed() {
+                let problem = "an id does not say which type of node is meant";
+                return Err(Error::input("--assignment", problem, "Use a partitioner"));
+            }
             // Open it now, so that a mistyped name is reported before the edges are sorted.
             assign::open_given(name)?;
         }
-        let key = source.identity().map(|identity| {
+        let key = input.identity().map(|identity| {
             xxh3_64(format!("{identity} {} {:?}", options.directed, options.repeats).as_bytes())
         });
         let scratch = Scratch::open(&options.scratch, key)?;
-        let (nodes, graph) = sort(source, options, budget, &scratch, progress)?;
+        let (nodes, graph) = sort(&outline, budget, &scratch, progress)?;
         let weights = Weights::new(&graph, options, partitions);
         let assignment = match &options.partitioner {
             _ if nodes.ids.is_empty() => Vec::new().into(),
@@ -62,26 +73,31 @@ impl<'a> Plan<'a> {
                 assign::given(name, &nodes.ids, partitions, budget.threads)?.into()
             }
         };
-        let report = Report::new(&graph, &nodes.ids, &assignment.labels, &weights, partitions)?;
-        let layout = Layout::new(&graph, &assignment, partitions)?;
+        let report =
+            Report::new(&graph, (input, &nodes), &assignment.labels, &weights, partitions)?;
+        let layout = Layout::new(&graph, &nodes, &assignment, partitions)?;
 
         let earliest = [graph.edge_data.earliest_time, nodes.earliest_time()];
         let latest = [graph.edge_data.latest_time, nodes.latest_time];
-        let timed =
-            rules.map(|it| time_options::complete(it, source, earliest, latest)).transpose()?;
+        let timed = schema.timed.map(|it| time_options::complete(it, input, earliest, latest));
+        outline.schema.timed = timed.transpose()?;
+        outline.schema.communities = layout.communities;
+        for (at, ranks) in nodes.types().enumerate() {
+            let table = outline.schema.node_types[at].table;
+            outline.schema.type_mut(table).imported_nodes = ranks.len() as u64;
+        }
         let mut plan = Self {
-            source,
+            outline,
             options,
             budget,
             nodes,
             graph,
             layout,
             scratch,
-            timed,
             report,
             fingerprint: 0,
         };
-        let mut digest = Xxh3::with_seed(plan.nodes.digest);
+        let mut digest = Xxh3::with_seed(xxh3_64(plan.nodes.digests.as_bytes()));
         // The fingerprint includes the release, because another release may build different files from
         // the same graph.
         digest.update(env!("CARGO_PKG_VERSION").as_bytes());
@@ -90,28 +106,15 @@ impl<'a> Plan<'a> {
         digest.update(plan.layout.handles.as_bytes());
         plan.graph.digest(&mut digest);
         // A graph that has been loaded with one export must not pass for the empty graph of another.
-        source.awaited_export().into_iter().for_each(|it| digest.update(&it.to_le_bytes()));
+        let awaited = plan.outline.input.awaited_export();
+        awaited.into_iter().for_each(|it| digest.update(&it.to_le_bytes()));
         plan.fingerprint = digest.digest();
         Ok(plan)
     }
 
     /// The graph's shape, under the id that a cluster has given it.
     pub fn schema(&self, graph: GraphId) -> Schema {
-        let (shape, &Options { directed, repeats, .. }) = (self.source.shape(), self.options);
-        let partitions = self.layout.members.len() as u32;
-        let [features, attributes] = self.source.column_sets();
-        let plain = Schema::plain(graph, partitions, shape.dim, shape.dtype);
-        Schema { communities: self.layout.communities, timed: self.timed, ..plain }
-            .with_node_type(|nodes| {
-                nodes.imported_nodes = self.nodes.ids.len() as u64;
-                nodes.names = self.source.names().map(|names| names.table());
-            })
-            .with_group(|group| group.columns = features)
-            .with_relation(|edges| {
-                (edges.directed, edges.repeats) = (directed, repeats);
-                edges.attributes = attributes;
-                edges.edge_ids = shape.edge_data.ids;
-            })
+        Schema { graph, ..self.outline.schema.clone() }
     }
 
     /// A digest of every id, row and edge, and of each node's partition. Two plans with the same
@@ -125,9 +128,9 @@ impl<'a> Plan<'a> {
         &self.report
     }
 
-    /// A partition's nodes, in order of row number.
+    /// A partition's nodes, by type and then in order of row number.
     pub fn members(&self, partition: PartitionId) -> impl Iterator<Item = NodeId> {
-        let ranks = self.layout.members[partition.index()].iter();
+        let ranks = self.layout.members.iter().flat_map(move |of_type| &of_type[partition.index()]);
         ranks.map(|&rank| NodeId(self.nodes.ids[rank as usize]))
     }
 
@@ -135,16 +138,16 @@ impl<'a> Plan<'a> {
     /// returns its folder. Returns `None` if a later run could not recognize the input. Dropping a
     /// plan deletes these files.
     pub fn suspend(self) -> Option<PathBuf> {
-        self.source.identity().map(|_| self.scratch.keep())
+        self.outline.input.identity().map(|_| self.scratch.keep())
     }
 }
 
-fn check_size(source: &dyn Source, partitions: u32, options: &Options) -> Result<()> {
+fn check_size(input: &Input<'_>, partitions: u32, options: &Options) -> Result<()> {
     if !(1..=Schema::MAX_PARTITIONS).contains(&partitions) {
         let problem = format!("{partitions} is not from 1 to {}", Schema::MAX_PARTITIONS);
         return Err(Error::input("--partitions", problem, "Choose a number in that range"));
     }
-    let Shape { nodes, .. } = source.shape();
+    let [nodes, _] = input.size();
     if nodes > u64::from(Handle::MAX_INDEX) {
         let problem = format!("there are {nodes}, and an import holds {}", Handle::MAX_INDEX);
         return Err(Error::input("the nodes", problem, "Import fewer, and write the others later"));
@@ -157,8 +160,7 @@ fn check_size(source: &dyn Source, partitions: u32, options: &Options) -> Result
 }
 
 fn sort(
-    source: &dyn Source,
-    options: &Options,
+    outline: &Outline<'_>,
     budget: Budget,
     scratch: &Scratch,
     progress: &dyn Progress,
@@ -166,16 +168,16 @@ fn sort(
     let nodes = match Nodes::load(scratch) {
         Some(nodes) => nodes,
         None => {
-            let nodes = Nodes::read(source, budget, progress)?;
+            let nodes = Nodes::read(&outline.input, budget, progress)?;
             nodes.save(scratch)?;
             nodes
         }
     };
-    if let Some(graph) = Adjacency::load(scratch) {
+    if let Some(graph) = Adjacency::load(scratch, &outline.schema) {
         progress.note("going on from the edges that an earlier run sorted");
         return Ok((nodes, graph));
     }
-    let graph = adjacency::build(source, &nodes, options, budget, scratch, progress)?;
+    let graph = adjacency::build(outline, &nodes, budget, scratch, progress)?;
     graph.save(scratch)?;
     Ok((nodes, graph))
 }

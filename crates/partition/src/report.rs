@@ -9,6 +9,8 @@ use shoal_types::NodeId;
 use crate::Result;
 use crate::adjacency::Adjacency;
 use crate::assign::{Label, Weights};
+use crate::nodes::Nodes;
+use crate::source::Input;
 
 const HUBS: usize = 5;
 
@@ -25,6 +27,21 @@ pub struct Report {
     pub partitions: Vec<PartitionReport>,
     /// The nodes with the longest lists, longest first.
     pub hubs: Vec<Hub>,
+    /// The nodes of each type, if it has types.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub node_types: Vec<Count>,
+    /// The edges of each relation, if it has types, before any merging of repeats.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub edge_types: Vec<Count>,
+}
+
+/// How many nodes a type has, or how many edges a relation has.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Count {
+    /// The type's name, or the relation's three names with commas between them.
+    pub name: String,
+    /// How many there are.
+    pub count: u64,
 }
 
 /// One partition's loads.
@@ -43,6 +60,9 @@ pub struct PartitionReport {
 pub struct Hub {
     /// Which node.
     pub id: NodeId,
+    /// The place of its type among the input's.
+    #[serde(skip)]
+    pub node_type: usize,
     /// The length of its list.
     pub entries: u32,
 }
@@ -50,7 +70,7 @@ pub struct Hub {
 impl Report {
     pub(crate) fn new(
         graph: &Adjacency,
-        ids: &[i64],
+        (input, nodes): (&Input<'_>, &Nodes),
         labels: &[Label],
         weights: &Weights<'_>,
         partitions: u32,
@@ -63,14 +83,28 @@ impl Report {
             load.entries += u64::from(entries);
             load.expected_reads += weights.reads(rank);
             if hubs.get(HUBS - 1).is_none_or(|last| entries > last.entries) {
-                hubs.push(Hub { id: NodeId(ids[rank as usize]), entries });
+                let (id, node_type) = (NodeId(nodes.ids[rank as usize]), nodes.type_of(rank));
+                hubs.push(Hub { id, node_type, entries });
                 hubs.sort_by_key(|hub| Reverse(hub.entries));
                 hubs.truncate(HUBS);
             }
         }
         let [ends, cut_ends] = count_ends(graph, labels)?;
-        let nodes = labels.len() as u64;
-        Ok(Self { nodes, edges: ends / 2, cut_edges: cut_ends / 2, partitions: loads, hubs })
+        let types = input.node_types.iter().zip(nodes.types()).filter(|_| input.is_typed());
+        let relations = input.relations.iter().filter(|_| input.is_typed());
+        Ok(Self {
+            nodes: labels.len() as u64,
+            edges: ends / 2,
+            cut_edges: cut_ends / 2,
+            partitions: loads,
+            hubs,
+            node_types: types
+                .map(|(it, ranks)| Count { name: it.name.into(), count: ranks.len() as u64 })
+                .collect(),
+            edge_types: relations
+                .map(|it| Count { name: it.key.join(", "), count: it.edges.shape().edges })
+                .collect(),
+        })
     }
 
     /// The fraction of the edges that join two partitions.

@@ -1,11 +1,10 @@
 //! What a user may choose about a graph's times.
 
-use std::str::FromStr;
 use std::time::{Duration, SystemTime};
 
-use shoal_types::{Repeats, Time, TimeUnit, Timed};
+use shoal_types::{Time, TimeUnit, Timed};
 
-use crate::source::{EdgeColumns, Place, Source};
+use crate::source::{Input, Place, RelationInput, Span};
 use crate::{Error, Result};
 
 /// How far before or after the graph's clock a write's timestamps may be, unless the user says
@@ -15,46 +14,6 @@ const DEFAULT_LIMIT: Span = Span::Duration(Duration::from_secs(7 * 24 * 60 * 60)
 
 /// The least default of `--max-jump` for plain integers without a window.
 const LEAST_JUMP: i64 = 1000;
-
-/// A length of time, as a user writes it: `500`, or `30d`.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Span {
-    /// In the unit of the graph's times.
-    Ticks(i64),
-    /// For a graph whose times are timestamps.
-    Duration(Duration),
-}
-
-impl FromStr for Span {
-    type Err = String;
-
-    fn from_str(text: &str) -> Result<Self, String> {
-        let duration = |_| humantime::parse_duration(text).map(Self::Duration);
-        let span = text.parse().map(Self::Ticks).or_else(duration);
-        span.map_err(|_| format!("{text:?} is neither a whole number nor a duration such as 30d"))
-    }
-}
-
-impl Span {
-    fn in_unit(self, flag: &str, unit: Option<TimeUnit>, least: i64) -> Result<i64> {
-        let ticks = match (self, unit) {
-            (Self::Ticks(ticks), _) => ticks,
-            (Self::Duration(duration), Some(unit)) => unit.count(duration).unwrap_or(i64::MAX),
-            (Self::Duration(_), None) => {
-                let problem = "it is a duration, but the times are plain integers";
-                return Err(Error::input(flag, problem, "Give a number in the unit of the times"));
-            }
-        };
-        if ticks < least {
-            return Err(Error::input(
-                flag,
-                format!("it is less than {least}"),
-                "Give a longer time",
-            ));
-        }
-        Ok(ticks)
-    }
-}
 
 /// The choices that only a graph with times has. They become the graph's [`Timed`].
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -77,21 +36,41 @@ pub struct TimeOptions {
 }
 
 impl TimeOptions {
-    /// Checks these options against the edges' columns, and fills in the defaults. [`complete`] adds
-    /// what depends on the input. Returns `None` if the graph has no times.
-    pub(crate) fn rules(self, columns: EdgeColumns, repeats: Repeats) -> Result<Option<Timed>> {
-        if repeats == Repeats::Merge && columns != EdgeColumns::default() {
-            let problem = "edges with times, attributes or ids differ, and cannot be merged";
-            return Err(Error::input("--repeats merge", problem, "Keep the repeats"));
+    /// The window of each relation, if it has times. The window itself is `None` if it keeps all its edges.
+    pub(crate) fn windows(self, input: &Input<'_>) -> Result<Vec<Option<Option<i64>>>> {
+        let window = |relation: &RelationInput<'_>| {
+            let (columns, own) = (relation.edges.shape().edge_data, relation.options.window);
+            if own.is_some() && !columns.time {
+                let remedy = "Name their column with --time";
+                return Err(Error::input("--window", "the edges have no times", remedy));
+            }
+            let window = own.or(self.window).filter(|_| columns.time);
+            let window =
+                window.map(|it| it.in_unit("--window", columns.time_unit, 1)).transpose()?;
+            Ok(columns.time.then_some(window))
+        };
+        input.relations.iter().map(|it| window(it).map_err(|error| it.blame(error))).collect()
+    }
+
+    /// Checks these options against the relations' [`windows`](Self::windows), and fills in the defaults.
+    /// [`complete`] adds what depends on the input. Like `unit`, the result is `None` if nothing has times.
+    pub(crate) fn rules(
+        self,
+        unit: Option<Option<TimeUnit>>,
+        windows: &[Option<Option<i64>>],
+    ) -> Result<Option<Timed>> {
+        let windows = || windows.iter().flatten().copied();
+        let lacks_times = unit.is_none() || (self.window.is_some() && windows().next().is_none());
+        let shortest = windows().flatten().min();
+        let window = windows().flatten().max().filter(|_| windows().all(|it| it.is_some()));
+        if self.drop_idle && window.is_none() && !(lacks_times && self.window.is_some()) {
+            let problem = match shortest {
+                Some(_) => "a relation with times has no window",
+                None => "there is no window",
+            };
+            return Err(Error::input("--drop-idle", problem, "Give one with --window"));
         }
-        if self.drop_idle && self.window.is_none() {
-            return Err(Error::input(
-                "--drop-idle",
-                "there is no window",
-                "Give one with --window",
-            ));
-        }
-        if !columns.time && self != Self::default() {
+        if lacks_times && self != Self::default() {
             let flags = "--window, --row-step, --max-late, --max-jump or --max-future";
             return Err(Error::input(
                 flags,
@@ -99,14 +78,13 @@ impl TimeOptions {
                 "Name their column with --time",
             ));
         }
-        let unit = columns.time_unit;
+        let Some(unit) = unit else { return Ok(None) };
         let count = |flag, span: Option<Span>, least| {
             span.map(|it| it.in_unit(flag, unit, least)).transpose()
         };
         let default_limit = unit.map(|_| DEFAULT_LIMIT);
-        let window = count("--window", self.window, 1)?;
         let week = count("--max-jump", default_limit, 1)?;
-        let default_jump = week.into_iter().chain(window.map(Timed::max_jump_within)).min();
+        let default_jump = week.into_iter().chain(shortest.map(Timed::max_jump_within)).min();
         if unit.is_none() && self.max_future.is_some() {
             let problem =
                 "the times are plain integers, which cannot be compared with the real time";
@@ -123,7 +101,7 @@ impl TimeOptions {
             unit,
             ..Timed::default()
         };
-        Ok(columns.time.then_some(rules))
+        Ok(Some(rules))
     }
 }
 
@@ -131,21 +109,21 @@ impl TimeOptions {
 /// rows, and are not [valid](Timed::is_valid) if there are none with times.
 pub(crate) fn complete(
     rules: Timed,
-    source: &dyn Source,
+    input: &Input<'_>,
     earliest: [Time; 2],
     latest @ [last_edge, _]: [Time; 2],
 ) -> Result<Timed> {
     let first_time = earliest.into_iter().filter(|&it| Timed::is_valid(it)).min();
     let last_time = latest.into_iter().filter(|&it| Timed::is_valid(it)).max();
-    let first_clock = source.clock().map_or(last_edge, |clock| clock.max(last_edge));
-    refuse_future(&rules, source, last_time.map_or(first_clock, |last| last.max(first_clock)))?;
+    let first_clock = input.clock().map_or(last_edge, |clock| clock.max(last_edge));
+    refuse_future(&rules, input, last_time.map_or(first_clock, |last| last.max(first_clock)))?;
     let span = first_time.zip(last_time).map_or(0, |(first, last)| last.saturating_sub(first));
     let max_jump = rules.max_jump.or(Some(span.max(LEAST_JUMP)));
     Ok(Timed { first_clock, first_time, last_time, max_jump, ..rules })
 }
 
 /// Fails if the input's `latest` time has not come yet. It then reads the input again, to name the row.
-fn refuse_future(rules: &Timed, source: &dyn Source, latest: Time) -> Result<()> {
+fn refuse_future(rules: &Timed, input: &Input<'_>, latest: Time) -> Result<()> {
     const REMEDY: &str = "Check its unit and its time zone, or write it when its time has come";
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
     let Err(problem) = rules.check_future(latest, now) else { return Ok(()) };
@@ -154,11 +132,18 @@ fn refuse_future(rules: &Timed, source: &dyn Source, latest: Time) -> Result<()>
             rules.check_future(time, now).map_err(|it| Error::input(place.after(at), it, REMEDY))
         })
     };
-    for chunk in 0..source.shape().edge_chunks {
-        source.read_edges(chunk, &mut |run| check(run.place, run.data.known()))?;
+    for relation in &input.relations {
+        for chunk in 0..relation.edges.shape().edge_chunks {
+            let read =
+                relation.edges.read_edges(chunk, &mut |run| check(run.place, run.data.known()));
+            read.map_err(|error| relation.blame(error))?;
+        }
     }
-    for chunk in 0..source.shape().node_chunks {
-        source.read_nodes(chunk, &mut |run| check(run.place, run.time))?;
+    for of_type in &input.node_types {
+        for chunk in 0..of_type.nodes.shape().node_chunks {
+            let read = of_type.nodes.read_nodes(chunk, &mut |run| check(run.place, run.time));
+            read.map_err(|error| of_type.blame(error))?;
+        }
     }
     Err(Error::input("the export's clock", problem, "Allow it with a longer --max-future"))
 }

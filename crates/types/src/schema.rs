@@ -178,7 +178,7 @@ impl Schema {
 
     /// The width of one row for a reader, who may ask for another type than the stored one.
     pub fn row_bytes_as(&self, dtype: Option<Dtype>) -> usize {
-        self.dim() as usize * dtype.unwrap_or(self.dtype()).bytes()
+        self.dim() as usize * dtype.map_or(self.dtype(), |it| self.dtype().read_as(it)).bytes()
     }
 
     /// See [`Relation::directed`].

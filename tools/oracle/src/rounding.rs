@@ -8,7 +8,7 @@ use shoal_types::Dtype;
 pub fn rounded(x: Vec<u8>, dtype: Dtype) -> Vec<u8> {
     let values = x.as_chunks().0.iter().map(|&bytes| f32::from_le_bytes(bytes));
     match dtype {
-        Dtype::Float32 => x,
+        Dtype::Float32 | Dtype::Int32 | Dtype::Int64 => x,
         Dtype::Float16 => values.flat_map(|value| nearest(value, 10).to_le_bytes()).collect(),
         Dtype::Bfloat16 => values.flat_map(|value| nearest(value, 7).to_le_bytes()).collect(),
         Dtype::Float8 => values.map(nearest_in_8_bits).collect(),
@@ -74,7 +74,7 @@ mod tests {
         let lower = (0..16u32).flat_map(|at| [0, 1, 0xfff].map(|beside| at << 12 | beside));
         let bits = lower.flat_map(|lower| (0..=0xffff).map(move |upper| upper << 16 | lower));
         let x: Vec<u8> = bits.flat_map(u32::to_le_bytes).collect();
-        for dtype in Dtype::ALL {
+        for dtype in Dtype::FLOATS {
             assert!(converted(Dtype::Float32, &x, dtype) == rounded(x.clone(), dtype), "{dtype}");
         }
     }

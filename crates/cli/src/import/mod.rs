@@ -1,6 +1,8 @@
 //! `shoal import`: loads a graph from Parquet or CSV files, or straight from a generator.
 
 mod bars;
+mod dtypes;
+mod schema;
 mod settle;
 mod summary;
 mod time;
@@ -12,17 +14,20 @@ use bytesize::ByteSize;
 use clap::ValueEnum;
 use shoal_generated::{Generated, GeneratedWithTimes};
 use shoal_import::partition::{self, Balanced, Partitioner};
-use shoal_import::source::{Columns, Origin, Source, Tables};
+use shoal_import::source::{Columns, Input, Origin, Source, Tables, TypedTables};
 use shoal_import::{Options, Share};
-use shoal_types::{Dtype, Repeats, TimeUnit};
+use shoal_types::{Repeats, TimeUnit};
 use shoal_workload::{Graph, Shape, Spec};
 
+use self::dtypes::Dtypes;
+use self::schema::SchemaFile;
 use crate::bookmarks::Export;
 use crate::cluster::{Cluster, GraphName};
 use crate::columns;
 use crate::generator::WithTimes;
 
 #[derive(clap::Args)]
+#[command(args_override_self = true)]
 pub struct Args {
     #[command(flatten)]
     cluster: Cluster,
@@ -33,8 +38,12 @@ pub struct Args {
     #[arg(long, value_name = "PATH")]
     nodes: Option<String>,
     /// The edges, in the same way. With --generate, how many edges.
-    #[arg(long, value_name = "PATH")]
-    edges: String,
+    #[arg(long, value_name = "PATH", required_unless_present = "schema")]
+    edges: Option<String>,
+    /// For a graph with types, a TOML file that lists its tables in place of --nodes and --edges. It may
+    /// also hold any other option.
+    #[arg(long, value_name = "FILE", conflicts_with_all = ["nodes", "edges", "generate"])]
+    schema: Option<String>,
     /// How many partitions to make [default: one for each server up to 24, and more as the graph's size needs].
     #[arg(long, value_name = "N")]
     partitions: Option<u32>,
@@ -85,10 +94,10 @@ pub struct Args {
 
     #[command(flatten)]
     columns: columns::Args,
-    /// The type to store the features in [default: float32, unless the input's features are 16-bit
-    /// floats].
-    #[arg(long, help_heading = "Columns")]
-    dtype: Option<DtypeArg>,
+    /// The type to store the features in: float32, float16, bfloat16, int32 or int64. Write codes=int64
+    /// for one group [default: float32, unless the input's features are 16-bit floats].
+    #[arg(long, value_name = "[GROUP=]TYPE", value_parser = dtypes::parse, help_heading = "Columns")]
+    dtype: Vec<dtypes::Choice>,
     // This lets later writes use ids that are not numbers. The gain was not measured. It is off
     // because strings cost a look-up for each call. Turn it on if the ids only happen to be
     // integers so far. See journal/string-ids.md.
@@ -101,7 +110,7 @@ pub struct Args {
     name_bytes: Option<u32>,
     /// The unit to keep timestamps in: s, ms, us or ns. Times that are integers are then taken to count
     /// it from 1970 [default: the unit of the edges' column].
-    #[arg(long, value_name = "UNIT", requires = "time", help_heading = "Columns")]
+    #[arg(long, value_name = "UNIT", help_heading = "Columns")]
     #[arg(value_parser = |unit: &str| serde_json::from_value::<TimeUnit>(unit.into()))]
     time_unit: Option<TimeUnit>,
 
@@ -140,13 +149,6 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum DtypeArg {
-    Float32,
-    Float16,
-    Bfloat16,
-}
-
-#[derive(Clone, Copy, ValueEnum)]
 enum RepeatsArg {
     Keep,
     Merge,
@@ -169,7 +171,38 @@ enum BalanceArg {
     Nodes,
 }
 
+/// An input that has been opened.
+enum Opened {
+    Plain(Box<dyn Source>),
+    Typed(TypedTables),
+}
+
 impl Args {
+    /// The options that the file of `--schema` holds. The command line's own come after them, and so win.
+    pub fn flags_of_schema(&self) -> anyhow::Result<Vec<String>> {
+        let file = self.schema.as_deref().map(SchemaFile::read).transpose()?;
+        Ok(file.map(|file| file.flags()).unwrap_or_default())
+    }
+
+    fn open(&self, file: Option<&SchemaFile>, origin: Option<&Origin>) -> anyhow::Result<Opened> {
+        let Some(file) = file else { return self.source(origin).map(Opened::Plain) };
+        let mut opened = file.open(&self.columns(), &Dtypes(self.dtype.clone()), self.empty)?;
+        for (title, tables) in opened.tables() {
+            columns::report_left_out(tables, Some(&title));
+            origin.filter(|_| self.empty).into_iter().for_each(|it| tables.await_export(it));
+        }
+        Ok(Opened::Typed(opened))
+    }
+
+    fn edges(&self) -> &str {
+        self.edges.as_deref().unwrap_or_default()
+    }
+
+    fn columns(&self) -> Columns {
+        let Self { string_ids, name_bytes, time_unit, .. } = *self;
+        Columns { string_ids, name_bytes, time_unit, ..self.columns.columns() }
+    }
+
     fn source(&self, origin: Option<&Origin>) -> anyhow::Result<Box<dyn Source>> {
         let Some(shape) = self.generate else {
             let mut tables = self.tables()?;
@@ -181,7 +214,7 @@ impl Args {
             .as_ref()
             .and_then(|nodes| nodes.parse().ok())
             .context("with --generate, --nodes must be a number")?;
-        let edges = self.edges.parse().context("with --generate, --edges must be a number")?;
+        let edges = self.edges().parse().context("with --generate, --edges must be a number")?;
         let spec = Spec { shape, nodes, edges, dim: self.dim, seed: self.seed };
         Ok(match self.with_times {
             Some(which) => Box::new(GeneratedWithTimes::new(Graph::new(spec)?, which.into())),
@@ -190,18 +223,17 @@ impl Args {
     }
 
     fn tables(&self) -> anyhow::Result<Tables> {
-        let dtype = self.dtype.map(|dtype| match dtype {
-            DtypeArg::Float32 => Dtype::Float32,
-            DtypeArg::Float16 => Dtype::Float16,
-            DtypeArg::Bfloat16 => Dtype::Bfloat16,
-        });
-        let Self { string_ids, name_bytes, time_unit, .. } = *self;
-        let columns =
-            Columns { dtype, string_ids, name_bytes, time_unit, ..self.columns.columns() };
+        let (mut columns, dtypes) = (self.columns(), Dtypes(self.dtype.clone()));
+        anyhow::ensure!(
+            columns.time_unit.is_none() || columns.time.is_some(),
+            "--time-unit needs --time"
+        );
+        dtypes.check(columns.groups.iter())?;
+        dtypes.apply(&mut columns);
         let open = if self.empty { Tables::open_empty } else { Tables::open_graph };
-        let tables = open(self.nodes.as_deref(), &self.edges, columns)?;
-        columns::report_left_out(&tables);
-        if tables.shape().dim == 0 && !tables.unread_node_columns().is_empty() {
+        let tables = open(self.nodes.as_deref(), self.edges(), columns)?;
+        columns::report_left_out(&tables, None);
+        if tables.row_bytes() == 0 && !tables.unread_node_columns().is_empty() {
             eprintln!(
                 "warning: the nodes will have no features. To give them some, use --features"
             );
@@ -246,23 +278,29 @@ impl Args {
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
-    let export = match args.generate {
-        Some(_) => None,
-        None => Export::of(args.nodes.as_deref(), &args.edges, args.bookmarks.as_deref())?,
+    let file = args.schema.as_deref().map(SchemaFile::read).transpose()?;
+    let export = match (&file, args.generate) {
+        (Some(file), _) => Export::of_typed(file.folder(), args.bookmarks.as_deref())?,
+        (None, Some(_)) => None,
+        (None, None) => Export::of(args.nodes.as_deref(), args.edges(), args.bookmarks.as_deref())?,
     };
     let bookmarks = export.as_ref().map(|it| it.first_bookmarks(args.empty)).transpose()?;
     let bars = bars::Bars::new();
-    let (source, options) = (args.source(export.as_ref().map(|it| &it.origin))?, args.options());
+    let opened = args.open(file.as_ref(), export.as_ref().map(|it| &it.origin))?;
+    let input = match &opened {
+        Opened::Plain(source) => Input::from(&**source),
+        Opened::Typed(tables) => tables.input(),
+    };
     if !args.directed && !args.undirected {
         export.iter().try_for_each(|it| it.check_direction(false))?;
     }
     let options = Options {
         dialer: shoal_protocol::Dialer::from_environment()?,
         bookmarks: bookmarks.as_ref().map(|it| it.0.clone()).unwrap_or_default(),
-        ..options
+        ..args.options()
     };
     let imported =
-        shoal_import::import_with_progress(&args.cluster.addresses, &*source, &options, &bars);
+        shoal_import::import_with_progress(&args.cluster.addresses, input.clone(), &options, &bars);
     if let Ok(imported) = &imported
         && imported.committed
     {
@@ -280,7 +318,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     if args.json {
         println!("{:#}", summary::json(&imported, &timing)?);
     } else {
-        print!("{}", summary::Summary(&imported, &timing, &*source));
+        print!("{}", summary::Summary(&imported, &timing, &input));
     }
     Ok(())
 }

@@ -5,7 +5,8 @@ use std::fmt;
 use bytesize::ByteSize;
 use indicatif::HumanCount;
 use serde_json::{Value, json};
-use shoal_import::source::Source;
+use shoal_import::partition::Count;
+use shoal_import::source::Input;
 use shoal_import::{Error, Imported};
 
 use super::bars::Timing;
@@ -32,11 +33,11 @@ pub fn json_of_error(error: &Error) -> Value {
     json!({"error": kind})
 }
 
-pub struct Summary<'a>(pub &'a Imported, pub &'a Timing, pub &'a dyn Source);
+pub struct Summary<'a>(pub &'a Imported, pub &'a Timing, pub &'a Input<'a>);
 
 impl fmt::Display for Summary<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        let Self(Imported { report, committed, built, server_bytes, .. }, timing, source) = self;
+        let Self(Imported { report, committed, built, server_bytes, .. }, timing, input) = self;
         let (partitions, seconds) = (report.partitions.len(), timing.total.as_secs_f64());
         let (nodes, edges) = (HumanCount(report.nodes), HumanCount(report.edges));
         if *committed {
@@ -45,6 +46,9 @@ impl fmt::Display for Summary<'_> {
         } else {
             write!(f, "Sent {built} of {partitions} partitions in {seconds:.1} s.")?;
             writeln!(f, " The graph appears when the last share has been sent.")?;
+        }
+        for Count { name, count } in report.node_types.iter().chain(&report.edge_types) {
+            writeln!(f, "  {name:<40} {}", HumanCount(*count))?;
         }
 
         let by_hash = 100.0 - 100.0 / partitions as f64;
@@ -63,12 +67,8 @@ impl fmt::Display for Summary<'_> {
         }
         writeln!(f, "Largest degrees:")?;
         for hub in &report.hubs {
-            writeln!(
-                f,
-                "  node {:<19} {}",
-                source.format_id(hub.id.0),
-                HumanCount(hub.entries.into())
-            )?;
+            let node = input.format_node(hub.node_type, hub.id.0);
+            writeln!(f, "  {node:<24} {}", HumanCount(hub.entries.into()))?;
         }
 
         writeln!(f, "Memory that each server needs to hold all of its replicas, before writes:")?;

@@ -18,7 +18,7 @@ pub struct Args {
     // measured against a graph without it. It is off because it deletes features, and costs a hash
     // table. Turn it on if most nodes are short-lived. See journal/births.md.
     /// Also drop a node once its row and all its edges have left the window.
-    #[arg(long, requires = "window")]
+    #[arg(long)]
     drop_idle: bool,
     // A longer step keeps fewer versions of each row. The gain was not measured. It is off because
     // reads as of a time then get older features. Set it if rows change more often than the model

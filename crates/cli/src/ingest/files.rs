@@ -47,7 +47,7 @@ impl Files {
         };
         let mut source = Tables::open_any(nodes, edges, columns)?;
         let mut groups = arrange(&source, true);
-        columns::report_left_out(&source);
+        columns::report_left_out(&source, None);
         check_widths(&source, &schema)?;
 
         // A file's digest must not depend on which of its strings the graph knows.

@@ -3,10 +3,10 @@
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
-use shoal_types::{Repeats, mix};
+use shoal_types::mix;
 
 use crate::source::EdgeRun;
-use crate::{Error, Options, Result};
+use crate::{Error, Result};
 
 #[derive(Default)]
 pub(super) struct Mirroring {
@@ -29,11 +29,9 @@ impl Mirroring {
         self.has_pairs.fetch_or(run.src != run.dst, Relaxed);
     }
 
-    /// Fails if the graph would get each edge twice, unless the user has chosen that.
-    pub fn check(self, options: &Options) -> Result<()> {
-        let is_mirrored = self.has_pairs.into_inner() && self.balance.into_inner() == 0;
-        let doubles = !options.directed && options.repeats == Repeats::Keep;
-        if is_mirrored && doubles && !options.may_be_mirrored {
+    /// Fails if the graph would get each edge twice.
+    pub fn check(self) -> Result<()> {
+        if self.has_pairs.into_inner() && self.balance.into_inner() == 0 {
             return Err(Error::input(
                 "the edges",
                 "each is listed in both directions, so an undirected graph would have it twice",

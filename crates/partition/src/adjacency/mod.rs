@@ -1,5 +1,5 @@
-//! Stores every node's neighbors on disk, in order of *rank*, which is the position of the node's id
-//! among all ids.
+//! Stores every node's neighbors on disk, in order of *rank*, which is the node's position by
+//! type and id. All relations are stored together.
 //!
 //! The neighbors of consecutive nodes make a *block*, which is read whole and checked against its
 //! checksum. Only the degrees and a short table of blocks are in memory. The blocks' boundaries depend
@@ -19,6 +19,7 @@ use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
 
 use rayon::prelude::*;
+use shoal_types::Schema;
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
@@ -69,6 +70,10 @@ pub(crate) struct Adjacency {
     degrees: Vec<u32>,
     /// The length of each node's neighbor list. Empty if every length equals the node's degree.
     lengths: Vec<u32>,
+    /// If only some relations are directed, how many of each node's entries are of those.
+    one_way: Vec<u32>,
+    /// In a graph with types, the length of each list of each relation, before repeats are merged.
+    listed: Vec<Vec<u32>>,
     /// A summary of the edges' times and other data, which are themselves stored elsewhere.
     pub edge_data: Summary,
 }
@@ -100,10 +105,19 @@ impl Adjacency {
         *self.lengths.get(rank as usize).unwrap_or(&self.degrees[rank as usize])
     }
 
+    /// The length of a node's list in one of the schema's relations. `first` is the first rank of its type.
+    #[inline]
+    pub fn entries_in(&self, relation: usize, first: u32, rank: u32) -> u32 {
+        let lengths = self.listed.get(relation);
+        lengths.map_or_else(|| self.entries(rank), |lengths| lengths[(rank - first) as usize])
+    }
+
     /// How many times a node appears in other nodes' neighbor lists.
     #[inline]
     pub fn mentions(&self, rank: u32) -> u32 {
-        self.degree(rank) - self.lengths.get(rank as usize).unwrap_or(&0)
+        // An edge that has a reverse is in the node's list, and is a mention of the node too.
+        let one_way = self.one_way.get(rank as usize).or(self.lengths.get(rank as usize));
+        self.degree(rank) - one_way.unwrap_or(&0)
     }
 
     /// Reads a block into `buffer`, verifies its checksum, and returns its nodes.
@@ -139,17 +153,26 @@ impl Adjacency {
     pub fn save(&self, scratch: &Scratch) -> Result<()> {
         scratch.save("degrees", &self.degrees)?;
         scratch.save("lengths", &self.lengths)?;
+        scratch.save("one-way", &self.one_way)?;
+        for (at, lengths) in self.listed.iter().enumerate() {
+            scratch.save(&format!("listed-{at}"), lengths)?;
+        }
         scratch.save("edge-data", &[self.edge_data])?;
         scratch.save("blocks", &self.blocks)
     }
 
     /// Loads the adjacency that an earlier run saved, if it is complete and undamaged.
-    pub fn load(scratch: &Scratch) -> Option<Self> {
+    pub fn load(scratch: &Scratch, schema: &Schema) -> Option<Self> {
+        let listed = 0..if schema.is_typed() { schema.relations.len() } else { 0 };
         let saved = Self {
             dir: scratch.lasting(Self::DIR),
             blocks: scratch.load("blocks")?,
             degrees: scratch.load("degrees")?,
             lengths: scratch.load("lengths")?,
+            one_way: scratch.load("one-way")?,
+            listed: listed
+                .map(|at| scratch.load(&format!("listed-{at}")))
+                .collect::<Option<_>>()?,
             edge_data: *scratch.load("edge-data")?.first()?,
         };
         let check = |buffer: &mut Vec<u32>, block| saved.read(block, buffer).map(drop);

@@ -1,6 +1,6 @@
 //! Sorts edges into neighbor lists, on disk.
 //!
-//! Nodes are numbered by *rank*, the position of their id among all ids, and each range of ranks has a
+//! Nodes are numbered by *rank*, their position by type and id, and each range of ranks has a
 //! file called a *bucket*. Each edge is written to the bucket of each of its two ends. Each bucket is
 //! then read once to count every node's neighbors, and again to put them in place in memory. The second
 //! step is repeated for one part at a time if the bucket is larger than a buffer.
@@ -8,6 +8,8 @@
 use std::fs::{self, File};
 use std::io::Write;
 use std::ops::Range;
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
 
 use parking_lot::Mutex;
 use shoal_types::Repeats;
@@ -19,48 +21,57 @@ use super::{Adjacency, Block};
 use crate::budget::Budget;
 use crate::edge_data::Summary;
 use crate::nodes::{Nodes, Ranks};
+use crate::outline::{Outline, Route};
 use crate::scratch::Scratch;
-use crate::source::{EdgeRun, Source};
+use crate::source::{EdgeRun, Input, NodeInput};
 use crate::spill::{Spill, SpillWriter, stretches};
-use crate::{Error, Options, Progress, Result, Step, workers};
+use crate::{Error, Progress, Result, Step, workers};
 
 /// A block ends at the first node that takes it past this many neighbors.
 const BLOCK_NEIGHBORS: usize = 1 << 19;
 
 pub(crate) fn build(
-    source: &dyn Source,
+    outline: &Outline<'_>,
     nodes: &Nodes,
-    options: &Options,
     budget: Budget,
     scratch: &Scratch,
     progress: &dyn Progress,
 ) -> Result<Adjacency> {
-    let (ids, shape) = (&nodes.ids[..], source.shape());
+    let (Outline { input, schema, routes }, ids) = (outline, &nodes.ids[..]);
     let format = Format::new(ids.len());
     let spill = Spill::create(scratch.passing("edges"), format.buckets())?;
-    progress.begin(Step::ReadEdges, shape.edges);
-    let mut edge_data = Summary::EMPTY;
-    {
-        let (ranks, mirroring) = (Ranks::new(ids), Mirroring::default());
+    progress.begin(Step::ReadEdges, input.size()[1]);
+    let (mut edge_data, lengths, ranks) =
+        (Summary::EMPTY, Lengths::new(outline, nodes), nodes.ranks());
+    for (relation, route) in outline.relations() {
+        let (shape, mirroring) = (relation.edges.shape(), Mirroring::default());
         let state =
             || (spill.writer(budget.buffer_bytes), [Vec::new(), Vec::new()], Summary::EMPTY);
         let chunks = shape.edge_chunks;
         let states = workers::run(budget.threads, chunks, state, |(writer, ends, data), chunk| {
-            source.read_edges(chunk, &mut |run| {
-                find_ends(&ranks, &run, ends)?;
-                data.add(&run, ends, shape.edge_data, nodes, source)?;
-                mirroring.add(&run);
-                format.spill(ends, options.directed, writer)?;
+            relation.edges.read_edges(chunk, &mut |run| {
+                find_ends(input, &ranks, route, &run, ends)?;
+                data.add(&run, ends, (shape.edge_data, route.forward as u64), nodes, input)?;
+                if route.refuses_mirroring {
+                    mirroring.add(&run);
+                }
+                lengths.add(route, ends);
+                format.spill(ends, route.backward.is_none(), writer)?;
                 progress.advance(run.src.len() as u64);
                 Ok(())
             })
-        })?;
-        mirroring.check(options)?;
-        for (writer, _, data) in states {
+        });
+        let states = states.and_then(|states| mirroring.check().map(|()| states));
+        for (writer, _, data) in states.map_err(|error| relation.blame(error))? {
             writer.finish()?;
             edge_data = edge_data.and(data);
         }
     }
+    drop(ranks);
+    let (listed, one_way) = lengths.finish(routes, ids.len());
+    let has_directed = routes.iter().any(|route| route.backward.is_none());
+    // With types, a node's neighbors here are of all relations, so equal ones are not repeats.
+    let repeats = if schema.is_typed() { Repeats::Keep } else { schema.repeats() };
 
     progress.begin(Step::SortEdges, (0..format.buckets()).map(|at| spill.bytes(at)).sum());
     let dir = scratch.lasting(Adjacency::DIR);
@@ -69,11 +80,13 @@ pub(crate) fn build(
         dir: dir.clone(),
         blocks: Vec::new(),
         degrees: vec![0; ids.len()],
-        lengths: vec![0; if options.directed { ids.len() } else { 0 }],
+        lengths: vec![0; if has_directed { ids.len() } else { 0 }],
+        one_way,
+        listed,
         edge_data,
     });
     workers::run(budget.threads, format.buckets(), Vec::new, |buffer, number| {
-        let bucket = Bucket { spill: &spill, format, number, repeats: options.repeats };
+        let bucket = Bucket { spill: &spill, format, number, repeats };
         let path = dir.join(number.to_string());
         let mut file = File::create(&path).map_err(Error::scratch(&path))?;
         let mut write = |bytes: &[u8]| file.write_all(bytes).map_err(Error::scratch(&path));
@@ -88,19 +101,63 @@ pub(crate) fn build(
     Ok(graph)
 }
 
-/// Replaces the two vectors with the ranks of the edges' ends.
+/// Replaces the two vectors with the ranks of the edges' ends. `ranks` has a table for each type.
 pub(crate) fn find_ends(
-    ranks: &Ranks<'_>,
+    input: &Input<'_>,
+    ranks: &[Ranks<'_>],
+    Route { ends, .. }: Route,
     run: &EdgeRun<'_>,
     [src, dst]: &mut [Vec<u32>; 2],
 ) -> Result<()> {
-    let missing = [("src", run.src, src), ("dst", run.dst, dst)]
-        .into_iter()
-        .filter_map(|(end, ids, found)| ranks.find(ids, found).err().map(|at| (at, end, ids[at])));
-    missing.min().map_or(Ok(()), |(at, end, id)| {
-        let problem = format!("{end} is {id}, which is not among the nodes");
+    let both = [("src", run.src, src), ("dst", run.dst, dst)].into_iter().zip(ends);
+    let missing = both.filter_map(|((end, ids, found), of_type)| {
+        ranks[of_type].find(ids, found).err().map(|at| (at, end, ids[at], of_type))
+    });
+    missing.min().map_or(Ok(()), |(at, end, id, of_type)| {
+        let NodeInput { name, nodes } = input.node_types[of_type];
+        let (id, of) = (nodes.format_id(id), if name.is_empty() { "" } else { " of type " });
+        let problem = format!("{end} is {id}, which is not among the nodes{of}{name}");
         Err(Error::input(run.place.after(at), problem, "Give that node a row, or drop the edge"))
     })
+}
+
+/// Counts the entries of each list of each relation, in a graph with types. It has the first rank of the
+/// relation's target, and a count for each node of that type.
+struct Lengths(Vec<(u32, Vec<AtomicU32>)>);
+
+impl Lengths {
+    fn new(outline: &Outline<'_>, nodes: &Nodes) -> Self {
+        let relations = (0..outline.schema.relations.len()).filter(|_| outline.schema.is_typed());
+        let targets = relations.map(|at| nodes.of_type(outline.target_of(at)));
+        Self(targets.map(|ranks| (ranks.start, ranks.map(|_| 0.into()).collect())).collect())
+    }
+
+    fn add(&self, route: Route, [src, dst]: &[Vec<u32>; 2]) {
+        if self.0.is_empty() {
+            return;
+        }
+        let entries = src.iter().zip(dst).flat_map(|(&src, &dst)| route.entries(src, dst));
+        for (relation, node, _) in entries {
+            let (first, counts) = &self.0[relation];
+            counts[(node - first) as usize].fetch_add(1, Relaxed);
+        }
+    }
+
+    /// Returns [`Adjacency::listed`] and [`Adjacency::one_way`].
+    fn finish(self, routes: &[Route], nodes: usize) -> (Vec<Vec<u32>>, Vec<u32>) {
+        let mut one_way = Vec::new();
+        if routes.iter().any(|route| route.backward.is_some()) {
+            for route in routes.iter().filter(|route| route.backward.is_none()) {
+                one_way.resize(nodes, 0u32);
+                let (first, counts) = &self.0[route.forward];
+                let sums = one_way[*first as usize..].iter_mut().zip(counts);
+                sums.for_each(|(sum, count)| *sum = sum.saturating_add(count.load(Relaxed)));
+            }
+        }
+        let listed =
+            self.0.into_iter().map(|it| it.1.into_iter().map(AtomicU32::into_inner).collect());
+        (listed.collect(), one_way)
+    }
 }
 
 /// How ranks are divided into buckets and blocks, and how a record in a bucket is packed.

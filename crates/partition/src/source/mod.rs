@@ -5,33 +5,46 @@
 //! its data: columns, types, nulls and the width of rows. The import checks the meaning, such as a
 //! repeated id or an edge to a missing node, in the same way for every source.
 
+mod input;
 mod memory;
 mod names;
 mod place;
+mod span;
 mod tables;
 
 use shoal_graph::EdgeData;
-use shoal_types::{ColumnSet, Dtype, Time, TimeUnit};
+use shoal_types::{ColumnSet, Dtype, Group, Time, TimeUnit};
 
 use crate::Result;
 
+pub use input::{Input, NodeInput, RelationInput, RelationOptions};
 pub use memory::{Memory, MemoryWithData};
 pub use names::Names;
 pub(crate) use place::Lines;
 pub use place::Place;
+pub use span::Span;
 pub(crate) use tables::Table;
 pub use tables::{
-    Casts, Columns, DESCRIPTION, FIRST_ROW, KNOWN_AT, Origin, Role, Tables, is_same_name,
-    parse_timestamp,
+    Casts, Columns, DESCRIPTION, FIRST_ROW, GroupColumns, KNOWN_AT, Origin, Role, TableSpec,
+    Tables, TypedTables, is_same_name, parse_timestamp, read_small_file,
 };
 
 /// Nodes and edges to import.
 pub trait Source: Sync {
     /// The numbers of nodes, edges and chunks, and what data they have.
     fn shape(&self) -> Shape;
-    /// The columns of the features, and those of the edges' attributes.
-    fn column_sets(&self) -> [ColumnSet; 2] {
-        [self.shape().dim, self.shape().edge_data.attr_dim].map(ColumnSet::unnamed)
+    /// The groups of features, which side by side make a row. The first is `x`, which may have no columns.
+    fn groups(&self) -> Vec<Features> {
+        let Shape { dim, dtype, .. } = self.shape();
+        vec![Features { name: Group::DEFAULT.into(), columns: ColumnSet::unnamed(dim), dtype }]
+    }
+    /// The columns of the edges' attributes.
+    fn attributes(&self) -> ColumnSet {
+        ColumnSet::unnamed(self.shape().edge_data.attr_dim)
+    }
+    /// The width of a row of all groups.
+    fn row_bytes(&self) -> usize {
+        self.groups().iter().map(Features::row_bytes).sum()
     }
     /// A fingerprint that changes whenever the data does, if one is cheap to compute. Without it, a
     /// killed import reads everything again.
@@ -76,12 +89,30 @@ pub struct Shape {
     pub node_chunks: usize,
     /// How many chunks hold the edges.
     pub edge_chunks: usize,
-    /// Features in a row.
+    /// Features in a row of the group `x`.
     pub dim: u32,
     /// The type of each feature.
     pub dtype: Dtype,
     /// What edges have besides their ends.
     pub edge_data: EdgeColumns,
+}
+
+/// A group of features.
+#[derive(Clone, Debug)]
+pub struct Features {
+    /// Its name.
+    pub name: String,
+    /// Its columns.
+    pub columns: ColumnSet,
+    /// The type of each value.
+    pub dtype: Dtype,
+}
+
+impl Features {
+    /// The width of one row.
+    pub fn row_bytes(&self) -> usize {
+        self.columns.dim() as usize * self.dtype.bytes()
+    }
 }
 
 /// Which columns of [`EdgeData`] a source fills.
@@ -113,7 +144,7 @@ pub struct NodeRun<'a> {
     pub place: Place<'a>,
     /// Their ids.
     pub ids: &'a [i64],
-    /// Their rows, one after another.
+    /// Their rows of all groups, one node after another.
     pub x: &'a [u8],
     /// The time from which each row is valid. Empty if rows have no times.
     pub time: &'a [Time],

@@ -185,7 +185,7 @@ impl Piece<'_> {
                 rows: &mut rows,
                 places: self.places.get(range.clone()).unwrap_or_default(),
                 array: self.array.map(|array| (array, row_bytes)),
-                dtype: dtype.unwrap_or(schema.dtype()),
+                dtype: dtype.map_or(schema.dtype(), |it| schema.dtype().read_as(it)),
                 max_edges,
                 subgraphs: Subgraphs {
                     seeds: self.seeds.get(range.clone()).unwrap_or_default(),

@@ -32,7 +32,7 @@ fn convert_from(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
         Dtype::Bfloat16 => convert_to(row, target, out, |block| {
             each(eighths(block), |it| _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(it)))
         }),
-        Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
+        Dtype::Float8 | Dtype::Int32 | Dtype::Int64 => unreachable!("{stored} is never converted"),
     }
 }
 
@@ -49,6 +49,7 @@ fn convert_to<const IN: usize>(
         Dtype::Float16 => by_blocks(row, out, |it| float16(widen(it))),
         Dtype::Bfloat16 => by_blocks(row, out, |it| bfloat16(widen(it))),
         Dtype::Float8 => by_blocks(row, out, |it| float8(widen(it))),
+        Dtype::Int32 | Dtype::Int64 => unreachable!("nothing is converted to {target}"),
     }
 }
 

@@ -35,17 +35,35 @@ pub enum Dtype {
     /// can be read as this type, but are never stored in it.
     #[serde(rename = "float8_e4m3fn")]
     Float8,
+    /// A signed integer of 32 bits. Integers are read as they are stored, and never converted.
+    Int32,
+    /// A signed integer of 64 bits.
+    Int64,
 }
-shoal_wire::oneof! { Dtype { 1: Float32, 2: Float16, 3: Bfloat16, 4: Float8 } }
+shoal_wire::oneof! { Dtype { 1: Float32, 2: Float16, 3: Bfloat16, 4: Float8, 5: Int32, 6: Int64 } }
 
 impl Dtype {
     /// Every type, in the order of their numbers.
-    pub const ALL: [Self; 4] = [Self::Float32, Self::Float16, Self::Bfloat16, Self::Float8];
+    pub const ALL: [Self; 6] =
+        [Self::Float32, Self::Float16, Self::Bfloat16, Self::Float8, Self::Int32, Self::Int64];
+    /// The types between which rows can be converted.
+    pub const FLOATS: [Self; 4] = [Self::Float32, Self::Float16, Self::Bfloat16, Self::Float8];
+
+    /// Whether it is a type of integers.
+    pub fn is_integer(self) -> bool {
+        matches!(self, Self::Int32 | Self::Int64)
+    }
+
+    /// The type in which a reader who wants `wanted` gets rows that are stored as this one.
+    pub fn read_as(self, wanted: Self) -> Self {
+        if self.is_integer() || wanted.is_integer() { self } else { wanted }
+    }
 
     /// The width of one feature.
     pub fn bytes(self) -> usize {
         match self {
-            Self::Float32 => 4,
+            Self::Int64 => 8,
+            Self::Float32 | Self::Int32 => 4,
             Self::Float16 | Self::Bfloat16 => 2,
             Self::Float8 => 1,
         }
@@ -64,7 +82,7 @@ impl Dtype {
     ///
     /// # Panics
     ///
-    /// If `out` does not hold as many values as `row`.
+    /// If `out` does not hold as many values as `row`, or if integers would have to be converted.
     #[inline]
     pub fn convert(self, row: &[u8], target: Self, out: &mut [u8]) {
         assert_eq!(row.len() * target.bytes(), out.len() * self.bytes());
@@ -102,6 +120,8 @@ impl fmt::Display for Dtype {
             Self::Float16 => "float16",
             Self::Bfloat16 => "bfloat16",
             Self::Float8 => "float8_e4m3fn",
+            Self::Int32 => "int32",
+            Self::Int64 => "int64",
         })
     }
 }
@@ -112,7 +132,7 @@ impl FromStr for Dtype {
     fn from_str(name: &str) -> Result<Self, String> {
         let found = Self::ALL.into_iter().find(|dtype| dtype.to_string() == name);
         found.ok_or_else(|| {
-            format!("{name:?} is not a dtype: use float32, float16, bfloat16 or float8_e4m3fn")
+            format!("{name:?} is not a dtype: use float32, float16, bfloat16 or float8_e4m3fn, or for a group int32 or int64")
         })
     }
 }
@@ -123,8 +143,8 @@ mod tests {
     use crate::mix;
 
     fn pairs() -> impl Iterator<Item = (Dtype, Dtype)> {
-        let stored = Dtype::ALL.into_iter().filter(|it| it.can_be_stored());
-        stored.flat_map(|from| Dtype::ALL.map(|to| (from, to))).filter(|(from, to)| from != to)
+        let stored = Dtype::FLOATS.into_iter().filter(|it| it.can_be_stored());
+        stored.flat_map(|from| Dtype::FLOATS.map(|to| (from, to))).filter(|(from, to)| from != to)
     }
 
     fn assert_kernels_agree(from: Dtype, row: &[u8], to: Dtype) {
@@ -152,7 +172,9 @@ mod tests {
         for upper in 0..=0xffff_u32 {
             let row: Vec<u8> =
                 (0..=0xffff).flat_map(|low| (upper << 16 | low).to_le_bytes()).collect();
-            Dtype::ALL[1..].iter().for_each(|&to| assert_kernels_agree(Dtype::Float32, &row, to));
+            Dtype::FLOATS[1..]
+                .iter()
+                .for_each(|&to| assert_kernels_agree(Dtype::Float32, &row, to));
         }
     }
 }

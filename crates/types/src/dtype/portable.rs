@@ -14,7 +14,7 @@ pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
         Dtype::Bfloat16 => {
             put(narrow().map(|[low, high]| f32::from_le_bytes([0, 0, low, high])), target, out)
         }
-        Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
+        Dtype::Float8 | Dtype::Int32 | Dtype::Int64 => unreachable!("{stored} is never converted"),
     }
 }
 
@@ -24,6 +24,7 @@ fn put(values: impl Iterator<Item = f32>, target: Dtype, out: &mut [u8]) {
         Dtype::Float16 => fill(out, values.map(|it| f16::from_f32(it).to_le_bytes())),
         Dtype::Bfloat16 => fill(out, values.map(|it| bf16::from_f32(it).to_le_bytes())),
         Dtype::Float8 => fill(out, values.map(|it| [float8_bits(it)])),
+        Dtype::Int32 | Dtype::Int64 => unreachable!("nothing is converted to {target}"),
     }
 }
 

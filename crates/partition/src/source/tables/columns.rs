@@ -1,6 +1,6 @@
 //! Which columns of the input mean what.
 
-use shoal_types::{ColumnSet, Dtype, TimeUnit};
+use shoal_types::{ColumnSet, Dtype, Group, TimeUnit};
 
 use super::numbers::Casts;
 
@@ -29,6 +29,8 @@ pub struct Columns {
     pub features: Vec<String>,
     /// The type to give the features. By default float32, unless they already have a narrow type.
     pub dtype: Option<Dtype>,
+    /// The other groups of features. Those above are the group `x`.
+    pub groups: Vec<GroupColumns>,
     /// Where each edge starts.
     pub src: String,
     /// Where each edge ends.
@@ -53,6 +55,17 @@ pub struct Columns {
     pub of_graph: Option<[ColumnSet; 2]>,
 }
 
+/// The columns of a named group of features.
+#[derive(Clone, Debug)]
+pub struct GroupColumns {
+    /// The group's name.
+    pub name: String,
+    /// As [`Columns::features`].
+    pub columns: Vec<String>,
+    /// As [`Columns::dtype`].
+    pub dtype: Option<Dtype>,
+}
+
 impl Default for Columns {
     fn default() -> Self {
         Self {
@@ -61,6 +74,7 @@ impl Default for Columns {
             name_bytes: None,
             features: Vec::new(),
             dtype: None,
+            groups: Vec::new(),
             src: "src".into(),
             dst: "dst".into(),
             time: None,
@@ -71,6 +85,18 @@ impl Default for Columns {
             ends_near: [None, None],
             casts: Casts::default(),
             of_graph: None,
+        }
+    }
+}
+
+impl Columns {
+    /// Adds groups of features. One called `x` gives the columns of [`features`](Self::features).
+    pub fn set_groups(&mut self, groups: impl IntoIterator<Item = GroupColumns>) {
+        for group in groups {
+            match group.name == Group::DEFAULT {
+                true => self.features.extend(group.columns),
+                false => self.groups.push(group),
+            }
         }
     }
 }

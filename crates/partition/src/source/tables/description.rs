@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use serde_json::Value;
-use shoal_types::{Column, Epoch, Time, TimeUnit};
+use shoal_types::{Column, Epoch, Group, Time, TimeUnit};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::files;
@@ -31,6 +31,19 @@ pub(super) struct Description {
     pub feature_columns: Vec<Column>,
     #[serde(default)]
     pub edge_attr_columns: Vec<Column>,
+    /// The same for each other group of features.
+    #[serde(default)]
+    group_columns: BTreeMap<String, Vec<Column>>,
+    /// In a graph with types, what there is to say of each table, by the path of its folder in the export.
+    #[serde(default)]
+    tables: BTreeMap<String, TableDescription>,
+}
+
+#[derive(Deserialize)]
+struct TableDescription {
+    rows: u64,
+    /// The columns that each group's values came from, or those of `edge_attr`.
+    columns: BTreeMap<String, Vec<Column>>,
 }
 
 #[derive(Deserialize)]
@@ -63,21 +76,50 @@ impl Description {
         let Some((folder, _)) = location.map(split).filter(|(_, last)| *last == name) else {
             return Ok(None);
         };
+        let Some(description) = Self::read(folder)? else { return Ok(None) };
+        let written = if name == "nodes" { description.nodes } else { description.edges };
+        check_rows(&format!("{folder}{name}"), table, written)?;
+        Ok(Some(description))
+    }
+
+    /// The description of one table of a graph with types. It is empty unless the table is in an `export`,
+    /// which is a folder that ends in a slash.
+    pub fn of_typed(export: Option<&str>, location: Option<&str>, table: &Table) -> Result<Self> {
+        let mut description = export.map(Self::read).transpose()?.flatten().unwrap_or_default();
+        let path = export.zip(location).and_then(|(export, at)| at.strip_prefix(export));
+        if let Some(mut own) = path.and_then(|path| description.tables.remove(path)) {
+            check_rows(location.unwrap_or_default(), table, own.rows)?;
+            description.feature_columns = own.columns.remove(Group::DEFAULT).unwrap_or_default();
+            description.edge_attr_columns =
+                own.columns.get("edge_attr").cloned().unwrap_or_default();
+            description.group_columns = own.columns;
+        }
+        Ok(description)
+    }
+
+    /// The columns that a group's values came from.
+    pub fn columns_of(&self, group: &str) -> &[Column] {
+        let x = (group == Group::DEFAULT).then_some(&self.feature_columns);
+        x.or(self.group_columns.get(group)).map_or(&[], Vec::as_slice)
+    }
+
+    fn read(folder: &str) -> Result<Option<Self>> {
         let place = format!("{folder}{DESCRIPTION}");
         let Some(text) = files::read_if_there(&place)? else { return Ok(None) };
         let json = serde_json::from_slice(&text).map_err(|cause| damaged(&place, &cause))?;
-        let Some(description) = parse::<Self>(&place, json)? else { return Ok(None) };
-        let written = if name == "nodes" { description.nodes } else { description.edges };
-        if table.rows() != written {
-            return Err(Error::input(
-                format!("{folder}{name}"),
-                format!("its files have {} rows, and the export wrote {written}", table.rows()),
-                "Copy the export again. If you changed its tables on purpose, correct the counts in \
-                 export.json",
-            ));
-        }
-        Ok(Some(description))
+        parse(&place, json)
     }
+}
+
+fn check_rows(location: &str, table: &Table, written: u64) -> Result<()> {
+    if table.rows() == written {
+        return Ok(());
+    }
+    Err(Error::input(
+        location,
+        format!("its files have {} rows, and the export wrote {written}", table.rows()),
+        "Copy the export again. If you changed its tables on purpose, correct the counts in export.json",
+    ))
 }
 
 /// Reads some fields of a description. It is `None` if the file is another program's, since others use its name too.

@@ -112,7 +112,7 @@ fn is_aside(name: &str, is_folder: bool) -> bool {
 }
 
 /// The contents of a small file, or `None` if there is no such file.
-pub(super) fn read_if_there(location: &str) -> Result<Option<Vec<u8>>> {
+pub fn read_if_there(location: &str) -> Result<Option<Vec<u8>>> {
     if !location.contains("://") {
         return match fs::read(location) {
             Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(None),

@@ -10,7 +10,7 @@ use crate::{Error, Result};
 pub struct Role {
     flag: &'static str,
     /// The column of lists that holds whole rows, as an export's does.
-    whole: &'static str,
+    pub(super) whole: &'static str,
 }
 
 impl Role {
@@ -68,18 +68,6 @@ impl Role {
         ))
     }
 
-    /// The names of the numbers that were `read`. Whole rows have none, unless an `export` gives them.
-    pub(super) fn names(self, read: ColumnSet, export: &[Column]) -> ColumnSet {
-        match read.named() {
-            [only] if is_same_name(&only.name, self.whole) => {
-                let named =
-                    Some(ColumnSet::of(export.to_vec())).filter(|it| it.dim() == read.dim());
-                named.unwrap_or_else(|| ColumnSet::unnamed(read.dim()))
-            }
-            _ => read,
-        }
-    }
-
     /// Fails if the input and the graph both have names, and a number would get another's.
     pub(super) fn check(self, input: &ColumnSet, graph: &ColumnSet) -> Result<()> {
         let mut pairs = input.named().iter().zip(graph.named());
@@ -95,6 +83,18 @@ impl Role {
             problem,
             "Write the graph's columns, or import this as a new graph",
         ))
+    }
+}
+
+/// The names of the numbers that were `read`. A single column of `whole` rows has none, unless an `export`
+/// gives them.
+pub(super) fn names(whole: &str, read: ColumnSet, export: &[Column]) -> ColumnSet {
+    match read.named() {
+        [only] if is_same_name(&only.name, whole) => {
+            let named = Some(ColumnSet::of(export.to_vec())).filter(|it| it.dim() == read.dim());
+            named.unwrap_or_else(|| ColumnSet::unnamed(read.dim()))
+        }
+        _ => read,
     }
 }
 

@@ -1,17 +1,22 @@
-//! Rows of floats from columns of numbers, for node features and edge attributes.
+//! Rows of numbers from columns of numbers, for node features and edge attributes.
 //!
 //! A value is changed only if the user has asked for that. Otherwise a value that the graph's type
 //! cannot hold exactly, or a null, stops the import.
 
+use std::cell::OnceCell;
+use std::slice::Iter;
+
 use arrow_array::cast::AsArray;
-use arrow_array::types::Float64Type;
+use arrow_array::types::{Float64Type, Int64Type};
 use arrow_array::{Array, ArrayRef};
 use arrow_schema::DataType;
 use bytes::Bytes;
 use half::{bf16, f16};
 use shoal_types::{Column, ColumnSet, Dtype};
 
-use super::ids::first_null;
+use super::columns::expand;
+use super::ids::{first_null, whole_number};
+use super::table::Table;
 use crate::source::Place;
 use crate::{Error, Result};
 
@@ -41,20 +46,38 @@ pub(super) struct Numbers {
 }
 
 impl Numbers {
-    /// Describes the columns `names`. The type of a variable-length list does not give its length, so
-    /// the `first` row sets the length for all rows.
-    pub fn new(names: &[String], first: &[ArrayRef], dtype: Dtype, casts: Casts) -> Self {
+    /// Makes `table` read the columns `names`, in which a `*` is matched against the `available` ones. If a
+    /// file lacks one, the error ends with `remedy`.
+    pub fn of(
+        table: &mut Table,
+        names: &[String],
+        available: &[&str],
+        dtype: Option<Dtype>,
+        casts: Casts,
+        remedy: &'static str,
+    ) -> Result<Self> {
+        let names = expand(names, available.iter().copied());
+        names.iter().try_for_each(|name| table.require(name, remedy))?;
+        names.iter().for_each(|name| table.expect(name, DataType::Boolean));
+        let first = if names.is_empty() { Vec::new() } else { table.first_row()? };
+        let first = &first[first.len().saturating_sub(names.len())..];
+        let kinds = names.iter().flat_map(|name| match table.value_types_of(name) {
+            kinds if kinds.is_empty() => vec![("", &DataType::Null)],
+            kinds => kinds,
+        });
+        let dtype = dtype.unwrap_or_else(|| Self::dtype_for(kinds.map(|(_, kind)| kind)));
+        // The type of a variable-length list does not give its length, so the first row does.
         let width = |at: usize| {
             let lists = first.get(at).and_then(|column| column.as_list_opt::<i32>());
             lists.map_or(1, |lists| lists.value_length(0) as usize)
         };
         let columns = names.iter().enumerate().map(|(at, name)| (name.clone(), width(at)));
-        Self { columns: columns.collect(), dtype, casts }
+        Ok(Self { columns: columns.collect(), dtype, casts })
     }
 
     /// The type of a row that is made of columns of these `kinds`. It is float32 unless all have the
     /// same 16-bit type.
-    pub fn dtype_for<'a>(mut kinds: impl Iterator<Item = &'a DataType>) -> Dtype {
+    fn dtype_for<'a>(mut kinds: impl Iterator<Item = &'a DataType>) -> Dtype {
         let own = kinds.next().and_then(own_dtype);
         own.filter(|_| kinds.all(|kind| own_dtype(kind) == own)).unwrap_or(Dtype::Float32)
     }
@@ -71,22 +94,16 @@ impl Numbers {
         self.columns.iter().map(|&(_, width)| width as u32).sum()
     }
 
-    /// The rows of `columns`, one after another.
-    pub fn read(&self, columns: &[ArrayRef], place: Place<'_>) -> Result<Bytes> {
-        let read =
-            |(column, (name, width)): (_, &(String, _))| self.read_one(column, name, *width, place);
-        let mut read = columns.iter().zip(&self.columns).map(read).collect::<Result<Vec<_>>>()?;
-        if read.len() <= 1 {
-            return Ok(read.pop().unwrap_or_default());
-        }
-        let mut rows = Vec::with_capacity(read.iter().map(Bytes::len).sum());
-        for row in 0..columns[0].len() {
-            for (values, (_, width)) in read.iter().zip(&self.columns) {
-                let bytes = width * self.dtype.bytes();
-                rows.extend_from_slice(&values[row * bytes..][..bytes]);
-            }
-        }
-        Ok(rows.into())
+    pub fn row_bytes(&self) -> usize {
+        self.dim() as usize * self.dtype.bytes()
+    }
+
+    /// Takes its columns from `columns`, and returns their rows, one after another.
+    pub fn read(&self, columns: &mut Iter<'_, ArrayRef>, place: Place<'_>) -> Result<Bytes> {
+        let rows = columns.as_slice().first().map_or(0, Array::len);
+        let read = self.columns.iter().zip(columns);
+        let read = read.map(|((name, width), column)| self.read_one(column, name, *width, place));
+        Ok(side_by_side(read.collect::<Result<_>>()?, rows))
     }
 
     fn read_one(
@@ -103,6 +120,9 @@ impl Numbers {
             return Ok(data.buffers()[0]
                 .slice_with_length(data.offset() * size, data.len() * size)
                 .into());
+        }
+        if self.dtype.is_integer() {
+            return self.read_integers(&values, name, width, place);
         }
         // A decimal may have more digits than a float64. As text, it shows whether any are lost.
         if values.data_type().is_decimal() {
@@ -173,6 +193,81 @@ impl Numbers {
         }
         Ok(bytes.into())
     }
+
+    /// Reads values for a group of integers. They never pass through a float, unless they are given as one.
+    fn read_integers(
+        &self,
+        values: &ArrayRef,
+        name: &str,
+        width: usize,
+        place: Place<'_>,
+    ) -> Result<Bytes> {
+        let cast = |to: &DataType| arrow_cast::cast(values, to).ok();
+        let kind = values.data_type();
+        let is_exact = kind.is_integer() || matches!(kind, DataType::Boolean | DataType::Null);
+        let is_readable = is_exact || kind.is_numeric() || *kind == DataType::Utf8;
+        let (integers, texts) =
+            (cast(&DataType::Int64).filter(|_| is_exact), OnceCell::<Option<ArrayRef>>::new());
+        let text_at = |at| {
+            let texts = texts.get_or_init(|| cast(&DataType::Utf8)).as_ref()?;
+            Some(texts.as_string::<i32>().value(at).trim())
+        };
+        if !is_readable {
+            let problem = format!("the column {name} holds {kind}");
+            return Err(Error::input(place.file, problem, "Write it as integers, or leave it out"));
+        }
+        let integers = integers.as_ref().map(|it| it.as_primitive::<Int64Type>());
+        let of_float = |value: f64, may_round: bool| {
+            let fits = value.abs() < INEXACT_INTEGERS && (may_round || value.fract() == 0.0);
+            fits.then(|| value.round_ties_even() as i64)
+        };
+        let of_text = |text: &str| {
+            let float = || of_float(text.parse().ok()?, self.casts.round);
+            text.parse().ok().or_else(|| whole_number(text.as_bytes())).or_else(float)
+        };
+        let (nulls, mut bytes) = (values.logical_nulls(), Vec::new());
+        for at in 0..values.len() {
+            let is_null = nulls.as_ref().is_some_and(|nulls| nulls.is_null(at));
+            let value = match integers {
+                _ if is_null => self.casts.fill_nulls.and_then(|fill| of_float(fill, false)),
+                Some(integers) => integers.is_valid(at).then(|| integers.value(at)),
+                None => text_at(at).and_then(of_text),
+            };
+            let fits = |&value: &i64| self.dtype == Dtype::Int64 || i32::try_from(value).is_ok();
+            let Some(value) = value.filter(fits) else {
+                let (given, remedy) = match text_at(at).filter(|_| !is_null) {
+                    None => ("null".into(), "Give an integer for nulls with --fill-nulls"),
+                    Some(text) => (
+                        format!("{text}, which {} cannot hold exactly", self.dtype),
+                        "Write it as an integer that fits, or choose another dtype",
+                    ),
+                };
+                return Err(Error::input(
+                    place.after(at / width),
+                    format!("{name} is {given}"),
+                    remedy,
+                ));
+            };
+            bytes.extend_from_slice(&value.to_le_bytes()[..self.dtype.bytes()]);
+        }
+        Ok(bytes.into())
+    }
+}
+
+/// Joins matrices that each have this many rows into one.
+pub(super) fn side_by_side(mut matrices: Vec<Bytes>, rows: usize) -> Bytes {
+    matrices.retain(|matrix| !matrix.is_empty());
+    if matrices.len() <= 1 {
+        return matrices.pop().unwrap_or_default();
+    }
+    let widths = Vec::from_iter(matrices.iter().map(|matrix| matrix.len() / rows));
+    let mut joined = Vec::with_capacity(rows * widths.iter().sum::<usize>());
+    for row in 0..rows {
+        for (matrix, &bytes) in matrices.iter().zip(&widths) {
+            joined.extend_from_slice(&matrix[row * bytes..][..bytes]);
+        }
+    }
+    joined.into()
 }
 
 /// Whether `text`, which was parsed as `value`, is what printing `value` gives at some precision. If it
@@ -209,6 +304,14 @@ impl Casts {
                 let rounded = odd().map_or_else(|| bf16::from_f64(value), bf16::from_f32);
                 bytes.extend(rounded.to_le_bytes());
                 rounded.to_f64()
+            }
+            Dtype::Int32 => {
+                bytes.extend((value.round_ties_even() as i32).to_le_bytes());
+                f64::from(value.round_ties_even() as i32)
+            }
+            Dtype::Int64 => {
+                bytes.extend((value.round_ties_even() as i64).to_le_bytes());
+                value.round_ties_even() as i64 as f64
             }
             Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
         }

@@ -107,6 +107,16 @@ impl Table {
         }
     }
 
+    /// Whether it has any file. A table that the user has left out has none.
+    pub fn is_given(&self) -> bool {
+        !self.files.is_empty()
+    }
+
+    /// Whether any file has this column.
+    pub fn has(&self, name: &str) -> bool {
+        self.types_of(name).next().is_some()
+    }
+
     /// The type of a column in each file that has it.
     pub fn types_of(&self, name: &str) -> impl Iterator<Item = &DataType> {
         self.files.iter().filter_map(move |file| file.type_of(name))

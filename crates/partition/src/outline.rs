@@ -1,0 +1,107 @@
+//! The tables that an input becomes. They follow from its columns, before any row has been read.
+
+use shoal_types::{GraphId, Relation, Repeats, Schema, Timed};
+
+use crate::source::{EdgeColumns, Input, RelationInput};
+use crate::{Error, Options, Result};
+
+/// A graph's schema, and which part of the input fills which of its tables.
+pub(crate) struct Outline<'a> {
+    pub input: Input<'a>,
+    /// Its types of node are in the input's order. It lacks what only reading the input can tell.
+    pub schema: Schema,
+    /// For each relation of the input.
+    pub routes: Vec<Route>,
+}
+
+/// Where the edges of one relation of the input are listed.
+#[derive(Clone, Copy)]
+pub(crate) struct Route {
+    /// Which types `src` and `dst` have.
+    pub ends: [usize; 2],
+    /// Which of the schema's relations lists an edge at `dst`.
+    pub forward: usize,
+    /// Which lists it at `src`, if any. In an undirected graph without types that is the same one.
+    pub backward: Option<usize>,
+    /// Whether it would be a mistake if the input had every edge in both directions.
+    pub refuses_mirroring: bool,
+}
+
+impl Route {
+    /// The entries that an edge between these ranks makes. Each is a relation of the schema, the node
+    /// whose list it is in, and the neighbor.
+    #[inline]
+    pub fn entries(self, src: u32, dst: u32) -> impl Iterator<Item = (usize, u32, u32)> {
+        let backward = self.backward.filter(|&it| it != self.forward || src != dst);
+        std::iter::once((self.forward, dst, src)).chain(backward.map(|it| (it, src, dst)))
+    }
+}
+
+impl<'a> Outline<'a> {
+    pub fn new(input: Input<'a>, partitions: u32, options: &Options) -> Result<Self> {
+        let (mut schema, is_typed) =
+            (Schema::empty(GraphId::default(), partitions), input.is_typed());
+        for of_type in &input.node_types {
+            let table = schema.add_node_type(of_type.name);
+            schema.type_mut(table).names = of_type.nodes.names().map(|names| names.table());
+            // A graph without types has an `x` even if that has no columns.
+            for group in
+                of_type.nodes.groups().into_iter().filter(|it| !is_typed || it.row_bytes() > 0)
+            {
+                schema.add_group(table, &group.name, group.columns, group.dtype);
+            }
+        }
+        let windows = options.time.windows(&input)?;
+        schema.timed = options.time.rules(input.time_unit(), &windows)?;
+
+        let mut routes = Vec::new();
+        for (relation, window) in input.relations.iter().zip(windows) {
+            let (ends, columns) = (input.ends_of(relation)?, relation.edges.shape().edge_data);
+            let [source, target] = ends.map(|at| schema.node_types[at].table);
+            let is_directed = relation.options.directed.unwrap_or(options.directed);
+            let (forward, repeats) = (schema.relations.len(), repeats_of(relation, options)?);
+            let longest = schema.timed.and_then(|timed: Timed| timed.window);
+            let table = schema.add_relation(Relation {
+                directed: is_directed || is_typed,
+                repeats,
+                attributes: relation.edges.attributes(),
+                edge_ids: columns.ids,
+                window: window.flatten().filter(|&own| Some(own) != longest),
+                is_untimed: schema.timed.is_some() && !columns.time,
+                ..Relation::new(source, relation.key[1], target)
+            });
+            if is_typed && !is_directed {
+                schema.add_reverse(table);
+            }
+            let backward = (!is_directed).then_some(schema.relations.len() - 1);
+            let is_chosen = options.may_be_mirrored || relation.options.directed.is_some();
+            let refuses_mirroring =
+                source == target && !is_directed && repeats == Repeats::Keep && !is_chosen;
+            routes.push(Route { ends, forward, backward, refuses_mirroring });
+        }
+        schema
+            .check()
+            .map_err(|it| Error::input("the graph's tables", it, "Correct the options"))?;
+        Ok(Self { input, schema, routes })
+    }
+
+    /// Each relation of the input, with its route.
+    pub fn relations(&self) -> impl Iterator<Item = (&RelationInput<'a>, Route)> {
+        self.input.relations.iter().zip(self.routes.iter().copied())
+    }
+
+    /// Which type of node has the lists of one of the schema's relations.
+    pub fn target_of(&self, lists: usize) -> usize {
+        self.schema.type_index(self.schema.relations[lists].target).expect("the schema was checked")
+    }
+}
+
+fn repeats_of(relation: &RelationInput<'_>, options: &Options) -> Result<Repeats> {
+    let repeats = relation.options.repeats.unwrap_or(options.repeats);
+    let EdgeColumns { time, attr_dim, ids, .. } = relation.edges.shape().edge_data;
+    if repeats == Repeats::Merge && (time || ids || attr_dim > 0) {
+        let problem = "edges with times, attributes or ids differ, and cannot be merged";
+        return Err(relation.blame(Error::input("--repeats merge", problem, "Keep the repeats")));
+    }
+    Ok(repeats)
+}

@@ -1,0 +1,92 @@
+//! A table of edges: their ends, times, ids and attributes.
+
+use arrow_schema::DataType;
+use shoal_graph::EdgeData;
+use shoal_types::{Dtype, Time};
+
+use super::columns::{Columns, KNOWN_AT};
+use super::ids;
+use super::matching::Role;
+use super::naming::Naming;
+use super::numbers::Numbers;
+use super::table::{RUN_BYTES, Table};
+use super::times::times;
+use crate::source::{EdgeRun, EdgeSink};
+use crate::{Error, Result};
+
+pub(super) struct EdgeTable {
+    /// Its columns are read in this order: both ends, the time, [`KNOWN_AT`] if it is there, the id, the
+    /// hints, and the attributes.
+    pub table: Table,
+    pub has_known_at: bool,
+    pub attributes: Numbers,
+    /// For the ids of `src`, and for those of `dst`.
+    pub namings: [Naming; 2],
+}
+
+impl EdgeTable {
+    /// Finds the `columns` in a table.
+    pub fn new(mut table: Table, columns: &Columns) -> Result<Self> {
+        for end in [&columns.src, &columns.dst] {
+            table.require(end, "Name the columns of the edges' ends with --src and --dst")?;
+        }
+        let mut has_known_at = false;
+        if let Some(time) = &columns.time {
+            table.require(time, "Check the name given to --time")?;
+            table.expect(time, DataType::Int64);
+            has_known_at = time != KNOWN_AT && table.has(KNOWN_AT);
+            if has_known_at {
+                table.require(KNOWN_AT, "Give all of the edges' files that column, or none")?;
+                table.expect(KNOWN_AT, DataType::Int64);
+            }
+        }
+        if let Some(edge_id) = &columns.edge_id {
+            table.require(edge_id, "Check the name given to --edge-id")?;
+        }
+        for near in columns.ends_near.iter().flatten() {
+            table.require(near, "Check the names given to --src-near and --dst-near")?;
+        }
+        let available = Vec::from_iter(table.unread().map(str::to_owned));
+        let available = Vec::from_iter(available.iter().map(String::as_str));
+        let mut names = columns.edge_attr.clone();
+        if let Some([_, graph]) = columns.of_graph.as_ref().filter(|_| table.chunks() > 0) {
+            names = Role::ATTRIBUTES.choose(&names, &available, graph)?;
+        }
+        let (dtype, remedy) = (Some(Dtype::Float32), "Check the names given to --edge-attr");
+        let attributes = Numbers::of(&mut table, &names, &available, dtype, columns.casts, remedy)?;
+        Ok(Self { table, has_known_at, attributes, namings: Default::default() })
+    }
+
+    pub fn read(&self, chunk: usize, columns: &Columns, each: EdgeSink<'_>) -> Result<()> {
+        let [of_src, of_dst] = &self.namings;
+        self.table.read(chunk, RUN_BYTES / 64, |place, read| {
+            let times =
+                |column, name| times(column, name, columns.time_unit, columns.casts.round, place);
+            let src = of_src.ids(&read[0], &columns.src, place)?;
+            let dst = of_dst.ids(&read[1], &columns.dst, place)?;
+            let (mut data, mut rest) = (EdgeData::default(), read[2..].iter());
+            for (name, time) in columns.time.iter().zip(&mut rest) {
+                data.times = times(time, name)?;
+                if let Some(at) = data.times.iter().position(|&time| time == Time::MIN) {
+                    let remedy = "Give every edge a time, or drop the edge";
+                    return Err(Error::input(place.after(at), format!("{name} is null"), remedy));
+                }
+            }
+            if self.has_known_at
+                && let Some(column) = rest.next()
+            {
+                // A null is the least time, so such an edge became known at its own.
+                let known = times(column, KNOWN_AT)?.into_iter().zip(&data.times);
+                data.known_at = known.map(|(known, &time)| known.max(time)).collect();
+            }
+            for (name, edge_ids) in columns.edge_id.iter().zip(&mut rest) {
+                data.ids = ids::integers(edge_ids, name, place)?.into_owned();
+            }
+            let [src_near, dst_near] = &columns.ends_near;
+            let src_near = &of_src.hints(src_near.as_ref(), &mut rest, place)?;
+            let dst_near = &of_dst.hints(dst_near.as_ref(), &mut rest, place)?;
+            data.attrs = self.attributes.read(&mut rest, place)?.into();
+            each(EdgeRun { place, src: &src, dst: &dst, data: &data, near: [src_near, dst_near] })
+        })
+    }
+}

@@ -1,0 +1,112 @@
+//! A table of nodes: their ids, the times of their rows, and their groups of features.
+
+use arrow_array::cast::AsArray;
+use arrow_schema::DataType;
+use shoal_types::{Group, Time};
+
+use super::columns::{Columns, FIRST_ROW, GroupColumns};
+use super::matching::Role;
+use super::naming::Naming;
+use super::numbers::{Numbers, side_by_side};
+use super::table::{RUN_BYTES, Table};
+use super::times::times;
+use crate::Result;
+use crate::source::{NodeRun, NodeSink, Place};
+
+/// How many nodes make a chunk when there is no table of nodes, and the nodes are the ends of the
+/// edges.
+const IMPLIED_CHUNK_NODES: usize = 1 << 16;
+
+pub(super) struct NodeTable {
+    /// Its columns are read in this order: the id, the time if rows have one, [`FIRST_ROW`] if it is
+    /// there, the hints, and the features of each group.
+    pub table: Table,
+    pub has_times: bool,
+    pub marks_first_rows: bool,
+    /// The name and the columns of each group. The first is `x`, which may have no columns.
+    pub groups: Vec<(String, Numbers)>,
+    pub naming: Naming,
+    /// If no table was given, the distinct ends of the edges, in ascending order.
+    pub implied: Vec<i64>,
+    /// If edges have times, when each of those nodes was created: at the time of its first edge.
+    pub implied_times: Vec<Time>,
+}
+
+impl NodeTable {
+    /// Finds the `columns` in a table that was opened at `location`.
+    pub fn new(mut table: Table, location: Option<&str>, columns: &Columns) -> Result<Self> {
+        const ALL_OR_NONE: &str = "Give all of the nodes' files that column, or none";
+        table.require(&columns.id, "Name the column of ids with --id")?;
+        let (mut has_times, mut marks_first_rows) = (false, false);
+        if let Some(time) = &columns.time {
+            has_times = table.has(time);
+            if has_times || location.is_some_and(|at| table.has_folder_of(at, time)) {
+                table.require(time, ALL_OR_NONE)?;
+            }
+            table.expect(time, DataType::Int64);
+            marks_first_rows =
+                has_times && table.types_of(FIRST_ROW).any(|kind| *kind == DataType::Boolean);
+            if marks_first_rows {
+                table.require(FIRST_ROW, ALL_OR_NONE)?;
+            }
+        }
+        if let Some(near) = &columns.near {
+            table.require(near, "Check the name given to --near")?;
+        }
+        let available = Vec::from_iter(table.unread().map(str::to_owned));
+        let available = Vec::from_iter(available.iter().map(String::as_str));
+        let mut features = columns.features.clone();
+        if let Some([graph, _]) = columns.of_graph.as_ref().filter(|_| table.chunks() > 0) {
+            features = Role::FEATURES.choose(&features, &available, graph)?;
+        }
+        let is_in_a_group = columns.groups.iter().any(|it| it.columns == [Group::DEFAULT]);
+        if features.is_empty() && table.has(Group::DEFAULT) && !is_in_a_group {
+            features.push(Group::DEFAULT.into());
+        }
+        let x =
+            GroupColumns { name: Group::DEFAULT.into(), columns: features, dtype: columns.dtype };
+        let mut groups = Vec::new();
+        for GroupColumns { name, columns: names, dtype } in [&x].into_iter().chain(&columns.groups)
+        {
+            let remedy = "Check the names given to --features";
+            let numbers =
+                Numbers::of(&mut table, names, &available, *dtype, columns.casts, remedy)?;
+            groups.push((name.clone(), numbers));
+        }
+        let (naming, implied, implied_times) = Default::default();
+        Ok(Self { table, has_times, marks_first_rows, groups, naming, implied, implied_times })
+    }
+
+    pub fn rows(&self) -> u64 {
+        self.table.rows() + self.implied.len() as u64
+    }
+
+    pub fn chunks(&self) -> usize {
+        self.table.chunks() + self.implied.len().div_ceil(IMPLIED_CHUNK_NODES)
+    }
+
+    pub fn read(&self, chunk: usize, columns: &Columns, each: NodeSink<'_>) -> Result<()> {
+        if let Some(ids) = self.implied.chunks(IMPLIED_CHUNK_NODES).nth(chunk) {
+            let place = Place::new("the ends of the edges", (chunk * IMPLIED_CHUNK_NODES) as u64);
+            let time = self.implied_times.chunks(IMPLIED_CHUNK_NODES).nth(chunk).unwrap_or(&[]);
+            return each(NodeRun { place, ids, x: &[], time, is_first: &[], near: &[] });
+        }
+        let row_bytes: usize = self.groups.iter().map(|(_, it)| it.row_bytes()).sum();
+        self.table.read(chunk, RUN_BYTES.div_ceil(row_bytes + 8), |place, read| {
+            let ids = self.naming.ids(&read[0], &columns.id, place)?;
+            let time = match columns.time.as_ref().filter(|_| self.has_times) {
+                Some(name) => times(&read[1], name, columns.time_unit, columns.casts.round, place)?,
+                None => Vec::new(),
+            };
+            let (marks, rest) =
+                read[1 + usize::from(self.has_times)..].split_at(self.marks_first_rows.into());
+            let marks = marks.iter().filter_map(|column| column.as_boolean_opt()).flatten();
+            let is_first = Vec::from_iter(marks.map(|mark| mark == Some(true)));
+            let mut rest = rest.iter();
+            let near = &self.naming.hints(columns.near.as_ref(), &mut rest, place)?;
+            let groups = self.groups.iter().map(|(_, numbers)| numbers.read(&mut rest, place));
+            let x = side_by_side(groups.collect::<Result<_>>()?, ids.len());
+            each(NodeRun { place, ids: &ids, x: &x, time: &time, is_first: &is_first, near })
+        })
+    }
+}

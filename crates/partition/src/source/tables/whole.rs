@@ -1,0 +1,177 @@
+//! What only all the tables of a graph can settle together: the unit of its times, which types have
+//! string ids, and which nodes there are of a type that has no table.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicI64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use foldhash::HashSet;
+use shoal_types::{Time, TimeUnit};
+
+use super::naming::{self, IdColumn, Naming};
+use super::{Tables, ids, times};
+use crate::source::{Names, Source};
+use crate::{Error, Result, workers};
+
+/// The tables of a graph, and what each stands for. Without types, one [`Tables`] has both parts.
+pub(super) struct Whole<'a> {
+    pub tables: &'a mut [Tables],
+    /// Where in `tables` the nodes of each type are, and what an error calls them.
+    pub node_types: Vec<(usize, String)>,
+    /// Where the edges of each relation are, and where the nodes at their two ends are.
+    pub relations: Vec<(usize, [usize; 2])>,
+    /// Whether the graph gets the tables' columns, and none of their rows.
+    pub is_empty: bool,
+}
+
+impl Whole<'_> {
+    pub fn settle(mut self) -> Result<()> {
+        let unit = self.time_unit()?;
+        self.tables.iter_mut().for_each(|it| it.columns.time_unit = unit);
+        self.settle_ids()?;
+        for (nodes, title) in &self.node_types {
+            let times = self.times_of_first_edges(*nodes).map_err(|error| error.within(title))?;
+            self.tables[*nodes].nodes.implied_times = times;
+        }
+        let has_no_rows =
+            self.tables.iter().all(|it| it.nodes.table.rows() + it.edges.table.rows() == 0);
+        for tables in self.tables.iter_mut().filter(|_| self.is_empty) {
+            tables.nodes.table.clear();
+            tables.edges.table.clear();
+            // The clock is left to the ingest of the export's records, if it has any.
+            tables.description.clock = tables.description.clock.filter(|_| has_no_rows);
+        }
+        Ok(())
+    }
+
+    /// The finest unit that the times have in any file of edges, or `None` if they are plain integers.
+    /// It is an error if one file has timestamps and another integers, since nothing says what those
+    /// integers count.
+    fn time_unit(&self) -> Result<Option<TimeUnit>> {
+        if let Some(chosen) = self.tables.iter().find_map(|it| it.columns.time_unit) {
+            return Ok(Some(chosen));
+        }
+        let (mut edges, mut nodes) = (Vec::new(), Vec::new());
+        for tables in &*self.tables {
+            let Some(name) = &tables.columns.time else { continue };
+            let named = |(file, kind)| (name, file, kind);
+            edges.extend(tables.edges.table.value_types_of(name).into_iter().map(named));
+            nodes.extend(tables.nodes.table.value_types_of(name).into_iter().map(named));
+        }
+        let all = || edges.iter().chain(&nodes);
+        let timestamps = all().find(|(.., kind)| times::unit_for(kind).is_some());
+        let integers = all().find(|(.., kind)| kind.is_integer());
+        if let (Some((name, one, _)), Some((_, other, _))) = (timestamps, integers) {
+            let problem = format!("{one} has timestamps, and {other} integers");
+            let place = format!("the column {name}");
+            return Err(Error::input(place, problem, "Write both in the same way"));
+        }
+        let deciding = if edges.is_empty() { &nodes } else { &edges };
+        let units = deciding.iter().filter_map(|(.., kind)| times::unit_for(kind));
+        Ok(self.tables[0].description.unit_for(units.min_by_key(|unit| unit.nanos())))
+    }
+
+    /// The relations that have an end among these nodes, and which end that is.
+    fn ends_at(&self, nodes: usize) -> impl Iterator<Item = (&Tables, usize)> {
+        self.relations.iter().flat_map(move |&(edges, ends)| {
+            (0..2).filter(move |&end| ends[end] == nodes).map(move |end| (&self.tables[edges], end))
+        })
+    }
+
+    /// The columns that say which nodes of a type there are.
+    fn id_columns(&self, nodes: usize) -> Vec<IdColumn<'_>> {
+        let own = &self.tables[nodes];
+        if own.nodes.table.is_given() {
+            return vec![IdColumn { table: &own.nodes.table, at: 0, title: &own.columns.id }];
+        }
+        let columns = self.ends_at(nodes).map(|(Tables { edges, columns, .. }, at)| IdColumn {
+            table: &edges.table,
+            at,
+            title: [&columns.src, &columns.dst][at],
+        });
+        columns.collect()
+    }
+
+    /// Gives the string ids of all types their integers, and each type without a table its nodes.
+    fn settle_ids(&mut self) -> Result<()> {
+        let mut strings = Vec::new();
+        for (at, title) in &self.node_types {
+            let (own, columns) = (&self.tables[*at], self.id_columns(*at));
+            let blame = |error: Error| error.within(title);
+            let found = naming::strings_of(&columns, own.columns.string_ids, !self.is_empty);
+            if let Some(found) = found.map_err(blame)? {
+                strings.push((*at, found));
+            } else if !own.nodes.table.is_given() && !self.is_empty {
+                let implied = naming::distinct(&columns, |column, title, place| {
+                    Ok(ids::integers(column, title, place)?.into_owned())
+                });
+                self.tables[*at].nodes.implied = implied.map_err(blame)?;
+            }
+        }
+        if !strings.is_empty() {
+            self.name(strings)?;
+        }
+        self.tables.iter_mut().for_each(|it| it.nodes.implied.sort_unstable());
+        for &(edges, ends) in &self.relations {
+            self.tables[edges].edges.namings = ends.map(|at| self.tables[at].nodes.naming.clone());
+        }
+        Ok(())
+    }
+
+    /// Makes one table of the `strings` of all types. A string has the same integer in each.
+    fn name(&mut self, mut strings: Vec<(usize, Vec<Box<str>>)>) -> Result<()> {
+        let width = strings.iter().filter_map(|it| self.tables[it.0].columns.name_bytes).max();
+        let all = match &mut strings[..] {
+            [(_, only)] => std::mem::take(only),
+            several => {
+                let all = HashSet::from_iter(several.iter().flat_map(|(_, own)| own));
+                all.into_iter().cloned().collect()
+            }
+        };
+        let colliding = &self.tables[0].description.colliding_ids;
+        // A colliding string keeps its id even if no edge names it, but does not become a node.
+        let is_unnamed = |string: &&String| !all.iter().any(|name| **name == **string);
+        let unnamed = Vec::from_iter(colliding.iter().filter(is_unnamed));
+        let names = Arc::new(Names::new(all, colliding, width)?);
+        let unnamed = Vec::from_iter(unnamed.iter().filter_map(|name| names.id_of(name)));
+        for (at, own) in &strings {
+            let nodes = &mut self.tables[*at].nodes;
+            nodes.naming = Naming::Imported(Arc::clone(&names));
+            nodes.implied = match strings.len() {
+                _ if nodes.table.is_given() => Vec::new(),
+                1 => names.ids().filter(|id| !unnamed.contains(id)).collect(),
+                _ => own.iter().filter_map(|name| names.id_of(name)).collect(),
+            };
+        }
+        Ok(())
+    }
+
+    /// When each node of a type without a table was created. One that has an edge without a time has always
+    /// been there. The result is empty if none of their edges has a time.
+    fn times_of_first_edges(&self, nodes: usize) -> Result<Vec<Time>> {
+        let implied = &self.tables[nodes].nodes.implied;
+        if implied.is_empty() || self.ends_at(nodes).all(|(it, _)| it.columns.time.is_none()) {
+            return Ok(Vec::new());
+        }
+        let firsts = Vec::from_iter(implied.iter().map(|_| AtomicI64::new(Time::MAX)));
+        for &(edges, ends) in self.relations.iter().filter(|(_, ends)| ends.contains(&nodes)) {
+            let edges = &self.tables[edges];
+            let read_chunk = |(): &mut (), chunk| {
+                edges.read_edges(chunk, &mut |run| {
+                    let own = [run.src, run.dst].into_iter().zip(ends).filter(|it| it.1 == nodes);
+                    for (edge, id) in own.flat_map(|(ids, _)| ids.iter().enumerate()) {
+                        let time = run.data.times.get(edge).copied().unwrap_or(Time::MIN);
+                        let at = implied.binary_search(id).map_err(|_| Error::changed())?;
+                        if time < firsts[at].load(Relaxed) {
+                            firsts[at].fetch_min(time, Relaxed);
+                        }
+                    }
+                    Ok(())
+                })
+            };
+            let chunks = edges.edges.table.chunks();
+            workers::run(rayon::current_num_threads(), chunks, || (), read_chunk)?;
+        }
+        Ok(firsts.into_iter().map(AtomicI64::into_inner).collect())
+    }
+}

@@ -1,0 +1,160 @@
+//! Sorts one type's rows and directory entries by partition.
+
+use std::io;
+
+use shoal_graph::SegmentWriter;
+use shoal_types::{Handle, NodeId, NodeType, PartitionId, Time};
+use zerocopy::{FromBytes, IntoBytes};
+
+use super::activity::Activity;
+use crate::buckets::{Buckets, Records};
+use crate::nodes::{self, Ranks};
+use crate::source::Source;
+use crate::spill::Spill;
+use crate::{Error, Plan, Progress, Result, workers};
+
+/// The size of a directory entry in a temporary file: an id and a 32-bit handle.
+const DIRECTORY_RECORD_BYTES: usize = 12;
+/// If rows have times, each row in a temporary file is preceded by this many bytes: its time, and a
+/// byte that orders rows with equal times.
+const VERSION_BYTES: usize = size_of::<Time>() + 1;
+
+pub(super) struct NodeFiles<'a> {
+    plan: &'a Plan<'a>,
+    /// Which type it is.
+    at: usize,
+    source: &'a dyn Source,
+    /// The width of the rows of all its groups, which a record has side by side.
+    row_bytes: usize,
+    rows: Buckets<'a>,
+    /// The directory's entries, with a bucket for each partition.
+    directories: Spill,
+}
+
+impl<'a> NodeFiles<'a> {
+    pub fn new(plan: &'a Plan<'a>, at: usize, partitions: &[PartitionId]) -> Result<Self> {
+        let Plan { outline, nodes, layout, budget, scratch, .. } = plan;
+        let (source, members) = (outline.input.node_types[at].nodes, &layout.members[at]);
+        let row_bytes = source.row_bytes();
+        let bytes_each = row_bytes + if nodes.have_times(at) { VERSION_BYTES } else { 0 };
+        let records = move |rank| Records { count: nodes.versions(rank), bytes_each };
+        let dir = scratch.passing(&format!("rows-{at}"));
+        let rows = Buckets::new(dir, members, partitions, budget.buffer_bytes, records)?;
+        let directories =
+            Spill::create(scratch.passing(&format!("directories-{at}")), members.len())?;
+        Ok(Self { plan, at, source, row_bytes, rows, directories })
+    }
+
+    /// How far [`scatter`](Self::scatter) advances the progress.
+    pub fn work(&self) -> u64 {
+        self.row_bytes as u64 * self.source.shape().nodes
+    }
+
+    fn node_type(&self) -> &NodeType {
+        &self.plan.outline.schema.node_types[self.at]
+    }
+
+    pub fn scatter(
+        &self,
+        known: &Ranks<'_>,
+        activity: &Activity,
+        progress: &dyn Progress,
+    ) -> Result<()> {
+        let Plan { outline, nodes, layout, budget, .. } = self.plan;
+        let (owners, row_bytes) = (outline.schema.owners(), self.row_bytes);
+        let state = || {
+            let rows = self.rows.writer(budget.buffer_bytes / 4 * 3);
+            (rows, self.directories.writer(budget.buffer_bytes / 4), Vec::new(), Vec::new(), 0u64)
+        };
+        let chunks = self.source.shape().node_chunks;
+        let states = workers::run(budget.threads, chunks, state, |state, chunk| {
+            let (rows, directories, ranks, handles, digest) = state;
+            self.source.read_nodes(chunk, &mut |run| {
+                *digest = digest.wrapping_add(nodes::digest(&run, row_bytes));
+                known.find(run.ids, ranks).map_err(|_| Error::changed())?;
+                handles.clear();
+                handles.extend(ranks.iter().map(|&rank| layout.handles[rank as usize]));
+                for (at, (&id, &handle)) in run.ids.iter().zip(&*handles).enumerate() {
+                    activity.note(self.at, handle, run.time_of(at));
+                    let version_bytes = if run.time.is_empty() { 0 } else { VERSION_BYTES };
+                    if let Some(record) =
+                        self.rows.begin_record(rows, handle, version_bytes + row_bytes)?
+                    {
+                        if let Some(time) = run.time.get(at) {
+                            record.extend_from_slice(time.as_bytes());
+                            record.push(run.tie_break(at));
+                        }
+                        record.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
+                    }
+                    let shard = owners.shard_of(NodeId(id));
+                    if self.rows.has(shard) && run.time_of(at) == nodes.first_time(ranks[at]) {
+                        let record = directories.room(shard.index(), DIRECTORY_RECORD_BYTES)?;
+                        record.extend_from_slice(id.as_bytes());
+                        record.extend_from_slice(handle.as_bytes());
+                    }
+                }
+                progress.advance(run.x.len() as u64);
+                Ok(())
+            })
+        })?;
+        let mut digest = 0u64;
+        for (rows, directories, .., sum) in states {
+            rows.finish()?;
+            directories.finish()?;
+            digest = digest.wrapping_add(sum);
+        }
+        if digest == nodes.digests[self.at] { Ok(()) } else { Err(Error::changed()) }
+    }
+
+    pub fn write_rows(
+        &self,
+        partition: PartitionId,
+        buffer: &mut Vec<u32>,
+        segment: &mut SegmentWriter,
+        failed: &impl Fn(io::Error) -> Error,
+    ) -> Result<()> {
+        let (nodes, of_type) = (&self.plan.nodes, self.node_type());
+        self.rows.drain(partition, buffer, |rank, records| {
+            let (id, only, mut sorted) =
+                (NodeId(nodes.ids[rank as usize]), [(Time::MIN, records)], Vec::new());
+            if nodes.have_times(self.at) {
+                let records = records.chunks_exact(VERSION_BYTES + self.row_bytes);
+                sorted.extend(records.flat_map(Time::read_from_prefix));
+                sorted.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
+                sorted.iter_mut().for_each(|(_, rest)| *rest = &rest[1..]);
+            }
+            let (versions, mut start) = (if sorted.is_empty() { &only[..] } else { &sorted }, 0);
+            segment.push_node_of(of_type.table, id, versions[0].0).map_err(failed)?;
+            for group in &of_type.groups {
+                let own = start..start + group.row_bytes();
+                let rows = versions.iter().map(|&(time, row)| (time, &row[own.clone()]));
+                segment.push_rows_of(group.table, id, rows).map_err(failed)?;
+                start = own.end;
+            }
+            Ok(())
+        })
+    }
+
+    pub fn write_directory(
+        &self,
+        partition: PartitionId,
+        segment: &mut SegmentWriter,
+        failed: &impl Fn(io::Error) -> Error,
+    ) -> Result<()> {
+        let mut directory = Vec::new();
+        self.directories.read(partition.index(), |mut records| {
+            while let Ok((id, rest)) = NodeId::read_from_prefix(records)
+                && let Ok((handle, rest)) = u32::read_from_prefix(rest)
+            {
+                directory.push((id, Handle::imported(handle)));
+                records = rest;
+            }
+        })?;
+        self.directories.remove(partition.index());
+        directory.sort_unstable();
+        // A node's entry was written for each row that has the node's earliest time. Two rows may have
+        // that time, so an entry may be repeated.
+        directory.dedup();
+        segment.write_directory_of(self.node_type().table, &directory).map_err(failed)
+    }
+}
