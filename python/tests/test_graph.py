@@ -188,7 +188,7 @@ def test_importing_shoal_needs_only_numpy():
     script = (
         "import sys, numpy.random; had = set(sys.modules); import shoal;"
         "new = {name.split('.')[0] for name in set(sys.modules) - had};"
-        "print(*sorted(new - sys.stdlib_module_names - {'numpy'}))"
+        "print(*sorted(new - sys.stdlib_module_names - {'numpy', '__mp_main__'}))"
     )
     assert run(sys.executable, "-c", script).strip() == "shoal"
 

@@ -132,4 +132,5 @@ def test_csv_ingest_and_export_keep_the_strings(address, tmp_path):
     edges = sorted(tuple(row.values()) for row in pq.read_table(tmp_path / "out/edges").to_pylist())
     assert edges == [("7", "007"), ("7", "8"), ("new", "8")]
     tables = tmp_path / "out/nodes", tmp_path / "out/edges"
-    assert shoal.import_graph(address, *tables, name="again").degree(["7", "8"]).tolist() == [2, 2]
+    again = shoal.import_graph(address, *tables, name="again", directed=False)
+    assert again.degree(["7", "8"]).tolist() == [2, 2]

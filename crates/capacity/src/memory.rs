@@ -56,15 +56,19 @@ impl Memory {
         let all = Self::within(scenario, graph.row_bytes, free_bytes - row_reserve);
         let fixed = Self::within(scenario, 0.0, most_fixed_bytes(machine, free_bytes));
         let write_reserve = machine.write_reserve_bytes(fixed.needed_bytes as u64) as f64;
+        // A window takes some bytes for each node, whether or not this graph has one yet.
+        let longest_window_days = if graph.timed && graph.window_days.is_none() {
+            let graph = Graph { window_days: Some(1.0), ..graph };
+            Self::of(&Scenario { graph, ..*scenario }, batch).longest_window_days
+        } else {
+            all.longest_window_days.zip(fixed.longest_window_days).map(|(a, b)| a.min(b))
+        };
         let days = [all.days_until_full, fixed.days_until_full];
         Self {
             trainers_bytes,
             reserve_bytes: row_reserve.max(write_reserve - (all.needed_bytes - fixed.needed_bytes)),
             days_until_full: days.into_iter().flatten().reduce(f64::min),
-            longest_window_days: all
-                .longest_window_days
-                .zip(fixed.longest_window_days)
-                .map(|(a, b)| a.min(b)),
+            longest_window_days,
             ..all
         }
     }

@@ -1,5 +1,6 @@
 """A cluster with keys, and Shoal's protocols spoken by hand, as a hostile caller would."""
 
+import io
 import os
 import re
 import socket
@@ -15,7 +16,7 @@ from servers import command
 
 RIGHTS = ("read", "write", "admin", "server")
 # The kinds of `Reply` in the read protocol.
-MAP, DONE, UNAUTHORIZED, UNCONFIRMED_MAP = 1, 4, 5, 7
+MAP, DONE, UNAUTHORIZED = 1, 4, 5
 
 
 class Keys:
@@ -119,21 +120,38 @@ def field(number, size):
     return varints(number << 3 | 2, size) + b"\1" * size
 
 
-class Fields:
-    """Reads the numbers of a head in postcard."""
+def encode(fields):
+    """A protobuf message, from each tag's number, bytes, message or list of numbers."""
+    out = b""
+    for tag, value in fields.items():
+        if isinstance(value, int):
+            out += varints(tag << 3, value)
+            continue
+        if isinstance(value, dict):
+            value = encode(value)
+        elif isinstance(value, list):
+            value = varints(*value)
+        out += varints(tag << 3 | 2, len(value)) + value
+    return out
 
-    def __init__(self, head):
-        self._bytes = iter(head)
 
-    def number(self):
-        byte = next(self._bytes)
-        return byte if byte < 128 else byte & 127 | self.number() << 7
+def decode(message):
+    """The last number or bytes that a protobuf message has for each tag."""
+    stream, fields = io.BytesIO(message), {}
 
-    def numbers(self, count):
-        return [self.number() for _ in range(count)]
+    def number():
+        (byte,) = stream.read(1)
+        return byte if byte < 128 else byte & 127 | number() << 7
 
-    def option(self, count):
-        return self.numbers(count) if self.number() else None
+    while stream.tell() < len(message):
+        tag, wire_type = divmod(number(), 8)
+        fields[tag] = stream.read(number()) if wire_type == 2 else number()
+    return fields
+
+
+def kind_of(head):
+    """Which `Reply` a head is, or `None` if the server has closed the connection."""
+    return next(iter(decode(head)), None)
 
 
 class Reader:
@@ -157,37 +175,41 @@ class Reader:
         return b""
 
     def last_reply(self):
-        while (head := self.reply()) and head[0] not in (DONE, UNAUTHORIZED):
+        while (head := self.reply()) and kind_of(head) not in (DONE, UNAUTHORIZED):
             pass
         return head
 
     def map(self):
         """Asks for the default graph's map, and keeps what a read must say of it."""
-        self.send(b"\0\7default\0")
-        fields = Fields(self.reply())
-        kind, version, _, graph, *_ = fields.numbers(11)
-        assert kind in (MAP, UNCONFIRMED_MAP)
-        fields.option(0), fields.numbers(2), fields.option(2)
-        history, _, count = fields.numbers(3)
-        branch = [fields.numbers(3) for _ in range(count)][-1][1:]
-        self._claim = varints(graph, version, history, *branch, 1, *branch, *branch)
+        self.send(self.head("Map"))
+        ((reply, found),) = decode(self.reply()).items()
+        found = decode(decode(found)[1])
+        if reply != MAP:
+            found = decode(found[1])
+        lineage = decode(found[3])
+        branch = decode(lineage[3])[2]
+        claim = {1: {1: lineage[1], 2: branch, 3: 1}, 2: branch, 3: branch}
+        self._claim = {1: decode(found[2]).get(1, 0), 2: found[1], 3: claim}
         return self
+
+    def head(self, request):
+        """The head of a harmless request of this kind."""
+        if request == "Read":
+            return self.read()
+        heads = {"Map": {1: {1: b"default"}}, "Turn": {3: {1: {1: 5}}}, "EndTurn": {4: {1: {2: {}}}}}
+        return encode(heads[request])
 
     def read(self, pieces=(), changes_since=(), epoch=1):
         """The head of a request for the ids of no nodes."""
-        lists = (
-            varints(len(it), *(n for pair in it for n in pair)) for it in (pieces, changes_since)
-        )
-        return b"\1" + self._claim + varints(epoch, 10, 0, 2) + bytes(5) + b"".join(lists)
+        pieces, changes = ([n for pair in it for n in pair] for it in (pieces, changes_since))
+        read = {4: epoch, 5: {1: 10}, 6: {3: {}}, 9: pieces, 10: changes}
+        return encode({2: {1: self._claim | read}})
 
     def local_socket(self):
         """The name of the server's Unix socket, if it offers one."""
         self.map().send(self.read())
-        fields = Fields(self.last_reply())
-        fields.numbers(2 * fields.numbers(3)[-1])
-        fields.option(2), fields.option(1), fields.option(2), fields.numbers(2)
-        offered = fields.option(2)
-        return offered and f"\0shoal-reads-{offered[0]:016x}"
+        offered = decode(decode(decode(self.last_reply())[DONE])[1]).get(8)
+        return offered and f"\0shoal-reads-{decode(offered)[1]:016x}"
 
 
 def pass_lingering_socket(name, cleanup, greeting=b"S", among=0):

@@ -57,7 +57,7 @@ READS = {
     "a loader": lambda graph: list(shoal.Loader(graph, [1], [1])),
 }
 # These ask the catalog, and so are never stale.
-ASK_THE_CATALOG = {"write", "bookmark", "num_nodes", "num_edges", "pins", "unpin"}
+ASK_THE_CATALOG = {"write", "bookmark", "num_nodes", "num_edges", "pins", "unpin", "set_feeds"}
 # A string and its integer never change. If one is not found, these ask the catalog too.
 NEVER_CHANGE = {"names", "ids_of"}
 READ_NOTHING = {"history", "local_partitions"}

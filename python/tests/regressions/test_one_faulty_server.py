@@ -45,6 +45,7 @@ CALLS = {
     "num_edges": lambda graph, _: graph.num_edges,
     "pins": lambda graph, _: graph.pins,
     "unpin": pin_and_unpin,
+    "set_feeds": lambda graph, _: graph.set_feeds([]),
 }
 CALLS_OF_STRING_IDS = {
     "ids_of": lambda graph, _: graph.ids_of(["b"]),

@@ -236,8 +236,9 @@ def star(cluster, degree, **columns):
     edges = {"src": 1 + np.arange(degree) % 1000, "dst": np.zeros(degree, np.int64)}
     edges |= {"t": np.ones(degree, np.int64), **columns}
     options = {"edge_attr": list(columns)} if columns else {}
+    nodes = {"id": np.arange(1 + min(degree, 1000))}
     shoal.import_graph(
-        cluster.address, edges=edges, time="t", directed=True, partitions=1, **options
+        cluster.address, nodes, edges, time="t", directed=True, partitions=1, **options
     )
     eventually(cluster.is_healthy)
 
@@ -279,6 +280,7 @@ def test_a_list_that_no_replica_has_room_for_is_read_in_pages(servers):
     edges = {"src": random.integers(1000, size=count), "dst": place % 100 == 0, "t": place // 7}
     edges |= {"dst": edges["dst"].astype(int), "a": random.random((count, 4), "f4"), "e": place}
     rules = {"time": "t", "edge_attr": "a", "edge_id": "e", "directed": True, "partitions": 3}
+    rules["max_jump"] = count
     for cluster in servers(1).up(), limited(servers(1), 300):
         graphs.append(shoal.import_graph(cluster.address, edges=edges, **rules))
         graphs[-1].write(src=[5], dst=[0], time=[count], edge_attr=[[1, 2, 3, 4]], e_id=[count])

@@ -29,9 +29,11 @@ from attacks import (
     Reader,
     ask,
     drain,
+    encode,
     field,
     frame,
     http2_gets,
+    kind_of,
     pass_lingering_socket,
     peak_mebibytes,
     tcp,
@@ -257,7 +259,7 @@ def test_arrays_that_no_call_takes_count_as_descriptors_of_readers(locked, keys,
     cluster = locked(files=800)
     name, before = Reader(cluster.address, keys).local_socket(), descriptors(cluster)
     for _ in range(340):
-        send_array(connect_locally(name, keys, held), b"\0\7default\0")
+        send_array(connect_locally(name, keys, held), encode({1: {1: b"default"}}))
     eventually(lambda: descriptors(cluster) - before <= 800 / 2)
 
 
@@ -433,7 +435,7 @@ def test_a_small_read_cannot_ask_for_the_same_changes_again_and_again(locked, ke
     trainer(cluster, keys).snapshot(epoch).sample([1], [1])
     reader = Reader(cluster.address, keys).map()
     reader.send(reader.read([(0, 0)], [(0, 1)], epoch))
-    assert reader.last_reply()[0] == DONE
+    assert kind_of(reader.last_reply()) == DONE
     reader.send(reader.read([(0, 0)] * 500, [(0, 1)], epoch))
     assert reader.reply() == b""
 
@@ -496,7 +498,12 @@ ROUTES = {
     "Replicas/Ask": ("server", 256 * MIB),
 }
 # Every kind of frame needs the read right. These are the largest head and body of each.
-FRAMES = {"Map": (256 << 10, 0), "Read": (256 << 10, 256 * MIB)}
+FRAMES = {
+    "Map": (256 << 10, 0),
+    "Read": (256 << 10, 256 * MIB),
+    "Turn": (256 << 10, 0),
+    "EndTurn": (256 << 10, 0),
+}
 
 
 def test_every_route_and_frame_is_listed_with_its_right_and_size():
@@ -541,14 +548,14 @@ def test_every_route_keeps_to_its_right_and_size(locked, keys):
         if largest <= 4 * MIB:
             assert outcome(route, needed or "read", largest) is None, route
 
-    for kind, (largest_head, largest_body) in FRAMES.items():
+    for request, (largest_head, largest_body) in FRAMES.items():
         for more_head, body in [(largest_head + 1, 0), (0, largest_body + 1)]:
             reader = Reader(cluster.address, keys).map()
-            head = b"\0\7default\0" if kind == "Map" else reader.read()
+            head = reader.head(request)
             reader.link.sendall(struct.pack("<II", more_head or len(head), body) + head)
             reader.link.settimeout(8)
             assert reader.reply() == b""
-    assert Reader(cluster.address, keys, right=None).reply()[0] == UNAUTHORIZED
+    assert kind_of(Reader(cluster.address, keys, right=None).reply()) == UNAUTHORIZED
 
 
 def test_a_trainer_and_a_writer_never_fail_under_all_attacks_at_once(locked, keys, held):

@@ -416,7 +416,7 @@ def test_a_log_is_mended_after_the_slots_of_dropped_nodes_were_used_again(server
     cluster = servers(3, "--retention", "1s")
     nodes = {"id": NODES, "x": np.zeros((1000, 4), np.float32)}
     edges = {"src": NODES, "dst": (NODES + 1) % 1000, "t": NODES * 0}
-    how = {"time": "t", "window": 10, "drop_idle": True, "partitions": 1}
+    how = {"time": "t", "window": 10, "max_jump": 100, "drop_idle": True, "partitions": 1}
     shoal.import_graph(cluster.up().address, nodes, edges, scratch=cluster.folder, **how)
     eventually(cluster.is_healthy)
 

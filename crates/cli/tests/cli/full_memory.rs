@@ -202,7 +202,7 @@ fn a_second_graph_whose_nodes_do_not_fit_is_refused_and_the_first_takes_writes()
         servers.run(&format!("import --graph {name} --partitioner hash {graph}"))
     };
     // Each of its three partitions would fit by itself.
-    let refused = import(&servers, "second", 2_400_000);
+    let refused = import(&servers, "second", 3_600_000);
     let said = String::from_utf8_lossy(&refused.stderr);
     assert!(!refused.status.success() && said.contains("the memory is nearly full"), "{said}");
     servers.write().unwrap();

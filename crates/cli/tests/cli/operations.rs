@@ -108,7 +108,16 @@ fn metrics_count_what_clients_did_and_are_all_documented() {
     assert_eq!(total(&service, "shoal_replica_serving{"), 9.0);
     assert_eq!(total(&service, "shoal_damaged_replicas_total"), 0.0);
 
-    let page = metrics(&service, 0);
+    // Only a graph with times and feeds has a clock's metrics, and only the leader shows them.
+    let dir = TempDir::new().unwrap();
+    let edges = dir.path().join("edges.csv");
+    fs::write(&edges, "src,dst,t\n1,2,3\n").unwrap();
+    let timed = ["--cluster", service.cluster.address(), "--graph", "timed"];
+    let import = ["import", "--edges", edges.to_str().unwrap(), "--time", "t"];
+    for command in [&import[..], &["clock", "--set-feeds", "payments"]] {
+        assert!(shoal(&[command, &timed].concat()).status.success());
+    }
+    let page = String::from_iter((0..3).map(|server| metrics(&service, server)));
     assert_eq!(names(&page), names(&read("docs/monitoring.md")));
     assert!(names(&read("deploy/alerts.yml")).is_subset(&names(&page)));
 }

@@ -95,11 +95,11 @@ fn a_window_that_fits_stops_the_growth_and_edge_data_shortens_it() {
     let longest = number(&memory("--time")["longest_window_days"]);
     let with_window =
         |days: f64, more| memory(&format!("--window {}h {more}", (days * 24.0) as u64));
-    assert_eq!(with_window(longest * 0.99, "--drop-idle")["days_until_full"], Value::Null);
     assert!(number(&with_window(longest * 0.99, "")["days_until_full"]) > longest * 0.99);
-    assert!(
-        number(&with_window(longest * 1.01, "--drop-idle")["days_until_full"]) < longest * 1.01
-    );
+    let dropping = |days| with_window(days, "--drop-idle");
+    let lasting = number(&dropping(1.0)["longest_window_days"]);
+    assert_eq!(dropping(lasting * 0.99)["days_until_full"], Value::Null);
+    assert!(number(&dropping(lasting * 1.01)["days_until_full"]) < lasting * 1.01);
     assert!(
         number(&memory("--time --edge-attr 4 --edge-id")["longest_window_days"]) < longest / 2.0
     );

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_catalog as new;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, NodeId, PartitionId, mix};
@@ -207,8 +208,13 @@ fn members_reach_one_state_wherever_their_snapshots_and_committed_entries_end() 
                 (old.state.newest(), &old.state.layout.pins)
             );
             assert_eq!(state.log.epochs(), old.state.log.records.len());
-            let bookmarks = new::Outcome::Bookmarks(state.newest(), old.bookmarks.all());
-            assert_eq!(ask(&mut member, new::Command::ListBookmarks), Ok(bookmarks));
+            let Ok(new::Outcome::Bookmarks(epoch, mut bookmarks)) =
+                ask(&mut member, new::Command::ListBookmarks)
+            else {
+                panic!("no bookmarks are listed")
+            };
+            assert!(bookmarks.remove(&format!("{WRITES_PREFIX}{}", GRAPH.0)).is_some());
+            assert_eq!((epoch, bookmarks), (state.newest(), old.bookmarks.all()));
             assert!(
                 ask(&mut member, new::Command::ImportBookmarks(vec![("imported".into(), vec![1])]))
                     .is_ok()

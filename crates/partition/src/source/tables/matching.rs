@@ -52,6 +52,10 @@ impl Role {
             let has_own = given.is_empty() && graph.names().all(has);
             return Ok(if has(self.whole) && !has_own { vec![self.whole.into()] } else { own });
         }
+        // The numbers of a single column have no names, so a list of others gives their order.
+        if own.len() == 1 && expanded(given) == given {
+            return Ok(given.to_vec());
+        }
         let given = expanded(given);
         let lacking = |some: &[String], all: &[String]| {
             all.iter().find(|name| !some.iter().any(|it| is_same_name(it, name))).cloned()
