@@ -196,7 +196,11 @@ class Reader:
         """The head of a harmless request of this kind."""
         if request == "Read":
             return self.read()
-        heads = {"Map": {1: {1: b"default"}}, "Turn": {3: {1: {1: 5}}}, "EndTurn": {4: {1: {2: {}}}}}
+        heads = {
+            "Map": {1: {1: b"default"}},
+            "Turn": {3: {1: {1: 5}}},
+            "EndTurn": {4: {1: {2: {}}}},
+        }
         return encode(heads[request])
 
     def read(self, pieces=(), changes_since=(), epoch=1):

@@ -66,6 +66,8 @@ def test_the_strings_of_dropped_nodes_take_little_disk(servers):
         # Without these pauses, the machine's speed would decide how many nodes are held at once.
         if turn % 5 == 0:
             eventually(lambda: has_only_one_turn(cluster, graph, count))
+            # The slots that were freed are used again after the next save.
+            eventually(lambda: not largest_file(cluster, "freed.*"))
 
     # As nodes with rows of their own, the strings would take 30 MB.
     time.sleep(3)

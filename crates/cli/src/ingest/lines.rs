@@ -114,7 +114,8 @@ fn side_by_side(line: &Map<String, Value>, names: &[String], graph: &ColumnSet) 
         let alike = || line.iter().find(|(key, _)| is_same_name(key, name)).map(|(_, value)| value);
         let value = line.get(name).or_else(alike).with_context(|| format!("it has no {name:?}"))?;
         let values = value.as_array().map_or(from_ref(value), Vec::as_slice);
-        let width = graph.named().get(at).map_or(values.len(), |column| column.width as usize);
+        let column = graph.named().get(at).filter(|_| graph.named().len() == names.len());
+        let width = column.map_or(values.len(), |column| column.width as usize);
         ensure!(
             values.len() == width,
             "{name} has {} values, and in the graph {width}",

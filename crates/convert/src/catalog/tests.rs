@@ -3,9 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_catalog as new;
 use shoal_protocol::ServerId;
+use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_types::{Epoch, GraphId, NodeId, PartitionId, mix};
 
 use super::*;

@@ -14,6 +14,7 @@ use std::ops::Range;
 
 use super::Replica;
 use super::groups::is_needed;
+use crate::disk::folder::Kind;
 use crate::disk::layout::Progress;
 use crate::lists::stripe::entry_bytes;
 use crate::lists::tails::{MOST_ENTRIES, MOST_EPOCHS};
@@ -92,6 +93,11 @@ impl Replica {
             || (kept != manifest.layout.kept
                 && self.stores().any(|it| it.awaits_expiry(&kept, &|it| self.horizon_at(it))))
             || self.state.load().rows.iter().any(|it| !is_needed(it.schema.group(), &kept))
+    }
+
+    /// Whether the slots of dropped nodes wait for another order, before which new nodes cannot have them.
+    pub fn has_freed_slots(&self) -> bool {
+        self.manifest.load().files.iter().any(|file| file.is(Kind::Freed) && file.bytes > 0)
     }
 
     /// The work on the lists or the nodes that is due. If memory is short, so is any that would free much of it.

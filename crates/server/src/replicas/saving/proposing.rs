@@ -77,6 +77,7 @@ impl Replicas {
         let work = due.into_iter().flatten().next().filter(|_| !is_resting);
         let is_due = work.is_some()
             || replica.wants_checkpoint()
+            || replica.has_freed_slots()
             || replica.unsaved_bytes() >= self.budget.unsaved_bytes()
             || saving.of_peers > replica.last_order()
             || self.holds_wanted_memory(&replica)
