@@ -36,6 +36,11 @@ def shuffled(count: int, seed: int) -> NDArray[np.int64]:
     return np.random.RandomState(divmod(seed, 2**32)).permutation(count)
 
 
+def by_slice(order: NDArray[np.int64], slices: NDArray[np.int64] | None) -> NDArray[np.int64]:
+    """Puts `order` in order of the seeds' `slices` of time, if any, and keeps it within each."""
+    return order if slices is None else order[np.argsort(slices[order], kind="stable")]
+
+
 def deal(order: NDArray[np.int64], rank: int, world_size: int) -> Share:
     """Gives `rank` its share of `order`, round-robin, as `DistributedSampler` does."""
     return _padded(order[rank::world_size], order, rank, world_size)
@@ -46,13 +51,14 @@ def deal_by_owner(
     owners: NDArray[np.integer],
     ranks: Sequence[int],
     hosts: Sequence[Sequence[int]],
+    slices: NDArray[np.int64] | None = None,
 ) -> list[Share]:
     """Gives each of `ranks` a share of `order` whose seeds come from few partitions.
 
     Partitions that have a replica on the rank's own host are preferred.
 
     `owners` is the partition of each seed, and `hosts` lists the partitions on each rank's host.
-    A share keeps the order of `order`.
+    A share keeps the order of `order`. If that is `by_slice`, each slice is dealt evenly.
     """
     world_size = len(hosts)
     by_owner = np.argsort(owners[order], kind="stable")
@@ -60,9 +66,17 @@ def deal_by_owner(
     wanted = [len(range(other, len(order), world_size)) for other in range(world_size)]
     runs = _take_runs(counts.tolist(), wanted, hosts)
 
+    takers = np.empty(len(order), np.int32)
+    for rank, taken in enumerate(runs):
+        for run in taken:
+            takers[by_owner[run]] = rank
+    if slices is not None:
+        # In each slice, a rank that has too many seeds passes some on to the ranks beside it.
+        in_order, evenly = slices[order], np.arange(len(order)) % world_size
+        takers[np.lexsort((takers, in_order))] = evenly[np.lexsort((evenly, in_order))]
+
     def share_of(rank: int) -> NDArray[np.int64]:
-        places = np.concatenate([by_owner[:0], *(by_owner[run] for run in runs[rank])])
-        return order[np.sort(places)]
+        return order[np.flatnonzero(takers == rank)]
 
     # A rank that is one seed short is padded with one of rank 0's. Rank 0 itself is never short, so
     # no rank is padded with a seed that it already has.
@@ -84,20 +98,34 @@ def arranged(shares: list[Share], order: NDArray[np.int64]) -> list[Share]:
 
 
 def by_community(
-    share: Share, communities: NDArray[np.integer], batch_size: int, seed: int | None
+    share: Share,
+    communities: NDArray[np.integer],
+    batch_size: int,
+    seed: int | None,
+    slices: NDArray[np.int64] | None = None,
 ) -> Share:
     """Reorders a share so that each batch is from one community, or from neighboring ones.
 
-    With a `seed`, the full batches come in a random order. The padding stays last.
+    With a `seed`, the full batches come in a random order. The padding stays last. All this
+    is done within each of the `slices`.
     """
     own, padding = np.split(share.positions, [len(share.positions) - share.padding])
     own = own[np.argsort(communities[own], kind="stable")]
     if seed is not None:
         # A random rotation keeps the last, partial batch from always holding the same community.
         own = np.roll(own, seed % max(len(own), 1))
+    own = by_slice(own, slices)
+    if seed is not None:
         full = own[: len(own) - len(own) % batch_size].reshape(-1, batch_size)
-        full[:] = full[shuffled(len(full), seed)]
+        # A batch that spans two slices stays between them.
+        runs = None if slices is None else np.cumsum(_changes(slices[full[:, [0, -1]]]))
+        full[:] = full[by_slice(shuffled(len(full), seed), runs)]
     return Share(np.concatenate([own, padding]), share.padding)
+
+
+def _changes(rows: NDArray[np.int64]) -> NDArray[np.bool_]:
+    """Whether each row differs from the one before."""
+    return np.asarray((rows != np.roll(rows, 1, axis=0)).any(axis=1))
 
 
 def _padded(

@@ -15,7 +15,7 @@ from typing import Any, Literal, NamedTuple, Protocol
 import numpy as np
 from numpy.typing import NDArray
 
-from . import _checks, _dealing, _native, _seeds
+from . import _checks, _dealing, _native, _seeds, _times
 from ._checks import Ids
 from ._course import Course, Place, Progress
 from ._inputs import Nodes, digest
@@ -88,6 +88,7 @@ class Plan:
         drop_last: bool,
         seed: int,
         locality: bool | Literal["community"],
+        time_slice: Any = None,
     ) -> None:
         self.inputs, self.course = inputs, Course()
         self.batch_size = _checks.integer("batch_size", batch_size, 1)
@@ -102,6 +103,9 @@ class Plan:
         if not isinstance(locality, bool | np.bool_) and locality != "community":
             raise InvalidArgument(f'locality must be True, False or "community", not {locality!r}')
         self.locality = locality if isinstance(locality, str) else bool(locality)
+        self.time_slice = _times.slice_length(
+            time_slice, inputs.times is not None, inputs.graph.time_unit
+        )
         self._read_communities(inputs.graph)
         self.join(job)
         if self.is_shared:
@@ -167,9 +171,9 @@ class Plan:
 
     def restore(self, state: Mapping[str, Any]) -> None:
         for name, ours in self._describe_deal().items():
-            if state["deal"][name] != ours:
+            if (theirs := state["deal"].get(name)) != ours:
                 raise InvalidArgument(
-                    f"the state is of a loader with other {name} ({state['deal'][name]}, not"
+                    f"the state is of a loader with other {name} ({theirs}, not"
                     f" {ours}): build this one alike, or start a whole pass with set_epoch()"
                 )
         self.seed, self._resumed = state["seed"], dict(state) if state["batch"] else {}
@@ -189,22 +193,39 @@ class Plan:
         """The positions of the inputs of all ranks in one pass."""
         count, seed = len(self.inputs), _dealing.derive(self.seed, number)
         if self.sampler is not None:
-            return _seeds.run_sampler(self.sampler, count, seed)
-        return _dealing.shuffled(count, seed) if self.shuffle else np.arange(count)
+            order = _seeds.run_sampler(self.sampler, count, seed)
+        else:
+            order = _dealing.shuffled(count, seed) if self.shuffle else np.arange(count)
+        return _dealing.by_slice(order, self._slices())
+
+    def _slices(self) -> Ids | None:
+        """Each input's slice of time, if the inputs are taken slice by slice."""
+        times = self.inputs.times
+        return None if times is None or self.time_slice is None else times // self.time_slice
+
+    def _describe_slices(self) -> str | None:
+        """The length of the slices, and a digest of them unless each rank has its own inputs."""
+        slices = self._slices()
+        if slices is None:
+            return None
+        return f"{self.time_slice} {digest(slices) if self.job.shares_inputs else None}"
 
     def _shares(
         self, order: Ids, start: Place, ranks: Sequence[int], is_fixed: bool
     ) -> list[_dealing.Share]:
         """The inputs of some ranks in a pass. If `is_fixed`, `order` decides only their order."""
         job, communities, number = self.job, self._communities, start.number
-        dealt = _dealing.shuffled(len(order), _dealing.derive(self.seed, 0)) if is_fixed else order
+        dealt, slices = order, self._slices()
+        if is_fixed:
+            first = _dealing.shuffled(len(order), _dealing.derive(self.seed, 0))
+            dealt = _dealing.by_slice(first, slices)
         if not job.shares_inputs:
             shares = [_dealing.Share(order, 0)]
         elif communities is None:
             shares = [_dealing.deal(dealt, rank, job.world_size) for rank in ranks]
         else:
             hosts = self._hosts_at(start) or [[]] * job.world_size
-            shares = _dealing.deal_by_owner(dealt, self._owners(communities), ranks, hosts)
+            shares = _dealing.deal_by_owner(dealt, self._owners(communities), ranks, hosts, slices)
         if is_fixed:
             shares = _dealing.arranged(shares, order)
         if communities is None or self.locality != "community":
@@ -212,7 +233,7 @@ class Plan:
         is_random = self.shuffle or self.sampler is not None
         seeds = [_dealing.derive(self.seed, number, rank) if is_random else None for rank in ranks]
         return [
-            _dealing.by_community(share, communities, self.batch_size, seed)
+            _dealing.by_community(share, communities, self.batch_size, seed, slices)
             for share, seed in zip(shares, seeds, strict=True)
         ]
 
@@ -280,8 +301,8 @@ class Plan:
         drawn = of.drawn if of.is_coupled or _seeds.is_constant(self.sampler) else None
         order = (drawn, is_reordered and self.seed, of.is_coupled and of.start.number)
         sizes = (len(self.inputs), self.job.world_size, of.start.step)
-        facts = repr([order, sizes, self.layout(), self._hosts_at(of.start)]).encode()
-        return int(digest(np.frombuffer(facts, np.uint8)), 16)
+        facts = repr([order, sizes, self.layout(), self._hosts_at(of.start), self._describe_slices()])
+        return int(digest(np.frombuffer(facts.encode(), np.uint8)), 16)
 
     def _describe_deal(self) -> dict[str, Any]:
         """The settings that decide which inputs a step holds, except the random seed."""
@@ -293,6 +314,7 @@ class Plan:
             "drop_last": self.drop_last,
             "world_size": self.job.world_size,
             "locality": f"{self.locality} {self._layout if is_shared else None}",
+            "time_slice": self._describe_slices(),
         }
 
 

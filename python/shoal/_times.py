@@ -128,6 +128,20 @@ def span(name: str, value: Any, unit: str | None) -> int:
     return count
 
 
+def slice_length(value: Any, has_times: bool, unit: str | None) -> int | None:
+    """A loader's `time_slice`, in the graph's unit."""
+    if value is None:
+        return None
+    if not has_times:
+        raise InvalidArgument(
+            "time_slice orders the seeds by their times: also pass input_time, or edge_label_time"
+            " for pairs"
+        )
+    if (length := span("time_slice", value, unit)) == 0:
+        raise InvalidArgument(f"time_slice must be at least one unit of time, not {value!r}")
+    return length
+
+
 def _seconds(length: Any) -> Fraction | None:
     """The length of a timedelta or of a text such as `30d`, if it has a fixed one."""
     if isinstance(length, str):

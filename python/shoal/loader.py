@@ -42,6 +42,8 @@ class Loader:
         shuffle: Whether each pass takes the seeds in a new order.
         sampler: In place of `shuffle`, yields the positions in `input_nodes` that make a pass, as
             PyTorch's `WeightedRandomSampler` does.
+        time_slice: A length of time, such as `"1d"`. Each pass then takes the seeds slice by
+            slice, in order of `input_time`, and `shuffle` or `sampler` orders each slice.
         drop_last: Whether to leave out a last batch that is not full.
         seed: Fixes the order and the draws of every pass. All ranks must pass the same.
         rank, world_size: This trainer's place among those that share the seeds. Each gets the same
@@ -82,6 +84,10 @@ class Loader:
         # journal/loader.md.
         shuffle: bool = False,
         sampler: Iterable[int] | None = None,
+        # If the old rows do not fit in the servers' memory, this lets them load each slice ahead.
+        # It is off because a batch is then no longer a random sample of all seeds. Turn it on if
+        # `batch.stats["disk_reads"]` is high. journal/time-slices.md has the gain.
+        time_slice: Any = None,
         # This gives every batch the same number of seeds. The gain was not measured. It is off, as
         # in PyTorch, because it leaves seeds out. Turn it on if a small batch upsets the model. It
         # has no journal entry of its own: journal/loader.md covers passes.
@@ -143,6 +149,7 @@ class Loader:
             drop_last=drop_last,
             seed=seed,
             locality=locality,
+            time_slice=time_slice,
         )
         self.fetcher = Fetcher(inputs, sampling, dtype, _prefetch.Depth(prefetch), retry_for)
 

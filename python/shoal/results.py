@@ -45,7 +45,7 @@ class Batch(Stamped):
     """How stale the result may be. It includes every write that was acknowledged more than `lag`
     seconds before you received it."""
     stats: dict[str, int]
-    """What the batch cost: `calls`, `bytes_received`, `rows_from_cache`, `hedges` and more.
+    """What the batch cost: `calls`, `bytes_received`, `rows_from_cache`, `disk_reads` and more.
 
     A loader adds `fetch_us`, the microseconds that it took, and `waited_us`, how long you waited
     for it.

@@ -128,6 +128,7 @@ fn stats<'py>(py: Python<'py>, stats: &Stats) -> PyResult<Bound<'py, PyDict>> {
         ("bytes_sent", stats.bytes_sent),
         ("bytes_received", stats.bytes_received),
         ("rows_from_cache", stats.rows_from_cache),
+        ("disk_reads", stats.disk_reads),
         ("hedges", stats.hedges),
         ("refetches", stats.refetches),
     ];

@@ -63,6 +63,11 @@ impl VersionCache {
         Ok(Some(Self { segment, sets, row_bytes }))
     }
 
+    /// How many rows it has room for.
+    pub fn rows(&self) -> usize {
+        self.sets * WAYS
+    }
+
     /// The newest epoch that has been read through this cache.
     pub fn newest(&self) -> crate::Newest<'_> {
         crate::Newest(&self.segment.words()[self.sets * SET_WORDS])

@@ -85,7 +85,7 @@ pub fn run(args: Args) -> Result<()> {
         tables::node_page(NodePage { ids, x, time, is_first: Vec::new() }, &schema)
     })?;
     if let Some(timeline) = timeline.filter(|timeline| timeline.rewrites) {
-        (0..Timeline::DAYS).into_par_iter().try_for_each(|day| {
+        (0..timeline.days).into_par_iter().try_for_each(|day| {
             let rewritten = timeline.rewritten_on(&graph, day);
             let pieces =
                 rewritten.chunks(PIECE_BYTES as usize / graph.spec().row_bytes()).map(|nodes| {

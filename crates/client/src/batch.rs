@@ -137,6 +137,8 @@ pub struct Stats {
     pub bytes_received: u64,
     /// Rows that no server had to send.
     pub rows_from_cache: u64,
+    /// Reads that the servers asked of their disks.
+    pub disk_reads: u64,
     /// Calls that repeated a slow or failed one's work on another replica.
     pub hedges: u64,
     /// Times that a [`Loader`](crate::Loader) found the batch stale and fetched it again.

@@ -304,11 +304,13 @@ pub struct Report {
     pub is_short_of_memory: bool,
     /// What the client shows at `local_socket`, in place of its token.
     pub pass: Option<Pass>,
+    /// How many reads the server asked of its disk for this call.
+    pub disk_reads: u64,
 }
 shoal_wire::message! {
     Report {
         1: server, 2: held, 3: lag, 4: newest, 5: newest_lag, 6: start_epoch, 7: busy,
-        8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass
+        8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass, 20: disk_reads
     }
 }
 

@@ -167,7 +167,7 @@ class BaseLoader:
             return
         plan, graph = self._loader.plan, live_graph(self.graph)
         inputs, settings = _describe_inputs(plan, self._may_list_again)
-        names = ("batch_size", "shuffle", "drop_last", "locality", "seed")
+        names = ("batch_size", "shuffle", "drop_last", "locality", "seed", "time_slice")
         settings |= {"balance": self._is_balanced, **{name: getattr(plan, name) for name in names}}
         settings["split"] = _seeds.splits(plan.sampler)
         local = graph.local_partitions() if plan.locality else []

@@ -172,6 +172,8 @@ pub struct Held {
     pub bytes_received: u64,
     pub bytes_sent: u64,
     pub rows_from_cache: u64,
+    #[serde(default)]
+    pub disk_reads: u64,
     pub hedges: u64,
 }
 

@@ -29,6 +29,9 @@ pub enum Size {
     M,
     /// 50 million nodes and 1 billion edges on 64 servers: separate machines.
     L,
+    /// 100,000 nodes of 256 floats and 580,000 edges a day for 180 days, on 3 servers. Seeds are sampled as of
+    /// times in the last 150 days.
+    H,
 }
 
 impl Size {
@@ -38,6 +41,7 @@ impl Size {
             Self::S => (200_000, 4_000_000),
             Self::M => (5_000_000, 100_000_000),
             Self::L => (50_000_000, 1_000_000_000),
+            Self::H => (100_000, 180 * 580_000),
         }
     }
 
@@ -47,12 +51,13 @@ impl Size {
             Self::S => (5, 5),
             Self::M => (8, 16),
             Self::L => (64, 200),
+            Self::H => (3, 4),
         }
     }
 
     /// The new edges a second, and the writes a second that carry them.
     pub fn write_rates(self) -> (u32, u32) {
-        if self == Self::S { (8_000, 20) } else { (200_000, 100) }
+        if matches!(self, Self::S | Self::H) { (8_000, 20) } else { (200_000, 100) }
     }
 
     /// The warm-up, and the length of each phase.

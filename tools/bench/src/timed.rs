@@ -13,6 +13,13 @@ use shoal_workload::{EdgeData, Graph, Stream, Timeline, Write};
 pub enum Timed {
     /// Edges have times and attributes, rows have versions, and each seed is sampled as of a time.
     AsOf,
+    /// As `AsOf`, over a long history.
+    History {
+        /// Each seed samples the edges of this many days.
+        window_days: u32,
+        /// The seeds' times lie in one day, and move on to the next after this many milliseconds.
+        slice_ms: Option<u64>,
+    },
     /// The graph keeps about this many of its latest edges, and batches are the usual ones.
     WindowEdges(u64),
     /// The graph keeps about this many of its latest edges, and drops idle nodes. A write that names a
@@ -30,14 +37,20 @@ impl Timed {
     /// Seeds' times are spread over this many days before the graph's clock. Each seed samples the
     /// edges of as many days before its own time.
     const DAYS: i64 = 15;
+    /// In a long history they are spread over this many.
+    const HISTORY_DAYS: i64 = 150;
 
     pub(crate) fn timeline(self) -> Timeline {
-        if self == Self::AsOf { Timeline::REFERENCE } else { Timeline::TIMES_ALONE }
+        match self {
+            Self::AsOf => Timeline::REFERENCE,
+            Self::History { .. } => Timeline::HISTORY,
+            Self::WindowEdges(_) | Self::WindowDroppingIdle(_) => Timeline::TIMES_ALONE,
+        }
     }
 
     pub(crate) fn window_edges(self) -> Option<u64> {
         match self {
-            Self::AsOf => None,
+            Self::AsOf | Self::History { .. } => None,
             Self::WindowEdges(edges) | Self::WindowDroppingIdle(edges) => Some(edges),
         }
     }
@@ -55,7 +68,11 @@ impl Timed {
     /// What `shoal import --generate` needs besides the graph's size.
     pub(crate) fn import_flags(self, graph: &Graph) -> Vec<String> {
         let Rules { window, row_step, .. } = self.rules(graph);
-        let which = if self == Self::AsOf { "all" } else { "edges" };
+        let which = match self {
+            Self::AsOf => "all",
+            Self::History { .. } => "history",
+            _ => "edges",
+        };
         let flags = [format!("--with-times={which}"), format!("--row-step={row_step}")];
         let flags = flags.into_iter().chain(window.map(|window| format!("--window={window}")));
         flags.chain(self.drops_idle().then(|| "--drop-idle".to_owned())).collect()
@@ -80,13 +97,21 @@ impl Timed {
         Columns { edges, row_time }
     }
 
-    /// Where the clock should be once edges have been written at this rate for this long.
+    /// The latest time that a seed may have once edges have been written at this rate for this long. That is where
+    /// the clock should be, unless the seeds are taken day by day.
     pub(crate) fn clock_after(
         self,
         graph: &Graph,
         edges_per_second: f64,
         elapsed: Duration,
     ) -> i64 {
+        if let Self::History { slice_ms: Some(slice_ms), .. } = self {
+            let (timeline, slice) =
+                (self.timeline(), (elapsed.as_millis() as u64 / slice_ms) as i64);
+            return timeline.span()
+                - (Self::HISTORY_DAYS - 1 - slice % Self::HISTORY_DAYS) * timeline.day
+                - 1;
+        }
         let written = (edges_per_second * elapsed.as_secs_f64()) as u64;
         self.timeline().edge_time(graph, graph.spec().edges + written)
     }
@@ -98,7 +123,15 @@ impl Timed {
         seeds: usize,
         clock: i64,
     ) -> Option<(Vec<i64>, i64)> {
-        let span = Self::DAYS * self.timeline().day;
-        (self == Self::AsOf).then(|| (Timeline::input_times(seed, seeds, clock, span), span))
+        let (days, window_days) = match self {
+            Self::AsOf => (Self::DAYS, Self::DAYS),
+            Self::History { window_days, slice_ms: None } => {
+                (Self::HISTORY_DAYS, window_days.into())
+            }
+            Self::History { window_days, slice_ms: Some(_) } => (1, window_days.into()),
+            Self::WindowEdges(_) | Self::WindowDroppingIdle(_) => return None,
+        };
+        let day = self.timeline().day;
+        Some((Timeline::input_times(seed, seeds, clock, days * day), window_days * day))
     }
 }

@@ -6,7 +6,8 @@ use shoal_workload::{Timeline, Version, fill_row};
 
 /// How the imported graph's times are generated. A day is only 100 ticks, so that many edges have the
 /// same time, and a run covers many multiples of `row_step`.
-pub const TIMELINE: Timeline = Timeline { day: 100, attr_dim: 2, edge_ids: true, rewrites: true };
+pub const TIMELINE: Timeline =
+    Timeline { day: 100, days: 30, attr_dim: 2, edge_ids: true, rewrites: true };
 /// The window of the graphs that have one. Each write advances the time by one, so the load covers this
 /// much in about twenty seconds.
 const WINDOW: i64 = 2000;

@@ -89,7 +89,7 @@ impl GeneratedWithTimes {
             let nodes = timeline.rewritten_on(&plain.0, day);
             Vec::from_iter(nodes.chunks(plain.chunk_nodes() as usize).map(|it| (day, it.to_vec())))
         };
-        let rewritten = (0..Timeline::DAYS).into_par_iter().flat_map_iter(chunks).collect();
+        let rewritten = (0..timeline.days).into_par_iter().flat_map_iter(chunks).collect();
         Self { plain, timeline, rewritten }
     }
 }

@@ -1,7 +1,7 @@
 //! The timed variant of a generated graph: when each edge happened, its attributes, and the
 //! versions of the nodes' rows.
 //!
-//! Imported edges are spread evenly over 30 days, in file order. Every node has a row at time zero,
+//! Imported edges are spread evenly over its days, in file order. Every node has a row at time zero,
 //! and on each day one node in ten gets a new one. Writes carry on at the same number of edges a day.
 
 use std::ops::Range;
@@ -17,6 +17,8 @@ use crate::{Graph, Node, Version, Write, fill_row};
 pub struct Timeline {
     /// The length of a day, which is also the row step. A short day gives many edges the same time.
     pub day: i64,
+    /// How many days the import covers.
+    pub days: u64,
     /// Float32 attributes on each edge.
     pub attr_dim: u32,
     /// Whether edges have ids.
@@ -50,15 +52,15 @@ pub struct RowVersions {
 impl Timeline {
     /// The timeline of the reference workload, in milliseconds.
     pub const REFERENCE: Self =
-        Self { day: 86_400_000, attr_dim: 2, edge_ids: false, rewrites: true };
+        Self { day: 86_400_000, days: 30, attr_dim: 2, edge_ids: false, rewrites: true };
     /// Times and nothing else: what a window needs.
     pub const TIMES_ALONE: Self = Self { attr_dim: 0, rewrites: false, ..Self::REFERENCE };
-    /// How many days the import covers.
-    pub const DAYS: u64 = 30;
+    /// Half a year of history.
+    pub const HISTORY: Self = Self { days: 180, ..Self::REFERENCE };
 
     /// The end of the imported days.
     pub fn span(self) -> i64 {
-        Self::DAYS as i64 * self.day
+        self.days as i64 * self.day
     }
 
     /// The time of an edge. Imported edges are numbered in file order, and written ones after them.

@@ -38,7 +38,7 @@ pub struct Fetcher {
     pub buffers: Arc<Pool>,
     pieces: Pieces,
     visit: Visit,
-    past: PastRows,
+    pub past: PastRows,
 }
 
 impl Fetcher {

@@ -23,6 +23,7 @@ mod edge_values;
 mod edges;
 mod entries;
 mod fetch;
+mod hot;
 mod hubs;
 mod invalidations;
 mod labels;

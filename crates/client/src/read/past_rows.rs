@@ -1,10 +1,12 @@
-//! Fetches rows as of a time, so that each distinct version crosses the network at most once.
+//! Fetches rows as of a time, so that a popular node's version crosses the network at most once.
 //!
 //! A popular node is in many of a batch's subgraphs, at different times, and only its owner knows which
-//! of those share a version of its row. So the owners are first asked when each row's version starts,
-//! which takes eight bytes. Each version is then taken from the cache or fetched once, and copied to
-//! its other *places*, which are the positions in the batch that want it. None of this is needed for a
-//! server on this host, which writes every row in place.
+//! of those share a version of its row. So for the [hot](super::hot) rows, the owners are first asked when each
+//! version starts. Each version is then taken from the cache or fetched once, and copied to its other *places*,
+//! which are the positions in the batch that want it. Other rows seldom repeat, and are simply fetched.
+//!
+//! If the times lie in one or two steps of `--row-step`, the step names the version, and nobody is asked. None
+//! of this is needed for a server on this host, which writes every row in place.
 
 use std::collections::hash_map::Entry;
 
@@ -14,8 +16,9 @@ use shoal_memory::Matrix;
 use shoal_protocol::Error;
 use shoal_protocol::frames::take_array;
 use shoal_protocol::reads::Work;
-use shoal_types::{Handle, PartitionId, Time};
+use shoal_types::{PartitionId, Time};
 
+use super::hot::{Hot, Sieve, Spread};
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::task::{Chunk, Task};
@@ -29,8 +32,11 @@ const AHEAD: usize = 12;
 pub struct PastRows {
     /// The time as of which each row is wanted, grouped by partition as the nodes are.
     pub times: Vec<Vec<Time>>,
-    /// The nodes of the remote partitions alone.
-    remote: Vec<Vec<Handle>>,
+    /// The graph's clock at the request's epoch.
+    pub clock: Time,
+    sieve: Sieve,
+    /// The hot rows of the remote partitions, and when their versions start.
+    hot: Hot,
     starts: Vec<Vec<Time>>,
     /// One partition's distinct versions, and where each is in `distinct`.
     seen: HashMap<Version, u32>,
@@ -56,8 +62,8 @@ struct Distinct {
 const BEFORE_CREATION: Time = Time::MAX;
 
 impl PastRows {
-    /// Removes from the `remote` partitions' requests every row that appears earlier in the batch, and
-    /// every row that the cache can put in `x`.
+    /// Removes from the `remote` partitions' requests every hot row that appears earlier in the batch,
+    /// and every one that the cache can put in `x`.
     pub fn reduce(
         &mut self,
         session: &mut Session,
@@ -66,27 +72,37 @@ impl PastRows {
         cache: Option<&VersionCache>,
         (ids, x): (&mut [i64], &Matrix),
     ) -> Result<(), Stop> {
-        let Self { times, remote: asked, starts, seen, distinct, fetched, repeats } = self;
+        let Self { times, clock, sieve, hot, starts, seen, distinct, fetched, repeats } = self;
         fetched.clear();
         repeats.clear();
         if remote.is_empty() {
             return Ok(());
         }
-        asked.resize_with(pieces.nodes.len(), Vec::new);
-        asked.iter_mut().for_each(Vec::clear);
+        let spread = Spread::of(&session.schema, remote.iter().map(|it| &times[it.index()][..]));
+        let rule = spread.rule(pieces.count(remote), cache.map_or(0, VersionCache::rows));
+        hot.reset(pieces.nodes.len());
         for partition in remote.iter().map(|partition| partition.index()) {
-            std::mem::swap(&mut asked[partition], &mut pieces.nodes[partition]);
+            session.deadline.check()?;
+            sieve.take_hot(rule, (pieces, times), hot, partition);
         }
-        let clock = row_starts(session, Task::new(Work::RowStarts, asked), times, starts)?;
+        if let Some(step) = spread.naming_step() {
+            starts.resize_with(hot.times.len(), Vec::new);
+            for (starts, times) in starts.iter_mut().zip(&hot.times) {
+                starts.clear();
+                starts.extend(times.iter().map(|time| time.saturating_sub(time.rem_euclid(step))));
+            }
+        } else {
+            row_starts(session, Task::new(Work::RowStarts, &hot.nodes), &hot.times, starts)?;
+        }
 
         for partition in remote.iter().map(|partition| partition.index()) {
-            let (places, times) = (&mut pieces.places[partition], &mut times[partition]);
             seen.clear();
             distinct.clear();
-            for (at, (&node, &start)) in asked[partition].iter().zip(&starts[partition]).enumerate()
+            for (at, (&node, &start)) in
+                hot.nodes[partition].iter().zip(&starts[partition]).enumerate()
             {
                 session.deadline.check_at(at)?;
-                let (time, place) = (times[at], places[at]);
+                let (time, place) = (hot.times[partition][at], hot.places[partition][at]);
                 let version =
                     Version { node, start: if start > time { BEFORE_CREATION } else { start } };
                 match seen.entry(version) {
@@ -101,20 +117,20 @@ impl PastRows {
                     }
                 }
             }
-            places.clear();
-            times.clear();
+            let (places, times) = (&mut pieces.places[partition], &mut times[partition]);
             for (at, &row) in distinct.iter().enumerate() {
                 session.deadline.check_at(at)?;
                 // A version that starts at the graph's clock or later may yet be replaced by a write,
                 // so it is not cached.
-                if let Some(cache) = cache.filter(|_| row.version.start < clock) {
+                if let Some(cache) = cache.filter(|_| row.version.start < *clock) {
                     distinct.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
                     if let Some(id) = cache.get(row.version, row.uses, x, row.place as usize) {
                         ids[row.place as usize] = id;
                         session.stats.rows_from_cache += u64::from(row.uses);
                         continue;
                     }
-                    fetched.push(row);
+                    fetched
+                        .extend(rule.is_worth_caching(row.version.node, row.uses).then_some(row));
                 }
                 pieces.nodes[partition].push(row.version.node);
                 places.push(row.place);

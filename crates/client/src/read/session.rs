@@ -412,6 +412,7 @@ impl<'a> Session<'a> {
 
     fn finished(&mut self, call: Call, report: &Report) {
         call.lease.give_back();
+        self.stats.disk_reads += report.disk_reads;
         self.cluster.locate(self.process, report);
     }
 

@@ -62,6 +62,7 @@ impl Steps<'_> {
         rules: TimeRules,
     ) -> Result<Vec<Time>, Stop> {
         let (clock, starts) = self.given_starts(Work::RowStarts, times, false)?;
+        self.scratch.fetcher.past.clock = clock;
         let until: Vec<Time> =
             times.iter().map(|time| time - Time::from(rules.just_before)).collect();
         let schema = &self.session.cluster.schema;

@@ -25,9 +25,9 @@ impl Rows<'_> {
         gathering_bytes(rows, row_bytes)
     }
 
-    /// How many reads it has asked of the disk so far.
-    pub fn disk_reads(&self) -> u64 {
-        self.gathered.disk_reads
+    /// How many reads it has asked of the disk since this was last called.
+    pub fn take_disk_reads(&mut self) -> u64 {
+        std::mem::take(&mut self.gathered.disk_reads)
     }
 
     /// Calls `each` with the id and the row of the next `count` nodes, or of all that are left. A row

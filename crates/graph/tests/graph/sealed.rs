@@ -77,7 +77,7 @@ impl Days {
             slot += 1;
         };
         rows.for_each(usize::MAX, check).unwrap();
-        rows.disk_reads()
+        rows.take_disk_reads()
     }
 
     /// Does what a server does twice a second.

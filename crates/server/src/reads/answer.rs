@@ -154,6 +154,7 @@ impl Call<'_> {
             host_pace: self.shared.host_pace.lock().at(Instant::now()),
             is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
             pass,
+            disk_reads: self.disk_reads,
         }
     }
 }

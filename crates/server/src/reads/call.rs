@@ -28,12 +28,23 @@ pub struct Call<'a> {
     slice_began: Instant,
     /// Its share of the server's network link, if it sends many rows over the network.
     pub share: Option<Share<'a>>,
+    /// How many reads it has asked of the disk.
+    pub disk_reads: u64,
 }
 
 impl<'a> Call<'a> {
     pub fn new(shared: &'a Shared, stream: &'a mut Stream, read: &'a Read) -> Self {
         let began = Instant::now();
-        Self { shared, stream, read, began, flushed: began, slice_began: began, share: None }
+        Self {
+            shared,
+            stream,
+            read,
+            began,
+            flushed: began,
+            slice_began: began,
+            share: None,
+            disk_reads: 0,
+        }
     }
 
     /// When to stop waiting for memory, or for the client to read.

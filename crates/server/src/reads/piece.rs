@@ -197,7 +197,9 @@ impl Piece<'_> {
                 asked_epoch: epoch,
             };
             let put = |out: &mut _| Answer::with(|answer| answer.put(&view, work, chunk, out));
-            let Err(error) = frames::try_put(out, &Reply::Chunk(self.partition), put) else {
+            let written = frames::try_put(out, &Reply::Chunk(self.partition), put);
+            call.disk_reads += rows.take_disk_reads();
+            let Err(error) = written else {
                 *next = range.end;
                 continue;
             };

@@ -30,9 +30,9 @@ pub struct Workload {
     /// Edges [default: by --size].
     #[arg(long)]
     edges: Option<u64>,
-    /// Floats in a row.
-    #[arg(long, default_value_t = 64)]
-    dim: u32,
+    /// Floats in a row [default: 64; 256 on H].
+    #[arg(long)]
+    dim: Option<u32>,
     /// The random seed from which the graph is generated. Use a new one for each comparison.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -42,6 +42,12 @@ pub struct Workload {
     /// The timed variant: edges have times and attributes, and seeds are sampled as of a time.
     #[arg(long, conflicts_with_all = ["python", "dtype"])]
     timed: bool,
+    /// On H, the days of edges before its time that each seed samples from [default: 30].
+    #[arg(long, value_name = "DAYS", value_parser = value_parser!(u32).range(1..=180))]
+    time_window: Option<u32>,
+    /// On H, take the seeds' times from one day after another, and spend this long on each.
+    #[arg(long, value_name = "DURATION")]
+    time_slice: Option<humantime::Duration>,
     /// Give the edges times, and keep only about this many of the latest.
     #[arg(long, value_name = "EDGES", conflicts_with_all = ["timed", "python", "dtype"])]
     window: Option<u64>,
@@ -141,7 +147,24 @@ impl Workload {
     pub fn plan(&self) -> Result<Plan> {
         let (nodes, edges) = self.size.graph();
         let (nodes, edges) = (self.nodes.unwrap_or(nodes), self.edges.unwrap_or(edges));
-        let spec = Spec { shape: self.graph, nodes, edges, dim: self.dim, seed: self.seed };
+        let is_history = self.size == Size::H;
+        let dim = self.dim.unwrap_or(if is_history { 256 } else { 64 });
+        ensure!(
+            is_history || (self.time_window.is_none() && self.time_slice.is_none()),
+            "--time-window and --time-slice need --size H"
+        );
+        ensure!(
+            !is_history
+                || (self.window.is_none()
+                    && self.python.is_none()
+                    && self.dtype == shoal_types::Dtype::Float32),
+            "--size H cannot be run with --window, --python or --dtype"
+        );
+        let history = Timed::History {
+            window_days: self.time_window.unwrap_or(30),
+            slice_ms: self.time_slice.map(|it| it.as_millis().max(1) as u64),
+        };
+        let spec = Spec { shape: self.graph, nodes, edges, dim, seed: self.seed };
         Graph::new(spec)?;
         ensure!(
             (0.0..=100.0).contains(&self.cache_percent),
@@ -186,6 +209,7 @@ impl Workload {
             timed: self
                 .window
                 .map(if self.drop_idle { Timed::WindowDroppingIdle } else { Timed::WindowEdges })
+                .or(is_history.then_some(history))
                 .or(self.timed.then_some(Timed::AsOf)),
             trainers: self.trainers.unwrap_or(self.size.processes().1),
             python: self.python.clone(),

@@ -48,6 +48,7 @@ pub(super) struct PerBatch {
     pub(super) bytes: f64,
     pub(super) bytes_sent: f64,
     pub(super) calls: f64,
+    pub(super) disk_reads: f64,
     pub(super) hedges: f64,
     /// The share of rows that came from a cache.
     pub(super) cache_hits: f64,
@@ -122,6 +123,7 @@ impl PhaseReport {
                 bytes: mean(|held| held.bytes_received + held.bytes_sent),
                 bytes_sent: mean(|held| held.bytes_sent),
                 calls: mean(|held| held.calls),
+                disk_reads: mean(|held| held.disk_reads),
                 hedges: mean(|held| held.hedges),
                 cache_hits: mean(|held| held.rows_from_cache) / mean(|held| held.nodes),
             }),

@@ -265,6 +265,7 @@ fn summarize(batch: &Batch, clock: i64) -> Held {
         bytes_received: batch.stats.bytes_received,
         bytes_sent: batch.stats.bytes_sent,
         rows_from_cache: batch.stats.rows_from_cache,
+        disk_reads: batch.stats.disk_reads,
         hedges: batch.stats.hedges,
     }
 }

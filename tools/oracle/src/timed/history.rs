@@ -141,7 +141,7 @@ impl History {
             time: 0,
             row,
         }));
-        history.versions.par_extend((0..Timeline::DAYS).into_par_iter().flat_map_iter(|day| {
+        history.versions.par_extend((0..timeline.days).into_par_iter().flat_map_iter(|day| {
             let mut versions = Vec::new();
             for nodes in timeline.rewritten_on(graph, day).chunks(CHUNK) {
                 let rows = timeline.new_rows(graph, day, nodes);
