@@ -1,5 +1,7 @@
 """A long history: sealed rows on a real cluster, `time_slice`, and the count of reads of disks."""
 
+from pathlib import Path
+
 import numpy as np
 import pytest
 
@@ -28,7 +30,8 @@ def load(cluster, **options):
 
 
 def sealed(cluster, server):
-    return sorted(it.name for it in cluster.data(server).glob("graphs/**/sealed.*"))
+    folder = Path(cluster.servers[server]["data"])
+    return sorted(it.name for it in folder.glob("graphs/**/sealed.*"))
 
 
 def test_steps_are_sealed_alike_on_all_replicas_and_leave_with_the_window(start_cluster):
