@@ -46,15 +46,19 @@ pub struct History {
 impl History {
     /// Evaluates the model.
     pub fn of(scenario: &Scenario, batch: &Batch, rewrites: Rewrites) -> Self {
-        let (Scenario { graph, servers, .. }, Rewrites { rows_per_s, step_s, .. }) = (*scenario, rewrites);
+        let Scenario { graph, servers, .. } = *scenario;
+        let Rewrites { rows_per_s, step_s, .. } = rewrites;
         // A node's rate follows a gamma distribution, which fits a simulation of 1 hour to 30 days within 13%.
         let changed = |(nodes, rows): (f64, f64)| {
-            nodes * (1.0 - (1.0 + rows * rows_per_s * step_s / (2.0 * nodes * graph.nodes)).powi(-2))
+            nodes
+                * (1.0 - (1.0 + rows * rows_per_s * step_s / (2.0 * nodes * graph.nodes)).powi(-2))
         };
         let share = changed(BUSY) + changed((1.0 - BUSY.0, 1.0 - BUSY.1));
         let per_s = if step_s >= 1.0 { share * graph.nodes / step_s } else { rows_per_s };
-        let (days, servers) = (graph.window_days.unwrap_or(DAYS_WITHOUT_WINDOW), f64::from(servers.count));
-        let (versions_per_day, held) = (per_s * DAY_S, crate::memory::SPARE * scenario.share_held());
+        let (days, servers) =
+            (graph.window_days.unwrap_or(DAYS_WITHOUT_WINDOW), f64::from(servers.count));
+        let (versions_per_day, held) =
+            (per_s * DAY_S, crate::memory::SPARE * scenario.share_held());
         let price = Price {
             nodes: (graph.nodes / servers) as u64,
             versions: (versions_per_day * days / servers) as u64,
@@ -71,8 +75,9 @@ impl History {
             index_bytes: held * servers * price.index_bytes() as f64,
             slice_bytes: graph.nodes / servers * (1.0 + share) * price.cached_row_bytes() as f64,
             uncached_batches_per_s: servers * rewrites.disk_reads_per_s / batch.nodes,
-            days_until_refused: Some((room / versions_per_day).max(0.0))
-                .filter(|&until| !is_sealed && graph.window_days.is_none_or(|window| until < window)),
+            days_until_refused: Some((room / versions_per_day).max(0.0)).filter(|&until| {
+                !is_sealed && graph.window_days.is_none_or(|window| until < window)
+            }),
         }
     }
 }

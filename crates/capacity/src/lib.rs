@@ -2,9 +2,11 @@
 //!
 //! A [`Scenario`] gives the graph, the load and the machines. `batch` estimates the size of one
 //! batch, `speed` how many batches a second each resource could sustain, and `memory` what a server
-//! must hold. `docs/planning.md` says how the constants were fitted, and how far to trust them.
+//! must hold. `history` does the same for the old versions of rows. `docs/planning.md` says
+//! how the constants were fitted, and how far to trust them.
 
 mod batch;
+mod history;
 mod layout;
 mod memory;
 mod scenario;
@@ -13,6 +15,7 @@ mod speed;
 use serde::Serialize;
 
 pub use self::batch::Batch;
+pub use self::history::{History, Rewrites};
 pub use self::layout::Layout;
 pub use self::memory::Memory;
 pub use self::scenario::{Graph, Load, Machines, Network, Scenario};

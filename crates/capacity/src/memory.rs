@@ -11,7 +11,7 @@ const UNMERGED: f64 = 0.12;
 const NODES_AN_EDGE: f64 = 1.0 / 200.0;
 /// The factor by which a server needs more memory than its three replicas take. It needs room for a
 /// fourth, so that it can take over a replica from a dead server.
-const SPARE: f64 = 4.0 / 3.0;
+pub(crate) const SPARE: f64 = 4.0 / 3.0;
 /// A trainer holds the batch that it trains on, and two in flight.
 const BATCHES_HELD: f64 = 3.0;
 const DAY_S: f64 = 86_400.0;

@@ -4,7 +4,9 @@
 use bytesize::ByteSize;
 use clap::value_parser;
 use indicatif::DecimalBytes;
-use shoal_capacity::{Estimate, Graph, Load, Machines, Memory, Network, Resource, Scenario};
+use shoal_capacity::{
+    Estimate, Graph, History, Load, Machines, Memory, Network, Resource, Rewrites, Scenario,
+};
 use shoal_types::Dtype;
 
 use crate::text::labelled;
@@ -34,6 +36,9 @@ pub struct Args {
     /// Edges are kept for this long, such as 14d. Implies --time.
     #[arg(long, value_name = "TIME")]
     window: Option<humantime::Duration>,
+    /// One version of each row is kept for every step of this length, such as 1d. Implies --time.
+    #[arg(long, value_name = "TIME")]
+    row_step: Option<humantime::Duration>,
     /// Nodes leave once their edges have left the window.
     #[arg(long, requires = "window")]
     drop_idle: bool,
@@ -72,6 +77,9 @@ pub struct Args {
     /// New edges a second.
     #[arg(long, default_value_t = 200_000, help_heading = "Load")]
     edges_per_second: u32,
+    /// New rows a second.
+    #[arg(long, default_value_t = 20_000, help_heading = "Load")]
+    rows_per_second: u32,
     /// The number of nodes in a batch of your own graph [default: as in the generated payments graph].
     #[arg(long, value_name = "N", value_parser = positive, help_heading = "Load")]
     batch_nodes: Option<f64>,
@@ -100,6 +108,9 @@ pub struct Args {
     /// Each server's memory.
     #[arg(long, value_name = "SIZE", default_value = "512GiB", help_heading = "Hardware")]
     server_memory: ByteSize,
+    /// The small random reads a second that each server's disks can do.
+    #[arg(long, value_name = "N", default_value = "1e6", value_parser = positive, help_heading = "Hardware")]
+    disk_reads: f64,
     /// Each server's link, in Gbit/s.
     #[arg(long, value_name = "N", default_value = "100", value_parser = positive, help_heading = "Hardware")]
     server_gbit: f64,
@@ -128,7 +139,7 @@ impl Args {
         let row_bytes = f64::from(self.dim) * if self.half { 2.0 } else { 4.0 };
         let machines =
             |count, cores, gbit| Machines { count, cores, link_bytes_per_s: gbit * GBIT_BYTES };
-        let timed = self.time || self.window.is_some();
+        let timed = self.time || self.window.is_some() || self.row_step.is_some();
         let numbers = u32::from(timed) + u32::from(self.edge_id);
         Scenario {
             graph: Graph {
@@ -166,13 +177,45 @@ impl Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     anyhow::ensure!(args.core_moves.as_u64() > 0, "--core-moves must be more than zero");
     anyhow::ensure!(args.window.is_none_or(|time| !time.is_zero()), "--window must not be zero");
-    let estimate = args.scenario().estimate();
+    let (scenario, estimate) = (args.scenario(), args.scenario().estimate());
+    let rewrites = Rewrites {
+        rows_per_s: args.rows_per_second.into(),
+        step_s: args.row_step.map_or(0.0, |step| step.as_secs_f64()),
+        disk_reads_per_s: args.disk_reads,
+    };
+    let has_history = scenario.graph.timed && args.rows_per_second > 0;
+    let history = has_history.then(|| History::of(&scenario, &estimate.batch, rewrites));
     if args.json {
-        println!("{}", serde_json::to_string_pretty(&estimate)?);
+        let mut all = serde_json::to_value(&estimate)?;
+        all["history"] = serde_json::to_value(history)?;
+        println!("{}", serde_json::to_string_pretty(&all)?);
     } else {
-        print!("{}", describe(&estimate));
+        print!("{}{}", describe(&estimate), history.map(describe_history).unwrap_or_default());
     }
     Ok(())
+}
+
+fn describe_history(history: History) -> String {
+    let History { days, versions_per_day, uncached_batches_per_s, .. } = history;
+    let (disk, index) = (size(history.disk_bytes), size(history.index_bytes));
+    let mut lines = vec![
+        format!("{:.1} million versions a day", versions_per_day / 1e6),
+        format!(
+            "{days:.0} days of them take {disk} of disk a server, and {index} of memory beyond the above"
+        ),
+        format!("{uncached_batches_per_s:.0} batches/s at most, if their rows come from disk"),
+    ];
+    lines.push(match history.days_until_refused {
+        _ if history.is_sealed => {
+            format!("With time_slice, {} more memory spares those reads", size(history.slice_bytes))
+        }
+        Some(days) => {
+            format!("New rows are refused after {days:.0} days: give a longer --row-step")
+        }
+        None => "A longer --row-step would take less".to_owned(),
+    });
+    let labels = ["old rows"].into_iter().chain(std::iter::repeat(""));
+    labels.zip(&lines).map(|(label, text)| labelled(label, text)).collect()
 }
 
 fn describe(Estimate { layout, batch, speed, memory }: &Estimate) -> String {

@@ -62,6 +62,7 @@ pub use part::{ListsPart, NodesPart, Part, RowsPart};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
 pub use replica::{Checkpoint, MergeRoom, NextStep, Order, Replica, Round, Stats, Work};
+pub use rows::price::History;
 pub use rows::{Permit, RowMemory};
 pub use sections::Sections;
 pub use segment::SegmentWriter;

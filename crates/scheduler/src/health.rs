@@ -109,6 +109,7 @@ struct Record {
     slowness: Option<(f32, Instant)>,
     /// Whether its last report said that it reads rows from disk.
     is_short_of_memory: bool,
+    has_old_rows_on_disk: bool,
 }
 
 impl Record {
@@ -231,6 +232,15 @@ impl Health {
     /// down.
     pub(crate) fn heard_from(&mut self, server: ServerId) {
         self.servers.entry(server).or_default().silences = 0;
+    }
+
+    /// Records whether a server lacks the memory for its sealed rows.
+    pub(crate) fn note_old_rows(&mut self, server: ServerId, are_on_disk: bool) {
+        self.servers.entry(server).or_default().has_old_rows_on_disk = are_on_disk;
+    }
+
+    pub(crate) fn has_old_rows_on_disk(&self, server: ServerId) -> bool {
+        self.servers.get(&server).is_some_and(|record| record.has_old_rows_on_disk)
     }
 
     /// Records what a server's report says about its memory.

@@ -6,11 +6,35 @@
 
 use std::collections::{BTreeMap, VecDeque};
 
-use shoal_protocol::ServerId;
+use shoal_protocol::{ClusterMap, ServerId};
+
+use crate::health::Health;
+use crate::plan::{Candidate, Piece};
+
+/// Leaves one candidate for each piece whose partition has old rows on disk: its keeper, or else the next replica
+/// after that. So one replica takes over from a keeper that is down, and not both.
+pub fn narrow_to_keepers(pieces: &mut [Piece], map: &ClusterMap, health: &Health) {
+    let mut all_keepers = None;
+    for Piece { partition, candidates, .. } in pieces {
+        let replicas = map.replicas(*partition);
+        if !replicas.iter().any(|&server| health.has_old_rows_on_disk(server)) {
+            continue;
+        }
+        let keeper = all_keepers.get_or_insert_with(|| keepers(&map.placement))[partition.index()];
+        let in_turn =
+            replicas.iter().cycle().take(2 * replicas.len()).skip_while(|&&it| Some(it) != keeper);
+        let is_usable = |it: &&Candidate| !it.opinion.avoided;
+        let mut usable = in_turn
+            .filter_map(|&it| candidates.iter().filter(is_usable).find(|one| one.server == it));
+        if let Some(&chosen) = usable.next() {
+            *candidates = vec![chosen];
+        }
+    }
+}
 
 /// The keeper of each partition that has replicas. It depends only on the placement, and no server keeps more
 /// partitions than it must.
-pub fn keepers(placement: &[Vec<ServerId>]) -> Vec<Option<ServerId>> {
+fn keepers(placement: &[Vec<ServerId>]) -> Vec<Option<ServerId>> {
     let (mut keepers, mut kept) = (vec![None; placement.len()], BTreeMap::<_, Vec<usize>>::new());
     for (partition, replicas) in placement.iter().enumerate() {
         // For each server that could take one more, the partition that it would take. That may be the new one, or
@@ -25,7 +49,9 @@ pub fn keepers(placement: &[Vec<ServerId>]) -> Vec<Option<ServerId>> {
             if own.is_empty() {
                 break;
             }
-            for (&other, &next) in own.iter().flat_map(|it| placement[*it].iter().map(move |next| (it, next))) {
+            for (&other, &next) in
+                own.iter().flat_map(|it| placement[*it].iter().map(move |next| (it, next)))
+            {
                 takes.entry(next).or_insert_with(|| {
                     queue.push_back(next);
                     other
@@ -46,6 +72,28 @@ pub fn keepers(placement: &[Vec<ServerId>]) -> Vec<Option<ServerId>> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_piece_goes_to_its_keeper_only_if_old_rows_are_on_disk_and_the_keeper_can_take_it() {
+        let servers = [0, 1, 2].map(ServerId);
+        let map = ClusterMap { placement: vec![servers.into(); 3], ..Default::default() };
+        let mut health = Health::default();
+        let chosen = |health: &Health, among: &[ServerId]| {
+            let opinion = |server| health.opinion(server, std::time::Instant::now());
+            let candidate = |&server| Candidate { server, opinion: opinion(server), heard: false };
+            let mut pieces = [0, 1, 2].map(shoal_types::PartitionId).map(|partition| Piece {
+                partition,
+                cost: 1,
+                candidates: among.iter().map(candidate).collect(),
+            });
+            narrow_to_keepers(&mut pieces, &map, health);
+            pieces.map(|piece| Vec::from_iter(piece.candidates.iter().map(|it| it.server.0)))
+        };
+        assert_eq!(chosen(&health, &servers), [[0, 1, 2]; 3]);
+        health.note_old_rows(servers[2], true);
+        assert_eq!(chosen(&health, &servers), [[0], [1], [2]]);
+        assert_eq!(chosen(&health, &servers[1..]), [[1], [1], [2]]);
+    }
 
     #[test]
     fn servers_that_hold_equally_many_replicas_keep_equally_many() {

@@ -25,6 +25,7 @@ mod call;
 mod evidence;
 mod health;
 mod hosts;
+mod keepers;
 mod lag;
 mod plan;
 mod read;

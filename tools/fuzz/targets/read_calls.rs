@@ -72,6 +72,10 @@ impl Holdings for OneReplica {
         None
     }
 
+    fn has_old_rows_on_disk(&self) -> bool {
+        false
+    }
+
     fn is_short_of_memory(&self) -> bool {
         false
     }

@@ -15,7 +15,7 @@ impl Replica {
     /// A partition that holds this many unsealed versions of rows must be sent no more. Writes that are already
     /// committed are still applied. Versions on disk are numbered in 32 bits, which leaves room for
     /// those writes, and for as many expired versions as live ones.
-    pub const MAX_ROW_VERSIONS: u64 = 1 << 30;
+    pub const MAX_ROW_VERSIONS: u64 = crate::History::MOST_UNSEALED;
 
     /// One epoch must give a node fewer rows than this, or it cannot be applied.
     pub const MAX_ROWS_IN_EPOCH: u64 = RowStore::MAX_ROWS_IN_EPOCH;
@@ -44,6 +44,16 @@ impl Replica {
     /// take. Once there is room again, this stays true until nearly all evicted rows have been read back.
     pub fn has_evicted_rows(&self) -> bool {
         self.state.load().rows.iter().any(|rows| rows.store.has_evicted_rows())
+    }
+
+    /// Whether its sealed versions do not all fit in the memory that they may take.
+    pub fn has_old_rows_on_disk(&self) -> bool {
+        self.state.load().rows.iter().any(|rows| rows.store.is_past_short())
+    }
+
+    /// How much its sealed versions have been read lately. It compares with that of other replicas.
+    pub fn demand_for_old_rows(&self) -> f64 {
+        self.stores().map(|store| store.past_demand()).sum()
     }
 
     /// Sets how much memory the feature rows may take. Rows that do not fit are read from disk. Until

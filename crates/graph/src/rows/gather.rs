@@ -233,6 +233,9 @@ impl<'a> Gathered<'a> {
         for (first, ((slots, times), found)) in (0..).step_by(BLOCK).zip(blocks) {
             prefetch_all(slots, |&slot, fetch| index.prefetch_head_with(slot, fetch));
             let mut rows = lease.divide(slots, times).map_err(|error| error.after(first))?;
+            if let count @ 1.. = rows.sealed.iter().count() {
+                store.past.count_reads(sealed, count, times[0]);
+            }
             let (steps, first_miss) = (&rows.steps, misses.len());
             let table = |at: usize| &sealed.tables[steps[at] as usize];
             prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(slots[at])));

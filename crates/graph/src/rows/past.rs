@@ -7,8 +7,8 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
 use parking_lot::Mutex;
@@ -27,6 +27,8 @@ use crate::{Damage, Epoch, Time};
 
 /// A read that has fetched rows waits no longer than this to keep them.
 const OFFER_PATIENCE: Duration = Duration::from_millis(1);
+/// At each eviction the demand fades to this share, so it halves in about ten seconds.
+const FADING: f64 = 31.0 / 32.0;
 /// Eviction and the scrub take this many of a table's turns at a time.
 const TURNS: usize = 256;
 /// The rows of this many slots are loaded ahead at a time.
@@ -39,6 +41,10 @@ pub(super) struct Past {
     pub arena: Arena,
     /// Whether not all the sealed rows fit.
     is_short: AtomicBool,
+    /// How many sealed rows have been read since the last eviction, and the bits of a float that adds up the
+    /// earlier counts as they fade.
+    reads: AtomicU64,
+    demand: AtomicU64,
     /// Only its holder may change the sealed steps or their tables. It is taken before the ledger's lock.
     work: Mutex<Work>,
 }
@@ -56,7 +62,16 @@ struct Work {
 
 impl Past {
     pub fn new(row_bytes: usize) -> Self {
-        Self { arena: Arena::new(row_bytes), is_short: false.into(), work: Mutex::default() }
+        let (is_short, reads, demand, work) = Default::default();
+        Self { arena: Arena::new(row_bytes), is_short, reads, demand, work }
+    }
+
+    /// Notes that this many sealed rows are being read, one of them as of this time.
+    pub fn count_reads(&self, sealed: &Sealed, rows: usize, time: Time) {
+        self.reads.fetch_add(rows as u64, Relaxed);
+        if let Some(step) = sealed.steps.get(sealed.after(time)).filter(|_| self.is_short()) {
+            step.reads.fetch_add(1, Relaxed);
+        }
     }
 
     #[inline]
@@ -74,6 +89,14 @@ impl RowStore {
     /// The sealed steps as they are now. The frames in their tables may be read only through a lease's own.
     pub(super) fn sealed(&self) -> Arc<Sealed> {
         self.generation.enter().sealed.clone()
+    }
+
+    pub fn is_past_short(&self) -> bool {
+        self.past.is_short()
+    }
+
+    pub fn past_demand(&self) -> f64 {
+        f64::from_bits(self.past.demand.load(Relaxed))
     }
 
     fn publish(&self, _: &mut Work, sealed: Sealed) {
@@ -250,6 +273,8 @@ impl RowStore {
     /// Follows the focus, and evicts sealed rows until they are within their limit.
     pub(super) fn evict_past(&self) {
         let (arena, slots) = (&self.past.arena, self.ledger.lock().nodes);
+        let demand = FADING * self.past_demand() + self.past.reads.swap(0, Relaxed) as f64;
+        self.past.demand.store(demand.to_bits(), Relaxed);
         let (capacity, is_short) = (arena.capacity(), self.past.is_short());
         let (mut work, sealed) = (self.past.work.lock(), self.sealed());
         let (last, room) = (work.focus.take(), capacity - 2 * (capacity / SLACK));

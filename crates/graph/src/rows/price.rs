@@ -1,7 +1,9 @@
 //! What a table of rows takes.
 
+use super::file::Shape;
 use super::history::records_for;
 use super::index::Index;
+use super::sealed::{FrameTable, Sealed, is_worth_sealing};
 use crate::price::{Cost, Counts};
 use crate::row_times::RowTimes;
 use crate::{Group, Schema};
@@ -44,4 +46,52 @@ pub(crate) fn cost(schema: &Schema, group: &Group, held: Counts, rows: u64, crea
     (row + activity) * rows
         + Cost::new(24, 32, 0) * further
         + Cost::new(index_bytes(is_timed, created, created + records), 0, 0)
+}
+
+/// The old versions of one partition's rows, for a plan.
+#[derive(Clone, Copy, Debug)]
+pub struct History {
+    /// The partition's nodes.
+    pub nodes: u64,
+    /// The versions besides each node's newest.
+    pub versions: u64,
+    /// The steps of `--row-step` that those are spread over.
+    pub steps: u64,
+    /// The width of a row.
+    pub row_bytes: u64,
+}
+
+impl History {
+    /// A partition takes no more rows once it has this many versions that are not sealed.
+    pub const MOST_UNSEALED: u64 = 1 << 30;
+
+    /// Whether the steps are worth sealing.
+    pub fn is_sealed(self) -> bool {
+        is_worth_sealing(self.steps, self.versions, self.nodes, self.version_bytes())
+    }
+
+    /// The size of their files.
+    pub fn disk_bytes(self) -> u64 {
+        self.versions * self.version_bytes()
+    }
+
+    /// The memory that they take when none of their rows is in memory. One step is yet to be sealed.
+    pub fn index_bytes(self) -> u64 {
+        let unsealed = |versions: u64| versions * Index::record_bytes_if(true) * 7 / 6;
+        match self.is_sealed() {
+            true => {
+                Sealed::resting_bytes(self.steps, self.nodes) + unsealed(self.versions / self.steps)
+            }
+            false => unsealed(self.versions),
+        }
+    }
+
+    /// The memory that a sealed row takes while it is in memory.
+    pub fn cached_row_bytes(self) -> u64 {
+        self.row_bytes + CHECKSUM_BYTES + FrameTable::ROW_BYTES
+    }
+
+    fn version_bytes(self) -> u64 {
+        Shape::new(self.row_bytes as usize, true).version_bytes()
+    }
 }

@@ -4,7 +4,6 @@
 //! them has the node. Each stage runs over a block of nodes, so that their cache misses overlap.
 
 use std::ops::{Range, RangeInclusive};
-use std::sync::atomic::Ordering::Relaxed;
 
 use super::file::RowFile;
 use super::files::file_at;
@@ -32,11 +31,6 @@ impl Lease {
     pub(super) fn divide(&self, slots: &[u32], times: &[Time]) -> Result<Division, ReadError> {
         let (sealed, mut steps) = (self.sealed(), [0; BLOCK]);
         steps.iter_mut().zip(times).for_each(|(step, &time)| *step = sealed.after(time) as u32);
-        if let Some(step) =
-            sealed.steps.get(steps[0] as usize).filter(|_| self.store.past.is_short())
-        {
-            step.reads.fetch_add(1, Relaxed);
-        }
         sealed.find(slots, &mut steps);
         let mut found = Division { sealed: Subset::default(), unsealed: Subset::default(), steps };
         for (at, &step) in steps[..slots.len()].iter().enumerate() {

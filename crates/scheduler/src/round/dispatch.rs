@@ -13,6 +13,7 @@ use super::{Action, Context, Goal, RETRY_AFTER, Round};
 use crate::call::{Ask, Call};
 use crate::evidence::Witnesses;
 use crate::health::Location;
+use crate::keepers::narrow_to_keepers;
 use crate::plan::{Candidate, Piece, Plan, Planned, SMALL_COST};
 use crate::window::WINDOW_BYTES;
 
@@ -86,6 +87,12 @@ impl Round {
         self.calls.iter().filter(|call| !call.late).map(|call| call.window_bytes).sum()
     }
 
+    /// Says that the present step fetches rows as of a time. If old rows do not fit in the servers' memory, each
+    /// piece then goes to its partition's [keeper](crate::keepers).
+    pub fn prefer_keepers(&mut self) {
+        self.is_for_old_rows = true;
+    }
+
     /// Gives each unassigned piece to a replica, if it has one that can be asked now.
     fn plan_pieces(&mut self, cx: &Context) {
         let mut unassigned = std::mem::take(&mut self.unassigned);
@@ -97,6 +104,9 @@ impl Round {
                 candidates if candidates.is_empty() => self.unassigned.push(partition),
                 candidates => pieces.push(Piece { partition, cost, candidates }),
             }
+        }
+        if self.is_for_old_rows {
+            narrow_to_keepers(&mut pieces, cx.map, cx.health);
         }
         let mut plan = self.new_plan();
         plan.assign(pieces);

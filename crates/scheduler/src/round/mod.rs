@@ -192,6 +192,8 @@ pub struct Round {
     explores: bool,
     /// Whether the caller can get one node's answer in pages, if it is too large.
     can_page: bool,
+    /// See [`Round::prefer_keepers`].
+    is_for_old_rows: bool,
     /// Whether it shares the window with other reads. A read's last step does, if it has more to fetch
     /// than the window holds.
     is_large: bool,
@@ -235,6 +237,7 @@ impl Round {
             goal: Goal::Answers,
             explores: false,
             can_page: false,
+            is_for_old_rows: false,
             is_large: false,
             is_yielding: false,
             began: now,
@@ -262,7 +265,7 @@ impl Round {
         self.unassigned = sizes.filter_map(|(at, &size)| (size > 0).then_some(at)).collect();
         self.unassigned.iter().for_each(|&partition| self.terms.evidence.touch(partition));
         self.pieces_left = self.unassigned.len();
-        self.can_page = false;
+        (self.can_page, self.is_for_old_rows) = (false, false);
         (self.done, self.was_sent) = (vec![0; step.sizes.len()], vec![false; step.sizes.len()]);
         let bytes = step.sizes.iter().sum::<usize>() * step.node_bytes;
         (self.is_large, self.waited_before) =

@@ -159,6 +159,7 @@ impl Round {
         self.next_plan = cx.now;
         self.terms.evidence.note(call.sent, report, cx.now);
         cx.health.heard_from(server);
+        cx.health.note_old_rows(server, report.has_old_rows_on_disk);
         cx.health.note_memory(server, report.is_short_of_memory);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
         if !call.late && call.asks.iter().all(|ask| !ask.refused) {

@@ -84,6 +84,26 @@ fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
     wanted.iter().map(share).collect()
 }
 
+/// Divides a budget among replicas whose sealed versions want more, and are in some demand. Those get only what
+/// the other rows of all replicas leave. The replicas that are in demand come first, since clients ask only one
+/// replica of a partition for sealed versions that do not fit.
+fn shares_with_past(mut budget: u64, wanted: &[u64], past: &[(u64, f64)]) -> Vec<u64> {
+    let most = past.iter().map(|it| it.1).fold(0.0, f64::max);
+    let wanting = |is_read: bool| {
+        Vec::from_iter(
+            past.iter()
+                .map(|&(bytes, demand)| bytes * u64::from((4.0 * demand >= most) == is_read)),
+        )
+    };
+    let mut given = vec![0; wanted.len()];
+    for (tier, wanted) in [wanted, &wanting(true), &wanting(false)].into_iter().enumerate() {
+        let bytes = if tier == 2 { budget } else { budget.min(wanted.iter().sum()) };
+        given.iter_mut().zip(shares(bytes, wanted)).for_each(|(given, more)| *given += more);
+        budget -= bytes;
+    }
+    given
+}
+
 /// The replicas that share this server's memory and disk, including those that are warming and do not serve yet.
 pub struct Budget {
     replicas: Mutex<Vec<Weak<Replica>>>,
@@ -308,11 +328,10 @@ impl Budget {
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
         let wanted: Vec<_> = rows.iter().map(|it| it.with_checksums(it.wanted_bytes)).collect();
-        let past = Vec::from_iter(rows.iter().map(|it| it.with_checksums(it.wanted_past_bytes)));
-        // Sealed versions get only what the other rows of all replicas leave.
-        let first = budget.min(wanted.iter().sum());
-        let parts = shares(first, &wanted).into_iter().zip(shares(budget - first, &past));
-        for ((replica, rows), bytes) in replicas.iter().zip(&rows).zip(parts.map(|it| it.0 + it.1))
+        let past = rows.iter().map(|it| it.with_checksums(it.wanted_past_bytes));
+        let past = Vec::from_iter(past.zip(replicas.iter().map(|it| it.demand_for_old_rows())));
+        for ((replica, rows), bytes) in
+            replicas.iter().zip(&rows).zip(shares_with_past(budget, &wanted, &past))
         {
             replica.limit_row_memory(rows.fitting(bytes));
         }
@@ -340,6 +359,16 @@ impl Budget {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn memory_goes_to_the_newest_rows_and_then_to_the_sealed_ones_that_are_read() {
+        let past = [(1000, 1.0), (1000, 90.0), (0, 0.0)];
+        let divide = |budget| shares_with_past(budget, &[10, 10, 40], &past);
+        assert_eq!(divide(30), [5, 5, 20]);
+        assert_eq!(divide(560), [10, 510, 40]);
+        assert_eq!(divide(1560), [510, 1010, 40]);
+        assert_eq!(divide(2090), [1020, 1020, 50]);
+    }
 
     #[test]
     fn what_compaction_will_free_makes_no_write_too_large_for_good() {

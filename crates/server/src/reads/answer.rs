@@ -155,6 +155,7 @@ impl Call<'_> {
             is_short_of_memory: holdings.is_some_and(Holdings::is_short_of_memory),
             pass,
             disk_reads: self.disk_reads,
+            has_old_rows_on_disk: holdings.is_some_and(Holdings::has_old_rows_on_disk),
         }
     }
 }

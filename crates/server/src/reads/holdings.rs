@@ -54,6 +54,8 @@ pub trait Holdings: Send + Sync + 'static {
     fn confirmed(&self, epoch: Epoch) -> Option<Instant>;
     /// Whether rows are being read from disk for lack of memory.
     fn is_short_of_memory(&self) -> bool;
+    /// Whether some replica's sealed rows do not fit in memory.
+    fn has_old_rows_on_disk(&self) -> bool;
     /// Reports that a read met bytes that fail their checksum.
     fn damaged(&self, partition: PartitionId, damage: &str);
 }

@@ -61,6 +61,11 @@ impl Holdings for Held {
         self.mirror.confirmed(epoch)
     }
 
+    fn has_old_rows_on_disk(&self) -> bool {
+        let slots = self.replicas.slots.read();
+        slots.values().any(|slot| slot.serving().is_some_and(|it| it.has_old_rows_on_disk()))
+    }
+
     fn is_short_of_memory(&self) -> bool {
         let slots = self.replicas.slots.read();
         slots.values().any(|slot| slot.serving().is_some_and(|replica| replica.has_evicted_rows()))

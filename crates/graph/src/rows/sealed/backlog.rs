@@ -13,6 +13,17 @@ const MOST_STEPS: usize = 9000;
 const LEAST_SHARE: u64 = 64;
 const LEAST_BYTES: u64 = 1 << 20;
 
+/// Whether to seal this many `steps`, which have this many `versions` together.
+pub(in crate::rows) fn is_worth_sealing(
+    steps: u64,
+    versions: u64,
+    slots: u64,
+    version_bytes: u64,
+) -> bool {
+    let mean = versions.checked_div(steps).unwrap_or(0);
+    mean * LEAST_SHARE >= slots && mean * version_bytes >= LEAST_BYTES && steps <= MOST_STEPS as u64
+}
+
 #[derive(Default)]
 pub(in crate::rows) struct Backlog {
     /// For the end of each step, how many versions end there.
@@ -50,9 +61,8 @@ impl Backlog {
         sealed: usize,
     ) -> Vec<(Time, u64)> {
         let closed = Vec::from_iter(self.counts.range(..clock).map(|(&end, &count)| (end, count)));
-        let mean = closed.iter().map(|it| it.1).sum::<u64>() / closed.len().max(1) as u64;
-        let is_worth = mean * LEAST_SHARE >= slots.into()
-            && mean * version_bytes >= LEAST_BYTES
+        let versions = closed.iter().map(|it| it.1).sum();
+        let is_worth = is_worth_sealing(closed.len() as u64, versions, slots.into(), version_bytes)
             && sealed + closed.len() <= MOST_STEPS;
         if is_worth { closed } else { Vec::new() }
     }

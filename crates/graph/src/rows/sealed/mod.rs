@@ -25,7 +25,7 @@ mod step;
 mod steps;
 mod table;
 
-pub(super) use backlog::Backlog;
+pub(super) use backlog::{Backlog, is_worth_sealing};
 pub(super) use focus::Focus;
 pub(super) use step::{Listing, SealedStep, StepWriter};
 pub(super) use steps::Sealed;

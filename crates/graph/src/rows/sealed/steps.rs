@@ -93,6 +93,12 @@ impl Sealed {
         Bitmap::memory_for(sizes.iter().sum()) + 64 * planes.sum::<u64>()
     }
 
+    /// The memory of this many steps of this many slots, while the window moves over them.
+    pub fn resting_bytes(steps: u64, slots: u64) -> u64 {
+        let planes = steps.div_ceil(PLANE_STEPS as u64) + 1;
+        Bitmap::memory_for(steps * slots.div_ceil(8)) + planes * slots * 8
+    }
+
     /// The memory of its bitmaps and planes.
     pub fn index_bytes(&self) -> u64 {
         let words: usize = self.steps.iter().map(|step| step.slots.words().len()).sum();
