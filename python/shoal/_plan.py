@@ -301,7 +301,9 @@ class Plan:
         drawn = of.drawn if of.is_coupled or _seeds.is_constant(self.sampler) else None
         order = (drawn, is_reordered and self.seed, of.is_coupled and of.start.number)
         sizes = (len(self.inputs), self.job.world_size, of.start.step)
-        facts = repr([order, sizes, self.layout(), self._hosts_at(of.start), self._describe_slices()])
+        facts = repr(
+            [order, sizes, self.layout(), self._hosts_at(of.start), self._describe_slices()]
+        )
         return int(digest(np.frombuffer(facts.encode(), np.uint8)), 16)
 
     def _describe_deal(self) -> dict[str, Any]:

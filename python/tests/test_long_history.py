@@ -31,7 +31,7 @@ def load(cluster, **options):
 
 def sealed(cluster, server):
     folder = Path(cluster.servers[server]["data"])
-    return sorted(it.name for it in folder.glob("graphs/**/sealed.*"))
+    return sorted(it.name for it in folder.glob("graphs/*/replicas/*/[0-9]*/sealed.*"))
 
 
 def test_steps_are_sealed_alike_on_all_replicas_and_leave_with_the_window(start_cluster):

@@ -39,7 +39,9 @@ class _AllNodes(torch_geometric.loader.NeighborLoader):  # type: ignore[misc]
 
     def __iter__(self) -> Iterator[Data]:
         loader, plan = self._loader, self._plan
-        is_as_given = plan.sampler is None and not (plan.shuffle or plan.locality or plan.drop_last or plan.time_slice)
+        is_as_given = plan.sampler is None and not (
+            plan.shuffle or plan.locality or plan.drop_last or plan.time_slice
+        )
         if loader.world_size == 1 and is_as_given:
             return iter(loader)
         return (loader(self.dataset[first : first + plan.batch_size]) for first in self._firsts)
