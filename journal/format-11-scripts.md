@@ -23,7 +23,7 @@ A script that aims at a file's name can pass without testing anything. So we sea
 | --- | --- | --- |
 | `many_partitions_stall_every_server` | no verdict in 420 s | It passed, in 248 s. No write of 384 failed, and the slowest took 0.6 s. |
 | `long_log_keeps_servers_from_starting` | no verdict in 420 s | not made |
-| `greetings_keep_the_catalog_down` | It failed: no write worked for 48 s. Its 192 servers are pinned to two cores, which other programs were using too. | not made |
+| `greetings_keep_the_catalog_down` | It failed: no write worked for 48 s. Its 192 servers are pinned to two cores, which other programs were using too. | no verdict, since its client could not connect before the fault, at a load of up to 830 |
 
 The last two still need a run on an idle machine. Until then it is not known that their bugs have stayed fixed at that size. Their ordinary tests count messages and bytes, and not seconds.
 
