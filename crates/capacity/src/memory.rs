@@ -123,15 +123,19 @@ fn unit_bytes(graph: &Graph) -> [f64; 3] {
     let (window, drop_idle) = (graph.window_days.map(|_| 1), graph.drop_idle);
     let timed = graph.timed.then_some(Timed { window, drop_idle, ..Timed::default() });
     let plain = Schema::plain(GraphId(0), 1, 0, Dtype::Float32);
-    let more = |schema: &Schema, imported: u64, written: u64, entries: u64| {
-        let bytes = |imported_nodes, written_nodes, entries| {
+    let more = |schema: &Schema, imported: u64, written: u64| {
+        let bytes = |imported_nodes, written_nodes| {
             let versions = imported_nodes + written_nodes;
-            Counts { imported_nodes, written_nodes, versions, entries }.resting_bytes(schema)
+            let counts = Counts { imported_nodes, written_nodes, versions, entries: 3 };
+            let [nodes, rows, lists] = counts.resting_bytes_by_table(schema).map(|it| it as f64);
+            nodes + rows * graph.groups + lists * graph.lists
         };
-        (bytes(1 + imported, 1 + written, 3 + entries) - bytes(1, 1, 3)) as f64
+        bytes(1 + imported, 1 + written) - bytes(1, 1)
     };
     let schema = Schema { timed, ..plain.clone() };
-    [more(&schema, 1, 0, 0), more(&schema, 0, 1, 0), more(&plain, 0, 0, 1)]
+    let entry =
+        |entries| Counts { imported_nodes: 1, entries, ..Counts::default() }.resting_bytes(&plain);
+    [more(&schema, 1, 0), more(&schema, 0, 1), (entry(4) - entry(3)) as f64]
 }
 
 /// The most bytes of lists and tables of nodes that fit in `free_bytes`. A server accepts writes only

@@ -28,7 +28,11 @@ pub struct Graph {
     pub nodes: f64,
     /// How many edges it has.
     pub edges: f64,
-    /// The width of a stored row.
+    /// How many groups of features a node has on average.
+    pub groups: f64,
+    /// How many relations end at a node on average, each of which gives it a neighbor list.
+    pub lists: f64,
+    /// The mean width of a node's stored features.
     pub row_bytes: f64,
     /// The width of an edge's time, attributes and id together.
     pub edge_data_bytes: f64,

@@ -122,11 +122,24 @@ fn describe_graph(status: &ClusterStatus) -> String {
     };
     let (nodes, edges) = (HumanCount(status.nodes), HumanCount(status.edges));
     let (dim, dtype, partitions) = (schema.dim, word(&schema.dtype), schema.partitions);
-    let size =
-        format!("{nodes} nodes, {edges} edges, rows of {dim} {dtype}, {partitions} partitions");
+    let is_plain = matches!(&status.node_types[..], [only] if only.name.is_empty() && only.features.len() == 1);
+    let rows = if is_plain { format!(" rows of {dim} {dtype},") } else { String::new() };
+    let size = format!("{nodes} nodes, {edges} edges,{rows} {partitions} partitions");
+    let count = |count: Option<u64>| count.map_or("?".into(), |it| HumanCount(it).to_string());
+    let types = status.node_types.iter().filter(|_| !is_plain).map(|it| {
+        let groups =
+            it.features.iter().map(|(name, dim, dtype)| format!(", {name} of {dim} {dtype}"));
+        let name = if it.name.is_empty() { String::new() } else { format!("{}: ", it.name) };
+        format!("{name}{} nodes{}", count(it.nodes), String::from_iter(groups))
+    });
+    let relations = status
+        .edge_types
+        .iter()
+        .map(|it| format!("{}: {} edges", it.name.join(" "), count(it.edges)));
+    let tables = String::from_iter(types.chain(relations).map(|line| labelled("", &line)));
     let lag = status.worst_lag().map_or("unknown".into(), |lag| format!("{lag:.1} s"));
     let epochs = format!("{} (lag {lag}); the oldest retained is {}", status.epoch, status.horizon);
-    labelled("graph", &size) + &labelled("epoch", &epochs)
+    labelled("graph", &size) + &tables + &labelled("epoch", &epochs)
 }
 
 fn cells(server: &ServerStatus, status: &ClusterStatus) -> [String; HEADINGS.len()] {

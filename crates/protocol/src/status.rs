@@ -35,6 +35,12 @@ pub struct ClusterStatus {
     pub pin_bytes: BTreeMap<String, u64>,
     /// The graph's shape, once it is imported.
     pub schema: Option<SchemaStatus>,
+    /// Its types of node with their features. A graph without types has one, whose name is empty.
+    #[serde(default)]
+    pub node_types: Vec<TypeStatus>,
+    /// Its relations without their reverses, if it has types.
+    #[serde(default)]
+    pub edge_types: Vec<RelationStatus>,
     /// The graph's clock and feeds, if it has times and the catalog answers.
     pub clock: Option<ClockStatus>,
     /// The version of the formats that the cluster uses, if the server that was asked knows it.
@@ -90,6 +96,26 @@ impl From<&Schema> for SchemaStatus {
             names: schema.names(),
         }
     }
+}
+
+/// One of a graph's types of node.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TypeStatus {
+    /// Its name.
+    pub name: String,
+    /// Its nodes, if every partition has a replica that can tell.
+    pub nodes: Option<u64>,
+    /// The name, the width and the type of each of its groups of features.
+    pub features: Vec<(String, u32, Dtype)>,
+}
+
+/// One of a graph's relations.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct RelationStatus {
+    /// The names of its source type, of itself and of its target type.
+    pub name: [String; 3],
+    /// Its edges, if every partition has a replica that can tell.
+    pub edges: Option<u64>,
 }
 
 /// One of a cluster's graphs.

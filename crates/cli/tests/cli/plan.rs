@@ -123,3 +123,20 @@ fn with_readers_more_servers_add_copies_and_no_calls() {
     assert_eq!(few["batch"]["calls"], many["batch"]["calls"]);
     assert_eq!([&few, &many].map(|it| number(&it["layout"]["copies"])), [8.0, 32.0]);
 }
+
+#[test]
+fn it_counts_the_lists_and_the_features_of_each_type() {
+    let bytes = |graph: &str| {
+        number(&plan(&format!("{graph} --servers 3 --trainers 1"))["memory"]["replicas_bytes"])
+    };
+    let types = "--node-type account=9e6:64 --node-type device=1e6";
+    let one = bytes(&format!("{types} --edge-type account,uses,device=2e8"));
+    let two = bytes(&format!(
+        "{types} --edge-type account,uses,device=1e8 --edge-type account,pays,account=1e8"
+    ));
+    assert!(
+        one < bytes("--nodes 10e6 --edges 2e8 --dim 64") - 1e6 * 256.0,
+        "devices have no features"
+    );
+    assert!(two > one + 18e6 * 4.0, "each account has two more lists");
+}

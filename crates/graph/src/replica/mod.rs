@@ -274,6 +274,14 @@ impl Replica {
         }
     }
 
+    /// The nodes of each type, and the entries of each relation, that the last epoch applied has.
+    pub fn counts_by_table(&self) -> Vec<(crate::TableId, u64)> {
+        let state = self.state.load();
+        let types =
+            state.schema.node_types.iter().zip(&state.nodes).map(|(of, it)| (of.table, it.count));
+        types.chain(state.lists.iter().map(|it| (it.table(), it.held.entries))).collect()
+    }
+
     /// An estimate of the memory that it cannot do without: all but the feature rows.
     pub fn fixed_bytes(&self) -> u64 {
         let state = self.state.load();

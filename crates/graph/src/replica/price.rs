@@ -17,9 +17,13 @@ use crate::{Manifest, Schema, StoreError, TableId, lists, nodes, rows};
 impl Counts {
     /// The memory that so much takes once it has been compacted, without the feature rows.
     pub fn resting_bytes(self, schema: &Schema) -> u64 {
-        nodes::price::resting_bytes(schema, self)
-            + rows::price::resting_bytes(schema, self)
-            + lists::price::resting_bytes(schema, self)
+        self.resting_bytes_by_table(schema).iter().sum()
+    }
+
+    /// The same for each of a table of nodes, a group of features and a relation.
+    pub fn resting_bytes_by_table(self, schema: &Schema) -> [u64; 3] {
+        [nodes::price::resting_bytes, rows::price::resting_bytes, lists::price::resting_bytes]
+            .map(|of| of(schema, self))
     }
 
     /// What an [encoded part](Part::encode) costs a replica that holds so much. A part's size says little,

@@ -8,8 +8,8 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Layout, Placement, Standing, State, readers, repair};
 use shoal_protocol::status::{
-    CatalogStatus, ClusterStatus, PartitionStatus, ReplicaState, ReplicaStatus, ServerState,
-    ServerStatus,
+    CatalogStatus, ClusterStatus, PartitionStatus, RelationStatus, ReplicaState, ReplicaStatus,
+    ServerState, ServerStatus, TypeStatus,
 };
 use shoal_protocol::{ServerId, majority};
 use shoal_types::{Epoch, GraphId, PartitionId};
@@ -158,6 +158,7 @@ impl Survey {
             .map(|(id, placed)| self.partition(id, placed))
             .collect();
         let (nodes, edges) = self.counts(&partitions).unwrap_or((state.nodes, state.edges));
+        let (node_types, edge_types) = self.types(&partitions, nodes).unwrap_or_default();
         let seats = self.seats();
         let serves = |replica: &ReplicaStatus| replica.state == ReplicaState::Serving;
         let replicas_well = partitions.iter().flat_map(|partition| &partition.replicas).all(serves);
@@ -186,6 +187,8 @@ impl Survey {
                 .map(|(name, &at)| (name.clone(), self.held_by(at)))
                 .collect(),
             schema: state.schema().map(Into::into).filter(|_| !partitions.is_empty()),
+            node_types,
+            edge_types,
             clock: None,
             format_version: state.layout.format,
             catalog: CatalogStatus {
@@ -352,6 +355,35 @@ impl Survey {
             (nodes, edge_ends) = (nodes + report.nodes, edge_ends + report.edge_ends);
         }
         Some((nodes, edge_ends / 2))
+    }
+
+    /// The graph's types and relations, once it is imported. `nodes` counts those of all types.
+    fn types(
+        &self,
+        partitions: &[PartitionStatus],
+        nodes: u64,
+    ) -> Option<(Vec<TypeStatus>, Vec<RelationStatus>)> {
+        let schema = self.state.schema().filter(|_| !partitions.is_empty())?;
+        let count = |table| -> Option<u64> {
+            let reports =
+                partitions.iter().map(|it| self.foremost(it.id).filter(|it| self.keeps_up(it)));
+            reports.map(|report| Some(report?.counts.iter().find(|it| it.0 == table)?.1)).sum()
+        };
+        let types = schema.node_types.iter().map(|it| TypeStatus {
+            name: it.name.clone(),
+            nodes: if schema.is_typed() { count(it.table) } else { Some(nodes) },
+            features: it
+                .live_groups()
+                .map(|it| (it.name.clone(), it.columns.dim(), it.dtype))
+                .collect(),
+        });
+        let relations =
+            schema.relations.iter().filter(|it| schema.is_typed() && it.reverse_of.is_none());
+        let relations = relations.map(|it| RelationStatus {
+            name: <[&str; 3]>::from(schema.triple(it)).map(str::to_owned),
+            edges: count(it.table),
+        });
+        Some((types.collect(), relations.collect()))
     }
 
     /// The bytes that all replicas together keep for a pinned epoch.

@@ -28,10 +28,12 @@ pub(crate) struct ReplicaReport {
     pub disk_bytes: u64,
     /// For each pinned epoch, the bytes that the replica keeps only because of that pin.
     pub held_by_pins: Vec<(Epoch, u64)>,
+    /// In a graph with types, the nodes of each type and the entries of each relation.
+    pub counts: Vec<(shoal_types::TableId, u64)>,
 }
 shoal_wire::message! {
     ReplicaReport {
         1: graph, 2: partition, 3: serving, 4: trouble, 5: applied, 6: lag, 7: copied, 8: nodes,
-        9: entries, 10: edge_ends, 11: memory_bytes, 12: disk_bytes, 13: held_by_pins
+        9: entries, 10: edge_ends, 11: memory_bytes, 12: disk_bytes, 13: held_by_pins, 20: counts
     }
 }

@@ -179,6 +179,9 @@ impl Slot {
             trouble: halted.or_else(|| self.trouble.lock().clone()),
             copied: *self.copied.lock(),
             held_by_pins: replica.as_ref().map(|it| it.held_by_pins()).unwrap_or_default(),
+            counts: (replica.iter().filter(|it| it.schema().is_typed()))
+                .flat_map(|it| it.counts_by_table())
+                .collect(),
             applied: replica.map(|replica| replica.applied()).unwrap_or_default(),
             lag: Duration::ZERO,
             nodes: stats.existing_nodes,

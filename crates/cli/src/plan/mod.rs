@@ -1,6 +1,8 @@
 //! `shoal plan`: estimates what a cluster would need and deliver, with the model in the `capacity`
 //! crate.
 
+mod types;
+
 use bytesize::ByteSize;
 use clap::value_parser;
 use indicatif::DecimalBytes;
@@ -9,6 +11,7 @@ use shoal_capacity::{
 };
 use shoal_types::Dtype;
 
+use self::types::Size;
 use crate::text::labelled;
 
 const GBIT_BYTES: f64 = 1e9 / 8.0;
@@ -16,14 +19,14 @@ const GBIT_BYTES: f64 = 1e9 / 8.0;
 #[derive(clap::Args)]
 pub struct Args {
     /// The number of nodes, such as 3e9.
-    #[arg(long, value_parser = positive)]
-    nodes: f64,
+    #[arg(long, value_parser = positive, required_unless_present = "node_type")]
+    nodes: Option<f64>,
     /// The number of edges, such as 40e9.
-    #[arg(long, value_parser = positive)]
-    edges: f64,
+    #[arg(long, value_parser = positive, required_unless_present = "node_type")]
+    edges: Option<f64>,
     /// The number of features for each node.
-    #[arg(long, value_parser = value_parser!(u32).range(1..))]
-    dim: u32,
+    #[arg(long, value_parser = value_parser!(u32).range(1..), required_unless_present = "node_type")]
+    dim: Option<u32>,
     // This and the five options below it only describe a graph, so they have no gain of their own
     // to measure. They are off because the import's are. Turn on those that the graph will have.
     // See journal/stripes.md and journal/births.md.
@@ -127,6 +130,9 @@ pub struct Args {
     /// The CPU time of one small call, at each end.
     #[arg(long, value_name = "TIME", default_value = "20us", help_heading = "Hardware")]
     call_cost: humantime::Duration,
+
+    #[command(flatten)]
+    types: types::Args,
 }
 
 fn positive(text: &str) -> Result<f64, &'static str> {
@@ -135,16 +141,24 @@ fn positive(text: &str) -> Result<f64, &'static str> {
 }
 
 impl Args {
-    fn scenario(&self) -> Scenario {
-        let row_bytes = f64::from(self.dim) * if self.half { 2.0 } else { 4.0 };
+    fn scenario(&self) -> anyhow::Result<Scenario> {
+        let Size { nodes, edges, dim, groups, lists } = match (self.nodes, self.edges, self.dim) {
+            (Some(nodes), Some(edges), Some(dim)) => {
+                Size { nodes, edges, dim: dim.into(), groups: 1.0, lists: 1.0 }
+            }
+            _ => self.types.size()?,
+        };
+        let row_bytes = dim * if self.half { 2.0 } else { 4.0 };
         let machines =
             |count, cores, gbit| Machines { count, cores, link_bytes_per_s: gbit * GBIT_BYTES };
         let timed = self.time || self.window.is_some() || self.row_step.is_some();
         let numbers = u32::from(timed) + u32::from(self.edge_id);
-        Scenario {
+        Ok(Scenario {
             graph: Graph {
-                nodes: self.nodes,
-                edges: self.edges,
+                nodes,
+                edges,
+                groups,
+                lists,
                 row_bytes,
                 edge_data_bytes: 8.0 * f64::from(numbers) + 4.0 * f64::from(self.edge_attr),
                 timed,
@@ -153,9 +167,7 @@ impl Args {
             },
             load: Load {
                 edges_per_s: self.edges_per_second.into(),
-                row_bytes: self
-                    .dtype
-                    .map_or(row_bytes, |it| f64::from(self.dim) * it.bytes() as f64),
+                row_bytes: self.dtype.map_or(row_bytes, |it| dim * it.bytes() as f64),
                 cache_bytes: self.cache.as_u64() as f64,
                 home_seeds: self.home_seeds,
                 batch_nodes: self.batch_nodes,
@@ -170,14 +182,15 @@ impl Args {
                 core_bytes_per_s: self.core_moves.as_u64() as f64,
                 call_s: self.call_cost.as_secs_f64(),
             },
-        }
+        })
     }
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
     anyhow::ensure!(args.core_moves.as_u64() > 0, "--core-moves must be more than zero");
     anyhow::ensure!(args.window.is_none_or(|time| !time.is_zero()), "--window must not be zero");
-    let (scenario, estimate) = (args.scenario(), args.scenario().estimate());
+    let scenario = args.scenario()?;
+    let estimate = scenario.estimate();
     let rewrites = Rewrites {
         rows_per_s: args.rows_per_second.into(),
         step_s: args.row_step.map_or(0.0, |step| step.as_secs_f64()),
