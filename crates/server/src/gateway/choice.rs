@@ -5,7 +5,8 @@
 //! from what its own writes cost. They all put the servers in the same order.
 //!
 //! In a small cluster the catalog's leader comes first, since its commits need no call. In a large one the members
-//! come last, since a gateway's work would delay Raft.
+//! come last, since a gateway's work would delay Raft. Servers whose replicas do not vote come first there, since
+//! no write and no batch has to wait for them.
 
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -63,8 +64,13 @@ fn gateways(layout: &Layout, leader: ServerId, members: &[String], load: f64) ->
     let servers = layout.roster().count();
     let count = (1 + (load / LOAD) as usize).min(MOST_GATEWAYS.max(servers.isqrt()));
     let is_first = |id| id == leader && servers <= MOST_DIRECT;
+    let mut votes =
+        vec![false; layout.servers.last_key_value().map_or(0, |it| it.0.0 as usize + 1)];
+    for server in layout.placements().iter().flat_map(|it| &it.replicas) {
+        votes.get_mut(server.0 as usize).into_iter().for_each(|it| *it = true);
+    }
     let order = |(id, server): (ServerId, &Server)| {
-        (!is_first(id), members.contains(&server.address), id.rank(), id)
+        (!is_first(id), members.contains(&server.address), votes[id.0 as usize], id.rank(), id)
     };
     let able = layout.roster().filter(|&(id, server)| is_first(id) || server.is_available());
     let mut able = Vec::from_iter(able.map(order));
@@ -73,7 +79,7 @@ fn gateways(layout: &Layout, leader: ServerId, members: &[String], load: f64) ->
         able.truncate(count);
     }
     able.sort_unstable();
-    able.into_iter().map(|it| it.3).collect()
+    able.into_iter().map(|it| it.4).collect()
 }
 
 fn writes_a_second(state: &State) -> f64 {

@@ -190,11 +190,13 @@ impl Traffic {
     }
 
     fn gap(&self, calls: u32) -> Duration {
-        let (least, per_call, most) = if self.is_urgent() { URGENT } else { RELAXED };
-        let gap = (least + per_call * calls).min(most);
-        if calls as usize <= MOST_DIRECT {
-            return gap;
-        }
+        let by = |(least, per_call, most): Gap| (least + per_call * calls).min(most);
+        let gap = match (self.is_urgent(), calls as usize > MOST_DIRECT) {
+            (true, false) => return by(URGENT),
+            (false, false) => return by(RELAXED),
+            (true, true) => by(URGENT).max(by(RELAXED) / 3),
+            (false, true) => by(RELAXED),
+        };
         // Every server answers each gateway's rounds. And servers that are slow to answer gain from larger rounds.
         let crowding = self.gateways.load(Ordering::Relaxed).clamp(FEW_GATEWAYS, 2 * FEW_GATEWAYS);
         (gap * crowding as u32 / FEW_GATEWAYS as u32).max(self.relays.usual_answer())
