@@ -22,10 +22,12 @@ use tokio::time::sleep;
 use crate::catalog::wire::Claim;
 use crate::server::Server;
 
-/// How many servers are called in one round, besides a founder.
+/// How many servers are called in one round, besides a founder. Nearly every such call needs a new
+/// connection, so a server of a [large](LARGE_CLUSTER) cluster makes only one.
 const CALLS_PER_ROUND: usize = 4;
+const LARGE_CLUSTER: usize = 32;
 /// The pause between rounds grows with the cluster, so that all servers together make no more than
-/// about five hundred calls a second. More could keep the members from holding an election.
+/// about two hundred calls a second. More could keep the members from holding an election.
 const PAUSE_PER_SERVER: Duration = Duration::from_millis(10);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 
@@ -60,7 +62,8 @@ impl Server {
         let Some(charter) = self.peers.charter() else { return Vec::new() };
         let (everyone, random) = (self.everyone(), &mut rand::rng());
         let others = Vec::from_iter(everyone.into_iter().filter(|it| *it != self.address));
-        let mut next = Vec::from_iter(others.choose_multiple(random, CALLS_PER_ROUND).cloned());
+        let calls = if others.len() < LARGE_CLUSTER { CALLS_PER_ROUND } else { 1 };
+        let mut next = Vec::from_iter(others.choose_multiple(random, calls).cloned());
         let founder = charter.founders[..charter.founders.len().min(SEATS)].choose(random);
         next.extend(founder.filter(|it| others.contains(it) && !next.contains(it)).cloned());
         next

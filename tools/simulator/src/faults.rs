@@ -98,7 +98,9 @@ impl Schedule {
             Kind::Move => Some(self.choose_move(id, at, servers, random)?),
             _ => None,
         };
-        let peers = partitions.iter().flat_map(|&partition| servers.map.replicas(partition));
+        // Any number of readers may fail without taking a majority away.
+        let voters = partitions.iter().map(|&partition| servers.map.replicas(partition));
+        let peers = voters.filter(|voters| voters.contains(&id)).flatten();
         let peers_well_from =
             peers.filter(|&&peer| peer != id).map(|peer| self.well_from[peer.0 as usize]).max();
         let peers_well_from = peers_well_from.unwrap_or(0);
@@ -144,7 +146,8 @@ impl Schedule {
         let &partition = random.choice(&servers.each[from.0 as usize].partitions)?;
         let to = ServerId(random.u32(..servers.each.len() as u32));
         let is_fit = now >= self.well_from[to.0 as usize];
-        (is_fit && !servers.map.replicas(partition).contains(&to)).then_some((partition, to))
+        let votes = servers.map.replicas(partition).contains(&from);
+        (is_fit && votes && servers.map.answerers(partition).all(|it| it != to)).then_some((partition, to))
     }
 }
 

@@ -83,6 +83,7 @@ fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) ->
     Scenario {
         servers,
         partitions: servers,
+        has_readers: false,
         trainers,
         in_flight: 2,
         batches_per_s: None,
@@ -97,7 +98,7 @@ fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) ->
 }
 
 /// A scenario by its name. A name such as `16x48` means 16 small servers and 48 trainers, with the
-/// batches of `batch_of_m`. Only `storm` depends on the seed.
+/// batches of `batch_of_m`. Only the storms depend on the seed.
 pub fn named(name: &str, seed: u64) -> Option<Scenario> {
     let equal = Machines { speed_spread: 1.0, ..SMALL };
     let full_size = |machines| cluster(64, 200, machines, batch_of_l());
@@ -156,12 +157,34 @@ pub fn named(name: &str, seed: u64) -> Option<Scenario> {
         "production" => production(64, 200),
         "few-trainers" => production(256, 4),
         "storm" => storm(seed),
+        "storm-with-readers" => {
+            let storm = storm(seed);
+            let partitions = storm.partitions.min(storm.servers / 3 * 3);
+            Scenario { servers: 3 * storm.servers, partitions, has_readers: true, ..storm }
+        }
+        "one-core-64" => one_core(64, false),
+        "one-core-248" => one_core(248, false),
+        "readers-64" => one_core(64, true),
+        "readers-248" => one_core(248, true),
+        "readers-1000" => one_core(1000, true),
         _ => {
             let (servers, trainers) = name.split_once('x')?;
             let servers = servers.parse().ok().filter(|&servers| servers >= 3)?;
             cluster(servers, trainers.parse().ok()?, SMALL, batch_of_m())
         }
     })
+}
+
+/// Machines of one core, each with a trainer that asks for rows of 8 bits.
+fn one_core(servers: usize, has_readers: bool) -> Scenario {
+    let machines = Machines { server_cores: 0.5, link_bytes_per_s: 220e6, ..SMALL };
+    Scenario {
+        partitions: if has_readers { 24 } else { servers },
+        has_readers,
+        layout: Layout::Beside { coupling: 1.0 },
+        duration: 20 * SECOND,
+        ..cluster(servers, servers, machines, Batch { row_bytes: 72, ..batch_of_l() })
+    }
 }
 
 /// A small cluster of any shape, with reads of every kind and many faults.

@@ -7,6 +7,8 @@ use crate::clock::Time;
 pub struct Scenario {
     pub(crate) servers: usize,
     pub(crate) partitions: usize,
+    /// Whether each server holds a band of three partitions, as a voter or as a reader.
+    pub(crate) has_readers: bool,
     pub(crate) trainers: usize,
     /// Batches that each trainer may have in flight.
     pub(crate) in_flight: usize,

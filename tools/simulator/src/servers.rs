@@ -132,7 +132,18 @@ impl Servers {
         let mut free = Vec::new();
         let has_zones = scenario.layout != Layout::Apart;
         let zone = |it: &ServerId| if has_zones { it.0 % ZONES as u32 } else { it.0 };
-        for replica in 0..3 {
+        let mut readers = vec![Vec::new(); scenario.partitions];
+        let bands = scenario.partitions.div_ceil(3);
+        for (id, server) in each.iter_mut().enumerate().filter(|_| scenario.has_readers) {
+            let is_voter = id < 3 * bands;
+            let band = if is_voter { id / 3 } else { (id + id / bands) % bands };
+            for at in 3 * band..scenario.partitions.min(3 * band + 3) {
+                server.partitions.push(PartitionId(at as u32));
+                let kind = if is_voter { &mut placement } else { &mut readers };
+                kind[at].push(ServerId(id as u32));
+            }
+        }
+        for replica in 0..if scenario.has_readers { 0 } else { 3 } {
             for (partition, replicas) in (0..).map(PartitionId).zip(&mut placement) {
                 let fits = |server: &ServerId| replicas.iter().all(|it| zone(it) != zone(server));
                 if has_zones && replica == 0 {
@@ -152,7 +163,7 @@ impl Servers {
         }
         let servers =
             (0..each.len() as u32).map(|id| (ServerId(id), format!("host{id}"))).collect();
-        let map = ClusterMap { version: 1, servers, placement, ..ClusterMap::default() };
+        let map = ClusterMap { version: 1, servers, placement, readers, ..ClusterMap::default() };
         Self { each, map: Rc::new(map) }
     }
 

@@ -25,3 +25,10 @@ fn equal_servers_send_about_as_much() {
     let outcome = outcome("equal", 0);
     assert!(outcome.violations.is_empty() && outcome.busiest_over_mean <= 1.15, "{outcome:?}");
 }
+
+#[test]
+fn nor_is_one_when_readers_fail_too() {
+    for seed in 0..100 {
+        assert_eq!(outcome("storm-with-readers", seed).violations, [""; 0], "seed {seed}");
+    }
+}

@@ -26,7 +26,7 @@ const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
 /// Of a partition with more replicas, a client keeps to this many, and so needs few connections. Fewer
 /// would spread the clients less evenly, and leave each too little choice when one is busy.
 const FAVORITES: usize = 6;
-/// Once this many readers have failed or refused a piece, it goes to the voters. Only those can show that
+/// Once this many readers have failed, refused or been late with a piece, it goes to the voters. Only those can show that
 /// the read cannot succeed.
 const READERS_TRIED: usize = 2;
 /// A round is taken to be limited by CPU if it has been busy for this much longer than it has waited.
@@ -176,9 +176,11 @@ impl Round {
     fn takers(&self, partition: PartitionId, cost: usize, cx: &Context) -> Vec<Candidate> {
         let voters = cx.map.replicas(partition);
         let readers = cx.map.answerers(partition).skip(voters.len());
-        if readers.filter(|&it| self.setbacks.contains_key(&(partition, it))).count()
-            >= READERS_TRIED
-        {
+        let has_failed = |&server: &ServerId| {
+            self.setbacks.contains_key(&(partition, server))
+                || self.call(server).is_some_and(|call| call.late)
+        };
+        if self.was_sent[partition.index()] && readers.filter(has_failed).count() >= READERS_TRIED {
             return self.candidates(partition, cx, |_| true);
         }
         let mut takers = self.among(cx.map.answerers(partition), partition, cx);

@@ -143,7 +143,7 @@ impl Default for Budget {
             measurements,
             measuring,
             group: None,
-            takes_readers: true,
+            takes_readers: false,
         }
     }
 }

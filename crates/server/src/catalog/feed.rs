@@ -142,7 +142,10 @@ impl Feeder {
         let (map, claimants) = (self.mirror.map(), self.peers.claimants());
         let others = map.servers.values().chain(&self.contacts).chain(&claimants);
         let others = BTreeSet::from_iter(others.filter(|other| !members.contains(other)).cloned());
-        members.extend(others.into_iter().choose_multiple(&mut rand::rng(), MAX_BYSTANDERS));
+        // Each is a new connection. A mirror below others has asked those, and so seldom needs one.
+        if !tree::has_branches(&self.mirror.state().layout) || rand::random_ratio(1, 8) {
+            members.extend(others.into_iter().choose_multiple(&mut rand::rng(), MAX_BYSTANDERS));
+        }
         // A server with an empty folder may have been made a member before it knows of any other.
         if map.servers.is_empty() && !members.contains(&self.own) {
             members.push(self.own.clone());

@@ -19,7 +19,7 @@ use shoal_protocol::version::Versions;
 use shoal_protocol::{Channel, Dialer};
 use shoal_wire::Wire;
 use tokio::sync::watch;
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 use tonic::Status;
 
 use super::past::{Known, Past};
@@ -27,6 +27,9 @@ use super::wire::{self, Claim, Feed, Greeting, Request};
 use crate::folder::ClusterIdentity;
 
 const GREETING_TIMEOUT: Duration = Duration::from_secs(1);
+/// A connection that has begun no call for this long is closed, once its calls have ended. Otherwise each
+/// status, and each outage, would leave more of them behind.
+const IDLE: Duration = Duration::from_secs(20);
 /// How many of the servers that have claimed this one are remembered.
 const MAX_CLAIMANTS: usize = 16;
 
@@ -49,7 +52,15 @@ pub(crate) struct Peers {
     news: watch::Sender<Option<String>>,
     /// Servers of this cluster that have claimed this one. With an empty folder, it may know no others.
     claimants: Arc<Mutex<BTreeSet<String>>>,
-    channels: Arc<Mutex<HashMap<String, Channel>>>,
+    channels: Arc<Mutex<Channels>>,
+}
+
+#[derive(Default)]
+struct Channels {
+    /// Those that have been used in this period of [`IDLE`], and those used only in the one before.
+    recent: HashMap<String, Channel>,
+    older: HashMap<String, Channel>,
+    period_began: Option<Instant>,
 }
 
 /// Why a call brought no answer.
@@ -315,9 +326,14 @@ impl Peers {
 
     pub(super) fn client(&self, address: &str) -> Result<CatalogClient<Channel>, Status> {
         let mut channels = self.channels.lock();
-        if !channels.contains_key(address) {
-            channels.insert(address.to_owned(), self.dialer.channel(address)?);
+        let Channels { recent, older, period_began } = &mut *channels;
+        if period_began.is_none_or(|began| began.elapsed() >= IDLE) {
+            (*older, *period_began) = (std::mem::take(recent), Some(Instant::now()));
         }
-        Ok(CatalogClient::new(channels[address].clone()).max_decoding_message_size(wire::MAX_BYTES))
+        if !recent.contains_key(address) {
+            let channel = older.remove(address).map_or_else(|| self.dialer.channel(address), Ok)?;
+            recent.insert(address.to_owned(), channel);
+        }
+        Ok(CatalogClient::new(recent[address].clone()).max_decoding_message_size(wire::MAX_BYTES))
     }
 }

@@ -208,8 +208,8 @@ impl World {
             self.partitions().all(|partition| {
                 let is_new =
                     |id| self.serving(id, partition).is_some_and(|r| r.applied() == state.newest());
-                state.placement(partition).unwrap().moving.is_none()
-                    && self.replicas_of(partition).into_iter().all(is_new)
+                let placement = state.placement(partition).unwrap();
+                placement.moving.is_none() && placement.keepers().map(|it| it.0 as usize).all(is_new)
             })
         };
         self.until("every replica has every write", is_whole).await;

@@ -25,10 +25,12 @@ struct Crowd {
     share_a_gateway: bool,
     /// What the servers' disks have free, if that is little.
     free_mib: Option<u64>,
+    /// Whether readers come and go.
+    has_readers: bool,
 }
 
-const SCATTERED: Crowd = Crowd { writers: 3, share_a_gateway: false, free_mib: None };
-const TOGETHER: Crowd = Crowd { writers: 6, share_a_gateway: true, free_mib: None };
+const SCATTERED: Crowd = Crowd { writers: 3, share_a_gateway: false, free_mib: None, has_readers: false };
+const TOGETHER: Crowd = Crowd { writers: 6, share_a_gateway: true, ..SCATTERED };
 /// No write gives this node a row.
 const NOBODY: i64 = 1 << 40;
 
@@ -52,6 +54,11 @@ fn random_faults_spare_writes_that_share_their_calls() {
 #[test]
 fn random_faults_lose_nothing_when_servers_drop_parts_early_for_lack_of_space() {
     run_seeds(Crowd { free_mib: Some(100), ..SCATTERED });
+}
+
+#[test]
+fn random_faults_leave_readers_as_right_as_voters() {
+    run_seeds(Crowd { has_readers: true, ..SCATTERED });
 }
 
 fn run_seeds(crowd: Crowd) {
@@ -91,6 +98,9 @@ fn run(seed: u64, crowd: Crowd, totals: &Totals) -> u64 {
         for _ in 0..world.roll(20..60) {
             sleep(world.millis(0..pace_ms)).await;
             world.check_reads();
+            if crowd.has_readers && world.chance(30) {
+                change_readers(world);
+            }
             if world.chance(45) {
                 mend(world);
             } else {
@@ -204,6 +214,14 @@ fn inflict(world: &Arc<World>, victim: &mut Option<usize>) {
     if world.chance(50) {
         world.start(id);
     }
+}
+
+fn change_readers(world: &Arc<World>) {
+    let server = ServerId(world.roll(world.ids()) as u32);
+    let partitions = world.partitions().filter(|_| world.chance(80)).collect();
+    let (command, catalog) = (Command::SetReaders { server, partitions }, world.clone());
+    world.note(format_args!("{command:?}"));
+    world.spawn(async move { drop(catalog.decide(command).await) });
 }
 
 fn destroy(world: &World, id: usize) {
