@@ -87,6 +87,13 @@ pub enum Command {
         /// True if it lacks them.
         short: bool,
     },
+    /// A server says that its limit on memory has changed since it started.
+    SetMemory {
+        /// The server that reports this.
+        by: Receipt,
+        /// The new limit.
+        bytes: u64,
+    },
     /// Marks a server as lost, as giving up its replicas (draining), or as removed.
     SetStanding {
         /// The server.
@@ -313,6 +320,7 @@ shoal_wire::oneof! {
         12: Commit(1: it), 13: Recall { 1: key, 2: contents }, 14: MoveClock(1: it),
         15: ReadBookmark(1: it), 16: Pin { 1: name, 2: epoch, 3: nonce },
         17: Unpin { 1: name, 2: nonce }, 18: Checkpointed { 1: by, 2: checkpoints },
+        82: SetMemory { 1: by, 2: bytes },
         80: SetReaders { 1: server, 2: partitions }, 81: Offer { 1: by, 2: places, 3: ready },
         40: Save { 1: by, 2: saves },
         19: BeginMove { 1: partition, 2: from, 3: to }, 20: CancelMove { 1: partition, 2: moving },

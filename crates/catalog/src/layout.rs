@@ -66,7 +66,7 @@ pub struct Server {
     pub silent_since: Option<Time>,
     /// Whether it lacks the disk or the memory for another replica.
     pub short_of_space: bool,
-    /// The memory that its process could have when it last started, or zero if that is not known.
+    /// The memory that its process can have, or zero if that is not known.
     pub memory_bytes: u64,
     /// How many replicas of this graph it has last [offered](crate::Command::Offer) to hold. Until it
     /// does, this is what the import expected.

@@ -147,7 +147,8 @@ impl Schedule {
         let to = ServerId(random.u32(..servers.each.len() as u32));
         let is_fit = now >= self.well_from[to.0 as usize];
         let votes = servers.map.replicas(partition).contains(&from);
-        (is_fit && votes && servers.map.answerers(partition).all(|it| it != to)).then_some((partition, to))
+        (is_fit && votes && servers.map.answerers(partition).all(|it| it != to))
+            .then_some((partition, to))
     }
 }
 

@@ -114,6 +114,12 @@ impl Catalog {
         Ok(Outcome::Done)
     }
 
+    pub(super) fn set_memory(&mut self, by: Receipt, bytes: u64) -> Verdict {
+        self.require_current(by)?;
+        self.edit_server(by.server, |server| server.memory_bytes = bytes);
+        Ok(Outcome::Done)
+    }
+
     pub(super) fn set_standing(&mut self, id: ServerId, standing: Standing) -> Verdict {
         if self.allows_standing(id, standing)? {
             self.edit_server(id, |server| server.standing = standing);
@@ -177,9 +183,10 @@ impl Catalog {
             // Servers report this flag to each graph's catalog directly, so it is not copied from the
             // root. A restart clears it.
             let short_of_space = same_run.is_some_and(|own| own.short_of_space);
-            // They report their places in the same way, and those outlast a restart.
+            // They report their memory and their places in the same way. Places outlast a restart.
+            let memory_bytes = same_run.unwrap_or(server).memory_bytes;
             let places = own.and_then(|own| own.places);
-            let server = Server { short_of_space, places, ..server.clone() };
+            let server = Server { short_of_space, memory_bytes, places, ..server.clone() };
             if own == Some(&server) {
                 continue;
             }

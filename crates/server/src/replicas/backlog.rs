@@ -24,6 +24,7 @@ use super::Replicas;
 
 const TICK: Duration = Duration::from_millis(500);
 const CUT_TIMEOUT: Duration = Duration::from_secs(5);
+const LOOK_AT_MEMORY_EVERY: Duration = Duration::from_secs(10);
 /// The logs may take one byte in this many of a server's memory.
 const SHARE: u64 = 8;
 /// They may take this much however full the server is.
@@ -116,9 +117,14 @@ impl Replicas {
     pub(super) async fn bound_log(self: Arc<Self>) {
         let all_graphs = &self.budget.log_bytes;
         let mut backlog = Backlog { all_graphs, epochs: VecDeque::new(), bytes: 0 };
+        let mut looked = Instant::now();
         loop {
             sleep(TICK).await;
             let state = self.ports.state();
+            if looked.elapsed() >= LOOK_AT_MEMORY_EVERY {
+                self.report_memory(&state).await;
+                looked = Instant::now();
+            }
             let partitions = state.schema().map_or(0, |schema| schema.partitions);
             let is_held = |it: &PartitionId| self.slots.read().contains_key(it);
             backlog.follow(&state, |record| {
@@ -135,6 +141,16 @@ impl Replicas {
                 let cut = Command::CutLog { through };
                 let _ = self.ports.catalog.propose(cut, Instant::now() + CUT_TIMEOUT).await;
             }
+        }
+    }
+
+    /// Corrects the roster if this server's limit on memory has changed much since it started.
+    async fn report_memory(&self, state: &State) {
+        let (by, bytes) = (self.ports.me, self.ports.disk.memory().total_bytes);
+        let known = state.layout.servers.get(&by.server).map_or(bytes, |it| it.memory_bytes);
+        if bytes.abs_diff(known) > known / 8 {
+            let command = Command::SetMemory { by, bytes };
+            let _ = self.ports.catalog.propose(command, Instant::now() + CUT_TIMEOUT).await;
         }
     }
 

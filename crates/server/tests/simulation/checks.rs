@@ -209,7 +209,8 @@ impl World {
                 let is_new =
                     |id| self.serving(id, partition).is_some_and(|r| r.applied() == state.newest());
                 let placement = state.placement(partition).unwrap();
-                placement.moving.is_none() && placement.keepers().map(|it| it.0 as usize).all(is_new)
+                placement.moving.is_none()
+                    && placement.keepers().map(|it| it.0 as usize).all(is_new)
             })
         };
         self.until("every replica has every write", is_whole).await;

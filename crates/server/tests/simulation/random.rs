@@ -29,7 +29,8 @@ struct Crowd {
     has_readers: bool,
 }
 
-const SCATTERED: Crowd = Crowd { writers: 3, share_a_gateway: false, free_mib: None, has_readers: false };
+const SCATTERED: Crowd =
+    Crowd { writers: 3, share_a_gateway: false, free_mib: None, has_readers: false };
 const TOGETHER: Crowd = Crowd { writers: 6, share_a_gateway: true, ..SCATTERED };
 /// No write gives this node a row.
 const NOBODY: i64 = 1 << 40;

@@ -247,7 +247,7 @@ impl Process {
                             after,
                             zone: None,
                             versions: shoal_protocol::version::Versions::own(),
-                            memory_bytes: 0,
+                            memory_bytes: shoal_graph::Memory::AMPLE.total_bytes,
                         },
                         deadline,
                     )
