@@ -5,8 +5,9 @@
 //! more servers than partitions, each server is filled up with readers to the number of replicas that it
 //! has [offered](crate::Command::Offer) to hold, its *places*.
 //!
-//! An empty server takes a *band*, which is a run of consecutive partitions. Many servers take the same
-//! band, so a round needs one call for each band, however many servers there are.
+//! An empty server takes a *band*, which is a run of consecutive partitions. So a round needs about one
+//! call for every three partitions, however many servers there are. Bands overlap, so that clients can shift
+//! work from slow servers to any others. With separate bands, the slowest would set everyone's pace.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -170,18 +171,25 @@ impl<'a> Copies<'a> {
         }
     }
 
-    /// The band with the fewest replicas, and of those the one with the fewest in this server's zone.
+    /// The band with the fewest replicas. Of those it takes one that leaves no gap too narrow for a band,
+    /// then one that few servers have, and then one with few replicas in this server's zone.
     fn neediest_band(&self, server: ServerId, width: usize) -> impl Iterator<Item = usize> + use<> {
         let (partitions, zone) = (self.counts.len(), self.layout.zone(server));
         let band = move |first: usize| (first..first + width).map(move |at| at % partitions);
-        let first = (0..partitions).min_by_key(|&first| {
+        let mut takers = vec![0; partitions];
+        for Held { voters, readers } in self.held.values() {
+            let has = |at| voters.contains(&at) || readers.contains(&at);
+            let firsts = voters.iter().chain(readers).filter(|&&first| band(first).all(has));
+            firsts.for_each(|&first| takers[first] += 1);
+        }
+        let sum = |first| band(first).map(|at| self.counts[at]).sum::<usize>();
+        let least = (0..partitions).map(sum).min();
+        let first = (0..partitions).filter(|&it| Some(sum(it)) == least).min_by_key(|&first| {
+            let mut before =
+                (1..partitions).map(|by| self.counts[(first + partitions - by) % partitions]);
+            let gap = before.position(|count| count > self.counts[first]).unwrap_or(0);
             let in_zone: usize = band(first).filter_map(|at| self.in_zone.get(&(zone, at))).sum();
-            // If bands do not divide the partitions, each goes on where the last one ended.
-            let is_aligned = match partitions % width {
-                0 => first % width == 0,
-                _ => self.counts[(first + partitions - 1) % partitions] > self.counts[first],
-            };
-            (band(first).map(|at| self.counts[at]).sum::<usize>(), !is_aligned, in_zone)
+            (gap % width != 0, takers[first], in_zone)
         });
         band(first.unwrap_or(0))
     }
@@ -189,10 +197,11 @@ impl<'a> Copies<'a> {
     /// Whether a server has only readers, and would even out the replicas by taking another band.
     fn is_surplus(&self, server: ServerId) -> bool {
         let Held { voters, readers } = &self.held[&server];
-        let own = readers.iter().map(|&at| self.counts[at]).min().unwrap_or(0);
-        voters.is_empty()
-            && self.counts.iter().any(|&count| count + 2 <= own)
-            && self.neediest_band(server, readers.len()).all(|at| self.counts[at] + 2 <= own)
+        let others = |at: usize| self.counts[at] - usize::from(readers.contains(&at));
+        let (partitions, own) =
+            (self.counts.len(), readers.iter().copied().map(others).sum::<usize>());
+        let band = |first: usize| (first..first + readers.len()).map(|at| others(at % partitions));
+        voters.is_empty() && (0..partitions).any(|first| band(first).sum::<usize>() < own)
     }
 
     /// Lets a server begin to copy these partitions, unless too many are copying one of them.

@@ -128,7 +128,8 @@ impl<'a> Spread<'a> {
     }
 
     /// The move of a partition's replica to the target that suits it best. A reader of the partition has
-    /// nothing to copy, and of those the best is one that votes beside the same servers already.
+    /// nothing to copy, and of those the best is one that votes beside the same servers already, or that
+    /// can take the most of what `from` holds.
     pub fn replace(
         &self,
         partition: PartitionId,
@@ -142,7 +143,10 @@ impl<'a> Spread<'a> {
         let targets = targets.iter().rev().copied().filter(|to| !replicas.contains(to));
         let to = targets.min_by_key(|&to| {
             let (load, shared) = (self.load(to), self.shared(to, replicas));
-            let as_reader = is_ready_at(placement, to).then_some(shared);
+            let leaves = |it: &&Placement| from.is_some_and(|from| it.replicas.contains(&from));
+            let could_take =
+                || self.placements.iter().filter(leaves).filter(|it| is_ready_at(it, to));
+            let as_reader = is_ready_at(placement, to).then(|| (shared, could_take().count()));
             let is_full = load >= self.ceiling && as_reader.is_none();
             (is_full, self.in_zone_of(to, replicas, from), Reverse(as_reader), load, shared)
         })?;

@@ -51,6 +51,8 @@ const MAX_SLOWNESS: f32 = 16.0;
 /// estimated cost by this fraction. The count is old by the time that it is used. With a greater
 /// fraction, all clients would switch at once to the server that last seemed idle, and overload it.
 const CROWDING: f32 = 0.05;
+/// The same for a partition with readers. Clients keep to different ones, and so do not all switch to one.
+const CROWDING_AMONG_MANY: f32 = 0.25;
 /// Batches of fewer nodes are too small to measure how fast a client is being served, and are ignored
 /// for that.
 const LARGE_BATCH_NODES: usize = 20_000;
@@ -178,13 +180,19 @@ impl Health {
     }
 
     pub(crate) fn opinion(&self, server: ServerId, now: Instant) -> Opinion {
+        self.opinion_among(server, false, now)
+    }
+
+    /// The opinion of one of a partition's replicas, of which there may be `many`.
+    pub(crate) fn opinion_among(&self, server: ServerId, many: bool, now: Instant) -> Opinion {
+        let crowding = if many { CROWDING_AMONG_MANY } else { CROWDING };
         let record = self.servers.get(&server).copied().unwrap_or_default();
         let host_price =
             if record.location == Location::Local { 1.0 } else { self.hosts.price(server) };
         Opinion {
             // The recorded slowness is 1 for a server that takes twice the usual time. Times vary so
             // much by chance that anything below that is ignored.
-            slowness: record.slowness(now).max(1.0) * (1.0 + CROWDING * record.busy) * host_price,
+            slowness: record.slowness(now).max(1.0) * (1.0 + crowding * record.busy) * host_price,
             host_price,
             avoided: record.avoided_until.is_some_and(|until| now < until),
             seems_down: record.silences >= DOWN_AFTER,

@@ -137,7 +137,12 @@ impl Servers {
         for (id, server) in each.iter_mut().enumerate().filter(|_| scenario.has_readers) {
             let is_voter = id < 3 * bands;
             let band = if is_voter { id / 3 } else { (id + id / bands) % bands };
-            for at in 3 * band..scenario.partitions.min(3 * band + 3) {
+            let (first, count) = (3 * band, scenario.partitions);
+            let (first, end) = match is_voter {
+                true => (first, count.min(first + 3)),
+                false => (first + id / bands % 3, first + id / bands % 3 + count.min(3)),
+            };
+            for at in (first..end).map(|at| at % count) {
                 server.partitions.push(PartitionId(at as u32));
                 let kind = if is_voter { &mut placement } else { &mut readers };
                 kind[at].push(ServerId(id as u32));

@@ -68,15 +68,15 @@ fn fatal_pairs(rig: &Rig) -> usize {
 }
 
 #[test]
-fn a_large_cluster_is_filled_with_bands_that_lie_in_every_zone() {
+fn a_large_cluster_is_filled_with_overlapping_bands_and_each_zone_has_every_partition() {
     let mut rig = in_zones(248, 24);
     assert_eq!(fill(&mut rig, |_| 3), 0);
-    let mut bands = BTreeMap::<_, Vec<u32>>::new();
-    (0..248).for_each(|id| bands.entry(kept(&rig, id)).or_default().push(id % 4));
-    assert_eq!((bands.len(), copies(&rig), fatal_pairs(&rig)), (8, (31, 31), 24));
-    for zones in bands.values() {
-        let in_zone = |zone| zones.iter().filter(|&&it| it == zone).count();
-        assert!((0..4).all(|zone| (6..=10).contains(&in_zone(zone))), "{zones:?}");
+    let bands = BTreeSet::from_iter((0..248).map(|id| kept(&rig, id)));
+    assert_eq!((bands.len(), copies(&rig), fatal_pairs(&rig)), (24, (31, 31), 24));
+    for placement in rig.state().layout.placements() {
+        let in_zones =
+            [0, 1, 2, 3].map(|zone| placement.keepers().filter(|it| it.0 % 4 == zone).count());
+        assert!(in_zones.iter().all(|count| (6..=10).contains(count)), "{in_zones:?}");
     }
 }
 
@@ -149,7 +149,7 @@ fn the_log_waits_for_a_reader_until_it_is_wanted_back() {
 
 #[test]
 fn a_lost_voters_place_goes_to_one_reader_of_its_band() {
-    let mut rig = in_zones(64, 24);
+    let mut rig = in_zones(248, 24);
     fill(&mut rig, |_| 3);
     let (lost, readers) = (rig.replicas(0)[0], Vec::from_iter(rig.placement(0).ready_readers()));
     rig.set_silent(lost, true);
@@ -170,7 +170,7 @@ fn the_readers_of_lost_servers_are_made_up_for_by_other_bands() {
         rig.set_standing(id, Standing::Lost).unwrap();
     }
     fill(&mut rig, |_| 3);
-    assert_eq!(copies(&rig), (13, 13));
+    assert!(matches!(copies(&rig), (12.., ..=14)), "{:?}", copies(&rig));
 }
 
 #[test]

@@ -23,9 +23,9 @@ pub const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
 /// lower one limits the number of small calls in flight. The upper one is about the most that a
 /// server's send buffer lets one reply have in flight.
 const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
-/// Of a partition with more replicas, a client keeps to this many, and so needs few connections. Fewer
-/// would spread the clients less evenly, and leave each too little choice when one is busy.
-const FAVORITES: usize = 6;
+/// Of a partition with more replicas, a client keeps to this many, and so needs few connections. With
+/// more, what it knows of how busy each is would be too old to choose by.
+const FAVORITES: usize = 4;
 /// Once this many readers have failed, refused or been late with a piece, it goes to the voters. Only those can show that
 /// the read cannot succeed.
 const READERS_TRIED: usize = 2;
@@ -221,13 +221,14 @@ impl Round {
         partition: PartitionId,
         cx: &Context,
     ) -> Vec<Candidate> {
+        let has_readers = cx.map.readers.get(partition.index()).is_some_and(|it| !it.is_empty());
         let usable = replicas.filter(|&server| {
             self.setbacks.get(&(partition, server)).is_none_or(|it| cx.now >= it.until)
                 && self.call(server).is_none_or(|call| !call.late)
         });
         let mut candidates = Vec::from_iter(usable.map(|server| Candidate {
             server,
-            opinion: cx.health.opinion(server, cx.now),
+            opinion: cx.health.opinion_among(server, has_readers, cx.now),
             heard: self.terms.evidence.has_heard(server),
         }));
         if candidates.iter().any(|it| !it.opinion.avoided) {
