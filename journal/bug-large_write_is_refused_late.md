@@ -47,3 +47,6 @@ although with that server two of six refusals took 18 s on a busy machine.
 
 **On format 11** the header `shoal-new-nodes` is gone, since a full gateway asks its neighbors itself. Both scripts still fail, at a load of about 110: the first with 1.6 to 26 s, and the second with 2.9 to 9.7 s.
 A gateway had also begun to refuse an unread write for good by its counts alone, which kept a full window's clock from following that writer. Such a write is now told that memory is full, as it was before.
+
+**Since then.** [A write has one reservation](write-overload.md), and a full gateway asks four others about their room. So a write is looked up by one gateway, and the header `shoal-new-nodes` is gone.
+On a machine with a load of about 100, ten of twelve refusals in the first script took 1.6 to 2.0 s, and the others 5.8 and 7.9 s. Those of the second took 1.1 to 3.2 s, against its limit of 3. Both still say `BUG`.
