@@ -186,8 +186,8 @@ impl Client {
         read: impl Fn(Reader, Wanted) -> Result<T, Error>,
     ) -> Result<T, Error> {
         let reader = |deadline| self.reader_until(deadline);
-        let (ids, too_new) = match read(reader(deadline), Wanted::Newest(self.seen())) {
-            Err(Error::UnknownNode { ids, too_new }) => (ids, too_new),
+        let (ids, too_new, node_type) = match read(reader(deadline), Wanted::Newest(self.seen())) {
+            Err(Error::UnknownNode { ids, too_new, node_type }) => (ids, too_new, node_type),
             outcome => return self.hand_over(outcome?),
         };
         let soon = deadline.within(SECOND_LOOK);
@@ -202,7 +202,7 @@ impl Client {
                     Err(error) if self.options().max_lag.is_some() => return Err(error),
                     Err(_) => {}
                 }
-                Err(Error::UnknownNode { ids, too_new })
+                Err(Error::UnknownNode { ids, too_new, node_type })
             }
         }
     }

@@ -44,8 +44,8 @@ pub struct NodesPart {
     /// If the graph drops idle nodes: the ids in this share of the directory whose nodes get a row or
     /// an edge, each with the time of that row or edge.
     pub active_ids: Vec<(NodeId, Time)>,
-    /// If such a graph is directed: this partition's nodes that are an edge's source, each with the
-    /// edge's time.
+    /// In such a graph: this partition's nodes that are an end of an edge whose time their lists do not get, each
+    /// with that time. The source of a directed edge is one.
     pub active_sources: Vec<(Handle, Time)>,
     /// More `active_ids`, each of which counts only if the node with that handle is new.
     pub active_if_new: Vec<(Handle, NodeId, Time)>,
@@ -98,10 +98,10 @@ impl NodesPart {
 }
 
 impl RowsPart {
-    /// The bytes that a write's parts have for this many rows.
-    pub fn bytes_for(schema: &Schema, rows: usize) -> usize {
+    /// The bytes that a write's parts have for this many rows, whose features take so many together.
+    pub fn bytes_for(schema: &Schema, rows: usize, feature_bytes: usize) -> usize {
         let times = schema.timed.map_or(0, |_| 2 * size_of::<Time>());
-        rows * (size_of::<Handle>() + schema.row_bytes() + times)
+        rows * (size_of::<Handle>() + times) + feature_bytes
     }
 }
 

@@ -1,7 +1,7 @@
 //! The errors that users see. Each kind tells the caller what to do next.
 
 use prost::Message;
-use shoal_types::PartitionId;
+use shoal_types::{PartitionId, Schema, TableId};
 use tonic::{Code, Status};
 
 use crate::proto::Failure;
@@ -38,12 +38,14 @@ pub enum Error {
     #[error("{0}")]
     ChangeInDoubt(String),
     /// The epoch does not hold these nodes, or they did not exist yet at the requested time.
-    #[error("{}", describe_unknown(ids, too_new.as_deref()))]
+    #[error("{}", describe_unknown(node_type, ids, too_new.as_deref()))]
     UnknownNode {
         /// The nodes' ids.
         ids: Vec<i64>,
         /// Set if the nodes exist, but were created after the requested time. It describes the first of them.
         too_new: Option<Box<TooNew>>,
+        /// The name of their type. It is empty in a graph without types.
+        node_type: Box<str>,
     },
     /// The epoch is past retention and not pinned.
     #[error("{0}")]
@@ -111,10 +113,11 @@ pub struct TooNew {
     pub created: String,
 }
 
-fn describe_unknown(ids: &[i64], too_new: Option<&TooNew>) -> String {
+fn describe_unknown(node_type: &str, ids: &[i64], too_new: Option<&TooNew>) -> String {
+    let node = if node_type.is_empty() { "node".into() } else { format!("{node_type:?} node") };
     let Some((TooNew { requested, created }, (id, others))) = too_new.zip(ids.split_first()) else {
         return format!(
-            "the graph has no node {}: check the id and the epoch, or create the node first",
+            "the graph has no {node} {}: check the id and the epoch, or create the node first",
             some_of(ids)
         );
     };
@@ -123,7 +126,7 @@ fn describe_unknown(ids: &[i64], too_new: Option<&TooNew>) -> String {
         _ => format!(" The same goes for {}.", some_of(others)),
     };
     format!(
-        "node {id} is newer than the requested time: it was created at {created}, and was requested \
+        "{node} {id} is newer than the requested time: it was created at {created}, and was requested \
          as of {requested}.{others} Use a later time, or give the loader skip_unknown=True"
     )
 }
@@ -165,7 +168,16 @@ impl Error {
 
     /// An [`Error::UnknownNode`] for nodes that the epoch does not hold.
     pub fn unknown(ids: Vec<i64>) -> Self {
-        Self::UnknownNode { ids, too_new: None }
+        Self::UnknownNode { ids, too_new: None, node_type: "".into() }
+    }
+
+    /// If this is about unknown nodes, says which type they have.
+    #[must_use]
+    pub fn of_type(mut self, schema: &Schema, table: TableId) -> Self {
+        if let (Self::UnknownNode { node_type, .. }, Some(nodes)) = (&mut self, schema.type_of(table)) {
+            *node_type = nodes.name.as_str().into();
+        }
+        self
     }
 
     /// Whether this is an [`Error::UnknownNode`] whose ids a gRPC status may have cut short.
@@ -201,7 +213,7 @@ impl Error {
     pub fn from_status(status: &Status) -> Option<Self> {
         let failure = Failure::decode(status.details()).ok()?;
         let (kind, lack) = (failure.kind(), failure.lack());
-        let Failure { message, partitions, ids, key, everywhere, clock_follows, .. } = failure;
+        let Failure { message, partitions, ids, key, node_type, everywhere, clock_follows, .. } = failure;
         let full =
             |resource| Lack::Full(Full { resource, is_everywhere: everywhere, clock_follows });
         Some(match kind {
@@ -218,7 +230,7 @@ impl Error {
             },
             Kind::WriteInDoubt => Self::WriteInDoubt { key, cause: message },
             Kind::ChangeInDoubt => Self::ChangeInDoubt(message),
-            Kind::UnknownNode => Self::unknown(ids),
+            Kind::UnknownNode => Self::UnknownNode { ids, too_new: None, node_type: node_type.into() },
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
             Kind::InvalidArgument if lack == failure::Lack::TooLarge => Self::TooLarge(message),
@@ -253,7 +265,8 @@ impl From<Error> for Status {
                 (failure.key, failure.message) = (key, cause);
                 (Code::Unknown, Kind::WriteInDoubt)
             }
-            Error::UnknownNode { ids, .. } => {
+            Error::UnknownNode { ids, node_type, .. } => {
+                failure.node_type = node_type.into();
                 failure.ids = ids.into_iter().take(ITEMS_SENT).collect();
                 (Code::NotFound, Kind::UnknownNode)
             }

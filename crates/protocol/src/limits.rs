@@ -96,6 +96,18 @@ impl crate::proto::WriteRequest {
         }
         Ok(bytes)
     }
+
+    /// How many edges and how many rows it has, of all types.
+    pub fn counts(&self) -> (usize, usize) {
+        let edges = self.edges.iter().map(|it| it.src.len()).sum::<usize>() + self.src.len();
+        (edges, self.nodes.iter().map(|it| it.ids.len()).sum::<usize>() + self.ids.len())
+    }
+
+    /// Every `time` and `row_time` in it.
+    pub fn times(&self) -> impl Iterator<Item = &i64> + Clone {
+        let of_edges = self.edges.iter().flat_map(|it| &it.time).chain(&self.time);
+        of_edges.chain(self.nodes.iter().flat_map(|it| &it.row_time)).chain(&self.row_time)
+    }
 }
 
 /// The most graphs in one cluster.

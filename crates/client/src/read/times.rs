@@ -84,7 +84,7 @@ impl Steps<'_> {
         let mut ids: Vec<i64> = unborn.map(|at| ids[at]).collect();
         ids.sort_unstable();
         ids.dedup();
-        Err(Error::UnknownNode { ids, too_new: Some(too_new.into()) }.into())
+        Err(Error::UnknownNode { ids, too_new: Some(too_new.into()), node_type: "".into() }.into())
     }
 
     /// The row of each given node as of its time.

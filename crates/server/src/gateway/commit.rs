@@ -49,7 +49,7 @@ impl Gateway {
             urgent: self.traffic.is_urgent(),
             bookmark: name.bookmark.clone(),
             times: name.times,
-            groups: Vec::new(),
+            groups: split.row_tables.clone(),
         };
         let command = self.list(commit, split, deadline).await?;
         job.rows.attempt = Some((attempt.write, split.with_rows.clone()));

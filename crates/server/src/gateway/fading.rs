@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use shoal_catalog::{Listing, State};
-use shoal_types::{Handle, NodeId, Schema, Time};
+use shoal_types::{Handle, Node, Schema, Time};
 
 use super::locate::Answer;
 
@@ -44,10 +44,10 @@ pub(super) fn among(
     schema: &Schema,
     state: &State,
     clock: Time,
-    ids: &[NodeId],
+    ids: &[Node],
     answers: &[Answer],
     is_quick: bool,
-) -> BTreeMap<NodeId, Fading> {
+) -> BTreeMap<Node, Fading> {
     let Some(window) = schema.timed.and_then(|it| it.window).filter(|_| schema.drops_idle()) else {
         return BTreeMap::new();
     };

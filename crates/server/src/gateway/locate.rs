@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_catalog::State;
 use shoal_protocol::{Error, ServerId};
-use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, Time};
+use shoal_types::{Epoch, Handle, Node, PartitionId, Schema, Time};
 use tokio::time::{Instant, timeout_at};
 
 use super::no_majority;
@@ -110,7 +110,7 @@ impl Directory {
     pub async fn locate(
         &self,
         schema: &Schema,
-        ids: &[NodeId],
+        ids: &[Node],
         at_least: Epoch,
         deadline: Instant,
     ) -> Result<Vec<Answer>, Error> {
@@ -124,7 +124,7 @@ impl Directory {
     async fn locate_some(
         &self,
         schema: &Schema,
-        ids: &[NodeId],
+        ids: &[Node],
         at_least: Epoch,
         deadline: Instant,
     ) -> Result<Vec<Answer>, Error> {
@@ -296,11 +296,11 @@ impl Open {
     }
 }
 
-fn by_shard(schema: &Schema, ids: &[NodeId]) -> BTreeMap<PartitionId, Open> {
+fn by_shard(schema: &Schema, ids: &[Node]) -> BTreeMap<PartitionId, Open> {
     let owners = schema.owners();
     let mut places = vec![Vec::new(); schema.partitions as usize];
     for (place, &id) in ids.iter().enumerate() {
-        places[owners.shard_of(id).index()].push(place);
+        places[owners.shard_of(id.id).index()].push(place);
     }
     let asked = (0..).map(PartitionId).zip(places).filter(|(_, places)| !places.is_empty());
     asked.map(|(shard, places)| (shard, Open { places, ..Open::default() })).collect()

@@ -1,6 +1,6 @@
 //! The gateway: any server takes a write, and carries it through to its acknowledgement.
 //!
-//! A write waits in the [`queue`], and [`request`] validates it. It then takes five steps:
+//! A write waits in the [`queue`], and [`request`] validates it and matches its [`runs`] to the graph's tables. It then takes five steps:
 //!
 //! 1. [`resolve`] asks the directory where its nodes live.
 //! 2. [`placing`] chooses partitions for those that it creates.
@@ -53,6 +53,7 @@ mod resolved;
 mod room;
 mod rounds;
 mod row_order;
+mod runs;
 mod sizes;
 mod split;
 mod stalled;
@@ -215,7 +216,13 @@ impl Gateway {
         let (bytes, deadline) = (request.checked_size()?, call.deadline);
         let admission = async {
             let ticket = self.queue.enter(call, bytes, self.free_memory()).await?;
-            let schema = self.schema(deadline).await?;
+            let mut schema = self.schema(false, deadline).await?;
+            // This server may not have heard yet that they were added. If they were dropped, the write may still
+            // have been committed before.
+            if runs::check_features(&request, &schema).is_err() {
+                schema = self.schema(true, deadline).await?;
+                runs::check_features(&request, &schema).map_err(Error::InvalidArgument)?;
+            }
             // This asks only for the memory to finish reading the write, so that a full server can still
             // acknowledge one that was committed before.
             Ok((ticket, schema, self.reserve(room::to_check(&request, bytes), deadline).await?))
@@ -228,7 +235,7 @@ impl Gateway {
                 return Err(self.turn_away(key, refusal, deadline).await);
             }
         };
-        let only_adds_nodes = request.keep_rows && request.src.is_empty();
+        let only_adds_nodes = request.keep_rows && request.counts().0 == 0;
         if !only_adds_nodes && self.ports().catalog.named_graph().is_some() {
             return Err(Error::InvalidArgument(HOLDS_NAMES.into()));
         }
@@ -251,12 +258,12 @@ impl Gateway {
         mut write: Write,
     ) -> Result<Ack, Error> {
         self.check_times(job).await?;
-        let (given, deadline) = (Counts::of(&write, job.bytes), job.call.deadline);
+        let (given, deadline) = (Counts::of(&write, job.bytes, &job.schema), job.call.deadline);
         loop {
             let began = Instant::now();
             let room = self.reserve(given.price(&job.schema), deadline).await?;
             let resolved = self.resolve(job, &write, given.bytes).await?;
-            job.bytes = given.bytes + resolved.zero_rows * job.schema.row_bytes();
+            job.bytes = given.bytes + resolved.zero_bytes;
             ticket.grow(job.bytes, self.free_memory()).await?;
             let room = self.raise(room, given.with(&resolved).price(&job.schema), job.call).await?;
 
@@ -317,9 +324,10 @@ impl Gateway {
         })
     }
 
-    async fn schema(&self, deadline: Instant) -> Result<Schema, Error> {
+    /// The graph's schema. Unless `is_newest`, it may lack the latest changes to the groups of features.
+    async fn schema(&self, is_newest: bool, deadline: Instant) -> Result<Schema, Error> {
         let mut state = self.ports().state();
-        if state.newest() < Epoch::IMPORT {
+        if is_newest || state.newest() < Epoch::IMPORT {
             let newest = self.ports().catalog.newest_epoch(deadline).await?;
             let heard = self.ports().state_where(|state| state.newest() >= newest);
             state = timeout_at(deadline, heard).await.map_err(|_| out_of_touch())?;

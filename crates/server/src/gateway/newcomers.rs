@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 
 use shoal_catalog::{Ack, State, Unsettled, WriteId};
-use shoal_types::{Handle, NodeId, Time};
+use shoal_types::{Handle, Node, Settlement, Time};
 
 use super::locate::Found;
 
@@ -28,19 +28,19 @@ struct Newcomer {
 
 #[derive(Default)]
 pub(super) struct Newcomers {
-    young: HashMap<NodeId, Newcomer>,
-    old: HashMap<NodeId, Newcomer>,
+    young: HashMap<Node, Newcomer>,
+    old: HashMap<Node, Newcomer>,
 }
 
 impl Newcomers {
     /// Returns the handle of a recently created node, and a time no later than its latest row or edge.
     /// It works only if the log in `state` has the write that created it.
-    pub fn get(&self, id: NodeId, state: &State) -> Option<Found> {
+    pub fn get(&self, id: Node, state: &State) -> Option<Found> {
         let Newcomer { unborn, write, ack } = self.young.get(&id).or_else(|| self.old.get(&id))?;
         // If the write was a repeat of one that had been committed, it was acknowledged but is not in
         // the log under this name.
         let record = state.log.record(ack.epoch)?.writes.iter().find(|it| it.write == *write)?;
-        let handle = shoal_types::Settlement::of(&record.nodes, shoal_types::TableId::NODES)
+        let handle = Settlement::of(&record.nodes, id.table)
             .handle(*unborn, state.schema()?.owners());
         let drops_idle = state.schema()?.drops_idle();
         let active = ack.clock.filter(|_| drops_idle).unwrap_or(Time::MAX);
@@ -60,7 +60,7 @@ impl Newcomers {
         }
         let newcomer = |node: &Unsettled| {
             let (home, place) = node.unborn.filter(|_| node.is_refreshed)?;
-            Some((node.id, Newcomer { unborn: Handle::unborn(home, place), write, ack }))
+            Some((node.node(), Newcomer { unborn: Handle::unborn(home, place), write, ack }))
         };
         self.young.extend(nodes.filter_map(newcomer).take(GENERATION));
     }

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, Digest, Homes, Listing, Outcome};
 use shoal_protocol::Error;
-use shoal_types::{NodeId, PartitionId, Schema};
+use shoal_types::{Node, PartitionId, Schema};
 use tokio::time::Instant;
 
 use super::request::Write;
@@ -71,7 +71,7 @@ impl Gateway {
         deadline: Instant,
     ) -> Result<(), Error> {
         let mut wanted: Homes =
-            created.iter().map(|&id| id.into()).zip(homes.iter().copied()).collect();
+            created.iter().copied().zip(homes.iter().copied()).collect();
         wanted.sort_unstable();
         let claim =
             |homes: &[_]| Command::Claim { key, homes: Arc::new(homes.into()), looked: *looked };
@@ -84,7 +84,7 @@ impl Gateway {
             changed.extend(homes);
         }
         for (id, home) in created.iter().zip(homes) {
-            *home = changed.get(&(*id).into()).copied().unwrap_or(*home);
+            *home = changed.get(id).copied().unwrap_or(*home);
         }
         Ok(())
     }
@@ -104,8 +104,8 @@ const GENERATION_NODES: usize = 1 << 17;
 /// The partitions that this gateway's latest writes chose for their new nodes.
 #[derive(Default)]
 pub(super) struct Choices {
-    young: HashMap<NodeId, PartitionId>,
-    old: HashMap<NodeId, PartitionId>,
+    young: HashMap<Node, PartitionId>,
+    old: HashMap<Node, PartitionId>,
     young_since: Option<Instant>,
 }
 
@@ -143,7 +143,7 @@ pub(super) fn place(
         return Vec::new();
     }
     let (owners, ids) = (schema.owners(), write.ids());
-    let index: HashMap<NodeId, usize> = created.iter().copied().zip(0..).collect();
+    let index: HashMap<Node, usize> = created.iter().copied().zip(0..).collect();
     // For each new node, list its neighbors in the order of the edges, each as an index into the
     // write's ids.
     let mut neighbors = vec![Vec::new(); created.len()];
@@ -178,7 +178,7 @@ pub(super) fn place(
         let partition = hint(node)
             .filter(has_room)
             .or_else(|| commonest(votes))
-            .or(Some(owners.shard_of(created[node])).filter(has_room))
+            .or(Some(owners.shard_of(created[node].id)).filter(has_room))
             .unwrap_or_else(|| smallest(&sizes));
         sizes[partition.index()] += 1;
         chosen[node] = Some(partition);

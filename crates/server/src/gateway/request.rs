@@ -1,18 +1,19 @@
 //! Validates a write before any other server is asked about it.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::OnceLock;
 
-use bytes::Bytes;
 use shoal_catalog::{BookmarkMove, Digest, WriteTimes};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::{self, WriteRequest};
-use shoal_types::{NodeId, Schema, Time};
+use shoal_types::{Node, NodeId, Schema, TableId, Time};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
-use super::row_order::{RowOrder, check_sequence_times};
+use super::row_order::RowOrder;
+use super::runs::{EdgeRun, RowRun, Runs, check_hints};
 use super::times::Times;
 
 /// A write that is well formed.
@@ -20,19 +21,20 @@ pub(crate) struct Write {
     key: String,
     call: u64,
     bookmark: Option<BookmarkMove>,
-    /// The edges' `src`, then their `dst`, then the ids of the rows.
-    ids: Vec<NodeId>,
+    /// The edges' `src`, then their `dst`, then the nodes of the rows.
+    ids: Vec<Node>,
     edges: usize,
+    pub edge_runs: Vec<EdgeRun>,
+    pub row_runs: Vec<RowRun>,
     pub row_order: RowOrder,
-    pub x: Bytes,
     pub times: Times,
     /// Whether a node that an edge names, and that neither exists nor has a row here, is created with a
     /// row of zeros.
     pub creates_missing: bool,
     /// The writer's placement hints. A hint names a node whose partition another node should share if
-    /// it is new. The three lists are for the edges' `src`, for their `dst` and for the rows, and each
-    /// is either empty or has one hint for each of those.
-    near: [Vec<i64>; 3],
+    /// it is new. Each comes with the index in `ids` of the node that it is for. The hints for rows come first,
+    /// and then those for edges, in their order.
+    pub hints: Vec<(usize, Node)>,
     /// Whether nodes that exist already keep their rows, so that the write's rows are used only for new
     /// nodes.
     pub keeps_rows: bool,
@@ -61,83 +63,49 @@ impl Name {
 
 impl Write {
     pub fn check(mut request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
-        if schema.is_typed() || !(request.nodes.is_empty() && request.edges.is_empty()) {
-            return invalid("this release cannot write types or named features".into());
+        let ends = [request.src.len(), request.dst.len()];
+        let mut known = request.nodes.iter().map(|it| &it.row_known_at).chain([&request.row_known_at]);
+        if schema.timed.is_some() && request.sequence.is_none() && known.any(|it| !it.is_empty()) {
+            return invalid("only a sequence can have row_known_at".into());
         }
-        if schema.timed.is_some() {
-            check_sequence_times(&request)?;
+        let mut runs = Runs::take(&mut request, schema)?;
+        let times = Times::take(&mut runs, schema);
+        let Runs { edges: edge_runs, rows: row_runs, ids, near, .. } = runs;
+        let WriteRequest { key, bookmark, src_near, dst_near, sequence, .. } = request;
+        if let Some(sequence) = sequence.as_ref().filter(|_| schema.timed.is_some()) {
+            times.check_sequence(&sequence.edges_before).map_err(Error::InvalidArgument)?;
         }
-        let times = Times::take(&mut request, schema)?;
-        let WriteRequest {
-            key,
-            src,
-            dst,
-            ids: rows,
-            x,
-            bookmark,
-            create_missing: creates_missing,
-            near,
-            src_near,
-            dst_near,
-            keep_rows: keeps_rows,
-            ids_have_names,
-            sequence,
-            call,
-            ..
-        } = request;
         let bookmark = bookmark.map(check_bookmark).transpose()?;
         if key.is_empty() || key.len() > MAX_NAME_BYTES {
             return invalid(format!("a write's key must have from 1 to {MAX_NAME_BYTES} bytes"));
         }
-        if src.len() != dst.len() {
-            let (src, dst) = (src.len(), dst.len());
-            return invalid(format!(
-                "src has {src} ids and dst {dst}: give both ends of each edge"
-            ));
-        }
-        if rows.len().checked_mul(schema.row_bytes()) != Some(x.len()) {
-            return invalid(format!(
-                "x has {} bytes for {} ids: give each a row of {} {:?} features",
-                x.len(),
-                rows.len(),
-                schema.dim(),
-                schema.dtype()
-            ));
-        }
-        for (name, hints, ids) in
-            [("src_near", &src_near, &src), ("dst_near", &dst_near, &dst), ("near", &near, &rows)]
-        {
-            if !hints.is_empty() && hints.len() != ids.len() {
-                let (hints, ids) = (hints.len(), ids.len());
-                return invalid(format!(
-                    "{name} has {hints} values for {ids} ids: give each one, or -1"
-                ));
-            }
-        }
-        let ids: Vec<NodeId> =
-            [&src, &dst, &rows].into_iter().flatten().map(|&id| NodeId(id)).collect();
-        if let Some(id) = ids.iter().find(|id| id.0 < 0) {
-            return invalid(format!("{id} is not a node's id: ids are never negative"));
-        }
-        let row_order = RowOrder::new(&ids, src.len(), &times.rows, sequence)?;
+        check_hints("src_near", src_near.len(), ends[0]).map_err(Error::InvalidArgument)?;
+        check_hints("dst_near", dst_near.len(), ends[1]).map_err(Error::InvalidArgument)?;
+        let edges = edge_runs.last().map_or(0, |run| run.places.end);
+        let of_edge = |edge| [(edge, src_near.get(edge)), (edges + edge, dst_near.get(edge))];
+        let of_edges = (0..src_near.len().max(dst_near.len())).flat_map(of_edge);
+        let of_edges =
+            of_edges.filter_map(|(at, hint)| Some((at, NodeId(*hint.filter(|&&id| id >= 0)?).into())));
+        let of_rows = near.into_iter().map(|(place, hint)| (2 * edges + place, hint));
         Ok(Self {
             key,
-            call,
+            call: request.call,
             bookmark,
+            row_order: RowOrder::new(&ids, (edges, &row_runs), &times.rows, sequence)?,
             ids,
-            edges: src.len(),
-            row_order,
-            x,
+            edges,
+            edge_runs,
+            row_runs,
             times,
-            creates_missing,
-            near: [src_near, dst_near, near],
-            keeps_rows,
-            ids_have_names,
+            creates_missing: request.create_missing,
+            hints: of_rows.chain(of_edges).collect(),
+            keeps_rows: request.keep_rows,
+            ids_have_names: request.ids_have_names,
             contents: OnceLock::new(),
         })
     }
 
-    pub fn ids(&self) -> &[NodeId] {
+    pub fn ids(&self) -> &[Node] {
         &self.ids
     }
 
@@ -154,24 +122,25 @@ impl Write {
         2 * self.edges..self.ids.len()
     }
 
-    /// The placement hints. Each comes with the index in [`Write::ids`] of the node that it is for. The
-    /// hints for rows come first, and then those for edges, in their order.
-    pub fn hints(&self) -> impl Iterator<Item = (usize, NodeId)> {
-        let [src, dst, rows] = &self.near;
-        let of_edge = |edge| [(edge, src.get(edge)), (self.edges + edge, dst.get(edge))];
-        let of_edges = (0..src.len().max(dst.len())).flat_map(of_edge);
-        let all = self.rows().zip(rows.iter().map(Some)).chain(of_edges);
-        all.filter_map(|(place, hint)| Some((place, NodeId(*hint.filter(|&&id| id >= 0)?))))
+    /// The tables that it gives rows, ascending.
+    pub fn row_tables(&self) -> Vec<TableId> {
+        let tables = self.row_runs.iter().flat_map(|run| &run.tables).map(|it| it.0);
+        BTreeSet::from_iter(tables).into_iter().collect()
+    }
+
+    /// Whether it may create a node of this type. One that has string ids must have been given its own.
+    pub fn may_create(&self, schema: &Schema, nodes: TableId) -> bool {
+        self.ids_have_names || schema.type_of(nodes).is_some_and(|it| it.names.is_none())
     }
 
     /// Records which of the nodes that have a row in this write are new. A new node's row may get
     /// another time than an existing node's.
-    pub fn set_created(&mut self, created: &[NodeId]) {
+    pub fn set_created(&mut self, created: &[Node]) {
         self.times.set_created(&self.ids, created, &self.row_order);
     }
 
     /// Whether it has a row that can create this node.
-    pub fn has_row(&self, id: NodeId) -> bool {
+    pub fn has_row(&self, id: Node) -> bool {
         self.row_order.first_of(id).is_some()
     }
 
@@ -214,10 +183,28 @@ impl Write {
     fn digest(&self) -> Digest {
         let mut hasher = Xxh3::new();
         hasher.update([self.edges as u64, self.ids.len() as u64].as_bytes());
-        hasher.update(self.ids.as_bytes());
-        hasher.update(&self.x);
+        for nodes in self.ids.chunks(1 << 10) {
+            hasher.update(Vec::from_iter(nodes.iter().map(|node| node.id)).as_bytes());
+        }
+        self.row_runs.iter().flat_map(|run| &run.tables).for_each(|(_, rows)| hasher.update(rows));
         hasher.update(&[self.creates_missing.into(), self.keeps_rows.into()]);
-        self.times.hash(&mut hasher);
+        let (data, times) = (|| self.edge_runs.iter().map(|run| &run.data), &self.times);
+        for data in data() {
+            [data.times.as_bytes(), &data.attrs, data.ids.as_bytes()].map(|it| hasher.update(it));
+        }
+        hasher.update(times.row_time.as_bytes());
+        data().for_each(|data| hasher.update(data.known_at.as_bytes()));
+        if times.given != times.row_time {
+            hasher.update(times.given.as_bytes());
+        }
+        // The runs of a graph's plain tables add nothing, so a write that is sent again after an upgrade is
+        // still recognized.
+        let of_edges = self.edge_runs.iter().map(|it| (it.schema.relation().table, it.places.end));
+        let of_rows = self.row_runs.iter().flat_map(|run| run.tables.iter().map(|it| (it.0, run.places.end)));
+        let plain = [(TableId::LISTS, self.edges), (TableId::ROWS, self.rows().len())];
+        for (table, end) in of_edges.chain(of_rows).filter(|run| !plain.contains(run)) {
+            hasher.update([table.0.into(), end as u64].as_bytes());
+        }
         if let Some(edges_before) = &self.row_order.edges_before {
             hasher.update(b"sequence");
             hasher.update(edges_before.as_bytes());

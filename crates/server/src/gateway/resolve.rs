@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_WRITE_BYTES;
-use shoal_types::{Epoch, NodeId, PartitionId, Schema, Time};
+use shoal_types::{Epoch, Node, PartitionId, Schema, Time};
 use tokio::time::Instant;
 
 use super::fading::{self, Fading};
 use super::locate::{Answer, IDS_AT_A_TIME};
 use super::request::Write;
 use super::resolved::Resolved;
+use super::runs::zero_row;
 use super::split::Split;
 use super::{Gateway, INLINE_BYTES, Job};
 
@@ -46,7 +47,7 @@ impl Gateway {
             }
             self.look_up(job, write, bytes, true).await
         };
-        let shards = || write.ids().iter().map(|&id| job.schema.shard_of(id));
+        let shards = || write.ids().iter().map(|&id| job.schema.shard_of(id.id));
         self.unless_hopeless(shards, resolving).await
     }
 
@@ -100,14 +101,17 @@ impl Gateway {
         write.check_none_goes_idle(schema, answers.iter().map(active))?;
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
         let fading = fading::among(schema, &state, clock, ids, &answers, is_quick);
-        let zero_rows = (MAX_WRITE_BYTES - bytes) / schema.row_bytes().max(1);
-        let zeros = missing.len().saturating_mul(schema.row_bytes());
+        let zero_bytes = |nodes: &[Node]| {
+            let of_type = |nodes: &[Node]| nodes.len().saturating_mul(zero_row(schema, nodes[0].table).1);
+            nodes.chunk_by(|a, b| a.table == b.table).map(of_type).fold(0, usize::saturating_add)
+        };
+        let zeros = zero_bytes(&missing);
         if zeros > MAX_WRITE_BYTES - bytes {
             return Err(Error::InvalidArgument(format!(
                 "with {zeros} bytes of rows for its new nodes, this write is over the limit of {MAX_WRITE_BYTES}: split it"
             )));
         }
-        let renewable = renewable(schema, write, &fading, zero_rows.saturating_sub(missing.len()));
+        let renewable = renewable(schema, write, &fading, MAX_WRITE_BYTES - bytes - zeros);
         missing.extend(renewable.iter().filter(|&&id| !write.has_row(id)));
         missing.sort_unstable();
         let (mut active_since, mut first_look) = (Time::MAX, None);
@@ -125,17 +129,17 @@ impl Gateway {
         looked = first_look.unwrap_or(looked);
         let created =
             write.rows().filter(|&place| found[place].is_none() && write.is_first_row(place));
-        let zero_rows = missing.len();
+        let (zero_rows, zero_bytes) = (missing.len(), zero_bytes(&missing));
         let created = Vec::from_iter(created.map(|place| ids[place]).chain(missing));
-        if schema.names().is_some() && !write.ids_have_names && !created.is_empty() {
+        if !created.iter().all(|node| write.may_create(schema, node.table)) {
             return Err(Error::InvalidArgument(NEEDS_NAMES.into()));
         }
         let mut near = BTreeMap::new();
-        for (place, hint) in write.hints().filter(|&(place, _)| found[place].is_none()) {
+        for &(place, hint) in write.hints.iter().filter(|&&(place, _)| found[place].is_none()) {
             near.entry(ids[place]).or_insert(hint);
         }
         let hints = self.follow_hints(schema, &near, deadline).await?;
-        Ok(Resolved { hints, zero_rows, created, looked, active_since, fading, found })
+        Ok(Resolved { hints, zero_rows, zero_bytes, created, looked, active_since, fading, found })
     }
 
     /// A hint names a node beside which a new node should be stored. This looks up those nodes'
@@ -143,9 +147,9 @@ impl Gateway {
     async fn follow_hints(
         &self,
         schema: &Schema,
-        near: &BTreeMap<NodeId, NodeId>,
+        near: &BTreeMap<Node, Node>,
         deadline: Instant,
-    ) -> Result<BTreeMap<NodeId, PartitionId>, Error> {
+    ) -> Result<BTreeMap<Node, PartitionId>, Error> {
         let hints = BTreeSet::from_iter(near.values().copied());
         let mut homes = self.homes_of(schema, &hints, Epoch(0), deadline).await?;
         // A replica that is behind may not know a node that an acknowledged write has created.
@@ -162,16 +166,16 @@ impl Gateway {
     async fn homes_of(
         &self,
         schema: &Schema,
-        ids: &BTreeSet<NodeId>,
+        ids: &BTreeSet<Node>,
         at_least: Epoch,
         deadline: Instant,
-    ) -> Result<BTreeMap<NodeId, Option<PartitionId>>, Error> {
+    ) -> Result<BTreeMap<Node, Option<PartitionId>>, Error> {
         let state = self.ports().state();
         let is_up =
             |server| state.layout.servers.get(server).is_some_and(|it| it.silent_since.is_none());
         let has_server = |at| state.placement(at).is_some_and(|it| it.replicas.iter().any(is_up));
         let (heard, silent): (Vec<_>, Vec<_>) =
-            ids.iter().partition(|&&id| has_server(schema.shard_of(id)));
+            ids.iter().partition(|&&id| has_server(schema.shard_of(id.id)));
         let now = Instant::now();
         let left = deadline.saturating_duration_since(now);
         let give_up = deadline.min(now + HINT_PATIENCE.max(left / 2));
@@ -190,13 +194,13 @@ impl Gateway {
     async fn ask_for_homes(
         &self,
         schema: &Schema,
-        mut ids: Vec<NodeId>,
+        mut ids: Vec<Node>,
         at_least: Epoch,
         [give_up, deadline]: [Instant; 2],
-    ) -> Result<BTreeMap<NodeId, Option<PartitionId>>, Error> {
+    ) -> Result<BTreeMap<Node, Option<PartitionId>>, Error> {
         let answers = match self.directory.locate(schema, &ids, at_least, give_up).await {
             Err(Error::Unavailable { partitions, .. }) if give_up < deadline => {
-                ids.retain(|&id| !partitions.contains(&schema.shard_of(id)));
+                ids.retain(|&id| !partitions.contains(&schema.shard_of(id.id)));
                 self.directory.locate(schema, &ids, at_least, deadline).await?
             }
             answers => answers?,
@@ -205,37 +209,41 @@ impl Gateway {
         Ok(ids.into_iter().zip(answers.into_iter().map(home)).collect())
     }
 
-    /// The error for ids that the newest epoch does not hold.
-    async fn unknown(&self, job: &Job, mut ids: Vec<NodeId>) -> Error {
+    /// The error for nodes that the newest epoch does not hold. It names those of the first type.
+    async fn unknown(&self, job: &Job, mut ids: Vec<Node>) -> Error {
         // Like any other answer, this error is given only if the partitions that were asked have a
         // majority of their replicas up. Storing an empty write checks that.
-        let asked = Split::touching(ids.iter().map(|&id| job.schema.shard_of(id)));
+        let asked = Split::touching(ids.iter().map(|&id| job.schema.shard_of(id.id)));
         if let Err(error) = Box::pin(self.store(job, &asked)).await {
             return error;
         }
         ids.sort_unstable();
         ids.dedup();
-        Error::unknown(ids.into_iter().map(|id| id.0).collect())
+        let of_type = ids.iter().take_while(|node| node.table == ids[0].table);
+        Error::unknown(of_type.map(|node| node.id.0).collect()).of_type(&job.schema, ids[0].table)
     }
 }
 
 /// `fading` has the nodes that exist now, but may be dropped as idle before the commit. This chooses
-/// those that the write will create again in that case, in ascending order. At most `zero_rows` of them
-/// may lack a row in the write, and so need one of zeros.
+/// those that the write will create again in that case, in ascending order. Some may lack a row in the write,
+/// and the rows of zeros that those need must fit in `room`.
 fn renewable(
     schema: &Schema,
     write: &Write,
-    fading: &BTreeMap<NodeId, Fading>,
-    zero_rows: usize,
-) -> Vec<NodeId> {
-    if fading.is_empty() || (schema.names().is_some() && !write.ids_have_names) {
+    fading: &BTreeMap<Node, Fading>,
+    mut room: usize,
+) -> Vec<Node> {
+    if fading.is_empty() {
         return Vec::new();
     }
-    let (late_rows, mut zero_rows) = (write.times.late_rows(write.ids()), 0..zero_rows);
-    let at_risk = fading.iter().filter(|(_, node)| node.is_at_risk).map(|(&id, _)| id);
-    let can_create = |&id: &NodeId| match write.has_row(id) {
+    let late_rows = write.times.late_rows(write.ids());
+    let at_risk = fading.iter().filter(|(id, node)| node.is_at_risk && write.may_create(schema, id.table));
+    let can_create = |&id: &Node| match write.has_row(id) {
         true => !late_rows.contains(&id),
-        false => write.creates_missing && zero_rows.next().is_some(),
+        false => {
+            let left = room.checked_sub(zero_row(schema, id.table).1).filter(|_| write.creates_missing);
+            left.inspect(|&left| room = left).is_some()
+        }
     };
-    at_risk.filter(can_create).collect()
+    at_risk.map(|(&id, _)| id).filter(can_create).collect()
 }

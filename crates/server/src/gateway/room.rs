@@ -12,7 +12,7 @@ use futures::future::join_all;
 use shoal_graph::{ListsPart, NodesPart, RowsPart};
 use shoal_protocol::proto::WriteRequest;
 use shoal_protocol::{Error, Resource};
-use shoal_types::{Handle, NodeId, Schema};
+use shoal_types::{Handle, Node, Schema, Time};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::locate::IDS_AT_A_TIME;
@@ -38,7 +38,7 @@ const NEIGHBORS_TIME: Duration = Duration::from_millis(250);
 /// The parts are built, and then encoded to a buffer that is copied as it grows.
 const PART_COPIES: usize = 3;
 /// What the gateway keeps for each row to put them in order, and what its parts note of it besides the row.
-const ROW_ORDER_BYTES: usize = 56;
+const ROW_ORDER_BYTES: usize = 72;
 const ROW_NOTE_BYTES: usize = 16;
 /// A new node is in a few hash tables and lists.
 const NEW_NODE_BYTES: usize = 128;
@@ -56,7 +56,10 @@ pub(crate) struct Counts {
     edges: usize,
     rows: usize,
     hints: usize,
+    /// The size of its parts' edges and rows, once it has been matched to the graph's tables.
+    sections: Option<usize>,
     zero_rows: usize,
+    zero_bytes: usize,
     new_nodes: usize,
     mentions: usize,
     is_resolved: bool,
@@ -79,9 +82,12 @@ impl Price {
 
 /// Checking a write of `bytes` copies its ids and its edges' attributes, and sorts its rows.
 pub(super) fn to_check(request: &WriteRequest, bytes: usize) -> Price {
-    let ids = request.src.len() + request.dst.len() + request.ids.len();
-    let takes =
-        ids * size_of::<NodeId>() + request.ids.len() * ROW_ORDER_BYTES + request.edge_attr.len();
+    let (edges, rows) = request.counts();
+    let attrs = request.edges.iter().map(|it| &it.edge_attr).chain([&request.edge_attr]);
+    let takes = (2 * edges + rows) * size_of::<Node>()
+        + edges * size_of::<Time>()
+        + rows * ROW_ORDER_BYTES
+        + attrs.map(|it| it.len()).sum::<usize>();
     Price { takes: takes as u64, holds: bytes as u64, spent: 0 }
 }
 
@@ -90,10 +96,17 @@ impl Counts {
         Self { bytes, edges, rows, ..Self::default() }
     }
 
-    pub(super) fn of(write: &Write, bytes: usize) -> Self {
+    pub(super) fn of(write: &Write, bytes: usize, schema: &Schema) -> Self {
         let counts = Self::new(bytes, write.src().len(), write.rows().len());
         let mentions = if write.keeps_rows { counts.edges } else { 0 };
-        Self { mentions, hints: write.hints().count(), ..counts }
+        let of_edges = write.edge_runs.iter().map(|run| {
+            ListsPart::bytes_for(&run.schema, run.places.len()) * (1 + usize::from(run.reverse.is_some()))
+        });
+        let of_rows = write.row_runs.iter().flat_map(|run| {
+            run.tables.iter().map(|(_, rows)| RowsPart::bytes_for(schema, run.places.len(), rows.len()))
+        });
+        let sections = Some(of_edges.chain(of_rows).sum());
+        Self { mentions, sections, hints: write.hints.len(), ..counts }
     }
 
     /// Adds what the look-up has found.
@@ -101,6 +114,7 @@ impl Counts {
         let unborn = resolved.found.iter().filter(|found| found.is_none()).count();
         Self {
             zero_rows: resolved.zero_rows,
+            zero_bytes: resolved.zero_bytes,
             new_nodes: resolved.created.len(),
             mentions: self.mentions + unborn + resolved.fading.len(),
             is_resolved: true,
@@ -111,8 +125,13 @@ impl Counts {
     /// The price of a write that has been checked, from now until it has been split.
     pub(super) fn price(self, schema: &Schema) -> Price {
         let (ids, rows) = (2 * self.edges + self.rows, self.rows + self.zero_rows);
-        let parts = ListsPart::bytes_for(schema, self.edges)
-            + RowsPart::bytes_for(schema, rows)
+        let estimate = || {
+            let features = self.bytes.min(self.rows.saturating_mul(schema.row_bytes()));
+            let edges = if schema.is_typed() { 16 * self.edges } else { ListsPart::bytes_for(schema, self.edges) };
+            edges + RowsPart::bytes_for(schema, self.rows, features)
+        };
+        let parts = self.sections.unwrap_or_else(estimate)
+            + RowsPart::bytes_for(schema, self.zero_rows, self.zero_bytes)
             + NodesPart::bytes_for(schema, self.new_nodes, ids);
         let to_split = PART_COPIES * parts
             + ids * size_of::<Handle>()
@@ -126,7 +145,7 @@ impl Counts {
         let handles = ids * size_of::<Option<Handle>>();
         // The rows stay in the message that brought them.
         let message = if self.rows > 0 { self.bytes } else { 0 };
-        let checked = message + ids * size_of::<NodeId>();
+        let checked = message + ids * size_of::<Node>();
         let (takes, spent) = match self.is_resolved {
             true => (to_split, handles),
             false => (to_resolve.max(handles + to_split), 0),

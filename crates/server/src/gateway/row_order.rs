@@ -7,25 +7,27 @@
 use std::collections::HashSet;
 
 use shoal_protocol::Error;
-use shoal_protocol::proto::{Sequence, WriteRequest};
-use shoal_types::{NodeId, Time};
+use shoal_protocol::proto::Sequence;
+use shoal_types::{Node, Time};
+
+use super::runs::{RowRun, run_of};
 
 pub(crate) struct RowOrder {
     /// Each row's node, and its *place*: its index among the write's rows. A node's rows are together,
     /// oldest first.
-    sorted: Vec<(NodeId, usize)>,
+    sorted: Vec<(Node, usize)>,
     /// For each row, how many edges come before it, if the write is a sequence.
     pub edges_before: Option<Vec<u32>>,
     /// The nodes of a sequence that have an edge before all of their rows.
-    edge_is_first: HashSet<NodeId>,
+    edge_is_first: HashSet<Node>,
 }
 
 impl RowOrder {
     /// `ids` holds the source of each edge, then the target of each edge, then the ids of the rows.
     /// `times` has a time for each row, or is empty if the graph has no times.
     pub fn new(
-        ids: &[NodeId],
-        edges: usize,
+        ids: &[Node],
+        (edges, runs): (usize, &[RowRun]),
         times: &[Time],
         sequence: Option<Sequence>,
     ) -> Result<Self, Error> {
@@ -46,14 +48,23 @@ impl RowOrder {
             let edge_is_first = edge_is_first.collect();
             return Ok(Self { sorted, edges_before: Some(edges_before), edge_is_first });
         }
-        let key = |&(id, place): &(NodeId, usize)| (id, times.get(place));
-        sorted.sort_unstable_by_key(key);
-        if let Some(pair) = sorted.windows(2).find(|pair| key(&pair[0]) == key(&pair[1])) {
-            let when = if times.is_empty() { "" } else { " with the same time" };
-            return Err(Error::InvalidArgument(format!(
-                "node {} has two rows{when} in one write: keep the later",
-                pair[0].0
-            )));
+        let key = |&(id, place): &(Node, usize)| (id, times.get(place));
+        sorted.sort_unstable_by_key(|row| (key(row), row.1));
+        // Rows of one node and one time must be of different groups.
+        let tables_of = |&(node, place): &(Node, usize)| {
+            let tables = run_of(runs, place).tables.iter().map(|it| it.0);
+            tables.filter(move |&table| table != node.table)
+        };
+        for rows in sorted.chunk_by(|a, b| key(a) == key(b)).filter(|rows| rows.len() > 1) {
+            let mut tables = Vec::from_iter(rows.iter().flat_map(tables_of));
+            tables.sort_unstable();
+            if !tables.is_sorted_by(|a, b| a < b) {
+                let when = if times.is_empty() { "" } else { " with the same time" };
+                return Err(Error::InvalidArgument(format!(
+                    "node {} has two rows{when} in one write: keep the later",
+                    rows[0].0.id
+                )));
+            }
         }
         Ok(Self { sorted, edges_before: None, edge_is_first: HashSet::new() })
     }
@@ -65,45 +76,17 @@ impl RowOrder {
 
     /// For a node that did not exist before the write: whether it is still missing when the row at
     /// `place` is applied. In a sequence, an earlier record may have created it.
-    pub fn finds_no_node(&self, id: NodeId, place: usize) -> bool {
+    pub fn finds_no_node(&self, id: Node, place: usize) -> bool {
         self.edges_before.is_none() || self.first_of(id) == Some(place)
     }
 
     /// The place of the row that can create a node: its oldest, unless one of its edges comes before that.
-    pub fn first_of(&self, id: NodeId) -> Option<usize> {
+    pub fn first_of(&self, id: Node) -> Option<usize> {
         oldest(&self.sorted, id).filter(|_| !self.edge_is_first.contains(&id))
     }
 }
 
-/// On a graph with times, refuses a sequence whose records are not in order of time.
-pub fn check_sequence_times(request: &WriteRequest) -> Result<(), Error> {
-    let WriteRequest { ids, time, row_time, known_at, row_known_at, sequence, .. } = request;
-    let Some(sequence) = sequence else {
-        let problem = || Error::InvalidArgument("only a sequence can have row_known_at".into());
-        return row_known_at.is_empty().then_some(()).ok_or_else(problem);
-    };
-    let (time, row_time) = (known_or_own(known_at, time), known_or_own(row_known_at, row_time));
-    let fits_among_edges = |(&before, row): (&u32, &Time)| {
-        let (earlier, later) = time.split_at(time.len().min(before as usize));
-        earlier.last().is_none_or(|edge| edge <= row) && later.first().is_none_or(|it| row <= it)
-    };
-    let is_in_order = time.is_sorted()
-        && row_time.is_sorted()
-        && sequence.edges_before.iter().zip(row_time).all(fits_among_edges);
-    if (row_time.len() == ids.len() || time.is_empty()) && is_in_order {
-        return Ok(());
-    }
-    let problem = "in the order that edges_before gives to the edges and rows, their times must not \
-                   fall, and rows among edges need row_time";
-    Err(Error::InvalidArgument(problem.into()))
-}
-
-/// When some edges or rows became known: at their `own` times, unless the writer has said otherwise.
-pub fn known_or_own<'a>(known: &'a [Time], own: &'a [Time]) -> &'a [Time] {
-    if known.is_empty() { own } else { known }
-}
-
-fn oldest(sorted: &[(NodeId, usize)], id: NodeId) -> Option<usize> {
+fn oldest(sorted: &[(Node, usize)], id: Node) -> Option<usize> {
     let &(found, place) = sorted.get(sorted.partition_point(|&(other, _)| other < id))?;
     (found == id).then_some(place)
 }

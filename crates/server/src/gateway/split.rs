@@ -10,13 +10,14 @@ use std::sync::Arc;
 use shoal_catalog::{Listing, Unsettled};
 use shoal_graph::Part;
 use shoal_protocol::Error;
-use shoal_types::{Epoch, Handle, NodeId, PartitionId, Schema, TableId, Time};
+use shoal_types::{Epoch, Handle, Node, PartitionId, Schema, TableId, Time};
 
 use super::placing::Placed;
 use super::request::Write;
 use super::resolved::Resolved;
 use super::room::Reservation;
-use super::times::last_of;
+use super::runs::{EdgeRun, run_of, zero_row};
+use super::times::TIMELESS;
 use super::{Gateway, Job};
 use crate::parts::SealedPart;
 
@@ -29,11 +30,13 @@ pub(super) struct Split {
     pub touched: BTreeSet<PartitionId>,
     /// The partitions whose parts have rows.
     pub with_rows: BTreeSet<PartitionId>,
+    /// The tables for which the writer gave rows.
+    pub row_tables: Vec<TableId>,
     pub edges: u64,
     /// The rows that the writer gave.
     pub rows: u64,
-    /// The nodes that it may create, and those that may be dropped as idle before its commit, by
-    /// ascending id. The catalog decides which of them exist. Each piece but the last fills a command.
+    /// The nodes that it may create, and those that may be dropped as idle before its commit, in
+    /// order. The catalog decides which of them exist. Each piece but the last fills a command.
     pub pieces: Vec<Arc<Vec<Unsettled>>>,
     /// Each unsettled node was looked up at this epoch or a later one.
     pub looked: Epoch,
@@ -62,58 +65,43 @@ impl Split {
         let owners = schema.owners();
         let mut parts = vec![Part::default(); schema.partitions as usize];
         let mut unborn = HashMap::with_capacity(created.len());
-        for (&id, &home) in created.iter().zip(homes) {
-            let handle = Handle::unborn(
-                home,
-                parts[home.index()].nodes[TableId::NODES].created.len() as u32,
-            );
-            parts[home.index()].nodes[TableId::NODES].created.push(id);
-            parts[owners.shard_of(id).index()].nodes[TableId::NODES].named.push((id, handle));
-            unborn.insert(id, handle);
+        for (&node, &home) in created.iter().zip(homes) {
+            let own = &mut parts[home.index()].nodes[node.table].created;
+            let handle = Handle::unborn(home, own.len() as u32);
+            own.push(node.id);
+            parts[owners.shard_of(node.id).index()].nodes[node.table].named.push((node.id, handle));
+            unborn.insert(node, handle);
         }
-        let handle = |(found, id): (Option<Handle>, &NodeId)| found.unwrap_or_else(|| unborn[id]);
+        let handle = |(found, id): (Option<Handle>, &Node)| found.unwrap_or_else(|| unborn[id]);
         let handles = &Vec::from_iter(found.into_iter().zip(write.ids()).map(handle));
         if schema.drops_idle() {
             note_edges(schema, write, handles, &mut parts);
         }
-        for (edge, (&src, &dst)) in
-            handles[write.src()].iter().zip(&handles[write.dst()]).enumerate()
-        {
-            let mut list = |node: Handle, neighbor: Handle| {
-                let part = &mut parts[owners.of(node).index()].lists[TableId::LISTS];
-                part.entries.push((node, neighbor));
-                if schema.has_edge_data() {
-                    part.edges.push_from(&write.times.edges, edge, schema);
-                }
-            };
-            list(dst, src);
-            if !schema.directed() && src != dst {
-                list(src, dst);
-            }
-        }
+        write.edge_runs.iter().for_each(|run| add_edges(run, write, handles, &mut parts));
         let zeroed = &created[created.len() - zero_rows..];
-        let mut first_edges = vec![Time::MAX; zeroed.len()];
+        let mut first_edges = vec![TIMELESS; zeroed.len()];
         if !zeroed.is_empty() {
-            let edge_times = write.times.edges.known();
-            for (id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {
+            for (id, &time) in write.ids().iter().zip(write.times.edges.iter().chain(&write.times.edges)) {
                 if let Ok(at) = zeroed.binary_search(id) {
                     first_edges[at] = first_edges[at].min(time);
                 }
             }
         }
         for (id, first_edge) in zeroed.iter().zip(first_edges) {
-            let part = &mut parts[owners.of(unborn[id]).index()].rows[TableId::ROWS];
+            let (table, width) = zero_row(schema, id.table);
+            let part = &mut parts[owners.of(unborn[id]).index()].rows[table];
             part.nodes.push(unborn[id]);
-            part.row_times.extend(schema.timed.map(|_| first_edge));
+            let time = if first_edge == TIMELESS { Time::MIN } else { first_edge };
+            part.row_times.extend(schema.timed.map(|_| time));
             part.given_row_times.extend(write.times.row_time.first().map(|_| Time::MIN));
-            part.rows.resize(part.rows.len() + schema.row_bytes(), 0);
+            part.rows.resize(part.rows.len() + width, 0);
             part.if_existing.push((unborn[id], None));
         }
         add_rows(schema, write, handles, &mut parts);
 
         let mut is_touched = vec![false; parts.len()];
         for (&id, &node) in write.ids().iter().zip(handles) {
-            is_touched[owners.shard_of(id).index()] = true;
+            is_touched[owners.shard_of(id.id).index()] = true;
             is_touched[owners.of(node).index()] = true;
         }
         let partitions = || (0..schema.partitions).map(PartitionId);
@@ -121,13 +109,13 @@ impl Split {
             write.keeps_rows.then(|| write.ids()[..write.rows().start].iter().collect());
         let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
         let mut unsettled = Vec::from_iter(created.iter().chain(only_fading).map(|id| Unsettled {
-            table: TableId::NODES,
-            id: *id,
+            table: id.table,
+            id: id.id,
             unborn: unborn.get(id).and_then(|node| node.unborn_place()),
             found: fading.get(id).map(|node| (node.handle, node.active)),
             is_refreshed: refreshed.as_ref().is_none_or(|ends| ends.contains(id)),
         }));
-        unsettled.sort_unstable_by_key(|node| node.id);
+        unsettled.sort_unstable_by_key(Unsettled::node);
         let (whole, rest) = unsettled.as_chunks::<{ Listing::COMMAND_NODES }>();
         let pieces = whole.iter().map(|it| &it[..]).chain([rest]).filter(|_| !unsettled.is_empty());
         let with_rows = partitions()
@@ -138,6 +126,7 @@ impl Split {
             parts: changed.map(|(at, part)| (at, SealedPart::new(part.encode()))).collect(),
             touched: partitions().zip(is_touched).filter_map(|(at, is)| is.then_some(at)).collect(),
             with_rows,
+            row_tables: write.row_tables(),
             edges: write.src().len() as u64,
             rows: write.rows().len() as u64,
             pieces: pieces.map(|piece| Arc::new(piece.to_vec())).collect(),
@@ -157,6 +146,27 @@ impl Split {
     }
 }
 
+/// Lists each edge of a run at its `dst`, and at its `src` if the relation has a reverse or is undirected.
+fn add_edges(run: &EdgeRun, write: &Write, handles: &[Handle], parts: &mut [Part]) {
+    let EdgeRun { schema, reverse, places, data } = run;
+    let (owners, table, has_data) = (schema.owners(), schema.relation().table, schema.has_edge_data());
+    let (sources, targets) = (&handles[write.src()][places.clone()], &handles[write.dst()][places.clone()]);
+    let is_undirected = !schema.directed();
+    for (edge, (&src, &dst)) in sources.iter().zip(targets).enumerate() {
+        let mut list = |table, node: Handle, neighbor: Handle| {
+            let part = &mut parts[owners.of(node).index()].lists[table];
+            part.entries.push((node, neighbor));
+            if has_data {
+                part.edges.push_from(data, edge, schema);
+            }
+        };
+        list(table, dst, src);
+        if let Some(table) = reverse.or((is_undirected && src != dst).then_some(table)) {
+            list(table, src, dst);
+        }
+    }
+}
+
 /// Adds the rows that the writer gave.
 ///
 /// If the graph drops idle nodes, the partition that has a node's directory entry is also told the time
@@ -164,8 +174,7 @@ impl Split {
 /// idle, so they must see exactly the same times. Otherwise the directory would go on giving out the
 /// handle of a node that its owner has dropped.
 fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
-    let (owners, width) = (schema.owners(), schema.row_bytes());
-    let last_edge = last_of(write.times.edges.known());
+    let owners = schema.owners();
     for place in write.row_order.places() {
         let (id, node) = (write.ids()[write.rows()][place], handles[write.rows()][place]);
         let is_unborn = node.unborn_place().is_some();
@@ -174,18 +183,22 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
         }
         let time = write.times.rows.get(place).copied();
         let if_existing =
-            write.times.of_existing_row(place, last_edge).filter(|_| !write.keeps_rows);
+            write.times.of_existing_row(place).filter(|_| !write.keeps_rows);
         let is_contingent = is_unborn && (write.keeps_rows || if_existing != time);
 
-        let owner = &mut parts[owners.of(node).index()].rows[TableId::ROWS];
-        owner.nodes.push(node);
-        owner.row_times.extend(time);
-        owner.given_row_times.extend(write.times.row_time.get(place));
-        owner.rows.extend_from_slice(&write.x[place * width..][..width]);
-        owner.if_existing.extend(is_contingent.then_some((node, if_existing)));
+        let run = run_of(&write.row_runs, place);
+        for (table, rows) in &run.tables {
+            let (owner, width) = (&mut parts[owners.of(node).index()].rows[*table], rows.len() / run.places.len());
+            owner.nodes.push(node);
+            owner.row_times.extend(time);
+            owner.given_row_times.extend(write.times.row_time.get(place));
+            owner.rows.extend_from_slice(&rows[(place - run.places.start) * width..][..width]);
+            owner.if_existing.extend(is_contingent.then_some((node, if_existing)));
+        }
 
         let Some(time) = time.filter(|_| schema.drops_idle()) else { continue };
-        let shard = &mut parts[owners.shard_of(id).index()].nodes[TableId::NODES];
+        let Node { table, id } = id;
+        let shard = &mut parts[owners.shard_of(id).index()].nodes[table];
         if is_contingent {
             shard.active_if_new.push((node, id, time));
             shard.active_if_existing.extend(if_existing.map(|it| (node, id, it)));
@@ -197,14 +210,22 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
 
 /// Tells the partition that has each node's directory entry the times of the node's edges, so that it
 /// knows when the node is idle. The partition that owns the node sees those times in its neighbor
-/// lists. But a directed edge is not in the list of its source, so the source's owner is told its time
-/// here too.
+/// lists. But an edge that is listed only at its `dst` is not in a list of its `src`, and one without a time has
+/// none there. So the owners of those ends are told here too.
 fn note_edges(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Part]) {
-    let (owners, edge_times) = (schema.owners(), write.times.edges.known());
-    for (&id, &time) in write.ids().iter().zip(edge_times.iter().chain(edge_times)) {
-        parts[owners.shard_of(id).index()].nodes[TableId::NODES].active_ids.push((id, time));
+    let (owners, times) = (schema.owners(), &write.times.edges);
+    for (&Node { table, id }, &time) in write.ids().iter().zip(times.iter().chain(times)) {
+        parts[owners.shard_of(id).index()].nodes[table].active_ids.push((id, time));
     }
-    for (&src, &time) in handles[write.src()].iter().zip(edge_times).filter(|_| schema.directed()) {
-        parts[owners.of(src).index()].nodes[TableId::NODES].active_sources.push((src, time));
+    for EdgeRun { schema, reverse, places, .. } in &write.edge_runs {
+        let is_timeless = schema.timed.is_none();
+        let is_one_way = schema.directed() && reverse.is_none();
+        let ends = [(write.src(), is_timeless || is_one_way), (write.dst(), is_timeless)];
+        for (ends, _) in ends.into_iter().filter(|it| it.1) {
+            for edge in places.clone() {
+                let (node, table) = (handles[ends.start + edge], write.ids()[ends.start + edge].table);
+                parts[owners.of(node).index()].nodes[table].active_sources.push((node, times[edge]));
+            }
+        }
     }
 }

@@ -31,8 +31,9 @@ pub(super) struct WrittenRows {
 
 impl WrittenRows {
     pub fn of(request: &WriteRequest) -> Self {
-        let earliest = request.row_time.iter().copied().filter(|&time| time != Time::MIN).min();
-        Self { is_empty: request.ids.is_empty(), earliest, attempt: None }
+        let times = request.nodes.iter().flat_map(|it| &it.row_time).chain(&request.row_time);
+        let earliest = times.copied().filter(|&time| time != Time::MIN).min();
+        Self { is_empty: request.counts().1 == 0, earliest, attempt: None }
     }
 
     /// How many were superseded. It goes on asking until a replica of each partition has answered.

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use shoal_catalog::{Digest, Receipt, WriteId};
 use shoal_graph::{FileEntry, SaveMark};
 use shoal_protocol::ServerId;
-use shoal_types::{Epoch, GraphId, Handle, NodeId, PartitionId, Position};
+use shoal_types::{Epoch, GraphId, Handle, Node, PartitionId, Position};
 use shoal_wire::Wire;
 
 use crate::budget::turns::Turn;
@@ -68,7 +68,7 @@ questions! {
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
 /// partition's share of the directory. A shard that the server does not serve is answered with `None`.
 pub(crate) struct Locate {
-    pub shards: Vec<(PartitionId, Vec<NodeId>)>,
+    pub shards: Vec<(PartitionId, Vec<Node>)>,
 }
 shoal_wire::message! { Locate { 1: shards } }
 

@@ -8,7 +8,7 @@ use shoal_graph::Epoch;
 use shoal_graph::{FileEntry, Manifest, Pages, Part, Replica, Span};
 use shoal_protocol::ServerId;
 use shoal_protocol::history::Mark;
-use shoal_types::{GraphId, NodeId, PartitionId};
+use shoal_types::{GraphId, Node, PartitionId};
 use shoal_wire::Wire;
 use tokio::time::Instant;
 
@@ -328,15 +328,18 @@ fn admit_rows(versions: u64, partition: PartitionId, part: &SealedPart) -> Resul
     Ok(())
 }
 
-fn locate_in(slot: &Slot, ids: &[NodeId]) -> Option<(Located, Activity)> {
+fn locate_in(slot: &Slot, ids: &[Node]) -> Option<(Located, Activity)> {
     let replica: Arc<Replica> = slot.serving()?;
     let view = replica.view(replica.applied()).ok()?;
     let (mut handles, mut times) = (Vec::with_capacity(ids.len()), Vec::with_capacity(ids.len()));
-    let read = view.locate_each(ids, |found| {
-        handles.push(found.map(|(handle, _)| handle));
-        times.extend(found.map(|(_, active)| active));
-    });
-    read.inspect_err(|damage| slot.condemn(&replica, damage)).ok()?;
+    for nodes in ids.chunk_by(|a, b| a.table == b.table) {
+        let ids = Vec::from_iter(nodes.iter().map(|node| node.id));
+        let read = view.of(nodes[0].table).ok()??.locate_each(&ids, |found| {
+            handles.push(found.map(|(handle, _)| handle));
+            times.extend(found.map(|(_, active)| active));
+        });
+        read.inspect_err(|damage| slot.condemn(&replica, damage)).ok()?;
+    }
     let active_since = times.iter().copied().fold(shoal_types::Time::MAX, Ord::min);
     let located =
         Located { epoch: view.epoch(), handles, active_since, nodes: view.stored_nodes() };

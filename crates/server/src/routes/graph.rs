@@ -11,6 +11,7 @@ use shoal_protocol::limits::{
 };
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
+    AddFeaturesRequest, ChangeFeaturesReply, DropFeaturesRequest,
     BacklogReply, BacklogRequest, DescribeReply, DescribeRequest, ListBookmarksReply,
     ListBookmarksRequest, MoveClockReply, MoveClockRequest, NoteRefusalReply, NoteRefusalRequest,
     PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
@@ -18,12 +19,12 @@ use shoal_protocol::proto::{
     WriteReply, WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
-use shoal_types::{Epoch, GraphId, Repeats};
+use shoal_types::{Epoch, GraphId, Relation, Repeats};
 use tokio::time::{Instant, timeout};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
 
-use super::deadline;
+use super::{deadline, features};
 use crate::catalog::ProposeError;
 use crate::gateway::future::refuse_future;
 use crate::meters::METERS;
@@ -39,7 +40,7 @@ impl Graph for Server {
         let (graph, deadline) = self.target(&request).await?;
         let call = super::writes::call_of(&request, deadline);
         let (began, write) = (Instant::now(), request.into_inner());
-        let edges = write.src.len();
+        let (edges, _) = write.counts();
         let serving = self.started()?.graphs.wait_for(graph, deadline).await?;
         let answer = serving.write(write, call).await;
         METERS.wrote(&answer, edges, began.elapsed());
@@ -183,6 +184,25 @@ impl Graph for Server {
         Ok(Response::new(SetFeedsReply {}))
     }
 
+    async fn add_features(
+        &self,
+        request: Request<AddFeaturesRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        let AddFeaturesRequest { node_type, name, dim, dtype, columns, nonce } = request.into_inner();
+        let shape = Some(features::shape(dim, &dtype, columns)?);
+        self.change_features(graph, (node_type, name, shape, nonce), deadline).await
+    }
+
+    async fn drop_features(
+        &self,
+        request: Request<DropFeaturesRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        let DropFeaturesRequest { node_type, name, nonce } = request.into_inner();
+        self.change_features(graph, (node_type, name, None, nonce), deadline).await
+    }
+
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
         let PinRequest { name, epoch, nonce } = request.into_inner();
@@ -213,16 +233,18 @@ impl Graph for Server {
         let schema = schema.ok_or_else(|| Error::unavailable(Refusal::NoGraph.to_string()))?;
         // The catalog counts all that was written. Only the replicas know how many repeated edges were
         // merged, and what has left the window.
+        let keeps_all = |it: &Relation| it.repeats == Repeats::Keep && it.window.is_none();
         let has_window = schema.timed.is_some_and(|timed| timed.window.is_some());
-        let (nodes, edges) = match schema.repeats() {
+        let (nodes, edges) = match schema.relations.iter().all(keeps_all) {
             _ if request.get_ref().skip_counts => (0, 0),
-            Repeats::Keep if !has_window => (state.nodes, state.edges),
+            true if !has_window => (state.nodes, state.edges),
             _ => self.count(graph, &state).await.ok_or_else(|| {
                 Error::unavailable("a partition is down or behind, so the graph cannot be counted: see `shoal status`")
             })?,
         };
         let pins = state.layout.pins.iter().map(|(name, epoch)| (name.clone(), epoch.0)).collect();
-        Ok(Response::new(DescribeReply { epoch: state.newest().0, nodes, edges, pins }))
+        let schema = shoal_wire::encode(schema).into();
+        Ok(Response::new(DescribeReply { epoch: state.newest().0, nodes, edges, pins, schema }))
     }
 
     async fn resolve(

@@ -5,6 +5,7 @@
 //! to start. The calls that touch replicas answer "unavailable" until the server has started.
 
 mod catalog;
+mod features;
 mod graph;
 mod guard;
 mod import;

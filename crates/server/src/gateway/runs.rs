@@ -1,0 +1,258 @@
+//! Matches a write's lists of edges and of nodes to the graph's tables, and checks their columns.
+//!
+//! Each list becomes a *run*. A write's edges are numbered through all its runs of edges, and likewise its rows.
+//! The fields that name no type are the first run of each kind.
+
+use std::mem::take;
+use std::ops::Range;
+
+use bytes::Bytes;
+use shoal_graph::EdgeData;
+use shoal_protocol::Error;
+use shoal_protocol::proto::{Edges, Features, Nodes, WriteRequest};
+use shoal_types::{Epoch, Group, Node, NodeId, NodeType, Schema, TableId, Time, Timed};
+
+/// Some of a write's edges, all of one relation.
+pub(crate) struct EdgeRun {
+    /// The schema as the relation sees it.
+    pub schema: Schema,
+    /// The relation's reverse, if it has one.
+    pub reverse: Option<TableId>,
+    pub places: Range<usize>,
+    pub data: EdgeData,
+}
+
+/// Some of a write's rows, all for nodes of one type.
+pub(crate) struct RowRun {
+    pub places: Range<usize>,
+    /// Each group that is written, with a row for each place. If none is, the type itself is here, with empty rows.
+    pub tables: Vec<(TableId, Bytes)>,
+}
+
+/// A write's columns, through all its runs.
+#[derive(Default)]
+pub(super) struct Runs {
+    pub edges: Vec<EdgeRun>,
+    pub rows: Vec<RowRun>,
+    /// The edges' `src`, then their `dst`, then the nodes of the rows.
+    pub ids: Vec<Node>,
+    /// The placement hints for rows, each with its row's place.
+    pub near: Vec<(usize, Node)>,
+    /// Each row's `row_time`, and when the writer says that it became known. Both have [`Time::MIN`] for none, and
+    /// are empty if no row has one.
+    pub row_time: Vec<Time>,
+    pub row_known: Vec<Time>,
+}
+
+impl Runs {
+    /// Takes the edges and the nodes out of a request. It fails unless they have exactly the graph's columns.
+    pub fn take(request: &mut WriteRequest, schema: &Schema) -> Result<Self, Error> {
+        let (edges, nodes) = (all_edges(request), all_nodes(request));
+        let mut runs = Self::default();
+        let ends = edges.iter().map(|it| it.src.len() + it.dst.len());
+        runs.ids.reserve_exact(ends.chain(nodes.iter().map(|it| it.ids.len())).sum());
+        let targets = edges.into_iter().map(|edges| runs.add_edges(edges, schema));
+        let targets: Vec<_> = targets.collect::<Result<_, _>>().map_err(Error::InvalidArgument)?;
+        targets.into_iter().for_each(|(table, dst)| runs.ids.extend(of_type(table, &dst)));
+        let added = nodes.into_iter().try_for_each(|nodes| runs.add_nodes(nodes, schema));
+        added.map_err(Error::InvalidArgument)?;
+        match runs.ids.iter().find(|node| node.id.0 < 0) {
+            Some(Node { id, .. }) => {
+                Err(Error::InvalidArgument(format!("{id} is not a node's id: ids are never negative")))
+            }
+            None => Ok(runs),
+        }
+    }
+
+    /// Adds the run and its `src`. Returns its `dst` with their type.
+    fn add_edges(&mut self, edges: Edges, schema: &Schema) -> Result<(TableId, Vec<i64>), String> {
+        let Edges { src_type, relation, dst_type, src, dst, time, edge_attr, e_id, known_at } = edges;
+        let names = (&*src_type, &*relation, &*dst_type);
+        let relation = schema.relation_named(names)?;
+        if let Some(forward) = relation.reverse_of.and_then(|it| schema.relation_of(it)) {
+            let forward = schema.triple(forward);
+            return Err(format!(
+                "the edge type {names:?} is a reverse, which is filled by itself: write {forward:?}"
+            ));
+        }
+        let own = schema.only(relation.table).expect("the relation was found");
+        let data = EdgeData { times: time, attrs: edge_attr.into(), ids: e_id, known_at };
+        check_edges([src.len(), dst.len()], &data, &own).map_err(|problem| match schema.is_typed() {
+            true => format!("in the edges of {names:?}: {}", problem.replace("this graph", "this relation")),
+            false => problem,
+        })?;
+        let (first, reverse) = (self.ids.len(), schema.reverse_of(relation.table).map(|it| it.table));
+        self.ids.extend(of_type(relation.source, &src));
+        self.edges.push(EdgeRun { schema: own, reverse, places: first..self.ids.len(), data });
+        Ok((relation.target, dst))
+    }
+
+    fn add_nodes(&mut self, nodes: Nodes, schema: &Schema) -> Result<(), String> {
+        let own = schema.type_named(&nodes.r#type)?;
+        check_nodes(&nodes, schema).map_err(|problem| among(own, problem))?;
+        let Nodes { ids, features, row_time, row_known_at, near, near_type, .. } = nodes;
+        let mut tables = Vec::new();
+        for Features { name, rows } in features {
+            let table = group_for(own, &name, ids.len(), &rows)?;
+            if tables.iter().any(|&(other, _)| other == table) {
+                return Err(among(own, format!("the features named {name:?} are given twice")));
+            }
+            tables.push((table, rows));
+        }
+        if tables.is_empty() {
+            tables.push((own.table, Bytes::new()));
+        }
+        let first = self.rows.last().map_or(0, |last| last.places.end);
+        let places = first..first + ids.len();
+        let of_hints = if near_type.is_empty() { own } else { schema.type_named(&near_type)? };
+        self.near.extend(places.clone().zip(of_type(of_hints.table, &near)).filter(|it| it.1.id.0 >= 0));
+        if !(row_time.is_empty() && self.row_time.is_empty()) {
+            let known = known_or_own(&row_known_at, &row_time);
+            for (all, these) in [(&mut self.row_time, &row_time[..]), (&mut self.row_known, known)] {
+                all.resize(first, Time::MIN);
+                all.extend(these);
+                all.resize(places.end, Time::MIN);
+            }
+        }
+        self.ids.extend(of_type(own.table, &ids));
+        self.rows.push(RowRun { places, tables });
+        Ok(())
+    }
+}
+
+/// Checks only the names and widths of a write's features, which a later schema may have.
+pub(super) fn check_features(request: &WriteRequest, schema: &Schema) -> Result<(), String> {
+    if !request.ids.is_empty() && schema.changed() > Epoch::IMPORT {
+        group_for(schema.type_named("")?, Group::DEFAULT, request.ids.len(), &request.x)?;
+    }
+    for nodes in &request.nodes {
+        let Ok(own) = schema.type_named(&nodes.r#type) else { continue };
+        nodes.features.iter().try_for_each(|it| group_for(own, &it.name, nodes.ids.len(), &it.rows).map(drop))?;
+    }
+    Ok(())
+}
+
+/// The table of the group of this name, if `rows` are as many of its rows as there are `ids`.
+fn group_for(nodes: &NodeType, name: &str, ids: usize, rows: &[u8]) -> Result<TableId, String> {
+    let group = nodes.group_named(name)?;
+    if ids.checked_mul(group.row_bytes()) == Some(rows.len()) {
+        return Ok(group.table);
+    }
+    let (bytes, dim, dtype) = (rows.len(), group.columns.dim(), group.dtype);
+    Err(among(nodes, format!("{name} has {bytes} bytes for {ids} ids: give each a row of {dim} {dtype:?} features")))
+}
+
+/// Says which type a problem is about.
+fn among(nodes: &NodeType, problem: String) -> String {
+    if nodes.name.is_empty() { problem } else { format!("in the nodes of type {:?}: {problem}", nodes.name) }
+}
+
+/// The table that has the row with which a write creates a node that only an edge names, and the width of that
+/// row of zeros. The replicas fill in the type's other groups.
+pub(super) fn zero_row(schema: &Schema, nodes: TableId) -> (TableId, usize) {
+    let mut groups = schema.type_of(nodes).into_iter().flat_map(|it| it.live_groups());
+    groups.find(|it| it.added.is_none()).map_or((nodes, 0), |it| (it.table, it.row_bytes()))
+}
+
+/// The run that has the row at `place`.
+pub(super) fn run_of(runs: &[RowRun], place: usize) -> &RowRun {
+    &runs[runs.partition_point(|run| run.places.end <= place)]
+}
+
+/// When some edges or rows became known: at their `own` times, unless the writer has said otherwise.
+fn known_or_own<'a>(known: &'a [Time], own: &'a [Time]) -> &'a [Time] {
+    if known.is_empty() { own } else { known }
+}
+
+fn all_edges(request: &mut WriteRequest) -> Vec<Edges> {
+    let plain = Edges {
+        src: take(&mut request.src),
+        dst: take(&mut request.dst),
+        time: take(&mut request.time),
+        edge_attr: take(&mut request.edge_attr),
+        e_id: take(&mut request.e_id),
+        known_at: take(&mut request.known_at),
+        ..Edges::default()
+    };
+    (plain != Edges::default()).then_some(plain).into_iter().chain(take(&mut request.edges)).collect()
+}
+
+fn all_nodes(request: &mut WriteRequest) -> Vec<Nodes> {
+    let plain = Nodes {
+        ids: take(&mut request.ids),
+        row_time: take(&mut request.row_time),
+        row_known_at: take(&mut request.row_known_at),
+        near: take(&mut request.near),
+        ..Nodes::default()
+    };
+    let is_given = plain != Nodes::default() || !request.x.is_empty();
+    let features = vec![Features { name: Group::DEFAULT.into(), rows: take(&mut request.x) }];
+    is_given.then_some(Nodes { features, ..plain }).into_iter().chain(take(&mut request.nodes)).collect()
+}
+
+fn of_type(table: TableId, ids: &[i64]) -> impl Iterator<Item = Node> {
+    ids.iter().map(move |&id| Node { table, id: NodeId(id) })
+}
+
+fn check_edges([src, dst]: [usize; 2], data: &EdgeData, schema: &Schema) -> Result<(), String> {
+    let count = |has_column: bool| has_column.then_some(src);
+    check_column("time", "--time", data.times.len(), count(schema.timed.is_some()))?;
+    check_column("e_id", "--edge-id", data.ids.len(), count(schema.edge_ids()))?;
+    if !data.attrs.len().is_multiple_of(size_of::<f32>()) {
+        return Err("edge_attr must hold whole float32 values".into());
+    }
+    let floats = (schema.attr_dim() > 0).then(|| src.saturating_mul(schema.attr_dim() as usize));
+    check_column("edge_attr", "--edge-attr", data.attrs.len() / size_of::<f32>(), floats)?;
+    check_known("known_at", &data.known_at, "time", &data.times)?;
+    check_times(data.times.iter().chain(&data.known_at))?;
+    if src != dst {
+        return Err(format!("src has {src} ids and dst {dst}: give both ends of each edge"));
+    }
+    Ok(())
+}
+
+fn check_nodes(nodes: &Nodes, schema: &Schema) -> Result<(), String> {
+    let Nodes { ids, row_time, row_known_at, near, .. } = nodes;
+    if !row_time.is_empty() {
+        check_column("row_time", "--time", row_time.len(), schema.timed.map(|_| ids.len()))?;
+    }
+    check_known("row_known_at", row_known_at, "row_time", row_time)?;
+    check_times(known_or_own(row_known_at, row_time))?;
+    check_hints("near", near.len(), ids.len())
+}
+
+pub(super) fn check_hints(name: &str, hints: usize, ids: usize) -> Result<(), String> {
+    if hints == 0 || hints == ids {
+        return Ok(());
+    }
+    Err(format!("{name} has {hints} values for {ids} ids: give each one, or -1"))
+}
+
+fn check_times<'a>(times: impl IntoIterator<Item = &'a Time>) -> Result<(), String> {
+    times.into_iter().find(|&&time| !Timed::is_valid(time)).map_or(Ok(()), |time| {
+        Err(format!("{time} is not a valid time, and often stands for a missing one: give a real one"))
+    })
+}
+
+/// Checks an optional column that says when the write's edges or rows became known.
+fn check_known(name: &str, known: &[Time], own_name: &str, own: &[Time]) -> Result<(), String> {
+    let follows =
+        known.len() == own.len() && known.iter().zip(own).all(|(known, own)| own <= known);
+    if known.is_empty() || follows {
+        return Ok(());
+    }
+    Err(format!("{name} needs a value for each {own_name}, and none before it"))
+}
+
+/// Checks that a write's column has the `wanted` number of values. `wanted` is `None` if the graph was
+/// imported without that column.
+fn check_column(name: &str, flag: &str, given: usize, wanted: Option<usize>) -> Result<(), String> {
+    Err(match wanted {
+        _ if given == wanted.unwrap_or(0) => return Ok(()),
+        None => format!("this graph was imported without {flag}, so a write cannot have {name}"),
+        Some(_) if given == 0 => {
+            format!("this graph was imported with {flag}: give each edge its {name}")
+        }
+        Some(wanted) => format!("{name} has {given} values, and this write needs {wanted}"),
+    })
+}
