@@ -1,6 +1,9 @@
 //! Decides when the feature cache is used. It is opened by the first request that could gain from it,
 //! and is mostly bypassed while its hit rate is too low.
 //!
+//! Each group of features has a cache of its own, so writes to one evict nothing from another. The groups divide
+//! the cache's size among them.
+//!
 //! Trainers find their shared cache by a name that is made from the graph's history, so an election
 //! does not change it. After a restore from disk images, which nobody can detect at the time, the cache
 //! may turn out to hold epochs that were lost. The client then moves to another cache, whose name also
@@ -12,7 +15,7 @@ use std::sync::{Arc, Mutex};
 
 use shoal_cache::{Agreement, Cache, Newest, VersionCache};
 use shoal_protocol::history::Lineage;
-use shoal_types::{Epoch, Schema};
+use shoal_types::{Epoch, Group, NodeType, Schema, TableId, mix};
 
 use crate::options::Options;
 use crate::process::lock;
@@ -73,11 +76,10 @@ impl<C> Opened<C> {
 
 /// The size of a cache that the user did not choose. Every trainer on a host arrives at the same
 /// size, which they must in order to share one cache.
-fn default_bytes(schema: &Schema, options: &Options) -> usize {
+fn default_bytes(graph_bytes: u64, options: &Options) -> usize {
     // `torchrun` and Slurm say how many trainers they started on this host.
     let number = |name| std::env::var(name).ok()?.parse().ok().filter(|&count: &u64| count > 0);
     let trainers = number("LOCAL_WORLD_SIZE").or(number("SLURM_NTASKS_PER_NODE")).unwrap_or(1);
-    let graph_bytes = schema.imported_nodes() * schema.row_bytes() as u64;
     let each = trainer_bytes(graph_bytes, trainers, shoal_memory::memory_bytes());
     (if options.share_cache { each * trainers } else { each }) as usize
 }
@@ -89,8 +91,11 @@ fn trainer_bytes(graph_bytes: u64, trainers: u64, host_bytes: u64) -> u64 {
     wanted.min(useful.min(host_bytes / HOST_BYTES_PER_CACHE_BYTE) / trainers)
 }
 
-/// One process's access to the cache.
+/// One process's access to the cache of one group.
 pub struct Caching {
+    /// The size of each cache, and what sets their names apart from those of other groups.
+    bytes: usize,
+    salt: u64,
     opened: Mutex<Opened<Cache>>,
     /// Whether the memory of that cache has been committed.
     committed: AtomicBool,
@@ -101,14 +106,29 @@ pub struct Caching {
     hit_share: AtomicU32,
 }
 
-impl Default for Caching {
-    fn default() -> Self {
-        let (opened, committed, past_rows) = Default::default();
-        Self { opened, committed, past_rows, hit_share: 1000.into() }
-    }
-}
-
 impl Caching {
+    /// A group's share is in proportion to its imported size. It must be the same in every process, whenever
+    /// that began, so a group that was added later takes nothing from those before it.
+    pub fn new(schema: &Schema, group: TableId, options: &Options) -> Self {
+        let size =
+            |(nodes, it): (&NodeType, &Group)| nodes.imported_nodes.max(1) * it.row_bytes() as u64;
+        let all = schema
+            .groups()
+            .filter(|(_, it)| it.added.is_none() || it.table <= group)
+            .map(size)
+            .sum();
+        let own: u64 = schema.groups().filter(|(_, it)| it.table == group).map(size).sum();
+        let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(all, options));
+        let bytes = if own == all {
+            bytes
+        } else {
+            (bytes as u128 * u128::from(own) / u128::from(all)) as usize
+        };
+        let (salt, (opened, committed, past_rows)) =
+            (mix((group.0 ^ TableId::ROWS.0).into()), Default::default());
+        Self { bytes, salt, opened, committed, past_rows, hit_share: 1000.into() }
+    }
+
     /// The cache, if a request for this many rows should look in it.
     pub fn for_request(
         &self,
@@ -124,8 +144,7 @@ impl Caching {
         }
         let cache = lock(&self.opened).get(reading, Cache::newest, |name| {
             self.committed.store(false, Relaxed);
-            let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(schema, options));
-            Cache::open(schema, bytes, options.share_cache.then_some(name)).ok()?
+            Cache::open(schema, self.bytes, options.share_cache.then_some(name ^ self.salt)).ok()?
         })?;
         if large && !self.committed.swap(true, Relaxed) {
             let cache = Arc::clone(&cache);
@@ -148,9 +167,8 @@ impl Caching {
             return None;
         }
         lock(&self.past_rows).get(reading, VersionCache::newest, |name| {
-            let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(schema, options));
-            let name = name ^ shoal_types::mix(schema.dtype() as u64);
-            VersionCache::open(options.share_cache.then_some(name), bytes, schema.row_bytes())
+            let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
+            VersionCache::open(options.share_cache.then_some(name), self.bytes, schema.row_bytes())
                 .ok()?
         })
     }

@@ -6,14 +6,17 @@ use std::time::Duration;
 
 use shoal_protocol::{Error, ServerId};
 use shoal_scheduler::Location;
-use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
+use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema, TableId};
 
 use crate::cluster::Cluster;
+use crate::focus::Focus;
 use crate::freshness::Answer;
 use crate::options::Deadline;
 use crate::process::lock;
 use crate::read::{Reader, Wanted, Workspaces};
-use crate::{Batch, Call, HistoryId, Mark, Options, Rows, Sample, history};
+use crate::{
+    Batch, Call, HistoryId, Mark, Options, Rows, Sample, TypedBatch, TypedSample, history,
+};
 
 /// How long a read may spend on making sure that a node is unknown.
 const SECOND_LOOK: Duration = Duration::from_millis(500);
@@ -25,8 +28,7 @@ pub struct Client {
     workspaces: Arc<Workspaces>,
     /// The newest epoch that this client has seen or written to.
     min_epoch: Arc<AtomicU64>,
-    /// The type that rows are read in.
-    dtype: Dtype,
+    pub(crate) focus: Focus,
 }
 
 impl Client {
@@ -41,7 +43,7 @@ impl Client {
         let deadline = Deadline::new(call, &options);
         let cluster = Arc::new(Cluster::connect(addresses, options, deadline)?);
         Ok(Self {
-            dtype: cluster.schema.dtype(),
+            focus: Focus { schema: cluster.schema.clone(), table: None, dtype: None },
             cluster,
             workspaces: Arc::default(),
             min_epoch: Arc::new(min_epoch.0.into()),
@@ -55,12 +57,23 @@ impl Client {
         Self { min_epoch: Arc::new(self.seen().0.into()), ..self.clone() }
     }
 
-    /// The same client, reading its rows as `dtype`. So do its snapshots and loaders.
+    /// The same client, reading its rows of floats as `dtype`. So do its snapshots and loaders.
     ///
     /// The servers [convert](Dtype::convert) them, so narrower rows take less of the network and of the cache.
     #[must_use]
     pub fn with_dtype(&self, dtype: Dtype) -> Self {
-        Self { dtype, ..self.clone() }
+        Self { focus: Focus { dtype: Some(dtype), ..self.focus.clone() }, ..self.clone() }
+    }
+
+    /// The same client, whose reads that name no table are about this one. Its [schema](Self::schema) is what
+    /// [that table sees](Schema::only).
+    ///
+    /// Ids are those of the table's type. A group gives the rows, and a relation the degrees and the edges.
+    pub fn table(&self, table: TableId) -> Result<Self, Error> {
+        Ok(Self {
+            focus: self.focus.on(table, &self.cluster.newest_schema.load())?,
+            ..self.clone()
+        })
     }
 
     /// The same client, whose results use memory that no other client's ever do. That memory can thus be
@@ -72,12 +85,12 @@ impl Client {
 
     /// The type that this client reads its rows in.
     pub fn dtype(&self) -> Dtype {
-        self.dtype
+        self.focus.read_as(self.schema().dtype())
     }
 
-    /// The shape of the graph.
+    /// The shape of the graph when the client connected. [`Client::known_schema`] has later groups too.
     pub fn schema(&self) -> &Schema {
-        &self.cluster.schema
+        &self.focus.schema
     }
 
     /// The history that all of this client's epochs belong to.
@@ -131,7 +144,27 @@ impl Client {
 
     /// Samples a batch from the newest epoch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
+        self.sample_typed(&self.typed(sample)?, call).map(TypedBatch::plain)
+    }
+
+    /// Samples a batch of any types and groups from the newest epoch.
+    pub fn sample_typed(&self, sample: &TypedSample, call: &Call) -> Result<TypedBatch, Error> {
         self.read_newest(call, |reader, wanted| reader.sample(sample, wanted))
+    }
+
+    /// The request for a graph without types, with this client's group.
+    pub(crate) fn typed<'a>(&self, sample: &Sample<'a>) -> Result<TypedSample<'a>, Error> {
+        let Sample { seeds, fanouts, seed, features, subgraphs } = *sample;
+        let schema = self.cluster.newest_schema.load();
+        let nodes = schema.type_named("").map_err(Error::InvalidArgument)?.table;
+        Ok(TypedSample {
+            seeds: vec![(nodes, seeds)],
+            fanouts: vec![(schema.relation().table, fanouts)],
+            seed,
+            groups: Vec::from_iter(features.then(|| self.focus.group(&schema)).transpose()?),
+            subgraphs,
+            induced: false,
+        })
     }
 
     /// Fetches rows from the newest epoch. An id may be given more than once.
@@ -191,7 +224,9 @@ impl Client {
             outcome => return self.hand_over(outcome?),
         };
         let soon = deadline.within(SECOND_LOOK);
-        let look = |newest| reader(soon).handles(&ids, Wanted::Newest(newest));
+        let nodes =
+            self.cluster.schema.type_named(&node_type).map_err(Error::InvalidArgument)?.table;
+        let look = |newest| reader(soon).handles_of(&[(nodes, &ids)], Wanted::Newest(newest));
         match self.cluster.resolve(None, soon).and_then(look) {
             Ok(found) => self
                 .hand_over(read(reader(deadline), Wanted::Newest(found.epoch.max(self.seen())))?),
@@ -216,7 +251,7 @@ impl Client {
     }
 
     pub(crate) fn reader_until<'a>(&'a self, deadline: Deadline<'a>) -> Reader<'a> {
-        Reader::new(&self.cluster, &self.workspaces, self.dtype, deadline)
+        Reader::new(&self.cluster, &self.workspaces, &self.focus, deadline)
     }
 
     /// The address of each server that this client knows of.

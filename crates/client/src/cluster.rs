@@ -1,6 +1,7 @@
 //! What the clones of a client share: the *map* of which servers hold each partition, and each
 //! process's connections, memory and knowledge of the servers.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -11,7 +12,7 @@ use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
 use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
-use shoal_types::{Dtype, Epoch, Schema};
+use shoal_types::{Epoch, Schema, TableId};
 
 use crate::admission::Admission;
 use crate::buffer::Pool;
@@ -31,7 +32,9 @@ const MAP_INTERVAL: Duration = Duration::from_secs(1);
 /// One graph on one cluster.
 pub struct Cluster {
     pub options: Options,
+    /// The schema when the client connected, and the newest that it has heard of. Only their groups can differ.
     pub schema: Schema,
+    pub newest_schema: ArcSwap<Schema>,
     pub dialer: Dialer,
     /// The addresses that the user gave. They may name servers that were added after the map was made.
     addresses: String,
@@ -49,8 +52,8 @@ pub struct Process {
     pub health: Mutex<Health>,
     pub admission: Admission,
     pub buffers: Arc<Pool>,
-    /// One cache for each type that rows can be read in.
-    pub caching: [Caching; Dtype::ALL.len()],
+    /// One cache for each group of features, and each type that its rows are read in.
+    pub caching: Mutex<BTreeMap<(TableId, u8), Arc<Caching>>>,
     pub channels: Channels,
     pub router: Mutex<WriteRouter>,
     /// What the retries and hedges of writes spend from.
@@ -77,6 +80,7 @@ impl Cluster {
         let is_guess = AtomicBool::new(proof == Proof::Guess);
         let cluster = Self {
             options,
+            newest_schema: ArcSwap::from_pointee(schema.clone()),
             schema,
             dialer,
             addresses: addresses.to_owned(),
@@ -144,6 +148,7 @@ impl Cluster {
             per_node: PerNode::default(),
             dtype: None,
             pieces: Vec::new(),
+            sections: Vec::new(),
             changes_since: Vec::new(),
             urgency: Default::default(),
         }
@@ -161,13 +166,28 @@ impl Cluster {
     /// Adopts a map that a server has sent, if it is newer and of the same history.
     pub fn offer_map(&self, offered: ClusterMap) {
         let (lineage, seen) = (&offered.lineage, self.seen.mark());
-        if offered.schema == Some(self.schema.clone())
+        if let Some(schema) = offered.schema.as_ref().filter(|it| self.is_own(it))
             && !lineage.contradicts(seen)
             && !lineage.is_short_of(seen)
         {
+            self.offer_schema(schema);
             let age = |map: &ClusterMap| (map.lineage.last().number, map.version);
             let offered = Arc::new(offered);
             self.map.rcu(|map| Arc::clone(if age(&offered) > age(map) { &offered } else { map }));
+        }
+    }
+
+    fn is_own(&self, schema: &Schema) -> bool {
+        *schema == self.schema || schema.at(Epoch::IMPORT) == self.schema.at(Epoch::IMPORT)
+    }
+
+    /// Takes note of the groups that have been added or dropped.
+    pub fn offer_schema(&self, offered: &Schema) {
+        if offered.changed() > self.newest_schema.load().changed() && self.is_own(offered) {
+            let offered = Arc::new(offered.clone());
+            self.newest_schema.rcu(|known| {
+                Arc::clone(if offered.changed() > known.changed() { &offered } else { known })
+            });
         }
     }
 

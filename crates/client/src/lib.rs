@@ -24,7 +24,7 @@
 //! | writes, and the server that they go through | `write`, `write_router`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
 //! | the reads that a client and a snapshot both offer | `source` |
-//! | reads and writes of types and of named features | `typed` |
+//! | reads and writes of types and of named features | `typed`, `focus`, `features` |
 //! | string ids | `names` |
 //! | what happens after a restore or another import | `history` |
 //! | what clones share, and what is begun afresh after a `fork` | `cluster`, `process` |
@@ -38,6 +38,8 @@ mod channels;
 mod client;
 mod cluster;
 mod control;
+mod features;
+mod focus;
 mod freshness;
 mod history;
 mod loader;
@@ -60,7 +62,7 @@ pub use batch::{Batch, EdgeValues, Rows, Sample, Stats, Subgraphs, TimeRules};
 pub use buffer::Buffer;
 pub use client::Client;
 pub use freshness::Lag;
-pub use loader::{Loader, Recipe};
+pub use loader::{Loader, Recipe, TypedRecipe};
 pub use names::{Found, Names};
 pub use options::{Call, Options};
 pub use process::prepare_for_forks;

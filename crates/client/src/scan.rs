@@ -57,7 +57,7 @@ impl Snapshot {
                 return scan.next_versions(&mut open);
             }
             let Some(nodes) = scan.next_nodes()? else { return Ok(None) };
-            let (ids, x) = scan.reader().describe(self.epoch(), &nodes, true)?;
+            let (ids, x) = scan.reader().describe(self.epoch(), &nodes, scan.has_rows())?;
             Ok(Some(NodePage { ids: ids.to_vec(), x: x.to_vec(), ..NodePage::default() }))
         })
     }
@@ -124,6 +124,10 @@ impl<'a> Scan<'a> {
 
     fn reader(&self) -> Reader<'a> {
         self.snapshot.client().reader(&Call::default())
+    }
+
+    fn has_rows(&self) -> bool {
+        self.snapshot.client().schema().groups().next().is_some()
     }
 
     fn next_nodes(&mut self) -> Result<Option<Vec<Handle>>, Error> {
@@ -195,14 +199,14 @@ impl<'a> Scan<'a> {
         self.position += u64::from(limit);
 
         let (widths, mut columns) = (edge_data::widths(schema), [const { Vec::new() }; 3]);
-        let (mut neighbors, mut ends, mut listed_at) =
-            (entries.neighbors.iter().enumerate(), nodes.clone(), vec![]);
+        let (mut neighbors, mut sources, mut listed_at) =
+            (entries.neighbors.iter().enumerate(), vec![], vec![]);
         let mut known_at = Vec::new();
         for (place, (&node, &count)) in nodes.iter().zip(&entries.counts).enumerate() {
             // An undirected edge is listed at both ends, and taken from the one with the lesser handle.
             for (entry, &neighbor) in neighbors.by_ref().take(count as usize) {
                 if schema.directed() || node <= neighbor {
-                    ends.push(neighbor);
+                    sources.push(neighbor);
                     listed_at.push(place);
                     known_at.extend(entries.known_at.get(entry));
                     for ((kept, all), width) in columns.iter_mut().zip(&entries.columns).zip(widths)
@@ -213,18 +217,13 @@ impl<'a> Scan<'a> {
             }
             self.open.extend((count == limit).then_some(node));
         }
-        let (ids, _) = self.reader().describe(epoch, &ends, false)?;
+        let (ids, _) = self.reader().describe(epoch, &nodes, false)?;
+        let of_sources = self.snapshot.client().table(schema.relation().source)?;
+        let (src, _) = of_sources.reader(&Call::default()).describe(epoch, &sources, false)?;
         let dst = listed_at.into_iter().map(|place| ids[place]).collect();
         let [time, edge_attr, e_id] = columns;
         let [time, e_id] = [time, e_id]
             .map(|bytes| bytes.as_chunks().0.iter().copied().map(i64::from_le_bytes).collect());
-        Ok(Some(EdgePage {
-            src: ids[nodes.len()..].to_vec(),
-            dst,
-            time,
-            known_at,
-            edge_attr,
-            e_id,
-        }))
+        Ok(Some(EdgePage { src: src.to_vec(), dst, time, known_at, edge_attr, e_id }))
     }
 }

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, proto};
-use shoal_types::{Dtype, Epoch};
+use shoal_types::{Dtype, Epoch, TableId};
 
 use crate::read::Wanted;
-use crate::{Batch, Call, Client, Rows, Sample};
+use crate::{Batch, Call, Client, Rows, Sample, TypedBatch, TypedSample};
 
 /// Which epoch a snapshot reads.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -84,7 +84,7 @@ impl Client {
         Ok(reply.pins.into_iter().collect())
     }
 
-    fn ask_to_describe(
+    pub(crate) fn ask_to_describe(
         &self,
         request: proto::DescribeRequest,
         call: &Call,
@@ -130,7 +130,17 @@ impl Snapshot {
 
     /// Samples a batch from this epoch.
     pub fn sample(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
+        self.sample_typed(&self.client.typed(sample)?, call).map(TypedBatch::plain)
+    }
+
+    /// Samples a batch of any types and groups from this epoch.
+    pub fn sample_typed(&self, sample: &TypedSample, call: &Call) -> Result<TypedBatch, Error> {
         self.client.reader(call).sample(sample, Wanted::Exactly(self.epoch))
+    }
+
+    /// The same snapshot, looking at one table. See [`Client::table`].
+    pub fn table(&self, table: TableId) -> Result<Self, Error> {
+        Ok(Self { client: self.client.table(table)?, epoch: self.epoch })
     }
 
     /// Fetches rows from this epoch.

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use shoal_protocol::Error;
-use shoal_types::{Dtype, PartitionId, Time};
+use shoal_types::{Dtype, PartitionId, TableId, Time};
 
 use crate::batch::{Batch, Rows, Sample};
 use crate::client::Client;
@@ -11,6 +11,7 @@ use crate::freshness::Answer;
 use crate::options::Call;
 use crate::read::{Reader, Wanted};
 use crate::snapshot::Snapshot;
+use crate::typed::{TypedBatch, TypedSample};
 
 /// How long the first partition may take to tell the clock before the next is asked. Each later one
 /// gets longer, in case it is the link that is slow.
@@ -49,6 +50,19 @@ impl Source {
         match self {
             Self::Live(client) => client.sample(sample, call),
             Self::Snapshot(snapshot) => snapshot.sample(sample, call),
+        }
+    }
+
+    /// Samples a batch of any types and groups.
+    pub fn sample_typed(&self, sample: &TypedSample, call: &Call) -> Result<TypedBatch, Error> {
+        self.read(call, |reader, wanted| reader.sample(sample, wanted))
+    }
+
+    /// The same source, looking at one table. See [`Client::table`].
+    pub fn table(&self, table: TableId) -> Result<Self, Error> {
+        match self {
+            Self::Live(client) => client.table(table).map(Self::Live),
+            Self::Snapshot(snapshot) => snapshot.table(table).map(Self::Snapshot),
         }
     }
 

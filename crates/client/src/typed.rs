@@ -1,13 +1,13 @@
 //! Reads and writes that name their tables: for graphs with types, and for named features.
 //!
-//! A table is named by its number, which the [schema](shoal_types::Schema) gives for its name. A [`Sample`]
+//! A table is named by its number, which the [schema](shoal_types::Schema) gives for its name. A [`Sample`](crate::Sample)
 //! and a [`Batch`] are the case of one table of each kind.
 
 use bytes::Bytes;
 use shoal_protocol::proto;
-use shoal_types::{Epoch, Group, Schema, TableId, Time};
+use shoal_types::{Epoch, TableId, Time};
 
-use crate::batch::{Batch, EdgeValues, Sample, Stats, Subgraphs};
+use crate::batch::{Batch, EdgeValues, Stats, Subgraphs};
 use crate::buffer::Buffer;
 use crate::freshness::{Answer, Lag};
 
@@ -76,29 +76,25 @@ pub struct BatchEdges {
     pub num_sampled_edges: Vec<usize>,
 }
 
+impl TypedSample<'_> {
+    /// How many seeds it has, of all types.
+    pub fn seed_count(&self) -> usize {
+        self.seeds.iter().map(|(_, ids)| ids.len()).sum()
+    }
+}
+
 impl Answer for TypedBatch {
     fn freshness(&self) -> (Epoch, Lag) {
         (self.epoch, self.lag)
     }
 }
 
-impl<'a> Sample<'a> {
-    /// The same request, for a graph without types.
-    pub fn typed(&self, schema: &Schema) -> Result<TypedSample<'a>, String> {
-        let nodes = schema.type_named("")?;
-        let group = self.features.then(|| nodes.group_named(Group::DEFAULT)).transpose()?;
-        Ok(TypedSample {
-            seeds: vec![(nodes.table, self.seeds)],
-            fanouts: vec![(schema.relation().table, self.fanouts)],
-            seed: self.seed,
-            groups: Vec::from_iter(group.map(|it| it.table)),
-            subgraphs: self.subgraphs,
-            induced: false,
-        })
-    }
-}
-
 impl TypedBatch {
+    /// See [`Lag::now`].
+    pub fn lag(&self) -> std::time::Duration {
+        self.lag.now()
+    }
+
     /// The batch of a graph without types, with the last of its groups.
     pub fn plain(self) -> Batch {
         let Self { mut nodes, mut edges, epoch, seed, lag, stats } = self;

@@ -189,7 +189,7 @@ impl Client {
     /// The clock of a graph with a window follows such writes, so that old edges still expire.
     /// [`Client::write`] calls this itself, and [`Names::register`](crate::Names::register) does not.
     pub fn note_refusal<'a>(&self, times: impl Iterator<Item = &'a Time> + Clone) {
-        if self.schema().timed.is_some_and(|rules| rules.window.is_some())
+        if self.cluster.schema.timed.is_some_and(|rules| rules.window.is_some())
             && let Some((&earliest, &latest)) = times.clone().min().zip(times.max())
         {
             let request = proto::NoteRefusalRequest { earliest, latest };
@@ -201,13 +201,20 @@ impl Client {
         }
     }
 
-    /// The error that names every end of a write's edges that does not exist.
-    fn all_unknown(&self, write: &Write, deadline: Deadline) -> Option<Error> {
-        let given: HashSet<_> = write.ids.iter().collect();
-        let ends = write.src.iter().chain(write.dst).filter(|id| !given.contains(id));
+    /// The error that names every end of a write's edges that does not exist, of the type that `error` is about.
+    fn all_unknown(&self, write: &Write, error: &Error, deadline: Deadline) -> Option<Error> {
+        let Error::UnknownNode { node_type, .. } = error else { return None };
+        let rows =
+            write.nodes.iter().filter(|it| it.node_type == &**node_type).flat_map(|it| it.ids);
+        let given: HashSet<_> = rows.chain(write.ids).collect();
+        let ends =
+            write.edges.iter().flat_map(|it| [(it.edge_type.0, it.src), (it.edge_type.2, it.dst)]);
+        let ends = ends.filter(|end| end.0 == &**node_type).flat_map(|end| end.1);
+        let ends = ends.chain(write.src).chain(write.dst).filter(|id| !given.contains(id));
         let ends = Vec::from_iter(ends.copied().collect::<BTreeSet<_>>());
         let call = Call { timeout: Some(deadline.left()), ..Call::default() };
-        self.owner(&ends, &call).err().filter(|error| matches!(error, Error::UnknownNode { .. }))
+        let nodes = self.table(self.cluster.schema.type_named(node_type).ok()?.table).ok()?;
+        nodes.owner(&ends, &call).err().filter(|error| matches!(error, Error::UnknownNode { .. }))
     }
 
     /// Whether the catalog has promised that no copy of this call was or will be committed.
@@ -257,11 +264,12 @@ impl Client {
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };
         let bytes = request.checked_size()?;
-        let has_times = !(write.time.is_empty() && write.row_time.is_empty());
+        let (has_times, (edges, rows)) = (request.times().next().is_some(), request.counts());
         // A node that does not exist yet may need a string id, or a row of zeros that is one too many.
-        let needs_nodes =
-            write.create_missing || (self.schema().names().is_some() && !write.ids_have_names);
-        let is_conditional = has_times || request.bookmark.is_some() || needs_nodes;
+        let needs_nodes = write.create_missing
+            || (self.cluster.schema.names().is_some() && !write.ids_have_names);
+        let is_conditional =
+            has_times || request.bookmark.is_some() || needs_nodes || !write.nodes.is_empty();
         // The write may be sent through a second server while the first still has it. The key keeps it
         // from being committed twice.
         let (process, sent) = (self.cluster.process.get(), Instant::now());
@@ -272,7 +280,7 @@ impl Client {
         };
         let plan = Plan::write(is_conditional, bytes, overdue.min(deadline.timeout / 2), planned);
         let send = async |mut graph: GraphClient<Channel>, mut request: Request<_>| {
-            if let Ok(counts) = format!("{},{}", write.src.len(), write.ids.len()).parse() {
+            if let Ok(counts) = format!("{edges},{rows}").parse() {
                 request.metadata_mut().insert(COUNTS_HEADER, counts);
             }
             graph.write(request).await
@@ -296,12 +304,17 @@ impl Client {
                     let cause = format!("one attempt got no answer, and another failed: {error}");
                     Error::WriteInDoubt { key, cause }
                 }
-                _ if error.may_lack_ids() => self.all_unknown(write, deadline).unwrap_or(error),
+                _ if error.may_lack_ids() => {
+                    self.all_unknown(write, &error, deadline).unwrap_or(error)
+                }
                 _ => error,
             })
             .inspect_err(|error| {
                 if error.full().is_some_and(|full| !full.clock_follows) {
-                    self.note_refusal(write.time.iter().chain(write.row_time));
+                    let of_edges = write.edges.iter().flat_map(|it| it.time).chain(write.time);
+                    let of_rows =
+                        write.nodes.iter().flat_map(|it| it.row_time).chain(write.row_time);
+                    self.note_refusal(of_edges.chain(of_rows));
                 }
             })?;
         let hint =

@@ -1,7 +1,7 @@
 //! The errors that users see. Each kind tells the caller what to do next.
 
 use prost::Message;
-use shoal_types::{PartitionId, Schema, TableId};
+use shoal_types::{Epoch, PartitionId, Schema, TableId};
 use tonic::{Code, Status};
 
 use crate::proto::Failure;
@@ -171,10 +171,19 @@ impl Error {
         Self::UnknownNode { ids, too_new: None, node_type: "".into() }
     }
 
+    /// The error for reading a group of features at an epoch that does not have it.
+    pub fn no_features(name: &str, epoch: Epoch) -> Self {
+        Self::InvalidArgument(format!(
+            "epoch {epoch} has no features named {name:?}: they were dropped before it, or added after it"
+        ))
+    }
+
     /// If this is about unknown nodes, says which type they have.
     #[must_use]
     pub fn of_type(mut self, schema: &Schema, table: TableId) -> Self {
-        if let (Self::UnknownNode { node_type, .. }, Some(nodes)) = (&mut self, schema.type_of(table)) {
+        if let (Self::UnknownNode { node_type, .. }, Some(nodes)) =
+            (&mut self, schema.type_of(table))
+        {
             *node_type = nodes.name.as_str().into();
         }
         self
@@ -213,7 +222,8 @@ impl Error {
     pub fn from_status(status: &Status) -> Option<Self> {
         let failure = Failure::decode(status.details()).ok()?;
         let (kind, lack) = (failure.kind(), failure.lack());
-        let Failure { message, partitions, ids, key, node_type, everywhere, clock_follows, .. } = failure;
+        let Failure { message, partitions, ids, key, node_type, everywhere, clock_follows, .. } =
+            failure;
         let full =
             |resource| Lack::Full(Full { resource, is_everywhere: everywhere, clock_follows });
         Some(match kind {
@@ -230,7 +240,9 @@ impl Error {
             },
             Kind::WriteInDoubt => Self::WriteInDoubt { key, cause: message },
             Kind::ChangeInDoubt => Self::ChangeInDoubt(message),
-            Kind::UnknownNode => Self::UnknownNode { ids, too_new: None, node_type: node_type.into() },
+            Kind::UnknownNode => {
+                Self::UnknownNode { ids, too_new: None, node_type: node_type.into() }
+            }
             Kind::EpochExpired => Self::EpochExpired(message),
             Kind::TimeExpired => Self::TimeExpired(message),
             Kind::InvalidArgument if lack == failure::Lack::TooLarge => Self::TooLarge(message),

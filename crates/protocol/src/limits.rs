@@ -103,7 +103,7 @@ impl crate::proto::WriteRequest {
         (edges, self.nodes.iter().map(|it| it.ids.len()).sum::<usize>() + self.ids.len())
     }
 
-    /// Every `time` and `row_time` in it.
+    /// Every `time` in it, and then every `row_time`.
     pub fn times(&self) -> impl Iterator<Item = &i64> + Clone {
         let of_edges = self.edges.iter().flat_map(|it| &it.time).chain(&self.time);
         of_edges.chain(self.nodes.iter().flat_map(|it| &it.row_time)).chain(&self.row_time)

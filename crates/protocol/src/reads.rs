@@ -7,10 +7,15 @@
 //!
 //! Chunks of one kind of work always cover the same number of nodes, so that one replica can take
 //! over a piece exactly where another stopped.
+//!
+//! A call has a *section* for each table that it reads, so a hop along many relations is still one call. Each
+//! piece has its nodes for the first section, then those for the next. With more than one section, a piece begins
+//! with the number of nodes in each, as a u32. A chunk then has a body for each section of which it covers any
+//! nodes, after that body's length as a u32.
 
 use std::time::Duration;
 
-use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId};
+use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId, TableId};
 
 use crate::frames::{Malformed, take_array};
 use crate::history::{Claim, HistoryId};
@@ -39,6 +44,7 @@ const CHUNK_NODES: usize = 4096;
 
 /// What a client sends.
 #[derive(Clone, Debug, PartialEq, Eq)]
+#[expect(clippy::large_enum_variant, reason = "nearly every request is a read")]
 pub enum Request {
     /// Asks for a graph's [`Reply::Map`]. The graph is found by its history, if one is given and
     /// matches, and otherwise by its name. The map has no schema if there is no such graph. If the name
@@ -74,6 +80,9 @@ pub struct Read {
     pub patience: Duration,
     /// What to do with the nodes.
     pub work: Work,
+    /// The table of each section, and its work, which may differ from `work` only in its arguments. Sections that
+    /// return rows have one table. With none, the call is about the only tables of a graph without types.
+    pub sections: Vec<(TableId, Work)>,
     /// What follows the nodes of each piece, and how their times are used.
     pub per_node: PerNode,
     /// The type that rows are to be converted to. Without one they are sent as they are stored.
@@ -82,15 +91,15 @@ pub struct Read {
     /// partition may be named twice.
     pub pieces: Vec<(PartitionId, u32)>,
     /// For the client's cache: the answer for each of these partitions begins with the
-    /// [`Reply::Changes`] since the given epoch.
-    pub changes_since: Vec<(PartitionId, Epoch)>,
+    /// [`Reply::Changes`] of a group since the given epoch.
+    pub changes_since: Vec<(PartitionId, TableId, Epoch)>,
     /// How far behind the client's trainer is.
     pub urgency: Urgency,
 }
 shoal_wire::message! {
     Read {
         1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
-        9: pieces, 10: changes_since, 11: urgency
+        9: pieces, 10: changes_since, 11: urgency, 20: sections
     }
 }
 
@@ -206,7 +215,7 @@ pub enum Reply {
     /// The token does not give the right to read, and the server closes the connection.
     Unauthorized(String),
     /// The rows written after the epoch in [`Read::changes_since`], as [`put_changes`] writes them.
-    Changes(PartitionId),
+    Changes(PartitionId, TableId),
     /// Answers a [`Request::Map`] by name, if the catalog's majority did not confirm in time that the
     /// server knows the graphs' present names.
     Unconfirmed(UnconfirmedMap),
@@ -216,7 +225,7 @@ pub enum Reply {
 shoal_wire::oneof! {
     Reply {
         1: Map(1: it), 2: Chunk(1: it), 3: Refused(1: a, 2: b), 4: Done(1: it),
-        5: Unauthorized(1: it), 6: Changes(1: it), 7: Unconfirmed(1: it), 8: Turn(1: it),
+        5: Unauthorized(1: it), 6: Changes(1: a, 2: b), 7: Unconfirmed(1: it), 8: Turn(1: it),
     }
 }
 
@@ -268,11 +277,14 @@ pub enum Refusal {
     /// Nobody can say which epoch is the newest. Epochs that are asked for by number can still be read.
     #[error("has stopped, since the cluster has two histories: see `shoal status`")]
     Stopped,
+    /// The epoch does not have the group of this name. Every replica would say the same.
+    #[error("has no features named {0:?} at that epoch")]
+    NoFeatures(String),
 }
 shoal_wire::oneof! {
     Refusal {
         1: NotServing, 2: Behind, 3: Overloaded, 4: OtherGraph, 5: Expired, 6: Unknown(1: it),
-        7: TooLarge, 8: NoRoom, 9: Stopped,
+        7: TooLarge, 8: NoRoom, 9: Stopped, 20: NoFeatures(1: it),
     }
 }
 

@@ -295,8 +295,8 @@ impl Hosted {
     pub async fn write(&self, write: WriteRequest, call: Call) -> Result<WriteReply, Error> {
         // The reply counts the times that were earlier than the graph's clock. A write that is sent
         // again has the same times and is told the same clock, so it gets the same count.
-        let times = [&write.time[..], &write.row_time].concat();
-        let edges = write.time.len();
+        let times = Vec::from_iter(write.times().copied());
+        let edges = write.time.len() + write.edges.iter().map(|it| it.time.len()).sum::<usize>();
         let (ack, superseded) = self.gateway.write(write, call).await?;
         if let Some(clock) = ack.clock {
             let unit = self.mirror.state().schema().and_then(|schema| schema.timed?.unit);

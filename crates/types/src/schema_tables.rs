@@ -192,3 +192,23 @@ pub(crate) fn reverse(forward: &Relation) -> Relation {
         ..forward.clone()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::GraphId;
+
+    #[test]
+    fn salts_are_as_documented_and_a_plain_graph_has_none() {
+        let mut schema = Schema::empty(GraphId(1), 1);
+        let [account, merchant] = ["account", "merchant"].map(|name| schema.add_node_type(name));
+        let pays = schema.add_relation(Relation::new(account, "pays", merchant));
+        schema.add_reverse(pays);
+        assert_eq!(schema.check(), Ok(()));
+        let salts = Vec::from_iter(schema.relations.iter().map(|it| schema.salt(it)));
+        assert_eq!(salts, [14089158001432983043, 14982967218048272375]);
+        assert_eq!(schema.node_type().salt(), 8546866177493887604);
+        let plain = Schema::plain(GraphId(1), 1, 1, Dtype::Float32);
+        assert_eq!([plain.salt(plain.relation()), plain.node_type().salt()], [0, 0]);
+    }
+}

@@ -104,6 +104,7 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
         work: Work::Ids,
         pieces: vec![],
         per_node: Default::default(),
+        sections: Vec::new(),
         changes_since: vec![],
         urgency: Default::default(),
         dtype: None,

@@ -13,6 +13,7 @@ mod layout;
 mod one_epoch;
 mod races;
 mod readers;
+mod tables;
 mod traffic;
 mod uniform;
 mod whole;

@@ -30,7 +30,8 @@ fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
         pieces,
         per_node: Default::default(),
         dtype: None,
-        changes_since: vec![(PartitionId(0), epoch)],
+        sections: Vec::new(),
+        changes_since: vec![(PartitionId(0), shoal_types::TableId::ROWS, epoch)],
         urgency: Default::default(),
     };
     let nodes = [Handle::imported(0), Handle::imported(3)];

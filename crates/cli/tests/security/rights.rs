@@ -141,6 +141,7 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
         work: Work::Ids,
         pieces,
         per_node: Default::default(),
+        sections: Vec::new(),
         changes_since: vec![],
         urgency: Default::default(),
         dtype: None,

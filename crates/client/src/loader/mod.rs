@@ -21,14 +21,14 @@ use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
-use shoal_types::{Dtype, Epoch, Time};
+use shoal_types::{Epoch, TableId, Time};
 
 use self::choices::Choices;
 use crate::batch::{Subgraphs, TimeRules};
 use crate::options::Deadline;
 use crate::process::{Pid, lock};
 use crate::read::Wanted;
-use crate::{Batch, Call, Client, Sample, Source};
+use crate::{Batch, Buffer, Call, Client, Sample, Source, TypedBatch, TypedSample};
 
 /// What all of a loader's batches have in common.
 #[derive(Clone, Debug, Default)]
@@ -53,12 +53,52 @@ impl Recipe {
         times: Option<&'a [Time]>,
         seed: u64,
     ) -> Sample<'a> {
-        let subgraphs = match times {
-            Some(times) => Subgraphs::AsOf(times, self.time_rules),
-            None if self.disjoint => Subgraphs::Disjoint,
-            None => Subgraphs::Shared,
-        };
+        let subgraphs = subgraphs(times, self.time_rules, self.disjoint);
         Sample { seeds, fanouts: &self.fanouts, seed, features: self.features, subgraphs }
+    }
+}
+
+/// A [`Recipe`] that names its tables.
+#[derive(Clone, Debug, Default)]
+pub struct TypedRecipe {
+    /// As in a [`TypedSample`].
+    pub fanouts: Vec<(TableId, Vec<i32>)>,
+    /// As in a [`TypedSample`].
+    pub groups: Vec<TableId>,
+    /// As in a [`TypedSample`].
+    pub induced: bool,
+    /// As in a [`Recipe`].
+    pub disjoint: bool,
+    /// As in a [`Recipe`].
+    pub time_rules: TimeRules,
+    /// As in a [`Recipe`].
+    pub timeout: Option<Duration>,
+}
+
+impl TypedRecipe {
+    /// The batch around these seeds, as of their times if there are any.
+    pub fn sample<'a>(
+        &'a self,
+        seeds: &'a [(TableId, Vec<i64>)],
+        times: Option<&'a [Time]>,
+        seed: u64,
+    ) -> TypedSample<'a> {
+        TypedSample {
+            seeds: seeds.iter().map(|(nodes, ids)| (*nodes, &ids[..])).collect(),
+            fanouts: self.fanouts.iter().map(|(relation, hops)| (*relation, &hops[..])).collect(),
+            seed,
+            groups: self.groups.clone(),
+            subgraphs: subgraphs(times, self.time_rules, self.disjoint),
+            induced: self.induced,
+        }
+    }
+}
+
+fn subgraphs(times: Option<&[Time]>, rules: TimeRules, disjoint: bool) -> Subgraphs<'_> {
+    match times {
+        Some(times) => Subgraphs::AsOf(times, rules),
+        None if disjoint => Subgraphs::Disjoint,
+        None => Subgraphs::Shared,
     }
 }
 
@@ -82,10 +122,10 @@ pub struct Loader {
 
 struct Shared {
     source: Source,
-    recipe: Recipe,
+    /// A recipe that does not fit the graph fails each batch.
+    recipe: Result<TypedRecipe, Error>,
     choices: Mutex<Choices>,
     stopped: AtomicBool,
-    dtype: Dtype,
     reached_limit: AtomicBool,
 }
 
@@ -93,7 +133,7 @@ struct Order {
     number: u64,
     /// The newest epoch that the loader had seen when this batch was asked for.
     min_epoch: Epoch,
-    seeds: Vec<i64>,
+    seeds: Vec<(TableId, Vec<i64>)>,
     times: Option<Vec<Time>>,
     seed: u64,
 }
@@ -101,7 +141,7 @@ struct Order {
 /// A thread, which ends when this is dropped.
 struct Worker {
     orders: SyncSender<Order>,
-    results: Receiver<(Order, Result<Batch, Error>)>,
+    results: Receiver<(Order, Result<TypedBatch, Error>)>,
 }
 
 impl Loader {
@@ -110,14 +150,36 @@ impl Loader {
 
     /// A loader that has been asked for nothing yet.
     pub fn new(source: &Source, recipe: Recipe) -> Self {
+        let Recipe { disjoint, time_rules, timeout, .. } = recipe;
+        let typed = source.client().typed(&recipe.sample(&[], None, 0)).map(|sample| TypedRecipe {
+            fanouts: sample
+                .fanouts
+                .iter()
+                .map(|&(relation, hops)| (relation, hops.to_vec()))
+                .collect(),
+            groups: sample.groups,
+            induced: false,
+            disjoint,
+            time_rules,
+            timeout,
+        });
+        Self::with(source, typed)
+    }
+
+    /// The same, for batches of any types and groups.
+    pub fn typed(source: &Source, recipe: TypedRecipe) -> Self {
+        Self::with(source, Ok(recipe))
+    }
+
+    fn with(source: &Source, recipe: Result<TypedRecipe, Error>) -> Self {
         let (origin, source, min_epoch) = match source {
             Source::Live(client) => (client, Source::Live(client.detached()), client.seen()),
             Source::Snapshot(snapshot) => (snapshot.client(), source.clone(), snapshot.epoch()),
         };
-        let ((choices, stopped, reached_limit), dtype) = (Default::default(), origin.dtype());
+        let (choices, stopped, reached_limit) = Default::default();
         Self {
             origin: origin.clone(),
-            shared: Arc::new(Shared { source, recipe, choices, stopped, dtype, reached_limit }),
+            shared: Arc::new(Shared { source, recipe, choices, stopped, reached_limit }),
             busy: VecDeque::new(),
             idle: Vec::new(),
             asked: 0,
@@ -147,6 +209,16 @@ impl Loader {
         times: Option<Vec<Time>>,
         seed: u64,
     ) -> Result<(), Error> {
+        self.ask_typed(vec![(self.origin.focus.nodes()?, seeds)], times, seed)
+    }
+
+    /// As [`Loader::ask`], with seeds as in a [`TypedSample`].
+    pub fn ask_typed(
+        &mut self,
+        seeds: Vec<(TableId, Vec<i64>)>,
+        times: Option<Vec<Time>>,
+        seed: u64,
+    ) -> Result<(), Error> {
         if self.busy.len() == Self::MAX_AHEAD {
             let most = Self::MAX_AHEAD;
             let problem = format!("a loader holds at most {most} batches: take one first");
@@ -164,6 +236,11 @@ impl Loader {
     /// Waits for the earliest batch that was asked for and has not been taken. If it failed, its error
     /// is returned, and the next call gives the next batch.
     pub fn take(&mut self, interrupted: &dyn Fn() -> bool) -> Result<Batch, Error> {
+        self.take_typed(interrupted).map(TypedBatch::plain)
+    }
+
+    /// As [`Loader::take`], with every type and group.
+    pub fn take_typed(&mut self, interrupted: &dyn Fn() -> bool) -> Result<TypedBatch, Error> {
         let worker = self.busy.pop_front().ok_or_else(|| {
             Error::InvalidArgument("no batch is under way: ask for one first".into())
         })?;
@@ -181,7 +258,7 @@ impl Loader {
         self.advance_to(self.origin.seen());
         let Source::Live(client) = &self.shared.source else { return result };
         let is_stale =
-            |batch: &Batch| client.options().max_lag.is_some_and(|most| batch.lag() > most);
+            |batch: &TypedBatch| client.options().max_lag.is_some_and(|most| batch.lag() > most);
         let (is_over_max_lag, is_too_old) = match &result {
             Ok(batch) => (is_stale(batch), batch.epoch < self.min_epoch),
             // The node may have been created since the batch was asked for.
@@ -192,7 +269,7 @@ impl Loader {
             let needs_newest = is_over_max_lag || result.is_err();
             // Drop the old batch first, so that the new one reuses its memory.
             drop(result);
-            let (sample, call) = self.shared.request(&order, interrupted);
+            let (sample, call) = self.shared.request(&order, interrupted)?;
             // The time that the caller has already waited counts against its deadline.
             let deadline = client.deadline(&call).patient().counted_from(began);
             let exactly = Wanted::Exactly(self.min_epoch);
@@ -228,9 +305,9 @@ impl Drop for Loader {
 }
 
 impl Shared {
-    fn fetch_ahead(&self, order: &Order) -> Result<Batch, Error> {
+    fn fetch_ahead(&self, order: &Order) -> Result<TypedBatch, Error> {
         let stopped = || self.stopped.load(Ordering::Relaxed);
-        let (sample, call) = self.request(order, &stopped);
+        let (sample, call) = self.request(order, &stopped)?;
         let agree = |wanted| lock(&self.choices).agree(order.number, wanted);
         let client = self.source.client();
         let reader = client.reader_until(client.deadline(&call).patient());
@@ -240,9 +317,16 @@ impl Shared {
         client.hand_over(reader.agreeing(&agree).sample(&sample, Wanted::Newest(order.min_epoch))?)
     }
 
-    fn look_for_limit(&self, batch: &Batch) {
+    fn look_for_limit(&self, batch: &TypedBatch) {
+        let client = self.source.client();
+        let schema = client.cluster.newest_schema.load();
+        let reaches = |(table, rows): &(_, Buffer<u8>)| {
+            schema
+                .group_of(*table)
+                .is_some_and(|it| client.focus.read_as(it.dtype).reaches_limit(rows))
+        };
         let is_known = self.reached_limit.load(Ordering::Relaxed);
-        if !is_known && batch.x.as_ref().is_some_and(|x| self.dtype.reaches_limit(x)) {
+        if !is_known && batch.nodes.iter().flat_map(|nodes| &nodes.features).any(reaches) {
             self.reached_limit.store(true, Ordering::Relaxed);
         }
     }
@@ -251,10 +335,10 @@ impl Shared {
         &'a self,
         order: &'a Order,
         interrupted: &'a dyn Fn() -> bool,
-    ) -> (Sample<'a>, Call<'a>) {
-        let sample = self.recipe.sample(&order.seeds, order.times.as_deref(), order.seed);
-        let timeout = self.recipe.timeout;
-        (sample, Call { timeout, interrupted: Some(interrupted) })
+    ) -> Result<(TypedSample<'a>, Call<'a>), Error> {
+        let recipe = self.recipe.as_ref().map_err(Error::clone)?;
+        let sample = recipe.sample(&order.seeds, order.times.as_deref(), order.seed);
+        Ok((sample, Call { timeout: recipe.timeout, interrupted: Some(interrupted) }))
     }
 }
 

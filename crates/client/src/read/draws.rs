@@ -1,61 +1,65 @@
-//! Samples the neighbors for one hop, and puts the servers' answers back in the order of the nodes.
+//! Samples the neighbors for one hop, along all its relations in one round, and puts the servers' answers back in the order of the nodes.
 
 use shoal_memory::{fetch_ahead, fetched_ahead};
+use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_BATCH_EDGES;
-use shoal_protocol::{Error, reads};
-use shoal_types::{Fanout, Handle, Owners};
+use shoal_protocol::reads::{self, Work};
+use shoal_types::{Handle, Owners};
 
 use super::edge_values::EdgeCollector;
 use super::hubs::run_or_page;
 use super::session::{Session, Stop};
-use super::task::{Chunk, Sink, Task};
+use super::task::{Chunk, Section, Sink, Task};
 
-/// The sampled neighbors of one hop, for each partition, in the order in which its nodes were sent.
+/// One relation's sampled neighbors of one hop, for each partition, in the order in which its nodes were sent.
 #[derive(Default)]
-pub struct Draws(Vec<Drawn>);
+pub struct Draws(pub Vec<Drawn>);
 
 #[derive(Default)]
-struct Drawn {
-    counts: Vec<u32>,
-    neighbors: Vec<Handle>,
+pub struct Drawn {
+    pub counts: Vec<u32>,
+    pub neighbors: Vec<Handle>,
+}
+
+/// Has the servers sample one hop's neighbors, for a batch that has `earlier` edges so far. Each of the task's
+/// sections has its place in `outputs`.
+pub fn fetch(
+    session: &mut Session,
+    task: Task,
+    earlier: usize,
+    outputs: &mut [(&mut Draws, &mut EdgeCollector)],
+) -> Result<(), Stop> {
+    outputs.iter_mut().for_each(|(draws, _)| draws.clear(session.schema.partitions));
+    let most = task.sections.iter().map(|it| EdgeCollector::max_edges(&it.schema));
+    let room = most.fold(MAX_BATCH_EDGES, usize::min).saturating_sub(earlier);
+    let (sections, mut total) = (task.sections, 0);
+    let sink: &mut Sink = &mut |Chunk { partition, section, nodes, body, .. }| {
+        let (Section { schema, work, .. }, (draws, values)) =
+            (&sections[section], &mut outputs[section]);
+        // Once the batch is over its limit of edges, further answers are thrown away as they come.
+        let (Work::Draw { fanout, .. }, true) = (*work, total <= room) else { return Ok(()) };
+        let Drawn { counts, neighbors } = &mut draws.0[partition.index()];
+        let (lists, before) = (counts.len(), neighbors.len());
+        reads::take_drawn(body, fanout, nodes.len(), counts, neighbors)
+            .and_then(|()| values.take(schema, partition, body, neighbors.len() - before))
+            .inspect_err(|_| {
+                counts.truncate(lists);
+                neighbors.truncate(before);
+            })?;
+        total += neighbors.len() - before;
+        Ok(())
+    };
+    session.in_slices(task, sink, run_or_page)?;
+    if total > room { Err(Error::too_large().into()) } else { Ok(()) }
 }
 
 impl Draws {
-    /// Has the servers sample one hop's neighbors, for a batch that has `earlier` edges so far.
-    pub fn fetch(
-        &mut self,
-        session: &mut Session,
-        task: Task,
-        fanout: Fanout,
-        earlier: usize,
-        values: &mut EdgeCollector,
-    ) -> Result<(), Stop> {
-        let schema = &session.cluster.schema;
-        self.0.resize_with(schema.partitions as usize, Drawn::default);
+    pub fn clear(&mut self, partitions: u32) {
+        self.0.resize_with(partitions as usize, Drawn::default);
         for drawn in &mut self.0 {
             drawn.counts.clear();
             drawn.neighbors.clear();
         }
-        let room = MAX_BATCH_EDGES.min(EdgeCollector::max_edges(schema)) - earlier;
-        let mut total = 0;
-        let sink: &mut Sink = &mut |Chunk { partition, nodes, body, .. }| {
-            // Once the batch is over its limit of edges, further answers are thrown away as they come.
-            if total > room {
-                return Ok(());
-            }
-            let Drawn { counts, neighbors } = &mut self.0[partition.index()];
-            let before = neighbors.len();
-            reads::take_drawn(body, fanout, nodes.len(), counts, neighbors)
-                .and_then(|()| values.take(schema, partition, body, neighbors.len() - before))
-                .inspect_err(|_| {
-                    counts.truncate(nodes.start);
-                    neighbors.truncate(before);
-                })?;
-            total += neighbors.len() - before;
-            Ok(())
-        };
-        session.in_slices(task, sink, run_or_page)?;
-        if total > room { Err(Error::too_large().into()) } else { Ok(()) }
     }
 
     /// How many edges were drawn.

@@ -1,4 +1,4 @@
-//! Collecting the times, attributes and ids of a batch's edges, and putting them in its order.
+//! Collecting the times, attributes and ids of a batch's edges of one relation, and putting them in its order.
 //!
 //! Each node's neighbors are sampled once, in the order of the nodes' labels, hop after hop. So each
 //! partition's values arrive in the order in which they are wanted, and one pass at the end interleaves
@@ -52,6 +52,16 @@ impl EdgeCollector {
             }
         }
         Ok(())
+    }
+
+    /// Appends the values of one edge that `other` has from a partition.
+    pub fn push_from(&mut self, other: &Self, schema: &Schema, partition: usize, edge: usize) {
+        let Some((to, from)) = self.0.get_mut(partition).zip(other.0.get(partition)) else {
+            return;
+        };
+        for ((to, from), width) in to.iter_mut().zip(from).zip(edge_data::widths(schema)) {
+            to.extend_from_slice(&from[edge * width..][..width]);
+        }
     }
 
     /// The values in the order of the batch's edges, where `nodes[i]` drew `counts[i]` of them.

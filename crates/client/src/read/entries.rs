@@ -26,7 +26,7 @@ pub fn entries(
     work: Work,
     limit: u32,
 ) -> Result<Entries, Stop> {
-    let (schema, mut all) = (session.cluster.schema.clone(), Entries::default());
+    let (schema, mut all) = (session.schema.clone(), Entries::default());
     session.ask_one(partition, nodes, work, &mut |Chunk { nodes, body, .. }| {
         let (mut counts, mut neighbors) = (Vec::new(), Vec::new());
         reads::take_drawn(body, Fanout(limit), nodes.len(), &mut counts, &mut neighbors)?;

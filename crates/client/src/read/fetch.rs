@@ -42,7 +42,12 @@ pub struct Fetcher {
 }
 
 impl Fetcher {
-    /// The ids of `nodes`, and their newest rows if `features`.
+    /// The ids and the rows of no nodes.
+    pub fn nothing(&self) -> Result<Fetched, Stop> {
+        Ok((self.buffers.take(0, Writers::Client)?, self.buffers.take(0, Writers::Client)?))
+    }
+
+    /// The ids of `nodes`, and if `features` their newest rows in the group that the session is looking at.
     pub fn fetch(
         &mut self,
         session: &mut Session,
@@ -55,7 +60,9 @@ impl Fetcher {
             let map = session.cluster.map.load();
             let reading = (&map.lineage, session.epoch);
             let options = &session.cluster.options;
-            match session.caching().for_request(&session.schema, options, reading, lookups) {
+            let caching = (lookups > 0).then(|| session.caching());
+            match caching.and_then(|it| it.for_request(&session.schema, options, reading, lookups))
+            {
                 None => filling.ask_servers(None),
                 Some(cache) => {
                     filling.take_cached(&cache, visit)?;
@@ -162,7 +169,10 @@ impl Filling<'_, '_> {
     /// Fills in the rows of remote partitions that the cache has.
     fn take_cached(&mut self, cache: &Cache, visit: &mut Visit) -> Result<(), Stop> {
         let lookups = self.remote_rows();
-        catch_up(&Invalidations { cache, partitions: self.remote }, self.session)?;
+        catch_up(
+            Invalidations { group: self.session.table, cache, partitions: self.remote },
+            self.session,
+        )?;
         cache.begin(visit, self.session.epoch, lookups);
         let map = self.session.cluster.map.load();
         for &partition in self.remote {
@@ -174,7 +184,7 @@ impl Filling<'_, '_> {
             cache.serve(visit, piece, self.ids, self.x);
         }
         let hits = lookups - self.remote_rows();
-        self.session.stats.rows_from_cache = hits as u64;
+        self.session.stats.rows_from_cache += hits as u64;
         self.session.caching().observe(lookups, hits);
         Ok(())
     }
@@ -193,7 +203,7 @@ impl Filling<'_, '_> {
 
 /// Learns which rows have changed, for each partition whose changes the cache still lacks. Only a call
 /// with nodes asks for changes, so each call looks up one placeholder node.
-fn catch_up(invalidations: &Invalidations, session: &mut Session) -> Result<(), Stop> {
+fn catch_up(invalidations: Invalidations, session: &mut Session) -> Result<(), Stop> {
     let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
     for &partition in invalidations.partitions {
         if invalidations.unheard(partition, session.epoch).is_some() {
@@ -201,7 +211,7 @@ fn catch_up(invalidations: &Invalidations, session: &mut Session) -> Result<(), 
         }
     }
     let task = Task {
-        invalidations: Some(invalidations),
+        invalidations: &[invalidations],
         ..Task::new(Work::Locate { or_newer: false }, &pieces)
     };
     session.round(task, &mut |_| Ok(()))

@@ -11,14 +11,15 @@ use shoal_types::{Fanout, PartitionId, Time};
 use super::edge_values::EdgeCollector;
 use super::entries::{Entries, entries};
 use super::session::{Session, Stop};
-use super::task::{Chunk, Sink, Task};
+use super::task::{Chunk, Section, Sink, Task};
 
 /// The neighbors in a page, if edges have no data. A server takes this much memory for any call.
 const PAGE_ENTRIES: usize = 1 << 16;
 
 /// Whether a task is certain to want all of a node's neighbors, however many they are.
 fn takes_whole_lists(task: &Task) -> bool {
-    matches!(task.work, Work::Draw { fanout, .. } if fanout.0 as usize >= MAX_BATCH_EDGES)
+    let is_whole = |it: &Section| matches!(it.work, Work::Draw { fanout, .. } if fanout.0 as usize >= MAX_BATCH_EDGES);
+    task.sections.iter().filter(|it| it.nodes.iter().any(|nodes| !nodes.is_empty())).all(is_whole)
 }
 
 /// Runs a round for a task. If that samples at most one node of each partition, and the servers lack the memory
@@ -27,10 +28,9 @@ pub fn run_or_page(session: &mut Session, task: &Task, sink: &mut Sink) -> Resul
     let run = |session: &mut Session, sink: &mut Sink| {
         session.one_round(task, takes_whole_lists(task), sink)
     };
-    let is_narrow = task.pieces.iter().all(|piece| piece.len() <= 1);
-    let (Work::Draw { fanout, .. }, true) = (task.work, is_narrow) else {
+    if task.pieces.iter().any(|piece| piece.len() > 1) {
         return run(session, sink);
-    };
+    }
     let mut is_missing = Vec::from_iter(task.pieces.iter().map(|piece| !piece.is_empty()));
     let outcome = run(session, &mut |chunk| {
         let partition = chunk.partition.index();
@@ -40,12 +40,18 @@ pub fn run_or_page(session: &mut Session, task: &Task, sink: &mut Sink) -> Resul
         return outcome;
     }
     for partition in (0..task.pieces.len() as u32).map(PartitionId) {
-        if is_missing[partition.index()] {
+        let mut sections = task.sections.iter().enumerate();
+        if is_missing[partition.index()]
+            && let Some((section, own)) =
+                sections.find(|(_, it)| !it.nodes[partition.index()].is_empty())
+            && let Work::Draw { fanout, .. } = own.work
+        {
+            session.look_at(own.table)?;
             let Entries { neighbors, columns, .. } = whole_list(session, task, partition, fanout)?;
             let mut body = Vec::new();
             reads::put_drawn(&mut body, fanout, &[neighbors.len() as u32], &neighbors);
             columns.into_iter().for_each(|column| body.extend(column));
-            sink(Chunk { partition, nodes: 0..1, work: task.work, body: &body })
+            sink(Chunk { partition, section, nodes: 0..1, work: task.work, body: &body })
                 .expect("the body was made here");
         }
     }
@@ -60,9 +66,9 @@ fn whole_list(
     partition: PartitionId,
     fanout: Fanout,
 ) -> Result<Entries, Stop> {
-    let widths = edge_data::widths(&session.cluster.schema);
+    let widths = edge_data::widths(&session.schema);
     let page = PAGE_ENTRIES.div_ceil(1 + widths.iter().sum::<usize>().div_ceil(6));
-    let range = task.times.map(|times| {
+    let range = task.times.filter(|_| session.schema.timed.is_some()).map(|times| {
         let until = times[partition.index()][0];
         task.time_rules.window.map_or(Time::MIN, |window| until.saturating_sub(window))..=until
     });

@@ -6,16 +6,20 @@
 use shoal_cache::Cache;
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{self};
-use shoal_types::{Epoch, PartitionId};
+use shoal_types::{Epoch, PartitionId, TableId};
 
-/// A cache, and the partitions whose rows a request will look for in it.
+/// A group's cache, and the partitions whose rows a request will look for in it.
 pub struct Invalidations<'a> {
+    pub group: TableId,
     pub cache: &'a Cache,
     /// In ascending order.
     pub partitions: &'a [PartitionId],
 }
 
 impl Invalidations<'_> {
+    /// The most groups whose invalidations one call asks for. Any others get a round of their own.
+    pub const MOST_IN_A_CALL: usize = 4;
+
     /// The epoch after which the cache needs a partition's invalidations, in order to be used at
     /// `epoch`. `None` if it has them all.
     pub fn unheard(&self, partition: PartitionId, epoch: Epoch) -> Option<Epoch> {

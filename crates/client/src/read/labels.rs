@@ -1,8 +1,9 @@
-//! Numbers a batch's nodes in order of first appearance. A node's number is its *label*.
+//! Numbers a batch's nodes of one type in order of first appearance. A node's number is its *label*.
 //!
 //! Whether a sampled neighbor is new is unpredictable, so the hash table is made to be used without a
 //! branch: a bucket is one cache line, all of whose keys are compared at once.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use foldhash::HashMap;
@@ -44,8 +45,6 @@ pub struct Labels {
     /// The first `count` are the batch's. The rest is room.
     nodes: Vec<Handle>,
     count: usize,
-    /// How many of them have had their neighbors sampled.
-    expanded: usize,
     table: Option<Buffer<Bucket>>,
     /// The labels of handles that are too wide for the table. Those are placeholders for seed nodes
     /// that the look-up did not find.
@@ -59,30 +58,31 @@ impl Labels {
     /// Starts a batch that has only its seeds, which must be distinct.
     pub fn begin(&mut self, seeds: &[Handle], pool: &Arc<Pool>) -> Result<(), Error> {
         self.last_reserved = std::mem::take(&mut self.reserved);
-        (self.count, self.expanded, self.table) = (0, 0, None);
+        (self.count, self.table) = (0, None);
         self.others.clear();
         self.reserve(seeds.len(), pool)?;
         self.label(seeds, &mut Vec::new());
         Ok(())
     }
 
-    /// Labels what the nodes of the last hop have drawn. `neighbors` is working memory.
+    /// Labels what a `frontier` of the type `target` has drawn, which is nodes of the type `source`. `all` has the
+    /// labels of each type, and `neighbors` is working memory.
     pub fn grow(
-        &mut self,
-        draws: &Draws,
-        edges: &mut Edges,
+        all: &mut [Self],
+        (source, target, frontier): (usize, usize, Range<usize>),
+        (draws, edges): (&Draws, &mut Edges),
         neighbors: &mut Vec<Handle>,
         pool: &Arc<Pool>,
         deadline: &Deadline,
     ) -> Result<(), Error> {
-        self.reserve(draws.edges(), pool)?;
-        let (mut merged, end) = (draws.merged(), self.count);
-        for first in (std::mem::replace(&mut self.expanded, end)..end).step_by(MERGED_NODES) {
+        all[source].reserve(draws.edges(), pool)?;
+        let mut merged = draws.merged();
+        for first in frontier.clone().step_by(MERGED_NODES) {
             deadline.check()?;
             neighbors.clear();
-            let nodes = &self.nodes[first..end.min(first + MERGED_NODES)];
+            let nodes = &all[target].nodes[first..frontier.end.min(first + MERGED_NODES)];
             merged.take(nodes, &mut edges.counts, neighbors);
-            self.label(neighbors, &mut edges.neighbors);
+            all[source].label(neighbors, &mut edges.neighbors);
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use shoal_protocol::Error;
 use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::Work;
 use shoal_scheduler::Wanted;
-use shoal_types::{Epoch, Handle, PartitionId, Time};
+use shoal_types::{Epoch, Handle, PartitionId, TableId, Time};
 
 use super::entries::{Entries, entries};
 use super::fetch::Fetcher;
@@ -29,7 +29,9 @@ impl Reader<'_> {
         from: u64,
         limit: u32,
     ) -> Result<Vec<Handle>, Error> {
+        let nodes = self.focus.nodes()?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
+            steps.session.look_at(nodes)?;
             let (work, any) = (Work::Scan { from, limit }, [Handle::imported(0)]);
             let found = entries(&mut steps.session, partition, &any, work, limit)?;
             Ok(found.neighbors)
@@ -45,7 +47,9 @@ impl Reader<'_> {
         from: u64,
         limit: u32,
     ) -> Result<Entries, Error> {
+        let relation = self.focus.relation()?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
+            steps.session.look_at(relation)?;
             entries(&mut steps.session, partition, nodes, Work::Lists { from, limit }, limit)
         })
     }
@@ -59,7 +63,9 @@ impl Reader<'_> {
         from: u64,
         limit: u32,
     ) -> Result<Versions, Error> {
+        let table = self.scanned_rows()?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
+            steps.session.look_at(table)?;
             let record_bytes = size_of::<Time>() + steps.session.schema.row_bytes();
             let mut all = Versions::default();
             steps.session.ask_one(
@@ -90,8 +96,16 @@ impl Reader<'_> {
         nodes: &[Handle],
         features: bool,
     ) -> Result<(Buffer<i64>, Buffer<u8>), Error> {
+        let table = if features { self.scanned_rows() } else { self.focus.nodes() }?;
         self.read(&[], Wanted::Exactly(epoch), |steps| {
+            steps.session.look_at(table)?;
             Fetcher::default().fetch(&mut steps.session, nodes, features)
         })
+    }
+
+    /// The table whose rows a scan gives. For a type without features it is the type, whose rows are empty.
+    fn scanned_rows(&self) -> Result<TableId, Error> {
+        let nodes = self.focus.nodes()?;
+        Ok(self.focus.schema.groups().next().map_or(nodes, |(_, group)| group.table))
     }
 }

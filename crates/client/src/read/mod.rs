@@ -5,10 +5,10 @@
 //! and one is chosen.
 //!
 //! **Sample** runs once for each hop. The owners sample neighbors for the nodes first reached in
-//! the previous hop.
+//! the previous hop, along every relation at once.
 //!
 //! **Fetch** gets each node's id and row once, from the cache or an owner, straight into the arrays
-//! that the caller gets. It also confirms the epoch with a majority of each partition that the
+//! that the caller gets, in a round for each group of features. It also confirms the epoch with a majority of each partition that the
 //! batch touched.
 //!
 //! [`sample`] runs these steps for every kind of batch. The nodes are numbered by [`labels`], or by [`subgraphs`]
@@ -22,14 +22,17 @@ mod draws;
 mod edge_values;
 mod edges;
 mod entries;
+mod existing;
 mod fetch;
 mod hot;
 mod hubs;
+mod induced;
 mod invalidations;
 mod labels;
 mod listing;
 mod past_rows;
 mod pieces;
+mod plan;
 mod reader;
 mod sample;
 mod session;

@@ -1,5 +1,7 @@
 //! Groups nodes by the partition that owns them.
 
+use std::ops::Range;
+
 use shoal_memory::{fetch_ahead, fetched_ahead};
 use shoal_protocol::Error;
 use shoal_types::{Handle, Owners, PartitionId};
@@ -24,11 +26,25 @@ impl Pieces {
         nodes: impl IntoIterator<Item = (u32, Handle)>,
         deadline: &Deadline,
     ) -> Result<(), Error> {
+        self.clear(partitions);
+        self.add(nodes, deadline).map(drop)
+    }
+
+    pub fn clear(&mut self, partitions: u32) {
         self.nodes.resize_with(partitions as usize, Vec::new);
         self.places.resize_with(partitions as usize, Vec::new);
         self.nodes.iter_mut().for_each(Vec::clear);
         self.places.iter_mut().for_each(Vec::clear);
-        let owners = Owners::new(partitions);
+    }
+
+    /// As [`Pieces::deal`], after the nodes that it holds. Returns where the new ones are in each piece.
+    pub fn add(
+        &mut self,
+        nodes: impl IntoIterator<Item = (u32, Handle)>,
+        deadline: &Deadline,
+    ) -> Result<Vec<Range<usize>>, Error> {
+        let starts = Vec::from_iter(self.nodes.iter().map(Vec::len));
+        let owners = Owners::new(starts.len() as u32);
         for (step, (place, node)) in (1..).zip(nodes) {
             deadline.check_at(step)?;
             let partition = owners.of(node).index();
@@ -38,7 +54,7 @@ impl Pieces {
             nodes.push(node);
             places.push(place);
         }
-        Ok(())
+        Ok(starts.into_iter().zip(&self.nodes).map(|(start, nodes)| start..nodes.len()).collect())
     }
 
     /// Puts each partition's nodes in the order of their row numbers, which is mostly that of their rows

@@ -5,21 +5,23 @@ use std::sync::{Arc, Mutex};
 
 use foldhash::fast::FixedState;
 use shoal_protocol::Error;
-use shoal_protocol::limits::MAX_HOPS;
 use shoal_protocol::reads::Work;
 use shoal_scheduler::{Next, Wanted};
-use shoal_types::{Dtype, Epoch, Fanout, Handle, PartitionId, Time};
+use shoal_types::{Epoch, Handle, PartitionId, TableId, Time};
 
+use super::plan::Plan;
 use super::session::{Session, Stop};
-use super::steps::{Scratch, Steps};
+use super::steps::{Given, Scratch, Steps};
 use super::times::{ROWS_ALONE, check_request, require_times};
 use super::turn::wait_for_turn;
-use crate::batch::{Batch, Rows, Sample, Subgraphs};
+use crate::batch::Rows;
 use crate::buffer::Pool;
 use crate::cluster::{Cluster, Process};
+use crate::focus::Focus;
 use crate::freshness::Dated;
 use crate::options::Deadline;
 use crate::process::{PerProcess, lock};
+use crate::typed::{TypedBatch, TypedSample};
 
 /// The most idle *workspaces* that a client keeps. A workspace is the working memory of one read.
 const MAX_IDLE_WORKSPACES: usize = 64;
@@ -48,7 +50,7 @@ pub struct Reader<'a> {
     cluster: &'a Cluster,
     process: Arc<Process>,
     workspaces: &'a Workspaces,
-    dtype: Dtype,
+    pub(super) focus: &'a Focus,
     deadline: Deadline<'a>,
     /// Given the epoch that the request has chosen, returns the one to try first.
     agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
@@ -58,10 +60,10 @@ impl<'a> Reader<'a> {
     pub fn new(
         cluster: &'a Cluster,
         workspaces: &'a Workspaces,
-        dtype: Dtype,
+        focus: &'a Focus,
         deadline: Deadline<'a>,
     ) -> Self {
-        Self { cluster, process: cluster.process.get(), workspaces, dtype, deadline, agree: None }
+        Self { cluster, process: cluster.process.get(), workspaces, focus, deadline, agree: None }
     }
 
     /// Lets a loader adjust the chosen epoch, though never to one older than the client has seen.
@@ -69,44 +71,32 @@ impl<'a> Reader<'a> {
         Self { agree: Some(agree), ..self }
     }
 
-    pub fn sample(mut self, sample: &Sample, wanted: Wanted) -> Result<Batch, Error> {
-        let fanouts = checked_fanouts(sample.fanouts)?;
-        match sample.subgraphs {
-            Subgraphs::Shared => check_distinct(sample.seeds)?,
-            Subgraphs::Disjoint => {}
-            Subgraphs::AsOf(times, rules) => {
-                check_request(&self.cluster.schema, sample.seeds, times, rules)?
-            }
-        }
-        let kind = std::mem::discriminant(&sample.subgraphs);
-        let process = Arc::clone(&self.process);
-        let shape = FixedState::default().hash_one((
-            sample.seeds.len(),
-            sample.fanouts,
-            sample.features,
-            kind,
-        ));
-        let nodes = |most: u32| {
-            let widths = fanouts.iter().map(|fanout| 1 + fanout.0.min(most) as usize);
-            widths.fold(sample.seeds.len(), usize::saturating_mul)
-        };
+    pub fn sample(mut self, sample: &TypedSample, wanted: Wanted) -> Result<TypedBatch, Error> {
+        let plan = Plan::new(sample, &self.cluster.newest_schema.load())?;
+        let (wanted, kind) =
+            (self.having(&sample.groups, wanted), std::mem::discriminant(&sample.subgraphs));
+        let (process, seeds) = (Arc::clone(&self.process), sample.seed_count());
+        let shape = (seeds, &sample.fanouts, &sample.groups, kind, sample.induced);
+        let (shape, nodes) =
+            (FixedState::default().hash_one(shape), |most| plan.most_nodes(seeds, most));
         let _first = process.admission.ramp_up(nodes(u32::MAX), &self.deadline)?;
         let mut admitted = process.admission.admit(shape, &self.deadline)?;
         let mut turn = None;
         if process.admission.needs_turn(shape, nodes(LIKELY_DEGREE)) {
             let look_up = |deadline| {
-                let reader = Reader::new(self.cluster, self.workspaces, self.dtype, deadline);
-                reader.handles(sample.seeds, wanted).map(drop)
+                let reader = Reader::new(self.cluster, self.workspaces, self.focus, deadline);
+                reader.handles_of(&sample.seeds, wanted).map(drop)
             };
             turn = wait_for_turn(self.cluster, &process, &mut admitted, self.deadline, look_up)?;
         }
         self.deadline = process.admission.renewed(self.deadline);
         let timeout = self.deadline.timeout;
-        let outcome = self.read(sample.seeds, wanted, |steps| steps.sample(sample, &fanouts));
+        let outcome = self.read(&sample.seeds, wanted, |steps| steps.sample(sample, &plan));
         let verdict = match &outcome {
             Ok(batch) => {
-                lock(&process.health).delivered(batch.n_id.len(), admitted.began.elapsed());
-                Some(admitted.delivered(batch.n_id.len(), timeout))
+                let nodes = batch.nodes.iter().map(|nodes| nodes.n_id.len()).sum();
+                lock(&process.health).delivered(nodes, admitted.began.elapsed());
+                Some(admitted.delivered(nodes, timeout))
             }
             Err(Error::Unavailable { .. }) => admitted.failed(),
             Err(_) => None,
@@ -115,8 +105,25 @@ impl<'a> Reader<'a> {
         outcome
     }
 
+    /// The epochs to read from, so that a group which was added a moment ago is not missing.
+    fn having(&self, groups: &[TableId], wanted: Wanted) -> Wanted {
+        let schema = self.cluster.newest_schema.load();
+        let added = groups.iter().filter_map(|&table| schema.group_of(table)?.added);
+        match wanted {
+            Wanted::Newest(least) => Wanted::Newest(added.fold(least, Epoch::max)),
+            exactly => exactly,
+        }
+    }
+
+    /// The group that a read of rows is about.
+    pub(super) fn group(&self) -> Result<TableId, Error> {
+        self.focus.group(&self.cluster.newest_schema.load())
+    }
+
     pub fn features(self, ids: &[i64], wanted: Wanted) -> Result<Rows, Error> {
-        self.read(ids, wanted, |steps| steps.rows())
+        let (nodes, group) = (self.focus.nodes()?, self.group()?);
+        let wanted = self.having(&[group], wanted);
+        self.read(&[(nodes, ids)], wanted, |steps| steps.rows(group))
     }
 
     pub fn features_as_of(
@@ -125,13 +132,16 @@ impl<'a> Reader<'a> {
         times: &[Time],
         wanted: Wanted,
     ) -> Result<Rows, Error> {
-        check_request(&self.cluster.schema, ids, times, ROWS_ALONE)?;
-        self.read(ids, wanted, |steps| steps.rows_as_of(ids, times))
+        check_request(&self.cluster.schema, ids.len(), times, ROWS_ALONE, None)?;
+        let (given, group) = (&[(self.focus.nodes()?, ids)], self.group()?);
+        let wanted = self.having(&[group], wanted);
+        self.read(given, wanted, |steps| steps.rows_as_of(group, given, times))
     }
 
     pub fn created(self, ids: &[i64], wanted: Wanted) -> Result<Dated<Vec<Time>>, Error> {
         require_times(&self.cluster.schema)?;
-        self.read_dated(ids, wanted, |steps| steps.created())
+        let given = &[(self.focus.nodes()?, ids)];
+        self.read_dated(given, wanted, |steps| steps.created())
     }
 
     pub fn clock(self, partition: PartitionId, wanted: Wanted) -> Result<Dated<Time>, Error> {
@@ -140,10 +150,16 @@ impl<'a> Reader<'a> {
     }
 
     pub fn degrees(self, ids: &[i64], wanted: Wanted) -> Result<Dated<Vec<u64>>, Error> {
-        self.read_dated(ids, wanted, |steps| steps.degrees())
+        let (relation, nodes) = (self.focus.relation()?, self.focus.nodes()?);
+        self.read_dated(&[(nodes, ids)], wanted, |steps| steps.degrees(relation))
     }
 
     pub fn handles(self, ids: &[i64], wanted: Wanted) -> Result<Dated<Vec<Handle>>, Error> {
+        let nodes = self.focus.nodes()?;
+        self.handles_of(&[(nodes, ids)], wanted)
+    }
+
+    pub fn handles_of(self, ids: &Given, wanted: Wanted) -> Result<Dated<Vec<Handle>>, Error> {
         self.read_dated(ids, wanted, |steps| steps.handles())
     }
 
@@ -154,7 +170,7 @@ impl<'a> Reader<'a> {
 
     fn read_dated<T>(
         self,
-        ids: &[i64],
+        ids: &Given,
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
     ) -> Result<Dated<T>, Error> {
@@ -167,7 +183,7 @@ impl<'a> Reader<'a> {
     /// Locates `ids`, and runs `fetch` at the epoch that is chosen. Either may have to be done again.
     pub(super) fn read<T>(
         mut self,
-        ids: &[i64],
+        ids: &Given,
         wanted: Wanted,
         fetch: impl Fn(&mut Steps) -> Result<T, Stop>,
     ) -> Result<T, Error> {
@@ -177,7 +193,7 @@ impl<'a> Reader<'a> {
             Some(own) => own.get(),
             None => Arc::clone(&self.process.buffers),
         };
-        let session = Session::new(self.cluster, &self.process, self.dtype, wanted, self.deadline);
+        let session = Session::new(self.cluster, &self.process, self.focus, wanted, self.deadline);
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);
         let result = loop {
@@ -190,6 +206,7 @@ impl<'a> Reader<'a> {
                     }
                     // Drop any earlier result first, so that the new one reuses its memory.
                     drop(fetched.take());
+                    steps.session.stats.rows_from_cache = 0;
                     let epoch = steps.session.epoch;
                     self.cluster
                         .reading(epoch, || steps.locate_at_epoch().and_then(|()| fetch(&mut steps)))
@@ -200,6 +217,7 @@ impl<'a> Reader<'a> {
                 }
             };
         };
+        let result = result.map_err(|error| steps.name_unknown(error));
         let is_worth_keeping = steps.session.most_drawn_bytes <= MAX_KEPT_DRAW_BYTES;
         let mut idle = lock(&workspaces);
         if is_worth_keeping && idle.len() < MAX_IDLE_WORKSPACES {
@@ -212,34 +230,5 @@ impl<'a> Reader<'a> {
             self.cluster.confirm_name(self.deadline)?;
         }
         result
-    }
-}
-
-fn checked_fanouts(fanouts: &[i32]) -> Result<Vec<Fanout>, Error> {
-    if fanouts.len() > MAX_HOPS {
-        let hops = fanouts.len();
-        return Err(Error::InvalidArgument(format!(
-            "{hops} hops are over the limit of {MAX_HOPS}"
-        )));
-    }
-    let checked = |&fanout| match u32::try_from(fanout) {
-        Ok(count) => Ok(Fanout(count)),
-        Err(_) if fanout == -1 => Ok(Fanout::ALL),
-        Err(_) => Err(Error::InvalidArgument(format!(
-            "{fanout} is not a fanout: give a count, or -1 for every neighbor"
-        ))),
-    };
-    fanouts.iter().map(checked).collect()
-}
-
-fn check_distinct(seeds: &[i64]) -> Result<(), Error> {
-    let mut sorted = seeds.to_vec();
-    sorted.sort_unstable();
-    match sorted.windows(2).find(|pair| pair[0] == pair[1]) {
-        Some(pair) => Err(Error::InvalidArgument(format!(
-            "node {} is among the seeds more than once: give each once",
-            pair[0]
-        ))),
-        None => Ok(()),
     }
 }

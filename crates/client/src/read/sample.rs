@@ -1,17 +1,24 @@
 //! Samples a batch, one hop after another, and then fetches its rows.
 
+use std::ops::Range;
+
 use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
-use shoal_protocol::limits::MAX_BATCH_NODES;
+use shoal_protocol::limits::{MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::Work;
-use shoal_types::{Fanout, Handle, NodeId, Time, subgraph_seed};
+use shoal_types::{Handle, NodeId, Time, subgraph_seed};
 
 use super::invalidations::Invalidations;
+use super::labels::Labels;
+use super::plan::{Plan, Sampled};
 use super::session::Stop;
-use super::steps::{Scratch, Steps};
+use super::steps::{Collected, Scratch, Steps};
+use super::subgraphs::Forest;
 use super::task::Task;
-use crate::batch::{Batch, Sample, Subgraphs, TimeRules};
+use super::{draws, existing, induced};
+use crate::batch::{Subgraphs, TimeRules};
 use crate::buffer::{Buffer, Writers};
+use crate::typed::{BatchEdges, BatchNodes, TypedBatch, TypedSample};
 
 /// What sets the subgraphs apart in a batch that has one for each seed node.
 struct Disjoint {
@@ -22,143 +29,305 @@ struct Disjoint {
     time_rules: TimeRules,
 }
 
+/// One hop of a batch.
+struct Hop<'a> {
+    plan: &'a Plan,
+    number: usize,
+    seed: u64,
+    disjoint: Option<&'a Disjoint>,
+    /// For each type, the labels of the nodes that the hop before has reached.
+    frontiers: Vec<Range<usize>>,
+}
+
+impl Hop<'_> {
+    fn samples(&self, relation: &Sampled) -> bool {
+        relation.fanouts[self.number].0 > 0 && !self.frontiers[relation.target].is_empty()
+    }
+
+    /// The time of each subgraph, if a relation's edges depend on when their ends were created.
+    fn times_for(&self, relation: &Sampled) -> Option<(&[u64], &[Time])> {
+        let disjoint = self.disjoint.filter(|_| relation.schema.timed.is_none())?;
+        Some((&disjoint.seeds, disjoint.until.as_ref()?))
+    }
+}
+
 impl Steps<'_> {
     /// Samples a batch around the seed nodes of `sample`, whose handles have been looked up already.
-    pub fn sample(&mut self, sample: &Sample, fanouts: &[Fanout]) -> Result<Batch, Stop> {
-        let disjoint = self.begin(sample)?;
+    pub fn sample(&mut self, sample: &TypedSample, plan: &Plan) -> Result<TypedBatch, Stop> {
+        let disjoint = self.begin(sample, plan)?;
         let (disjoint, seed) = (disjoint.as_ref(), sample.seed);
-        let until = disjoint.and_then(|it| it.until.as_deref());
 
         // The last hop reaches nearly every partition, so it also asks which cached rows have changed.
-        let map = self.session.cluster.map.load_full();
-        let in_use = || self.session.caching().in_use((&map.lineage, self.session.epoch));
-        let cache = if sample.features && until.is_none() { in_use() } else { None };
+        let (map, mut caches) = (self.session.cluster.map.load_full(), Vec::new());
+        for &group in &sample.groups {
+            self.session.look_at(group)?;
+            let cache = || self.session.caching().in_use((&map.lineage, self.session.epoch));
+            caches.extend(
+                disjoint
+                    .is_none_or(|it| it.until.is_none())
+                    .then(cache)
+                    .flatten()
+                    .map(|it| (group, it)),
+            );
+        }
         let partitions = &self.session.remote_partitions();
-        let invalidations = cache.as_deref().map(|cache| Invalidations { cache, partitions });
+        let caches =
+            caches.iter().map(|(group, cache)| Invalidations { group: *group, cache, partitions });
+        let caches = Vec::from_iter(caches.take(Invalidations::MOST_IN_A_CALL));
 
-        let (mut num_sampled_nodes, mut num_sampled_edges) = (vec![sample.seeds.len()], Vec::new());
-        let mut first = 0;
-        for (hop, &fanout) in (1..).zip(fanouts) {
-            let reached = self.nodes(disjoint).len();
-            let invalidations = invalidations.as_ref().filter(|_| hop == fanouts.len());
-            self.hop(first, (seed, fanout), disjoint, invalidations)?;
-            num_sampled_nodes.push(self.nodes(disjoint).len() - reached);
-            num_sampled_edges.push(self.scratch.draws.edges());
-            first = reached;
+        let frontiers = self.node_counts(disjoint).map(|count| 0..count).collect();
+        let mut hop = Hop { plan, number: 0, seed, disjoint, frontiers };
+        let mut node_counts = Vec::from_iter(hop.frontiers.iter().map(|it| vec![it.len()]));
+        let mut edge_counts = vec![Vec::new(); plan.relations.len()];
+        while hop.number < plan.hops {
+            self.draw(&hop, if hop.number + 1 == plan.hops { &caches } else { &[] })?;
+            self.label(&hop, &mut edge_counts)?;
+            let ends = self.node_counts(disjoint);
+            for ((frontier, counts), end) in
+                hop.frontiers.iter_mut().zip(&mut node_counts).zip(ends)
+            {
+                *frontier = frontier.end..end;
+                counts.push(frontier.len());
+            }
+            hop.number += 1;
+        }
+        if sample.induced {
+            let Scratch { labels, relations, .. } = &mut *self.scratch;
+            for (relation, all) in plan.relations.iter().zip(relations) {
+                let ends = [relation.source, relation.target].map(|at| labels[at].nodes());
+                induced::collect(&mut self.session, relation, ends, all)?;
+            }
+            edge_counts.iter_mut().for_each(Vec::clear);
         }
 
-        let Scratch { labels, forest, fetcher, edges, edge_values, .. } = &mut *self.scratch;
-        let (session, subgraph_of) = (&mut self.session, forest.subgraph_of());
-        let nodes = if disjoint.is_some() { forest.nodes() } else { labels.nodes() };
-        let (n_id, x) = match until.filter(|_| sample.features) {
-            Some(until) => {
-                fetcher.fetch_as_of(session, nodes, |at| until[subgraph_of[at] as usize])
-            }
-            None => fetcher.fetch(session, nodes, sample.features),
-        }?;
-        let (buffers, deadline) = (&fetcher.buffers, &session.deadline);
-        let widen = |_| {
-            let mut batch: Buffer<i64> = buffers.take(nodes.len(), Writers::Client)?;
-            batch.iter_mut().zip(subgraph_of).for_each(|(wide, &seed)| *wide = seed.into());
-            Ok::<_, Error>(batch)
-        };
-        Ok(Batch {
-            n_id,
-            edge_index: edges.index(buffers, deadline)?,
-            x: sample.features.then_some(x),
-            edges: edge_values.finish(
-                &session.cluster.schema,
-                nodes,
-                &edges.counts,
-                buffers,
-                deadline,
-            )?,
-            batch: disjoint.map(widen).transpose()?,
-            num_sampled_nodes,
-            num_sampled_edges,
-            epoch: session.epoch,
+        let nodes = self.fetch_nodes(sample, disjoint, node_counts)?;
+        let edges = self.finish_edges(plan, disjoint, edge_counts)?;
+        let (epoch, lag) = (self.session.epoch, self.session.lag());
+        Ok(TypedBatch {
+            nodes,
+            edges,
+            epoch,
             seed,
-            lag: session.lag(),
-            stats: std::mem::take(&mut session.stats),
+            lag,
+            stats: std::mem::take(&mut self.session.stats),
         })
     }
 
     /// Starts a batch that has only its seeds. Returns `None` if they share one subgraph.
-    fn begin(&mut self, sample: &Sample) -> Result<Option<Disjoint>, Stop> {
-        self.scratch.edges.clear();
-        self.scratch.edge_values.reset(&self.session.cluster.schema);
+    fn begin(&mut self, sample: &TypedSample, plan: &Plan) -> Result<Option<Disjoint>, Stop> {
         let (until, time_rules) = match sample.subgraphs {
-            Subgraphs::Shared => {
-                self.scratch.labels.begin(&self.scratch.given, &self.session.process.buffers)?;
-                return Ok(None);
-            }
-            Subgraphs::Disjoint => (None, TimeRules::default()),
             Subgraphs::AsOf(times, rules) => {
-                (Some(self.check_times(sample.seeds, times, rules)?), rules)
+                (Some(self.check_times(&sample.seeds, times, (rules, plan.reach))?), rules)
             }
+            _ => (None, TimeRules::default()),
         };
-        self.scratch.forest.begin(&self.scratch.given);
-        let seed_of = |(at, &id): (usize, &i64)| {
-            subgraph_seed(sample.seed, NodeId(id), until.as_ref().map(|until| until[at]))
+        let Scratch { given, lists, labels, forests, relations, .. } = &mut *self.scratch;
+        relations.resize_with(plan.relations.len(), Collected::default);
+        for (relation, collected) in plan.relations.iter().zip(relations) {
+            collected.edges.clear();
+            collected.values.reset(&relation.schema);
+        }
+        let types = &self.session.tables.node_types;
+        let seeds_of = |table| {
+            let own = lists.iter().filter(move |list| list.0 == table);
+            own.flat_map(|list| list.1.clone()).map(|at| (at, given[at]))
         };
-        let seeds = sample.seeds.iter().enumerate().map(seed_of).collect();
+        if matches!(sample.subgraphs, Subgraphs::Shared) {
+            labels.resize_with(types.len(), Labels::default);
+            for (nodes, labels) in types.iter().zip(labels) {
+                let seeds = Vec::from_iter(seeds_of(nodes.table).map(|it| it.1));
+                labels.begin(&seeds, &self.session.process.buffers)?;
+            }
+            return Ok(None);
+        }
+        forests.resize_with(types.len(), Forest::default);
+        types
+            .iter()
+            .zip(forests)
+            .for_each(|(nodes, it)| it.begin(given.len(), seeds_of(nodes.table)));
+        let ids = sample.seeds.iter().flat_map(|&(table, ids)| {
+            let salt = self.session.tables.type_of(table).map_or(0, |nodes| nodes.salt());
+            ids.iter().map(move |&id| (sample.seed ^ salt, NodeId(id)))
+        });
+        let seed_of =
+            |(at, (seed, id)): (usize, _)| subgraph_seed(seed, id, until.as_ref().map(|it| it[at]));
+        let seeds = ids.enumerate().map(seed_of).collect();
         Ok(Some(Disjoint { seeds, until, time_rules }))
     }
 
-    /// The batch's nodes so far, by label.
-    fn nodes(&self, disjoint: Option<&Disjoint>) -> &[Handle] {
-        if disjoint.is_some() { self.scratch.forest.nodes() } else { self.scratch.labels.nodes() }
+    /// How many nodes of each type the batch has so far.
+    fn node_counts(&self, disjoint: Option<&Disjoint>) -> impl Iterator<Item = usize> {
+        let Scratch { labels, forests, .. } = &*self.scratch;
+        (0..self.session.tables.node_types.len())
+            .map(move |at| nodes(labels, forests, disjoint, at).len())
     }
 
-    /// Has the servers sample neighbors for the nodes from label `first` on, and labels those
-    /// neighbors.
-    fn hop(
-        &mut self,
-        first: usize,
-        (seed, fanout): (u64, Fanout),
-        disjoint: Option<&Disjoint>,
-        invalidations: Option<&Invalidations>,
-    ) -> Result<(), Stop> {
-        let Scratch {
-            pieces,
-            seeds,
-            times,
-            draws,
-            labels,
-            forest,
-            handles,
-            edges,
-            edge_values,
-            ..
-        } = &mut *self.scratch;
-        let frontier = &if disjoint.is_some() { forest.nodes() } else { labels.nodes() }[first..];
-        let deadline = self.session.deadline;
-        pieces.deal(
-            self.session.schema.partitions,
-            (0..).zip(fetched_ahead(frontier)),
-            &deadline,
-        )?;
-        let work = Work::Draw { seed, fanout };
-        let mut task = Task { invalidations, ..Task::new(work, &pieces.nodes) };
-        if let Some(disjoint) = disjoint {
-            let subgraph = |at: usize| forest.subgraph_of()[first + at] as usize;
-            task.seeds =
-                Some(pieces.fill_beside(seeds, |at| disjoint.seeds[subgraph(at)], &deadline)?);
+    /// Has the servers sample neighbors for a hop's frontiers, along every relation in one round.
+    fn draw(&mut self, hop: &Hop, invalidations: &[Invalidations]) -> Result<(), Stop> {
+        let Scratch { pieces, seeds, times, labels, forests, relations, .. } = &mut *self.scratch;
+        let (session, mut sections, mut outputs, mut salts) =
+            (&mut self.session, vec![], vec![], vec![]);
+        let (deadline, earlier) =
+            (session.deadline, relations.iter().map(|it| it.edges.neighbors.len()).sum());
+        pieces.clear(session.schema.partitions);
+        for (relation, all) in
+            hop.plan.relations.iter().zip(relations).filter(|it| hop.samples(it.0))
+        {
+            let (range, fanout) =
+                (hop.frontiers[relation.target].clone(), relation.fanouts[hop.number]);
+            let frontier = &nodes(labels, forests, hop.disjoint, relation.target)[range.clone()];
+            let subgraphs = hop.disjoint.map(|_| &forests[relation.target].subgraph_of()[range]);
+            let output = (&mut all.draws, &mut all.values);
+            if let Some(((seeds, until), subgraphs)) = hop.times_for(relation).zip(subgraphs) {
+                let asker =
+                    |(&node, &at)| (node, seeds[at as usize] ^ relation.salt, until[at as usize]);
+                let askers = Vec::from_iter(frontier.iter().zip(subgraphs).map(asker));
+                existing::draw(session, (relation, fanout), &askers, earlier, output)?;
+                continue;
+            }
+            // A node's place is the number of its subgraph, if it has one.
+            let dealt = match subgraphs {
+                Some(subgraphs) => {
+                    pieces.add(fetched_ahead(subgraphs).zip(fetched_ahead(frontier)), &deadline)
+                }
+                None => pieces.add((0..).zip(fetched_ahead(frontier)), &deadline),
+            }?;
+            let work = Work::Draw { seed: hop.seed ^ relation.salt, fanout };
+            sections.push(session.section(relation.table(), work, dealt)?);
+            outputs.push(output);
+            salts.push(relation.salt);
+        }
+        let Some(first) = sections.first() else { return Ok(()) };
+        let mut task =
+            Task { invalidations, sections: &sections, ..Task::new(first.work, &pieces.nodes) };
+        if let Some(disjoint) = hop.disjoint {
+            pieces.fill_beside(seeds, |at| disjoint.seeds[at], &deadline)?;
+            for (section, salt) in sections.iter().zip(salts).filter(|it| it.1 != 0) {
+                let own = seeds
+                    .iter_mut()
+                    .zip(&section.nodes)
+                    .flat_map(|(all, own)| &mut all[own.clone()]);
+                own.for_each(|seed| *seed ^= salt);
+            }
+            task.seeds = Some(seeds);
             if let Some(until) = &disjoint.until {
-                task.times =
-                    Some(pieces.fill_beside(times, |at| until[subgraph(at)], &deadline)?);
+                task.times = Some(pieces.fill_beside(times, |at| until[at], &deadline)?);
             }
             task.time_rules = disjoint.time_rules;
         }
-        draws.fetch(&mut self.session, task, fanout, edges.neighbors.len(), edge_values)?;
-        let buffers = &self.session.process.buffers;
-        match disjoint {
-            Some(_) => forest.grow(draws, edges, handles, &deadline)?,
-            None => labels.grow(draws, edges, handles, buffers, &deadline)?,
+        draws::fetch(session, task, earlier, &mut outputs)
+    }
+
+    /// Labels the neighbors that a hop has drawn, and appends how many they are to each relation's `counts`.
+    fn label(&mut self, hop: &Hop, counts: &mut [Vec<usize>]) -> Result<(), Stop> {
+        let Scratch { labels, forests, relations, handles, .. } = &mut *self.scratch;
+        let (buffers, deadline) = (&self.session.process.buffers, &self.session.deadline);
+        for ((relation, all), counts) in hop.plan.relations.iter().zip(relations).zip(counts) {
+            counts.push(if hop.samples(relation) { all.draws.edges() } else { 0 });
+            if hop.samples(relation) {
+                let frontier = hop.frontiers[relation.target].clone();
+                all.edges.counts.resize(frontier.start, 0);
+                let (ends, drawn) =
+                    ((relation.source, relation.target, frontier), (&all.draws, &mut all.edges));
+                match hop.disjoint {
+                    Some(_) => Forest::grow(forests, ends, drawn, handles, deadline)?,
+                    None => Labels::grow(labels, ends, drawn, handles, buffers, deadline)?,
+                }
+            }
         }
-        match self.nodes(disjoint).len() {
+        match self.node_counts(hop.disjoint).sum() {
             ..=MAX_BATCH_NODES => Ok(()),
             _ => Err(Error::too_large().into()),
         }
     }
+
+    /// Fetches each type's ids and groups. `counts` has each type's `num_sampled_nodes`.
+    fn fetch_nodes(
+        &mut self,
+        sample: &TypedSample,
+        disjoint: Option<&Disjoint>,
+        counts: Vec<Vec<usize>>,
+    ) -> Result<Vec<BatchNodes>, Stop> {
+        let Scratch { labels, forests, fetcher, .. } = &mut *self.scratch;
+        let (session, mut all, mut bytes) = (&mut self.session, Vec::new(), 0);
+        let (schema, until) = (session.tables.clone(), disjoint.and_then(|it| it.until.as_deref()));
+        // Each round confirms the epoch for the whole read, so one is made even for a batch without nodes.
+        let is_empty = counts.iter().flatten().all(|&count| count == 0);
+        for ((at, own), num_sampled_nodes) in schema.node_types.iter().enumerate().zip(counts) {
+            let nodes = nodes(labels, forests, disjoint, at);
+            let subgraph_of = disjoint.map(|_| forests[at].subgraph_of());
+            let (is_fetched, mut n_id, mut features) =
+                (is_empty || !nodes.is_empty(), None, Vec::new());
+            for &group in sample.groups.iter().filter(|&&it| schema.type_index(it) == Some(at)) {
+                session.look_at(group)?;
+                bytes += nodes.len().saturating_mul(session.schema.row_bytes());
+                let (ids, rows) = match until.zip(subgraph_of) {
+                    _ if bytes > MAX_BATCH_ROW_BYTES => Err(Error::too_large().into()),
+                    _ if !is_fetched => fetcher.nothing(),
+                    Some((until, of)) => {
+                        fetcher.fetch_as_of(session, nodes, |at| until[of[at] as usize])
+                    }
+                    None => fetcher.fetch(session, nodes, true),
+                }?;
+                n_id = Some(ids);
+                features.push((group, rows));
+            }
+            let n_id = match n_id {
+                Some(ids) => ids,
+                None if !is_fetched => fetcher.nothing()?.0,
+                None => {
+                    session.look_at(own.table)?;
+                    fetcher.fetch(session, nodes, false)?.0
+                }
+            };
+            let widen = |narrow: &[u32]| {
+                let mut batch: Buffer<i64> = fetcher.buffers.take(narrow.len(), Writers::Client)?;
+                batch.iter_mut().zip(narrow).for_each(|(wide, &seed)| *wide = seed.into());
+                Ok::<_, Error>(batch)
+            };
+            let batch = subgraph_of.map(widen).transpose()?;
+            all.push(BatchNodes { table: own.table, n_id, features, batch, num_sampled_nodes });
+        }
+        Ok(all)
+    }
+
+    /// Each relation's edges, in the schema's order. `counts` has their `num_sampled_edges`, in the plan's.
+    fn finish_edges(
+        &self,
+        plan: &Plan,
+        disjoint: Option<&Disjoint>,
+        counts: Vec<Vec<usize>>,
+    ) -> Result<Vec<BatchEdges>, Error> {
+        let Scratch { labels, forests, relations, fetcher, .. } = &*self.scratch;
+        let (buffers, deadline) = (&fetcher.buffers, &self.session.deadline);
+        let mut all = Vec::from_iter(plan.relations.iter().zip(relations).zip(counts));
+        all.sort_by_key(|((relation, _), _)| relation.place);
+        let finish =
+            |((relation, Collected { edges, values, .. }), counts): ((&Sampled, &_), _)| {
+                let targets = nodes(labels, forests, disjoint, relation.target);
+                Ok(BatchEdges {
+                    table: relation.table(),
+                    edge_index: edges.index(buffers, deadline)?,
+                    values: values.finish(
+                        &relation.schema,
+                        targets,
+                        &edges.counts,
+                        buffers,
+                        deadline,
+                    )?,
+                    num_sampled_edges: counts,
+                })
+            };
+        all.into_iter().map(finish).collect()
+    }
+}
+
+/// A batch's nodes of one type so far, by label.
+fn nodes<'a>(
+    labels: &'a [Labels],
+    forests: &'a [Forest],
+    disjoint: Option<&Disjoint>,
+    at: usize,
+) -> &'a [Handle] {
+    if disjoint.is_some() { forests[at].nodes() } else { labels[at].nodes() }
 }

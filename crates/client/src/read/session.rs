@@ -8,6 +8,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -18,12 +19,13 @@ use shoal_protocol::urgency::Urgency;
 use shoal_protocol::{ClusterMap, Error, edge_data};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
-use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema};
+use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId};
 
-use super::task::{Chunk, Sink, Task};
+use super::task::{Chunk, Section, Sink, Task};
 use crate::batch::Stats;
 use crate::caching::Caching;
 use crate::cluster::{Cluster, Process};
+use crate::focus::{Focus, only};
 use crate::freshness::Lag;
 use crate::net::{self, Lease, Straggler};
 use crate::options::Deadline;
@@ -50,7 +52,12 @@ const SUSPECT_RESTORE_WITH: (u32, Duration) = (3, Duration::from_secs(2));
 pub struct Session<'a> {
     pub cluster: &'a Cluster,
     pub process: &'a Process,
-    /// The graph's schema, but with the type that this read wants its rows in.
+    focus: &'a Focus,
+    /// The graph's whole schema.
+    pub tables: Arc<Schema>,
+    /// The table that the read is [looking at](Session::look_at), and the schema as that sees it, but with the
+    /// type that this read wants its rows in.
+    pub table: TableId,
     pub schema: Schema,
     /// The epoch being read.
     pub epoch: Epoch,
@@ -92,7 +99,7 @@ impl<'a> Session<'a> {
     pub fn new(
         cluster: &'a Cluster,
         process: &'a Process,
-        dtype: Dtype,
+        focus: &'a Focus,
         wanted: Wanted,
         deadline: Deadline<'a>,
     ) -> Self {
@@ -103,7 +110,10 @@ impl<'a> Session<'a> {
         Self {
             cluster,
             process,
-            schema: cluster.schema.clone().with_group(|it| it.dtype = dtype),
+            focus,
+            tables: cluster.newest_schema.load_full(),
+            table: cluster.schema.node_type().table,
+            schema: cluster.schema.clone(),
             epoch: read.epoch(),
             stats: Stats::default(),
             stragglers: Vec::new(),
@@ -132,9 +142,34 @@ impl<'a> Session<'a> {
         self.epoch = self.read.epoch();
     }
 
-    /// The cache for rows of this read's type.
-    pub fn caching(&self) -> &'a Caching {
-        &self.process.caching[self.schema.dtype() as usize]
+    /// Makes the tasks that have no sections be about this table. It fails for a group that the epoch lacks.
+    pub fn look_at(&mut self, table: TableId) -> Result<(), Error> {
+        if let Some(group) = self.tables.group_of(table).filter(|it| !it.is_in(self.epoch)) {
+            return Err(Error::no_features(&group.name, self.epoch));
+        }
+        (self.table, self.schema) = (table, only(&self.tables, table)?);
+        let dtype = self.focus.read_as(self.schema.dtype());
+        if dtype != self.schema.dtype() {
+            self.schema = self.schema.clone().with_group(|it| it.dtype = dtype);
+        }
+        Ok(())
+    }
+
+    /// A section of a task, for these nodes of each piece.
+    pub fn section(
+        &self,
+        table: TableId,
+        work: Work,
+        nodes: Vec<Range<usize>>,
+    ) -> Result<Section, Error> {
+        Ok(Section { table, schema: only(&self.tables, table)?, work, nodes })
+    }
+
+    /// The cache for the rows that it is looking at.
+    pub fn caching(&self) -> Arc<Caching> {
+        let new = || Arc::new(Caching::new(&self.tables, self.table, &self.cluster.options));
+        let key = (self.table, self.schema.dtype() as u8);
+        lock(&self.process.caching).entry(key).or_insert_with(new).clone()
     }
 
     /// When half of the time that the read has left will have passed.
@@ -308,13 +343,17 @@ impl<'a> Session<'a> {
         let pace = lock(&self.process.health).pace();
         head.urgency = Urgency { age: self.deadline.began.elapsed(), pace };
         head.per_node = task.per_node();
-        head.dtype = Some(self.schema.dtype());
+        head.dtype = self.focus.dtype;
+        head.sections = match task.sections {
+            [] => vec![(self.table, call.work)],
+            sections => sections.iter().map(|section| (section.table, section.work)).collect(),
+        };
         head.pieces = asks.iter().map(|ask| (ask.partition, ask.nodes.len() as u32)).collect();
-        if let Some(invalidations) = task.invalidations {
+        for cache in task.invalidations {
             let unheard = |ask: &Ask| {
-                Some((ask.partition, invalidations.unheard(ask.partition, self.epoch)?))
+                Some((ask.partition, cache.group, cache.unheard(ask.partition, self.epoch)?))
             };
-            head.changes_since = with_nodes().filter_map(unheard).collect();
+            head.changes_since.extend(with_nodes().filter_map(unheard));
         }
         let body = |body: &mut _| task.put_body(&self.schema, call.work, asks, body);
         self.stats.bytes_sent += link.queue(&Request::Read(head), body) as u64;
@@ -375,17 +414,17 @@ impl<'a> Session<'a> {
                         call.pending_bytes = 0;
                         let take = |nodes| {
                             self.taken_bytes += body.len();
-                            sink(Chunk { partition, nodes, work, body })
+                            task.deliver(Chunk { partition, section: 0, nodes, work, body }, sink)
                         };
                         self.read.round().chunk(server, partition, take)?;
                     }
                     Reply::Refused(partition, why) => {
                         self.schedule(|read, cx| read.round().refused(server, partition, why, cx))?;
                     }
-                    Reply::Changes(partition) => {
-                        let invalidations = task
-                            .invalidations
-                            .ok_or(Malformed("cache invalidations that were not asked for"))?;
+                    Reply::Changes(partition, group) => {
+                        let invalidations =
+                            (task.invalidations.iter().find(|it| it.group == group))
+                                .ok_or(Malformed("cache invalidations that were not asked for"))?;
                         self.read.round().check_asked(server, partition)?;
                         invalidations.hear(partition, self.epoch, body)?;
                     }
@@ -472,7 +511,8 @@ impl<'a> Session<'a> {
             return;
         }
         self.most_drawn_bytes = self.most_drawn_bytes.max(self.taken_bytes + pending_bytes);
-        let width: usize = edge_data::widths(&self.schema).iter().sum();
+        let schemas = task.sections.iter().map(|it| &it.schema).chain([&self.schema]);
+        let width: usize = schemas.map(|it| edge_data::widths(it).iter().sum()).max().unwrap_or(0);
         let most = MAX_REPLY_BYTES + (MAX_BATCH_EDGES * width).min(MAX_BATCH_ROW_BYTES);
         let copies = || self.map.placement.iter().map(Vec::len).fold(1, usize::max);
         if self.taken_bytes + pending_bytes > most

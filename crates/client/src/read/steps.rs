@@ -1,10 +1,12 @@
 //! A request's working memory, and its simpler steps. Each step is a round of calls.
 
+use std::ops::Range;
+
 use shoal_protocol::frames::take_array;
 use shoal_protocol::limits::MAX_IDS;
 use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, handles};
-use shoal_types::{Handle, NodeId, Time};
+use shoal_types::{Handle, NodeId, TableId, Time};
 
 use super::draws::Draws;
 use super::edge_values::EdgeCollector;
@@ -14,30 +16,43 @@ use super::labels::Labels;
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::subgraphs::Forest;
-use super::task::{Chunk, Task};
+use super::task::{Chunk, Section, Task};
 use crate::batch::Rows;
+
+/// The ids that a caller gives, in lists that each have a type.
+pub type Given<'a> = [(TableId, &'a [i64])];
 
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
 pub struct Scratch {
-    /// The handles of the ids that the caller gave.
+    /// The handles of the ids that the caller gave, and the type and the place of each list among them.
     pub given: Vec<Handle>,
+    pub lists: Vec<(TableId, Range<usize>)>,
     /// The ids that must be looked up again once the epoch has been chosen, each with its position in
     /// `given`.
     unlocated: Vec<(u32, NodeId)>,
     pub pieces: Pieces,
     pub fetcher: Fetcher,
-    pub draws: Draws,
     /// If each seed node has a subgraph of its own: for each node in a hop's pieces, the random seed of
     /// its subgraph, and the time as of which that subgraph is read.
     pub seeds: Vec<Vec<u64>>,
     pub times: Vec<Vec<Time>>,
-    pub labels: Labels,
-    pub forest: Forest,
+    /// For each type, its nodes. They are in `forests` if each seed has a subgraph of its own.
+    pub labels: Vec<Labels>,
+    pub forests: Vec<Forest>,
+    /// For each relation, in the order of the [plan](super::plan).
+    pub relations: Vec<Collected>,
     /// The handles that are being worked on: some of a hop's neighbors, or some that have been located.
     pub handles: Vec<Handle>,
+}
+
+/// What a batch has of one relation.
+#[derive(Default)]
+pub struct Collected {
+    /// What the present hop has drawn.
+    pub draws: Draws,
     pub edges: Edges,
-    pub edge_values: EdgeCollector,
+    pub values: EdgeCollector,
 }
 
 pub struct Steps<'a> {
@@ -46,14 +61,16 @@ pub struct Steps<'a> {
 }
 
 impl Steps<'_> {
-    pub fn rows(&mut self) -> Result<Rows, Stop> {
+    pub fn rows(&mut self, group: TableId) -> Result<Rows, Stop> {
+        self.session.look_at(group)?;
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
         let (_, x) = fetcher.fetch(&mut self.session, given, true)?;
         let stats = std::mem::take(&mut self.session.stats);
         Ok(Rows { x, epoch: self.session.epoch, lag: self.session.lag(), stats })
     }
 
-    pub fn degrees(&mut self) -> Result<Vec<u64>, Stop> {
+    pub fn degrees(&mut self, relation: TableId) -> Result<Vec<u64>, Stop> {
+        self.session.look_at(relation)?;
         let Scratch { given, pieces, .. } = &mut *self.scratch;
         pieces.deal(
             self.session.cluster.schema.partitions,
@@ -73,28 +90,38 @@ impl Steps<'_> {
     }
 
     pub fn handles(&mut self) -> Result<Vec<Handle>, Stop> {
-        let Scratch { given, fetcher, .. } = &mut *self.scratch;
+        let Scratch { given, lists, fetcher, .. } = &mut *self.scratch;
         // The handles are known, but the partitions that own the nodes have yet to confirm that they
         // exist at this epoch. A fetch without rows does that. It returns only the nodes' ids, which
         // are not needed.
-        fetcher.fetch(&mut self.session, given, false)?;
+        for (nodes, places) in lists {
+            self.session.look_at(*nodes)?;
+            fetcher.fetch(&mut self.session, &given[places.clone()], false)?;
+        }
         Ok(given.clone())
     }
 
     /// Finds the handles of the caller's ids.
-    pub fn locate(&mut self, work: Work, ids: &[i64]) -> Result<(), Stop> {
-        if ids.len() > MAX_IDS {
-            let problem = format!("{} ids are over the limit of {MAX_IDS}: split them", ids.len());
+    pub fn locate(&mut self, work: Work, ids: &Given) -> Result<(), Stop> {
+        let (count, all) =
+            (ids.iter().map(|it| it.1.len()).sum::<usize>(), ids.iter().flat_map(|it| it.1));
+        if count > MAX_IDS {
+            let problem = format!("{count} ids are over the limit of {MAX_IDS}: split them");
             return Err(Error::InvalidArgument(problem).into());
         }
-        if let Some(id) = ids.iter().find(|&&id| id < 0) {
+        if let Some(id) = all.clone().find(|&&id| id < 0) {
             let problem = format!("{id} is not a node's id: ids are never negative");
             return Err(Error::InvalidArgument(problem).into());
         }
-        let Scratch { given, unlocated, .. } = &mut *self.scratch;
-        given.resize(ids.len(), Handle::default());
+        let Scratch { given, lists, unlocated, .. } = &mut *self.scratch;
+        given.resize(count, Handle::default());
+        lists.clear();
+        for &(nodes, ids) in ids {
+            let first = lists.last().map_or(0, |last| last.1.end);
+            lists.push((nodes, first..first + ids.len()));
+        }
         unlocated.clear();
-        unlocated.extend((0..).zip(ids.iter().map(|&id| NodeId(id))));
+        unlocated.extend((0..).zip(all.map(|&id| NodeId(id))));
         self.look_up(work)?;
         let Scratch { given, unlocated, .. } = &mut *self.scratch;
         let may_come = work == Work::Locate { or_newer: true };
@@ -112,12 +139,53 @@ impl Steps<'_> {
         self.look_up(Work::Locate { or_newer: false })
     }
 
+    /// Gives an error about unknown nodes their type, and keeps only those of the first type that has any.
+    pub fn name_unknown(&self, mut error: Error) -> Error {
+        let Scratch { given, lists, .. } = &*self.scratch;
+        let Error::UnknownNode { ids, too_new: None, .. } = &mut error else { return error };
+        let unknown =
+            |places: &Range<usize>| given[places.clone()].iter().filter_map(|it| it.unlocated_id());
+        let Some(&(nodes, _)) = lists.iter().find(|it| unknown(&it.1).next().is_some()) else {
+            return error;
+        };
+        if self.session.tables.is_typed() {
+            *ids = lists
+                .iter()
+                .filter(|it| it.0 == nodes)
+                .flat_map(|it| unknown(&it.1))
+                .map(|id| id.0)
+                .collect();
+            ids.sort_unstable();
+            ids.dedup();
+        }
+        error.of_type(&self.session.tables, nodes)
+    }
+
+    /// Deals some of the given nodes into pieces, with a section for each of the caller's lists. `pick` returns those
+    /// of a list, each with its position among all.
+    pub fn deal_given<I: Iterator<Item = (u32, Handle)>>(
+        session: &Session,
+        (pieces, lists): (&mut Pieces, &[(TableId, Range<usize>)]),
+        work: Work,
+        pick: impl Fn(Range<usize>) -> I,
+    ) -> Result<Vec<Section>, Error> {
+        pieces.clear(session.schema.partitions);
+        let section = |(nodes, places): &(_, Range<usize>)| {
+            session.section(*nodes, work, pieces.add(pick(places.clone()), &session.deadline)?)
+        };
+        lists.iter().map(section).collect()
+    }
+
     fn look_up(&mut self, work: Work) -> Result<(), Stop> {
-        let Scratch { given, unlocated, pieces, handles: located, .. } = &mut *self.scratch;
-        let nodes = unlocated.iter().map(|&(place, id)| (place, Handle::unlocated(id)));
-        pieces.deal(self.session.cluster.schema.partitions, nodes, &self.session.deadline)?;
+        let Scratch { given, lists, unlocated, pieces, handles: located, .. } = &mut *self.scratch;
+        let pick = |places: Range<usize>| {
+            let [start, end] = [places.start, places.end]
+                .map(|at| unlocated.partition_point(|it| (it.0 as usize) < at));
+            unlocated[start..end].iter().map(|&(place, id)| (place, Handle::unlocated(id)))
+        };
+        let sections = &Self::deal_given(&self.session, (pieces, lists), work, pick)?;
         self.session.round(
-            Task::new(work, &pieces.nodes),
+            Task { sections, ..Task::new(work, &pieces.nodes) },
             &mut |Chunk { partition, nodes, mut body, .. }| {
                 located.clear();
                 handles::take(&mut body, nodes.len(), located)?;

@@ -1,10 +1,11 @@
-//! Numbers the nodes of a batch in which each seed has a subgraph of its own.
+//! Numbers the nodes of one type, in a batch in which each seed has a subgraph of its own.
 //!
 //! A node of the graph may be in many of the subgraphs, and is a node of the batch once for each.
-//! Neighbors are sampled in the order of the nodes' labels, so the nodes that one subgraph gains in a
-//! hop are next to each other. Each subgraph is therefore labelled by itself, with a table that fits in
+//! Neighbors are sampled in the order of the nodes' labels, so the nodes that one subgraph gains come
+//! in a few long *runs*. Each subgraph is therefore labelled by itself, with a table that fits in
 //! the core's cache.
 
+use std::iter::successors;
 use std::ops::Range;
 
 use shoal_protocol::Error;
@@ -20,10 +21,19 @@ pub struct Forest {
     /// By label, each node and the subgraph that it is in.
     nodes: Vec<Handle>,
     subgraph_of: Vec<u32>,
-    /// For the seeds and then for each hop, the range of labels that each subgraph gained.
-    gained: Vec<Range<usize>>,
-    subgraphs: usize,
+    /// In order of label.
+    runs: Vec<Run>,
+    /// For each subgraph, the index of its latest run.
+    latest: Vec<Option<u32>>,
     table: Table,
+}
+
+/// Some nodes of one subgraph, with consecutive labels.
+struct Run {
+    labels: Range<usize>,
+    subgraph: u32,
+    /// The index of the subgraph's run before it.
+    earlier: Option<u32>,
 }
 
 impl Forest {
@@ -37,50 +47,80 @@ impl Forest {
         &self.subgraph_of
     }
 
-    /// Starts a batch that has only its seeds.
-    pub fn begin(&mut self, seeds: &[Handle]) {
-        seeds.clone_into(&mut self.nodes);
-        self.subgraphs = seeds.len();
+    /// Starts a batch of this many `subgraphs`, that has only its seeds. Those of this type come with their subgraphs.
+    pub fn begin(&mut self, subgraphs: usize, seeds: impl Iterator<Item = (usize, Handle)>) {
+        self.nodes.clear();
         self.subgraph_of.clear();
-        self.subgraph_of.extend(0..seeds.len() as u32);
-        self.gained.clear();
-        self.gained.extend((0..seeds.len()).map(|seed| seed..seed + 1));
+        self.runs.clear();
+        self.latest.clear();
+        self.latest.resize(subgraphs, None);
+        for (subgraph, seed) in seeds {
+            self.nodes.push(seed);
+            self.end_run(subgraph as u32);
+        }
     }
 
-    /// Labels what the nodes of the last hop have drawn. `neighbors` is working memory.
+    /// Labels what a `frontier` of the type `target` has drawn, which is nodes of the type `source`. `all` has the
+    /// nodes of each type, and `neighbors` is working memory.
     pub fn grow(
-        &mut self,
-        draws: &Draws,
-        edges: &mut Edges,
+        all: &mut [Self],
+        (source, target, frontier): (usize, usize, Range<usize>),
+        (draws, edges): (&Draws, &mut Edges),
         neighbors: &mut Vec<Handle>,
         deadline: &Deadline,
     ) -> Result<(), Error> {
-        let Self { nodes, subgraph_of, gained, subgraphs, table } = self;
-        let (mut merged, last_hop) = (draws.merged(), gained.len() - *subgraphs);
-        for subgraph in 0..*subgraphs {
-            deadline.check_at(subgraph)?;
+        let run_at = |label| all[target].runs.partition_point(|run| run.labels.start < label);
+        let mut merged = draws.merged();
+        for at in run_at(frontier.start)..run_at(frontier.end) {
+            deadline.check_at(at)?;
             neighbors.clear();
-            merged.take(&nodes[gained[last_hop + subgraph].clone()], &mut edges.counts, neighbors);
-            let known = || gained[subgraph..].iter().step_by(*subgraphs).cloned().flatten();
-            table.clear(known().count() + neighbors.len(), deadline)?;
-            // One subgraph may be most of the batch, since it may hold every neighbor of a hub.
-            for (step, label) in (1..).zip(known()) {
-                deadline.check_at(step)?;
-                table.find_or_put(nodes[label], label as u32);
+            let Run { ref labels, subgraph, .. } = all[target].runs[at];
+            merged.take(&all[target].nodes[labels.clone()], &mut edges.counts, neighbors);
+            if !neighbors.is_empty() {
+                all[source].label(subgraph, neighbors, &mut edges.neighbors, deadline)?;
             }
-            let first_new = nodes.len();
-            for some in neighbors.chunks(Deadline::STEPS) {
-                deadline.check()?;
-                edges.neighbors.extend(some.iter().map(|&neighbor| {
-                    let label = table.find_or_put(neighbor, nodes.len() as u32);
-                    nodes.extend((label as usize == nodes.len()).then_some(neighbor));
-                    label
-                }));
-            }
-            subgraph_of.resize(nodes.len(), subgraph as u32);
-            gained.push(first_new..nodes.len());
         }
         Ok(())
+    }
+
+    /// Appends the label that each of `neighbors` has in a subgraph, giving the next one to each that has none.
+    fn label(
+        &mut self,
+        subgraph: u32,
+        neighbors: &[Handle],
+        labels: &mut Vec<u32>,
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
+        let Self { nodes, runs, latest, table, .. } = self;
+        let run = |at: Option<u32>| at.map(|at| &runs[at as usize]);
+        let known =
+            successors(run(latest[subgraph as usize]), |it| run(it.earlier)).map(|it| &it.labels);
+        table.clear(known.clone().map(Range::len).sum::<usize>() + neighbors.len(), deadline)?;
+        // One subgraph may be most of the batch, since it may hold every neighbor of a hub.
+        for (step, label) in (1..).zip(known.cloned().flatten()) {
+            deadline.check_at(step)?;
+            table.find_or_put(nodes[label], label as u32);
+        }
+        for some in neighbors.chunks(Deadline::STEPS) {
+            deadline.check()?;
+            labels.extend(some.iter().map(|&neighbor| {
+                let label = table.find_or_put(neighbor, nodes.len() as u32);
+                nodes.extend((label as usize == nodes.len()).then_some(neighbor));
+                label
+            }));
+        }
+        self.end_run(subgraph);
+        Ok(())
+    }
+
+    /// Gives a subgraph the nodes that have been added since the last run.
+    fn end_run(&mut self, subgraph: u32) {
+        let labels = self.subgraph_of.len()..self.nodes.len();
+        if !labels.is_empty() {
+            self.subgraph_of.resize(labels.end, subgraph);
+            let earlier = self.latest[subgraph as usize].replace(self.runs.len() as u32);
+            self.runs.push(Run { labels, subgraph, earlier });
+        }
     }
 }
 

@@ -4,11 +4,11 @@ use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
 
-use shoal_protocol::frames::Malformed;
+use shoal_protocol::frames::{Malformed, take_array};
 use shoal_protocol::reads::{PerNode, Work};
 use shoal_protocol::{Error, edge_data, handles};
 use shoal_scheduler::{Ask, Step, Stop};
-use shoal_types::{Handle, NodeId, PartitionId, Schema, Time};
+use shoal_types::{Handle, NodeId, PartitionId, Schema, TableId, Time};
 use zerocopy::IntoBytes;
 
 use super::invalidations::Invalidations;
@@ -19,14 +19,16 @@ pub struct Task<'a> {
     pub work: Work,
     /// For each partition, its nodes.
     pub pieces: &'a [Vec<Handle>],
+    /// The tables that the nodes are for. With none, all are for the table that the session is looking at.
+    pub sections: &'a [Section],
     /// Whether the round also waits until a majority of every touched partition holds the epoch.
     pub confirm: bool,
     /// The shared memory of the array that a server on this host may write rows into, and the position
     /// in that array of each node of the pieces.
     pub in_place: Option<(&'a Arc<OwnedFd>, &'a [Vec<u32>])>,
     /// If set, the calls also ask which rows have changed in each partition that has a piece, and the
-    /// answers go to this cache.
-    pub invalidations: Option<&'a Invalidations<'a>>,
+    /// answers go to these caches.
+    pub invalidations: &'a [Invalidations<'a>],
     /// If each seed has its own subgraph: the random seed for sampling each node, and the time as of
     /// which it is read. They are grouped by partition as the nodes are.
     pub seeds: Option<&'a [Vec<u64>]>,
@@ -34,9 +36,22 @@ pub struct Task<'a> {
     pub time_rules: TimeRules,
 }
 
-/// The answer for some nodes of a partition's piece.
+/// The share of a task that is about one table. In each piece, its nodes follow those of the section before.
+#[derive(Clone)]
+pub struct Section {
+    pub table: TableId,
+    /// The schema as that table sees it.
+    pub schema: Schema,
+    /// It may differ from the task's only in its arguments.
+    pub work: Work,
+    /// For each partition, where its nodes are in the piece.
+    pub nodes: Vec<Range<usize>>,
+}
+
+/// The answer for some nodes of a partition's piece, which are all of one section.
 pub struct Chunk<'a> {
     pub partition: PartitionId,
+    pub section: usize,
     pub nodes: Range<usize>,
     /// What the call that brought it asked for.
     pub work: Work,
@@ -48,8 +63,18 @@ pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
-        let (in_place, invalidations, seeds, times, time_rules) = Default::default();
-        Self { work, pieces, confirm: false, in_place, invalidations, seeds, times, time_rules }
+        let (sections, in_place, invalidations, seeds, times, time_rules) = Default::default();
+        Self {
+            work,
+            pieces,
+            sections,
+            confirm: false,
+            in_place,
+            invalidations,
+            seeds,
+            times,
+            time_rules,
+        }
     }
 
     /// Says which columns [`Task::put_body`] adds to each piece.
@@ -64,10 +89,29 @@ impl<'a> Task<'a> {
         self.confirm && !matches!(self.work, Work::Scan { .. } | Work::Lists { .. })
     }
 
-    /// The task as the scheduler sees it.
+    /// The task as the scheduler sees it. Every node counts as the mean over the sections.
     pub fn step(&self, schema: &Schema) -> Step {
+        let (mut node_bytes, mut node_cost) = Self::size_of_node(self.work, schema);
+        let count = |section: &Section| section.nodes.iter().map(Range::len).sum::<usize>();
+        if let nodes @ 1.. = self.sections.iter().map(count).sum::<usize>() {
+            let sizes =
+                self.sections.iter().map(|it| (count(it), Self::size_of_node(it.work, &it.schema)));
+            node_bytes = sizes.clone().map(|(count, size)| count * size.0).sum::<usize>() / nodes;
+            node_cost = sizes.map(|(count, size)| count * size.1).sum::<usize>() / nodes;
+        }
+        Step {
+            sizes: self.pieces.iter().map(Vec::len).collect(),
+            chunk_nodes: self.work.chunk_nodes(schema.row_bytes()),
+            node_bytes,
+            node_cost,
+            confirm: self.confirm,
+        }
+    }
+
+    /// About how many bytes the answer for a node has, and what it costs its server.
+    fn size_of_node(work: Work, schema: &Schema) -> (usize, usize) {
         let handles = |count: u32| size_of::<Handle>() * count as usize;
-        let (node_bytes, node_cost) = match self.work {
+        match work {
             Work::Locate { .. } | Work::Ids | Work::Degrees | Work::Clock => {
                 (handles(1), handles(1))
             }
@@ -85,14 +129,36 @@ impl<'a> Task<'a> {
                 let bytes = size_of::<NodeId>() + schema.row_bytes();
                 (bytes, bytes)
             }
-        };
-        Step {
-            sizes: self.pieces.iter().map(Vec::len).collect(),
-            chunk_nodes: self.work.chunk_nodes(schema.row_bytes()),
-            node_bytes,
-            node_cost,
-            confirm: self.confirm,
         }
+    }
+
+    /// Passes a chunk of a reply to `sink`, in one part for each section of which it has nodes.
+    pub fn deliver(&self, chunk: Chunk, sink: &mut Sink) -> Result<(), Malformed> {
+        if self.sections.len() <= 1 {
+            return sink(chunk);
+        }
+        let mut rest = chunk.body;
+        for (section, nodes) in self.overlaps(chunk.partition, chunk.nodes.clone()).enumerate() {
+            if !nodes.is_empty() {
+                let length = u32::from_le_bytes(take_array(&mut rest, 1)?[0]) as usize;
+                let body =
+                    rest.split_off(..length).ok_or(Malformed("a section that is too short"))?;
+                sink(Chunk { section, nodes, body, ..chunk })?;
+            }
+        }
+        Ok(())
+    }
+
+    /// For each section, which of these nodes of a piece it has.
+    fn overlaps(
+        &self,
+        partition: PartitionId,
+        nodes: Range<usize>,
+    ) -> impl Iterator<Item = Range<usize>> {
+        let own = self.sections.iter().map(move |section| &section.nodes[partition.index()]);
+        own.map(move |own| {
+            own.start.clamp(nodes.start, nodes.end)..own.end.clamp(nodes.start, nodes.end)
+        })
     }
 
     /// Has `run` do the task, and pass the answers to `sink`. Where the servers lack the memory for that,
@@ -105,6 +171,10 @@ impl<'a> Task<'a> {
         let mut done = vec![0; self.pieces.len()];
         let mut outcome = run(self, &mut |chunk| {
             let (partition, end) = (chunk.partition.index(), chunk.nodes.end);
+            // If one section of a chunk was malformed, another replica sends those before it again.
+            if end <= done[partition] {
+                return Ok(());
+            }
             sink(chunk).map(|()| done[partition] = end)
         });
         // The most nodes of one piece in a slice.
@@ -125,8 +195,17 @@ impl<'a> Task<'a> {
             let places = self.in_place.map(|(file, places)| (file, slice(places, &starts, most)));
             let seeds = self.seeds.map(|seeds| slice(seeds, &starts, most));
             let times = self.times.map(|times| slice(times, &starts, most));
+            let sections = Vec::from_iter(self.sections.iter().map(|section| {
+                let parts = section.nodes.iter().zip(starts.iter().zip(&pieces));
+                let within = |at: usize, (start, piece): (&usize, &Vec<_>)| {
+                    at.saturating_sub(*start).min(piece.len())
+                };
+                let nodes = parts.map(|(own, part)| within(own.start, part)..within(own.end, part));
+                Section { nodes: nodes.collect(), ..section.clone() }
+            }));
             let task = Task {
                 pieces: &pieces,
+                sections: &sections,
                 in_place: places.as_ref().map(|(file, places)| (*file, &places[..])),
                 seeds: seeds.as_deref(),
                 times: times.as_deref(),
@@ -135,8 +214,10 @@ impl<'a> Task<'a> {
             outcome = run(&task, &mut |chunk| {
                 let (partition, start) = (chunk.partition.index(), starts[chunk.partition.index()]);
                 let end = start + chunk.nodes.end;
-                sink(Chunk { nodes: start + chunk.nodes.start..end, ..chunk })?;
-                done[partition] = end;
+                if end > done[partition] {
+                    sink(Chunk { nodes: start + chunk.nodes.start..end, ..chunk })?;
+                    done[partition] = end;
+                }
                 Ok(())
             });
         }
@@ -146,6 +227,10 @@ impl<'a> Task<'a> {
     pub fn put_body(&self, schema: &Schema, work: Work, asks: &[Ask], body: &mut Vec<u8>) {
         for ask in asks {
             let (partition, nodes) = (ask.partition.index(), ask.nodes.clone());
+            if self.sections.len() > 1 {
+                let counts = self.overlaps(ask.partition, nodes.clone()).map(|it| it.len() as u32);
+                body.extend(counts.flat_map(u32::to_le_bytes));
+            }
             handles::put_piece(body, schema.owners(), &self.pieces[partition][nodes.clone()]);
             if let (Work::RowsInPlace, Some((_, places))) = (work, self.in_place) {
                 body.extend_from_slice(places[partition][nodes.clone()].as_bytes());
@@ -180,7 +265,7 @@ mod tests {
                 return Ok(());
             }
             let partition = PartitionId(0);
-            sink(Chunk { partition, nodes: 0..4, work: Work::Ids, body: &[] }).unwrap();
+            sink(Chunk { partition, section: 0, nodes: 0..4, work: Work::Ids, body: &[] }).unwrap();
             Err(Error::no_room().into())
         };
         assert!(Task::new(Work::Ids, &pieces).in_slices(&mut |_| Ok(()), run).is_ok());

@@ -1,14 +1,15 @@
 //! The steps that deal with times: checking that a request's times can be answered, and reading the
 //! clock.
 
+use std::ops::Range;
+
 use shoal_protocol::frames::take_array;
 use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, TooNew};
-use shoal_types::{Handle, PartitionId, Schema, Time, Timed, format_span, format_time};
+use shoal_types::{Handle, PartitionId, Schema, TableId, Time, Timed, format_span, format_time};
 
-use super::past_rows::row_starts;
-use super::session::Stop;
-use super::steps::{Scratch, Steps};
+use super::session::{Session, Stop};
+use super::steps::{Given, Scratch, Steps};
 use super::task::{Chunk, Task};
 use crate::batch::{Rows, TimeRules};
 
@@ -16,17 +17,21 @@ use crate::batch::{Rows, TimeRules};
 /// node's own time.
 pub const ROWS_ALONE: TimeRules = TimeRules { window: Some(0), last: false, just_before: false };
 
+/// The shortest window of the relations that a request samples, if any has one.
+pub type Reach = Option<i64>;
+
 /// Refuses a request about the past that no epoch of this graph could answer.
 pub fn check_request(
     schema: &Schema,
-    ids: &[i64],
+    nodes: usize,
     times: &[Time],
     rules: TimeRules,
+    reach: Reach,
 ) -> Result<(), Error> {
     let timed = require_times(schema)?;
-    let problem = match (timed.window, rules.window) {
-        _ if times.len() != ids.len() => {
-            format!("there are {} times for {} nodes: give one for each", times.len(), ids.len())
+    let problem = match (reach, rules.window) {
+        _ if times.len() != nodes => {
+            format!("there are {} times for {nodes} nodes: give one for each", times.len())
         }
         _ if !times.iter().copied().all(Timed::is_valid) => {
             "a time is the least or the greatest int64, as a missing one often is: give a real one"
@@ -57,20 +62,24 @@ impl Steps<'_> {
     /// has all the edges that the request needs. Returns the time as of which each is to be read.
     pub fn check_times(
         &mut self,
-        ids: &[i64],
+        given: &Given,
         times: &[Time],
-        rules: TimeRules,
+        (rules, reach): (TimeRules, Reach),
     ) -> Result<Vec<Time>, Stop> {
-        let (clock, starts) = self.given_starts(Work::RowStarts, times, false)?;
+        let (clock, created) = self.given_creation(false)?;
         self.scratch.fetcher.past.clock = clock;
         let until: Vec<Time> =
             times.iter().map(|time| time - Time::from(rules.just_before)).collect();
         let schema = &self.session.cluster.schema;
         let date = |time| format_time(time, schema.timed.and_then(|timed| timed.unit));
-        let horizon = schema.horizon(clock);
-        let earliest = until.iter().min().zip(rules.window);
-        if let Some(earliest) =
-            earliest.map(|(time, window)| time.saturating_sub(window)).filter(|&it| it < horizon)
+        let first = until.iter().copied().min();
+        let of_edges = first.zip(rules.window).zip(reach);
+        let of_edges = of_edges.map(|((time, window), kept)| {
+            (time.saturating_sub(window), clock.saturating_sub(kept))
+        });
+        let of_nodes = first.map(|time| (time, schema.horizon(clock)));
+        if let Some((earliest, horizon)) =
+            of_edges.into_iter().chain(of_nodes).find(|it| it.0 < it.1)
         {
             let (earliest, horizon) = (date(earliest), date(horizon));
             return Err(Error::TimeExpired(format!(
@@ -78,18 +87,26 @@ impl Steps<'_> {
                  at {horizon}: use later times or a shorter time_window, or read a pinned snapshot"
             )).into());
         }
-        let unborn = (0..ids.len()).filter(|&at| starts[at] > times[at]);
-        let Some(first) = unborn.clone().min_by_key(|&at| ids[at]) else { return Ok(until) };
-        let too_new = TooNew { requested: date(times[first]), created: date(starts[first]) };
-        let mut ids: Vec<i64> = unborn.map(|at| ids[at]).collect();
+        let nodes = given.iter().flat_map(|&(table, ids)| ids.iter().map(move |&id| (table, id)));
+        let unborn = nodes.zip(0..).filter(|&(_, at)| created[at] > times[at]);
+        let Some(((table, _), first)) = unborn.clone().min() else { return Ok(until) };
+        let too_new = TooNew { requested: date(times[first]), created: date(created[first]) };
+        let mut ids = Vec::from_iter(unborn.filter(|it| it.0.0 == table).map(|it| it.0.1));
         ids.sort_unstable();
         ids.dedup();
-        Err(Error::UnknownNode { ids, too_new: Some(too_new.into()), node_type: "".into() }.into())
+        let error = Error::UnknownNode { ids, too_new: Some(too_new.into()), node_type: "".into() };
+        Err(error.of_type(schema, table).into())
     }
 
-    /// The row of each given node as of its time.
-    pub fn rows_as_of(&mut self, ids: &[i64], times: &[Time]) -> Result<Rows, Stop> {
-        self.check_times(ids, times, ROWS_ALONE)?;
+    /// The row that each given node has in a group as of its time.
+    pub fn rows_as_of(
+        &mut self,
+        group: TableId,
+        ids: &Given,
+        times: &[Time],
+    ) -> Result<Rows, Stop> {
+        self.check_times(ids, times, (ROWS_ALONE, None))?;
+        self.session.look_at(group)?;
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
         let (_, x) = fetcher.fetch_as_of(&mut self.session, given, |at| times[at])?;
         let stats = std::mem::take(&mut self.session.stats);
@@ -98,8 +115,7 @@ impl Steps<'_> {
 
     /// The time at which each given node was created.
     pub fn created(&mut self) -> Result<Vec<Time>, Stop> {
-        let before_all = vec![Time::MIN; self.scratch.given.len()];
-        let (clock, starts) = self.given_starts(Work::Created, &before_all, true)?;
+        let (clock, starts) = self.given_creation(true)?;
         // For a node that was created before the window begins, the answer would depend on whether
         // compaction has run. So all such nodes get the same value.
         let horizon = self.session.cluster.schema.horizon(clock);
@@ -115,30 +131,30 @@ impl Steps<'_> {
         Ok(clock)
     }
 
-    /// The epoch's clock, and for each given node the start of its row's version as of its time, or its
-    /// creation.
-    fn given_starts(
-        &mut self,
-        work: Work,
-        times: &[Time],
-        confirm: bool,
-    ) -> Result<(Time, Vec<Time>), Stop> {
-        let Scratch { given, pieces, .. } = &mut *self.scratch;
-        pieces.deal(
-            self.session.cluster.schema.partitions,
-            (0..).zip(given.iter().copied()),
-            &self.session.deadline,
-        )?;
-        let (mut dealt_times, mut dealt_starts) = (Vec::new(), Vec::new());
-        pieces.fill_beside(&mut dealt_times, |at| times[at], &self.session.deadline)?;
-        let task = Task { confirm, ..Task::new(work, &pieces.nodes) };
-        let clock = row_starts(&mut self.session, task, &dealt_times, &mut dealt_starts)?;
-        let mut starts = vec![Time::MIN; given.len()];
-        let dealt = pieces.places.iter().flatten().zip(dealt_starts.iter().flatten());
-        for (step, (&at, &start)) in (1..).zip(dealt) {
-            self.session.deadline.check_at(step)?;
-            starts[at as usize] = start;
-        }
-        Ok((clock, starts))
+    /// The epoch's clock, and the time at which each given node was created.
+    fn given_creation(&mut self, confirm: bool) -> Result<(Time, Vec<Time>), Stop> {
+        let Scratch { given, lists, pieces, .. } = &mut *self.scratch;
+        let pick = |places: Range<usize>| places.map(|at| (at as u32, given[at]));
+        let sections = &Self::deal_given(&self.session, (pieces, lists), Work::Created, pick)?;
+        let task = Task { confirm, sections, ..Task::new(Work::Created, &pieces.nodes) };
+        creation(&mut self.session, task, &pieces.places)
     }
+}
+
+/// Runs a task that asks when its nodes were created. Returns the epoch's clock, and each node's time at its place.
+pub fn creation(
+    session: &mut Session,
+    task: Task,
+    places: &[Vec<u32>],
+) -> Result<(Time, Vec<Time>), Stop> {
+    let (mut clock, mut created) = (Time::MIN, vec![Time::MIN; places.iter().map(Vec::len).sum()]);
+    session.round(task, &mut |Chunk { partition, nodes, mut body, .. }| {
+        let numbers = take_array(&mut body, 1 + nodes.len())?;
+        clock = Time::from_le_bytes(numbers[0]);
+        for (&place, &time) in places[partition.index()][nodes].iter().zip(&numbers[1..]) {
+            created[place as usize] = Time::from_le_bytes(time);
+        }
+        Ok(())
+    })?;
+    Ok((clock, created))
 }

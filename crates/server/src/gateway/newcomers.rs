@@ -40,8 +40,8 @@ impl Newcomers {
         // If the write was a repeat of one that had been committed, it was acknowledged but is not in
         // the log under this name.
         let record = state.log.record(ack.epoch)?.writes.iter().find(|it| it.write == *write)?;
-        let handle = Settlement::of(&record.nodes, id.table)
-            .handle(*unborn, state.schema()?.owners());
+        let handle =
+            Settlement::of(&record.nodes, id.table).handle(*unborn, state.schema()?.owners());
         let drops_idle = state.schema()?.drops_idle();
         let active = ack.clock.filter(|_| drops_idle).unwrap_or(Time::MAX);
         Some(Found { handle, active, exact_at: None })

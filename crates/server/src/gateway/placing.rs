@@ -70,8 +70,7 @@ impl Gateway {
         homes: &mut [PartitionId],
         deadline: Instant,
     ) -> Result<(), Error> {
-        let mut wanted: Homes =
-            created.iter().copied().zip(homes.iter().copied()).collect();
+        let mut wanted: Homes = created.iter().copied().zip(homes.iter().copied()).collect();
         wanted.sort_unstable();
         let claim =
             |homes: &[_]| Command::Claim { key, homes: Arc::new(homes.into()), looked: *looked };

@@ -64,8 +64,9 @@ impl Name {
 impl Write {
     pub fn check(mut request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
         let ends = [request.src.len(), request.dst.len()];
-        let mut known = request.nodes.iter().map(|it| &it.row_known_at).chain([&request.row_known_at]);
-        if schema.timed.is_some() && request.sequence.is_none() && known.any(|it| !it.is_empty()) {
+        let has_known = !request.row_known_at.is_empty()
+            || request.nodes.iter().any(|it| !it.row_known_at.is_empty());
+        if schema.timed.is_some() && request.sequence.is_none() && has_known {
             return invalid("only a sequence can have row_known_at".into());
         }
         let mut runs = Runs::take(&mut request, schema)?;
@@ -84,8 +85,8 @@ impl Write {
         let edges = edge_runs.last().map_or(0, |run| run.places.end);
         let of_edge = |edge| [(edge, src_near.get(edge)), (edges + edge, dst_near.get(edge))];
         let of_edges = (0..src_near.len().max(dst_near.len())).flat_map(of_edge);
-        let of_edges =
-            of_edges.filter_map(|(at, hint)| Some((at, NodeId(*hint.filter(|&&id| id >= 0)?).into())));
+        let of_edges = of_edges
+            .filter_map(|(at, hint)| Some((at, NodeId(*hint.filter(|&&id| id >= 0)?).into())));
         let of_rows = near.into_iter().map(|(place, hint)| (2 * edges + place, hint));
         Ok(Self {
             key,
@@ -190,7 +191,9 @@ impl Write {
         hasher.update(&[self.creates_missing.into(), self.keeps_rows.into()]);
         let (data, times) = (|| self.edge_runs.iter().map(|run| &run.data), &self.times);
         for data in data() {
-            [data.times.as_bytes(), &data.attrs, data.ids.as_bytes()].map(|it| hasher.update(it));
+            [data.times.as_bytes(), &data.attrs, data.ids.as_bytes()]
+                .iter()
+                .for_each(|it| hasher.update(it));
         }
         hasher.update(times.row_time.as_bytes());
         data().for_each(|data| hasher.update(data.known_at.as_bytes()));
@@ -200,7 +203,8 @@ impl Write {
         // The runs of a graph's plain tables add nothing, so a write that is sent again after an upgrade is
         // still recognized.
         let of_edges = self.edge_runs.iter().map(|it| (it.schema.relation().table, it.places.end));
-        let of_rows = self.row_runs.iter().flat_map(|run| run.tables.iter().map(|it| (it.0, run.places.end)));
+        let of_rows =
+            self.row_runs.iter().flat_map(|run| run.tables.iter().map(|it| (it.0, run.places.end)));
         let plain = [(TableId::LISTS, self.edges), (TableId::ROWS, self.rows().len())];
         for (table, end) in of_edges.chain(of_rows).filter(|run| !plain.contains(run)) {
             hasher.update([table.0.into(), end as u64].as_bytes());

@@ -102,7 +102,8 @@ impl Gateway {
         let (clock, is_quick) = (self.directory.clock(), !is_retry && bytes <= INLINE_BYTES);
         let fading = fading::among(schema, &state, clock, ids, &answers, is_quick);
         let zero_bytes = |nodes: &[Node]| {
-            let of_type = |nodes: &[Node]| nodes.len().saturating_mul(zero_row(schema, nodes[0].table).1);
+            let of_type =
+                |nodes: &[Node]| nodes.len().saturating_mul(zero_row(schema, nodes[0].table).1);
             nodes.chunk_by(|a, b| a.table == b.table).map(of_type).fold(0, usize::saturating_add)
         };
         let zeros = zero_bytes(&missing);
@@ -237,11 +238,13 @@ fn renewable(
         return Vec::new();
     }
     let late_rows = write.times.late_rows(write.ids());
-    let at_risk = fading.iter().filter(|(id, node)| node.is_at_risk && write.may_create(schema, id.table));
+    let at_risk =
+        fading.iter().filter(|(id, node)| node.is_at_risk && write.may_create(schema, id.table));
     let can_create = |&id: &Node| match write.has_row(id) {
         true => !late_rows.contains(&id),
         false => {
-            let left = room.checked_sub(zero_row(schema, id.table).1).filter(|_| write.creates_missing);
+            let left =
+                room.checked_sub(zero_row(schema, id.table).1).filter(|_| write.creates_missing);
             left.inspect(|&left| room = left).is_some()
         }
     };

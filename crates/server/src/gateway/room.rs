@@ -100,10 +100,13 @@ impl Counts {
         let counts = Self::new(bytes, write.src().len(), write.rows().len());
         let mentions = if write.keeps_rows { counts.edges } else { 0 };
         let of_edges = write.edge_runs.iter().map(|run| {
-            ListsPart::bytes_for(&run.schema, run.places.len()) * (1 + usize::from(run.reverse.is_some()))
+            ListsPart::bytes_for(&run.schema, run.places.len())
+                * (1 + usize::from(run.reverse.is_some()))
         });
         let of_rows = write.row_runs.iter().flat_map(|run| {
-            run.tables.iter().map(|(_, rows)| RowsPart::bytes_for(schema, run.places.len(), rows.len()))
+            run.tables
+                .iter()
+                .map(|(_, rows)| RowsPart::bytes_for(schema, run.places.len(), rows.len()))
         });
         let sections = Some(of_edges.chain(of_rows).sum());
         Self { mentions, sections, hints: write.hints.len(), ..counts }
@@ -127,7 +130,11 @@ impl Counts {
         let (ids, rows) = (2 * self.edges + self.rows, self.rows + self.zero_rows);
         let estimate = || {
             let features = self.bytes.min(self.rows.saturating_mul(schema.row_bytes()));
-            let edges = if schema.is_typed() { 16 * self.edges } else { ListsPart::bytes_for(schema, self.edges) };
+            let edges = if schema.is_typed() {
+                16 * self.edges
+            } else {
+                ListsPart::bytes_for(schema, self.edges)
+            };
             edges + RowsPart::bytes_for(schema, self.rows, features)
         };
         let parts = self.sections.unwrap_or_else(estimate)

@@ -57,16 +57,17 @@ impl Runs {
         let added = nodes.into_iter().try_for_each(|nodes| runs.add_nodes(nodes, schema));
         added.map_err(Error::InvalidArgument)?;
         match runs.ids.iter().find(|node| node.id.0 < 0) {
-            Some(Node { id, .. }) => {
-                Err(Error::InvalidArgument(format!("{id} is not a node's id: ids are never negative")))
-            }
+            Some(Node { id, .. }) => Err(Error::InvalidArgument(format!(
+                "{id} is not a node's id: ids are never negative"
+            ))),
             None => Ok(runs),
         }
     }
 
     /// Adds the run and its `src`. Returns its `dst` with their type.
     fn add_edges(&mut self, edges: Edges, schema: &Schema) -> Result<(TableId, Vec<i64>), String> {
-        let Edges { src_type, relation, dst_type, src, dst, time, edge_attr, e_id, known_at } = edges;
+        let Edges { src_type, relation, dst_type, src, dst, time, edge_attr, e_id, known_at } =
+            edges;
         let names = (&*src_type, &*relation, &*dst_type);
         let relation = schema.relation_named(names)?;
         if let Some(forward) = relation.reverse_of.and_then(|it| schema.relation_of(it)) {
@@ -77,11 +78,17 @@ impl Runs {
         }
         let own = schema.only(relation.table).expect("the relation was found");
         let data = EdgeData { times: time, attrs: edge_attr.into(), ids: e_id, known_at };
-        check_edges([src.len(), dst.len()], &data, &own).map_err(|problem| match schema.is_typed() {
-            true => format!("in the edges of {names:?}: {}", problem.replace("this graph", "this relation")),
-            false => problem,
+        check_edges([src.len(), dst.len()], &data, &own).map_err(|problem| {
+            match schema.is_typed() {
+                true => format!(
+                    "in the edges of {names:?}: {}",
+                    problem.replace("this graph", "this relation")
+                ),
+                false => problem,
+            }
         })?;
-        let (first, reverse) = (self.ids.len(), schema.reverse_of(relation.table).map(|it| it.table));
+        let (first, reverse) =
+            (self.ids.len(), schema.reverse_of(relation.table).map(|it| it.table));
         self.ids.extend(of_type(relation.source, &src));
         self.edges.push(EdgeRun { schema: own, reverse, places: first..self.ids.len(), data });
         Ok((relation.target, dst))
@@ -105,10 +112,12 @@ impl Runs {
         let first = self.rows.last().map_or(0, |last| last.places.end);
         let places = first..first + ids.len();
         let of_hints = if near_type.is_empty() { own } else { schema.type_named(&near_type)? };
-        self.near.extend(places.clone().zip(of_type(of_hints.table, &near)).filter(|it| it.1.id.0 >= 0));
+        self.near
+            .extend(places.clone().zip(of_type(of_hints.table, &near)).filter(|it| it.1.id.0 >= 0));
         if !(row_time.is_empty() && self.row_time.is_empty()) {
             let known = known_or_own(&row_known_at, &row_time);
-            for (all, these) in [(&mut self.row_time, &row_time[..]), (&mut self.row_known, known)] {
+            for (all, these) in [(&mut self.row_time, &row_time[..]), (&mut self.row_known, known)]
+            {
                 all.resize(first, Time::MIN);
                 all.extend(these);
                 all.resize(places.end, Time::MIN);
@@ -127,7 +136,10 @@ pub(super) fn check_features(request: &WriteRequest, schema: &Schema) -> Result<
     }
     for nodes in &request.nodes {
         let Ok(own) = schema.type_named(&nodes.r#type) else { continue };
-        nodes.features.iter().try_for_each(|it| group_for(own, &it.name, nodes.ids.len(), &it.rows).map(drop))?;
+        nodes
+            .features
+            .iter()
+            .try_for_each(|it| group_for(own, &it.name, nodes.ids.len(), &it.rows).map(drop))?;
     }
     Ok(())
 }
@@ -139,12 +151,21 @@ fn group_for(nodes: &NodeType, name: &str, ids: usize, rows: &[u8]) -> Result<Ta
         return Ok(group.table);
     }
     let (bytes, dim, dtype) = (rows.len(), group.columns.dim(), group.dtype);
-    Err(among(nodes, format!("{name} has {bytes} bytes for {ids} ids: give each a row of {dim} {dtype:?} features")))
+    Err(among(
+        nodes,
+        format!(
+            "{name} has {bytes} bytes for {ids} ids: give each a row of {dim} {dtype:?} features"
+        ),
+    ))
 }
 
 /// Says which type a problem is about.
 fn among(nodes: &NodeType, problem: String) -> String {
-    if nodes.name.is_empty() { problem } else { format!("in the nodes of type {:?}: {problem}", nodes.name) }
+    if nodes.name.is_empty() {
+        problem
+    } else {
+        format!("in the nodes of type {:?}: {problem}", nodes.name)
+    }
 }
 
 /// The table that has the row with which a write creates a node that only an edge names, and the width of that
@@ -174,7 +195,11 @@ fn all_edges(request: &mut WriteRequest) -> Vec<Edges> {
         known_at: take(&mut request.known_at),
         ..Edges::default()
     };
-    (plain != Edges::default()).then_some(plain).into_iter().chain(take(&mut request.edges)).collect()
+    (plain != Edges::default())
+        .then_some(plain)
+        .into_iter()
+        .chain(take(&mut request.edges))
+        .collect()
 }
 
 fn all_nodes(request: &mut WriteRequest) -> Vec<Nodes> {
@@ -187,7 +212,11 @@ fn all_nodes(request: &mut WriteRequest) -> Vec<Nodes> {
     };
     let is_given = plain != Nodes::default() || !request.x.is_empty();
     let features = vec![Features { name: Group::DEFAULT.into(), rows: take(&mut request.x) }];
-    is_given.then_some(Nodes { features, ..plain }).into_iter().chain(take(&mut request.nodes)).collect()
+    is_given
+        .then_some(Nodes { features, ..plain })
+        .into_iter()
+        .chain(take(&mut request.nodes))
+        .collect()
 }
 
 fn of_type(table: TableId, ids: &[i64]) -> impl Iterator<Item = Node> {
@@ -230,7 +259,9 @@ pub(super) fn check_hints(name: &str, hints: usize, ids: usize) -> Result<(), St
 
 fn check_times<'a>(times: impl IntoIterator<Item = &'a Time>) -> Result<(), String> {
     times.into_iter().find(|&&time| !Timed::is_valid(time)).map_or(Ok(()), |time| {
-        Err(format!("{time} is not a valid time, and often stands for a missing one: give a real one"))
+        Err(format!(
+            "{time} is not a valid time, and often stands for a missing one: give a real one"
+        ))
     })
 }
 

@@ -81,7 +81,9 @@ impl Split {
         let zeroed = &created[created.len() - zero_rows..];
         let mut first_edges = vec![TIMELESS; zeroed.len()];
         if !zeroed.is_empty() {
-            for (id, &time) in write.ids().iter().zip(write.times.edges.iter().chain(&write.times.edges)) {
+            for (id, &time) in
+                write.ids().iter().zip(write.times.edges.iter().chain(&write.times.edges))
+            {
                 if let Ok(at) = zeroed.binary_search(id) {
                     first_edges[at] = first_edges[at].min(time);
                 }
@@ -149,8 +151,10 @@ impl Split {
 /// Lists each edge of a run at its `dst`, and at its `src` if the relation has a reverse or is undirected.
 fn add_edges(run: &EdgeRun, write: &Write, handles: &[Handle], parts: &mut [Part]) {
     let EdgeRun { schema, reverse, places, data } = run;
-    let (owners, table, has_data) = (schema.owners(), schema.relation().table, schema.has_edge_data());
-    let (sources, targets) = (&handles[write.src()][places.clone()], &handles[write.dst()][places.clone()]);
+    let (owners, table, has_data) =
+        (schema.owners(), schema.relation().table, schema.has_edge_data());
+    let (sources, targets) =
+        (&handles[write.src()][places.clone()], &handles[write.dst()][places.clone()]);
     let is_undirected = !schema.directed();
     for (edge, (&src, &dst)) in sources.iter().zip(targets).enumerate() {
         let mut list = |table, node: Handle, neighbor: Handle| {
@@ -182,13 +186,13 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
             continue;
         }
         let time = write.times.rows.get(place).copied();
-        let if_existing =
-            write.times.of_existing_row(place).filter(|_| !write.keeps_rows);
+        let if_existing = write.times.of_existing_row(place).filter(|_| !write.keeps_rows);
         let is_contingent = is_unborn && (write.keeps_rows || if_existing != time);
 
         let run = run_of(&write.row_runs, place);
         for (table, rows) in &run.tables {
-            let (owner, width) = (&mut parts[owners.of(node).index()].rows[*table], rows.len() / run.places.len());
+            let (owner, width) =
+                (&mut parts[owners.of(node).index()].rows[*table], rows.len() / run.places.len());
             owner.nodes.push(node);
             owner.row_times.extend(time);
             owner.given_row_times.extend(write.times.row_time.get(place));
@@ -223,8 +227,11 @@ fn note_edges(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [P
         let ends = [(write.src(), is_timeless || is_one_way), (write.dst(), is_timeless)];
         for (ends, _) in ends.into_iter().filter(|it| it.1) {
             for edge in places.clone() {
-                let (node, table) = (handles[ends.start + edge], write.ids()[ends.start + edge].table);
-                parts[owners.of(node).index()].nodes[table].active_sources.push((node, times[edge]));
+                let (node, table) =
+                    (handles[ends.start + edge], write.ids()[ends.start + edge].table);
+                parts[owners.of(node).index()].nodes[table]
+                    .active_sources
+                    .push((node, times[edge]));
             }
         }
     }

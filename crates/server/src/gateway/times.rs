@@ -36,11 +36,19 @@ impl Times {
             edges.extend(run.data.known());
             edges.resize(run.places.end, TIMELESS);
         }
-        let last_edge = edges.iter().copied().filter(|&it| it != TIMELESS).max().unwrap_or(Time::MIN);
-        let rows = runs.rows.last().filter(|_| schema.timed.is_some()).map_or(0, |it| it.places.end);
+        let last_edge =
+            edges.iter().copied().filter(|&it| it != TIMELESS).max().unwrap_or(Time::MIN);
+        let rows =
+            runs.rows.last().filter(|_| schema.timed.is_some()).map_or(0, |it| it.places.end);
         let (given, row_time) = (take(&mut runs.row_known), take(&mut runs.row_time));
-        let mut times =
-            Self { edges, rows: vec![0; rows], given, row_time, last_edge, first_row_after_edge: None };
+        let mut times = Self {
+            edges,
+            rows: vec![0; rows],
+            given,
+            row_time,
+            last_edge,
+            first_row_after_edge: None,
+        };
         times.reset_rows();
         times
     }
@@ -120,7 +128,8 @@ impl Times {
         let (mut in_order, mut next) = (Vec::new(), 0);
         for (&before, &row) in edges_before.iter().zip(&self.given) {
             let end = self.edges.len().min(before as usize).max(next);
-            in_order.extend(self.edges[std::mem::replace(&mut next, end)..end].iter().chain([&row]));
+            in_order
+                .extend(self.edges[std::mem::replace(&mut next, end)..end].iter().chain([&row]));
         }
         in_order.extend(&self.edges[next..]);
         in_order.retain(|&time: &Time| Timed::is_valid(time));

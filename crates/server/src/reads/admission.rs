@@ -23,6 +23,7 @@ use shoal_protocol::reads::{Read, Refusal, Work};
 use shoal_types::{Handle, Schema};
 use tokio::sync::{Notify, Semaphore, SemaphorePermit};
 
+use super::sections::Section;
 use crate::budget::Budget;
 use crate::budget::headroom::{Promise, Shortage};
 use crate::ports::Disk;
@@ -285,12 +286,12 @@ fn quota_bytes(memory_bytes: u64) -> [u64; 3] {
 }
 
 /// The memory that a call needs. One that only asks what the server holds never has to wait.
-pub fn call_bytes(read: &Read, body_bytes: usize, schema: Option<&Schema>) -> usize {
+pub fn call_bytes(read: &Read, body_bytes: usize, sections: &[Section]) -> usize {
     let nodes = read.pieces.iter().map(|piece| piece.1 as usize).max().unwrap_or(0);
     if nodes == 0 && read.changes_since.is_empty() {
         return body_bytes;
     }
-    let edges = chunk_edges(read.work, nodes, schema);
+    let (edges, schema) = (chunk_edges(sections, nodes), sections.first().map(|it| &it.schema));
     let columns = usize::from(read.per_node.seeds) + usize::from(read.per_node.times);
     let piece = nodes * (size_of::<Handle>() + size_of::<u32>() + columns * size_of::<u64>());
     let rows = match (read.work, schema) {
@@ -301,14 +302,16 @@ pub fn call_bytes(read: &Read, body_bytes: usize, schema: Option<&Schema>) -> us
 }
 
 /// How many neighbors a chunk of this many nodes may give within its call's own reservation.
-pub fn chunk_edges(work: Work, nodes: usize, schema: Option<&Schema>) -> usize {
-    let each = match work {
-        Work::Draw { fanout, .. } => fanout.0,
-        Work::Scan { limit, .. } | Work::Lists { limit, .. } => limit,
-        _ => 0,
+pub fn chunk_edges(sections: &[Section], nodes: usize) -> usize {
+    let edges = |Section { work, schema, .. }: &Section| {
+        let each = match *work {
+            Work::Draw { fanout, .. } => fanout.0,
+            Work::Scan { limit, .. } | Work::Lists { limit, .. } => limit,
+            _ => 0,
+        };
+        nodes.min(work.chunk_nodes(0)) * each as usize * edge_weight(schema)
     };
-    let weight = schema.map_or(1, edge_weight);
-    (nodes.min(work.chunk_nodes(0)) * each as usize * weight).min(SMALL_DRAW_EDGES)
+    sections.iter().map(edges).max().unwrap_or(0).min(SMALL_DRAW_EDGES)
 }
 
 /// The memory of one sampled edge that has `more_bytes` of time, attributes and id, as a multiple of

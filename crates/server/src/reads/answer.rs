@@ -5,16 +5,16 @@ use std::io;
 use std::time::Instant;
 
 use shoal_protocol::frames::{self, Malformed};
-use shoal_protocol::handles;
 use shoal_protocol::reads::{Read, Refusal, Reply, Report, Work};
 use shoal_protocol::urgency::send_buffer_bytes;
+use shoal_protocol::{ClusterMap, handles};
 use shoal_types::{NodeId, Schema};
 
-use super::admission;
 use super::call::Call;
 use super::holdings::Holdings;
 use super::piece::{EPOCH_WAIT, FLUSH_IN_PLACE_BYTES, Piece};
 use super::shared::Buffers;
+use super::{admission, sections};
 use crate::meters::METERS;
 
 /// A call for the rows of more nodes than this lets other calls go first.
@@ -24,12 +24,13 @@ impl Call<'_> {
     /// Answers a request whose body has not been read yet. After an error the connection must close.
     pub async fn answer(mut self, body_bytes: usize) -> io::Result<()> {
         let (shared, read) = (self.shared, self.read);
-        if read.pieces.len().max(read.changes_since.len()) > Schema::MAX_PARTITIONS as usize {
+        if read.pieces.len().max(read.changes_since.len() / 4) > Schema::MAX_PARTITIONS as usize {
             return Err(Malformed("too many pieces").into());
         }
         if repeats_a_partition(read) {
             return Err(Malformed("a partition with two pieces").into());
         }
+        sections::check(read)?;
         let counted = shared.calls.enter();
         let nodes: usize = read.pieces.iter().map(|piece| piece.1 as usize).sum();
         let is_bulk = matches!(read.work, Work::Rows | Work::RowsInPlace) && nodes > BULK_NODES;
@@ -37,10 +38,13 @@ impl Call<'_> {
 
         let holdings = shared.graphs.holdings(read.graph);
         let newest_map = || holdings.as_ref().ok().map(|holdings| holdings.map());
-        let schema = newest_map().and_then(|map| map.schema.clone());
+        let sections_in =
+            |map: &ClusterMap| sections::of(read, map.schema.as_ref().ok_or(Refusal::NotServing)?);
+        let early = newest_map().map_or(Err(Refusal::NotServing), |map| sections_in(&map));
+        let schema = early.as_ref().ok().map(|sections| &sections[0].schema);
         if self.stream.is_local() {
             read.urgency.pace.inspect(|&pace| shared.host_pace.lock().observe(pace, self.began));
-        } else if let Some(schema) = schema.as_ref().filter(|_| is_bulk) {
+        } else if let Some(schema) = schema.filter(|_| is_bulk) {
             let row_bytes = schema.row_bytes_as(read.dtype);
             let answer_bytes = nodes.saturating_mul(size_of::<NodeId>() + row_bytes);
             self.share = Some(shared.link.join(read.urgency, answer_bytes, self.began));
@@ -48,7 +52,7 @@ impl Call<'_> {
             let calls = counted.others as usize + 1;
             self.stream.set_send_buffer(send_buffer_bytes(1.0 / calls as f64, calls, 0))?;
         }
-        let bytes = admission::call_bytes(read, body_bytes, schema.as_ref());
+        let bytes = admission::call_bytes(read, body_bytes, early.as_deref().unwrap_or_default());
         let admitted = shared.admission.call(bytes, self.wait_limit()).await;
         let mut buffers = shared.take_buffers();
         let mut body = std::mem::take(&mut buffers.body);
@@ -71,13 +75,17 @@ impl Call<'_> {
                 map.lineage.contradicts(read.claim.seen) || seen == Err(Refusal::OtherGraph);
             if is_foreign { Err(Refusal::OtherGraph) } else { Ok((holdings, schema)) }
         });
+        let mut sections =
+            early.or_else(|refusal| map.as_deref().map_or(Err(refusal), sections_in));
         let mut rest = &body[..body_bytes.min(body.len())];
         for &(partition, count) in &read.pieces {
-            let refusal = match (&admitted, &graph, &seen) {
-                (Err(refusal), ..) | (_, Err(refusal), _) | (.., Err(refusal)) => {
+            let refusal = match (&admitted, &graph, &seen, &mut sections) {
+                (Err(refusal), ..) | (_, Err(refusal), ..) | (.., Err(refusal), _) => {
                     Some(refusal.clone())
                 }
-                (_, Ok((holdings, schema)), _) => {
+                (.., Err(refusal)) => Some(refusal.clone()),
+                (_, Ok((holdings, schema)), _, Ok(sections)) => {
+                    sections::divide(sections, count as usize, &mut rest)?;
                     let Buffers { nodes, places, seeds, times, out, .. } = &mut buffers;
                     nodes.clear();
                     let place = (partition, schema.partitions);
@@ -99,8 +107,17 @@ impl Call<'_> {
                         column(read.per_node.times)?.iter().map(|it| i64::from_le_bytes(*it)),
                     );
                     let (holdings, array) = (&**holdings, array.as_deref());
-                    let piece =
-                        Piece { holdings, partition, schema, array, nodes, places, seeds, times };
+                    let piece = Piece {
+                        holdings,
+                        partition,
+                        schema,
+                        sections,
+                        array,
+                        nodes,
+                        places,
+                        seeds,
+                        times,
+                    };
                     piece.answer(&mut self, out).await?.err()
                 }
             };

@@ -85,7 +85,7 @@ impl Answer {
         reads::put_changes(out, known.then_some(handles));
     }
 
-    /// Appends the body of the chunk for these nodes.
+    /// Appends the body of the chunk for these nodes. Returns how much of `max_edges` it has used.
     pub fn put(
         &mut self,
         view: &View,
@@ -102,7 +102,7 @@ impl Answer {
             asked_epoch,
         }: Chunk,
         out: &mut Vec<u8>,
-    ) -> Result<(), ReadError> {
+    ) -> Result<usize, ReadError> {
         let Self { ids, located, counts, handles, edges, converted, .. } = self;
         let max_edges = room / edge_weight(schema);
         ids.clear();
@@ -149,7 +149,7 @@ impl Answer {
                 schema.dtype().convert_onto(row, dtype, out);
             })?,
             Work::RowsInPlace => {
-                let Some((array, row_bytes)) = array else { return Ok(()) };
+                let Some((array, row_bytes)) = array else { return Ok(0) };
                 let (matrix, mut places) = (array.matrix(row_bytes), fetched_ahead(places));
                 let converts = schema.dtype() != dtype;
                 converted.resize(row_bytes, 0);
@@ -210,7 +210,7 @@ impl Answer {
         for column in [times.as_bytes(), attrs, ids.as_bytes(), known_at.as_bytes()] {
             out.extend_from_slice(column);
         }
-        Ok(())
+        Ok(handles.len() * edge_weight(schema))
     }
 }
 

@@ -24,6 +24,7 @@ mod link;
 mod local_socket;
 mod piece;
 mod pool;
+mod sections;
 mod shared;
 mod socket;
 mod stream;

@@ -7,18 +7,20 @@
 //! the same epoch, and so gives the same answers.
 
 use std::io;
+use std::ops::Range;
 use std::time::{Duration, Instant};
 
-use shoal_graph::{ReadError, Subgraphs, View};
+use shoal_graph::{ReadError, Rows, Subgraphs, View};
 use shoal_memory::Destination;
 use shoal_protocol::frames::{self, Malformed};
 use shoal_protocol::reads::{Read, Refusal, Reply, Work};
-use shoal_types::{Epoch, Handle, PartitionId, Schema, Time};
+use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId, Time};
 
 use super::admission::{self, Reservation};
 use super::call::Call;
 use super::chunk::{Answer, Chunk, unknown};
 use super::holdings::{At, Holdings};
+use super::sections::{Section, view_of};
 
 /// A call waits this long for a replica to reach its epoch. After that it says that the replica is
 /// behind, and the client tries another.
@@ -39,6 +41,7 @@ pub struct Piece<'a> {
     pub holdings: &'a dyn Holdings,
     pub partition: PartitionId,
     pub schema: &'a Schema,
+    pub sections: &'a [Section],
     /// The client's array, if the rows are to go straight there.
     pub array: Option<&'a Destination>,
     pub nodes: &'a [Handle],
@@ -71,9 +74,9 @@ impl Piece<'_> {
             Err(refusal) => return Ok(Err(refusal)),
         };
         // A correct client checks its times against the graph's window first, so only a faulty one is
-        // refused here.
+        // refused here. A draw checks them against its own relation's window.
         let horizon = view.as_ref().map_or(Time::MIN, View::horizon);
-        if !matches!(read.work, Work::RowStarts | Work::Created)
+        if !matches!(read.work, Work::RowStarts | Work::Created | Work::Draw { .. })
             && self.times.iter().any(|&time| time < horizon)
         {
             return Ok(Err(Refusal::Expired));
@@ -82,9 +85,9 @@ impl Piece<'_> {
         if self.places.iter().copied().max().is_some_and(|place| place as usize >= array_rows) {
             return Err(Malformed("a place outside the array").into());
         }
-        if let Some(&(_, since)) = read.changes_since.iter().find(|one| one.0 == self.partition) {
+        for &(_, group, since) in read.changes_since.iter().filter(|one| one.0 == self.partition) {
             view = None;
-            if let Err(refusal) = self.changes(call, since, out).await? {
+            if let Err(refusal) = self.changes(call, (group, since), out).await? {
                 return Ok(Err(refusal));
             }
         }
@@ -111,7 +114,8 @@ impl Piece<'_> {
                     // Waiting for more memory while holding some could deadlock.
                     drop(large_draw.take());
                     call.flush(out).await?;
-                    let weight = admission::edge_weight(self.schema);
+                    let weights = self.sections.iter().map(|it| admission::edge_weight(&it.schema));
+                    let weight = weights.max().unwrap_or(1);
                     match admission.larger_draw(edges, weight, call.wait_limit()).await {
                         Ok(larger) => large_draw = Some(larger),
                         Err(refusal) => return Ok(Err(refusal)),
@@ -141,7 +145,7 @@ impl Piece<'_> {
 
     /// The width of a row, in the type that the client wants.
     fn row_bytes(&self, read: &Read) -> usize {
-        self.schema.row_bytes_as(read.dtype)
+        self.sections[0].schema.row_bytes_as(read.dtype)
     }
 
     /// Answers one stretch of the nodes from index `next` on, and moves that index past them. If
@@ -154,8 +158,13 @@ impl Piece<'_> {
         max_edges: Option<usize>,
         out: &mut Vec<u8>,
     ) -> io::Result<End> {
-        let Read { work, epoch, patience, per_node, dtype, .. } = *call.read;
-        let schema = self.schema;
+        let Read { work, patience, per_node, .. } = *call.read;
+        let views =
+            match self.sections.iter().map(|it| it.view(&view)).collect::<Result<Vec<_>, _>>() {
+                Ok(views) => views,
+                Err(refusal) => return Ok(End::Refused(refusal)),
+            };
+        let view = &views[0];
         let (row_bytes, until) = (self.row_bytes(call.read), Instant::now() + STRETCH_TIME);
         let chunk_nodes = work.chunk_nodes(row_bytes);
         let chunks = if max_edges.is_some() { 1 } else { (STRETCH_NODES / chunk_nodes).max(1) };
@@ -178,34 +187,22 @@ impl Piece<'_> {
                 return Ok(End::Refused(Refusal::Overloaded));
             }
             let range = *next..stretch.end.min(*next + chunk_nodes);
-            let max_edges = max_edges
-                .unwrap_or_else(|| admission::chunk_edges(work, range.len(), Some(schema)));
-            let chunk = Chunk {
-                nodes: &self.nodes[range.clone()],
-                rows: &mut rows,
-                places: self.places.get(range.clone()).unwrap_or_default(),
-                array: self.array.map(|array| (array, row_bytes)),
-                dtype: dtype.map_or(schema.dtype(), |it| schema.dtype().read_as(it)),
-                max_edges,
-                subgraphs: Subgraphs {
-                    seeds: self.seeds.get(range.clone()).unwrap_or_default(),
-                    until: self.times.get(range.clone()).unwrap_or_default(),
-                    window: per_node.window,
-                    last: per_node.last,
-                },
-                schema,
-                asked_epoch: epoch,
+            let max_edges =
+                max_edges.unwrap_or_else(|| admission::chunk_edges(self.sections, range.len()));
+            let put = |out: &mut _| {
+                self.put_chunk(call.read, (&views, &mut rows), range.clone(), max_edges, out)
             };
-            let put = |out: &mut _| Answer::with(|answer| answer.put(&view, work, chunk, out));
             let written = frames::try_put(out, &Reply::Chunk(self.partition), put);
             call.disk_reads += rows.take_disk_reads();
-            let Err(error) = written else {
+            let Err((at, error)) = written else {
                 *next = range.end;
                 continue;
             };
             return Ok(match error {
                 ReadError::TooLarge => End::TooLarge(max_edges),
-                ReadError::Unknown(_) => End::Refused(unknown(&view, self.nodes)),
+                ReadError::Unknown(_) => {
+                    End::Refused(unknown(&views[at], &self.nodes[self.sections[at].nodes.clone()]))
+                }
                 ReadError::TimeExpired => End::Refused(Refusal::Expired),
                 ReadError::Damaged(damage) => {
                     self.holdings.damaged(self.partition, &damage.to_string());
@@ -216,11 +213,53 @@ impl Piece<'_> {
         Ok(End::Done)
     }
 
-    /// Answers which of the partition's rows have changed since an epoch.
+    /// Appends the body of the chunk for a `range` of the nodes, given each section's view and the cursor over the
+    /// rows. An error comes with the section that met it.
+    fn put_chunk(
+        &self,
+        read: &Read,
+        (views, rows): (&[View], &mut Rows),
+        range: Range<usize>,
+        mut max_edges: usize,
+        out: &mut Vec<u8>,
+    ) -> Result<(), (usize, ReadError)> {
+        let length_bytes = if self.sections.len() > 1 { size_of::<u32>() } else { 0 };
+        for (at, Section { schema, work, nodes, .. }) in self.sections.iter().enumerate() {
+            let range = range.start.max(nodes.start)..range.end.min(nodes.end);
+            if range.is_empty() {
+                continue;
+            }
+            let chunk = Chunk {
+                nodes: &self.nodes[range.clone()],
+                rows: &mut *rows,
+                places: self.places.get(range.clone()).unwrap_or_default(),
+                array: self.array.map(|array| (array, self.row_bytes(read))),
+                dtype: read.dtype.map_or(schema.dtype(), |wanted| schema.dtype().read_as(wanted)),
+                max_edges,
+                subgraphs: Subgraphs {
+                    seeds: self.seeds.get(range.clone()).unwrap_or_default(),
+                    until: self.times.get(range).unwrap_or_default(),
+                    window: read.per_node.window,
+                    last: read.per_node.last && schema.timed.is_some(),
+                },
+                schema,
+                asked_epoch: read.epoch,
+            };
+            let start = out.len() + length_bytes;
+            out.resize(start, 0);
+            let put = Answer::with(|answer| answer.put(&views[at], *work, chunk, out));
+            max_edges = max_edges.saturating_sub(put.map_err(|error| (at, error))?);
+            let length = ((out.len() - start) as u32).to_le_bytes();
+            out[start - length_bytes..start].copy_from_slice(&length[..length_bytes]);
+        }
+        Ok(())
+    }
+
+    /// Answers which of the partition's rows of a group have changed since an epoch.
     async fn changes(
         &self,
         call: &mut Call<'_>,
-        since: Epoch,
+        since: (TableId, Epoch),
         out: &mut Vec<u8>,
     ) -> io::Result<Result<(), Refusal>> {
         call.share_thread().await?;
@@ -246,11 +285,12 @@ impl Piece<'_> {
     async fn put_changes(
         &self,
         call: &Call<'_>,
-        since: Epoch,
+        (group, since): (TableId, Epoch),
         out: &mut Vec<u8>,
     ) -> Result<(), Refusal> {
-        let view = self.view(call).await?;
-        frames::put(out, &Reply::Changes(self.partition), |out| {
+        self.schema.group_of(group).ok_or(Refusal::Behind)?;
+        let view = view_of(&self.view(call).await?, group, self.schema)?;
+        frames::put(out, &Reply::Changes(self.partition, group), |out| {
             Answer::with(|answer| answer.put_changes(&view, since, out));
         });
         Ok(())

@@ -15,13 +15,17 @@ type Shape = (ColumnSet, Dtype);
 /// The shape that a request gives to a new group.
 pub(super) fn shape(dim: u32, dtype: &str, columns: Vec<proto::Column>) -> Result<Shape, Error> {
     let known = Dtype::ALL.into_iter().find(|it| it.to_string() == dtype);
-    let dtype = known.ok_or_else(|| Error::InvalidArgument(format!("{dtype:?} is not a type of feature")))?;
+    let dtype = known
+        .ok_or_else(|| Error::InvalidArgument(format!("{dtype:?} is not a type of feature")))?;
     if columns.is_empty() {
         return Ok((ColumnSet::unnamed(dim), dtype));
     }
-    let columns = ColumnSet::of(columns.into_iter().map(|it| Column { name: it.name, width: it.width }));
+    let columns =
+        ColumnSet::of(columns.into_iter().map(|it| Column { name: it.name, width: it.width }));
     if columns.dim() != dim {
-        return Err(Error::InvalidArgument(format!("the widths of the columns do not add up to {dim}")));
+        return Err(Error::InvalidArgument(format!(
+            "the widths of the columns do not add up to {dim}"
+        )));
     }
     Ok((columns, dtype))
 }
@@ -36,7 +40,9 @@ impl Server {
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let hosted = self.started()?.graphs.wait_for(graph, deadline).await?;
         if hosted.replicas.ports().catalog.named_graph().is_some() {
-            return Err(Error::InvalidArgument("a table of string ids cannot be changed".into()).into());
+            return Err(
+                Error::InvalidArgument("a table of string ids cannot be changed".into()).into()
+            );
         }
         let nonce = nonce.unwrap_or_else(rand::random);
         let command = Command::ChangeFeatures { node_type, name, shape, nonce };

@@ -11,12 +11,12 @@ use shoal_protocol::limits::{
 };
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    AddFeaturesRequest, ChangeFeaturesReply, DropFeaturesRequest,
-    BacklogReply, BacklogRequest, DescribeReply, DescribeRequest, ListBookmarksReply,
-    ListBookmarksRequest, MoveClockReply, MoveClockRequest, NoteRefusalReply, NoteRefusalRequest,
-    PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
-    SetFeedsReply, SetFeedsRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest,
-    WriteReply, WriteRequest,
+    AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, DescribeReply,
+    DescribeRequest, DropFeaturesRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
+    MoveClockRequest, NoteRefusalReply, NoteRefusalRequest, PinReply, PinRequest,
+    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, SetFeedsReply,
+    SetFeedsRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest, WriteReply,
+    WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Relation, Repeats};
@@ -189,7 +189,8 @@ impl Graph for Server {
         request: Request<AddFeaturesRequest>,
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let AddFeaturesRequest { node_type, name, dim, dtype, columns, nonce } = request.into_inner();
+        let AddFeaturesRequest { node_type, name, dim, dtype, columns, nonce } =
+            request.into_inner();
         let shape = Some(features::shape(dim, &dtype, columns)?);
         self.change_features(graph, (node_type, name, shape, nonce), deadline).await
     }
