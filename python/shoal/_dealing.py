@@ -118,14 +118,14 @@ def by_community(
     if seed is not None:
         full = own[: len(own) - len(own) % batch_size].reshape(-1, batch_size)
         # A batch that spans two slices stays between them.
-        runs = None if slices is None else np.cumsum(_changes(slices[full[:, [0, -1]]]))
+        runs = None if slices is None else _runs(slices[full[:, [0, -1]]])
         full[:] = full[by_slice(shuffled(len(full), seed), runs)]
     return Share(np.concatenate([own, padding]), share.padding)
 
 
-def _changes(rows: NDArray[np.int64]) -> NDArray[np.bool_]:
-    """Whether each row differs from the one before."""
-    return np.asarray((rows != np.roll(rows, 1, axis=0)).any(axis=1))
+def _runs(rows: NDArray[np.int64]) -> NDArray[np.int64]:
+    """For each row, a number that rises whenever it differs from the row before."""
+    return np.cumsum((rows != np.roll(rows, 1, axis=0)).any(axis=1), dtype=np.int64)
 
 
 def _padded(

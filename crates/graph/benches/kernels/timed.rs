@@ -9,18 +9,28 @@ use crate::{Random, nanoseconds, quantile};
 
 const ROW_BYTES: usize = 64;
 
-/// Each node has `versions` rows, one a day, and a list of `degree` entries.
+const DAY: i64 = 86_400_000;
+
+/// Each node has `versions` rows, one a day, and a list of about `degree` entries with random times.
 fn import(dir: &Path, nodes: u64, versions: i64, degree: u64) -> Replica {
-    let timed = Timed { window: Some(2 * versions), first_clock: versions, ..Timed::default() };
+    let timed = Timed {
+        window: Some(2 * versions * DAY),
+        row_step: DAY,
+        first_clock: versions * DAY,
+        ..Timed::default()
+    };
     let plain = Schema::plain(GraphId(1), 1, ROW_BYTES as u32 / 4, Dtype::Float32);
     let schema = Schema { timed: Some(timed), ..plain };
     let mut writer = SegmentWriter::create(dir, &schema, PartitionId(0)).unwrap();
-    let times = (0..degree as i64).map(|at| at * versions / degree as i64).collect();
-    let (list, edges) =
-        (Vec::from_iter((0..degree).map(Handle)), EdgeData { times, ..EdgeData::default() });
     for node in 0..nodes {
-        let rows = (0..versions).map(|day| (day, &[7; ROW_BYTES][..]));
+        let rows = (0..versions).map(|day| (day * DAY, &[7; ROW_BYTES][..]));
         writer.push_node_versions(NodeId(node as i64), rows).unwrap();
+        let random = &mut Random(node << 20);
+        let list = Vec::from_iter((0..random.next() % (2 * degree + 1)).map(Handle));
+        let mut times =
+            Vec::from_iter(list.iter().map(|_| (random.next() >> 1) as i64 % (versions * DAY)));
+        times.sort_unstable();
+        let edges = EdgeData { times, ..EdgeData::default() };
         writer.push_list_with(&list, &edges).unwrap();
     }
     writer.finish().unwrap().install(dir).unwrap();
@@ -38,9 +48,9 @@ fn write(replica: &Replica, nodes: u64, count: u64, random: &mut Random) {
 
 pub fn read(random: &mut Random) {
     const READ: usize = 40_000;
-    for versions in [1, 4, 12, 30, 90, 365] {
+    for versions in [1, 4, 12, 30, 90, 180] {
         let (dir, nodes) = (tempfile::tempdir().unwrap(), 4_000_000 / versions.max(4) as u64);
-        let replica = import(dir.path(), nodes, versions, 8_000_000 / nodes);
+        let replica = import(dir.path(), nodes, versions, 32_000_000 / nodes);
         replica.warm(u64::MAX).unwrap();
         write(&replica, nodes, nodes / 2, random);
         let (view, mut spent) =
@@ -48,7 +58,8 @@ pub fn read(random: &mut Random) {
         let (mut out, mut counts, mut neighbors, mut edges) = Default::default();
         for _ in 0..40 {
             let read = Vec::from_iter((0..READ).map(|_| Handle(random.next() % nodes)));
-            let until = Vec::from_iter((0..READ).map(|_| (random.next() >> 1) as i64 % versions));
+            let until =
+                Vec::from_iter((0..READ).map(|_| (random.next() >> 1) as i64 % (versions * DAY)));
             spent[0].push(nanoseconds(|| {
                 for (piece, times) in read.chunks(1000).zip(until.chunks(1000)) {
                     view.rows_as_of(piece, times).append(usize::MAX, &mut out).unwrap();
@@ -58,7 +69,7 @@ pub fn read(random: &mut Random) {
             let subgraphs = Some(Subgraphs {
                 seeds: &[7; READ],
                 until: &until,
-                window: Some(versions),
+                window: Some(versions * DAY / 2),
                 last: false,
             });
             let draw = Draw { seed: 0, fanout: Fanout(5), limit: usize::MAX, subgraphs };

@@ -13,6 +13,8 @@ use crate::disk::loaded::Loaded;
 use crate::{Handle, Time};
 
 const WORD_BYTES: usize = size_of::<u64>();
+/// A step of a search reads this many entries.
+pub(super) const WINDOW: u64 = 8;
 
 pub(crate) struct Entries {
     memory: Loaded,
@@ -111,6 +113,39 @@ impl Entries {
             }
         })?;
         Ok(Self { memory, packing, latest: Some(latest) })
+    }
+
+    /// The earliest and the latest of their times.
+    #[inline(always)]
+    pub fn times(&self) -> (Time, Time) {
+        (self.packing.earliest, self.latest.unwrap_or(Time::MIN))
+    }
+
+    /// How many of `count` entries from `first` on, which are at most a [`WINDOW`], are before a `time`. That must
+    /// be later than the earliest of all. It does not branch on a time.
+    #[inline(always)]
+    pub fn count_earlier(&self, first: u64, count: u64, time: Time) -> u64 {
+        let Packing { stride, last_word, time_shift, earliest, .. } = self.packing;
+        let (sought, start) = (time.abs_diff(earliest), first as usize * stride + last_word);
+        let counted = |at: usize, word: &[u8; WORD_BYTES]| {
+            u64::from((u64::from_le_bytes(*word) >> time_shift < sought) & ((at as u64) < count))
+        };
+        match self
+            .memory
+            .padded()
+            .get(start..)
+            .and_then(<[_]>::first_chunk::<{ 16 * WINDOW as usize }>)
+        {
+            Some(bytes) if stride == WORD_BYTES => {
+                let words = bytes.as_chunks().0.iter().take(WINDOW as usize);
+                words.enumerate().map(|(at, word)| counted(at, word)).sum()
+            }
+            Some(bytes) => {
+                let word = |at: usize| bytes[at * stride.min(16)..].first_chunk().expect("it fits");
+                (0..WINDOW as usize).map(|at| counted(at, word(at))).sum()
+            }
+            None => (first..first + count).filter(|&at| self.at(at).time() < time).count() as u64,
+        }
     }
 
     /// The bytes from one entry to the next.

@@ -178,11 +178,12 @@ impl<'a> List<'a> {
         }
     }
 
-    /// Prefetches the list's last time in the stripe, which a search reads next.
+    /// Prefetches what [`List::finish`] reads first, if a search has passed all the entries in the stripe.
     #[inline(always)]
-    pub fn prefetch_last(&self, fetch: &mut Prefetcher<'_, 'a>) {
-        let last = self.start + self.in_stripe.saturating_sub(1);
-        fetch.add(Some(self.stripe.entries.at(last).last_byte()));
+    pub fn prefetch_finish(&self, search: &Search, fetch: &mut Prefetcher<'_, 'a>) {
+        if (search.found() == self.start + self.in_stripe) & (self.len > self.in_stripe) {
+            fetch.add(self.tail.entry_word(0));
+        }
     }
 
     /// The time of an entry, in a graph that has times.
@@ -224,11 +225,17 @@ impl<'a> List<'a> {
     /// entries before the position `from` must be earlier than `time`.
     #[inline(always)]
     pub fn search(&self, from: u64, time: Time) -> Search<'a> {
-        Search::new(
+        Search::near_start(
             &self.stripe.entries,
             self.start + from.min(self.in_stripe)..self.start + self.in_stripe,
             time,
         )
+    }
+
+    /// As [`List::search`], for a time that may be anywhere in the list. It reads no entry yet.
+    #[inline(always)]
+    pub fn search_all(&self, time: Time) -> Search<'a> {
+        Search::new(&self.stripe.entries, self.start..self.start + self.in_stripe, time)
     }
 
     /// The result of a search that has taken all its steps. If every entry in the stripe was too early,

@@ -1,23 +1,21 @@
-//! Finding a time among the ascending times of a list, one cache line in each step.
+//! Finding a time among the ascending times of a list, eight entries in each step.
 //!
-//! A search says which line its next step reads, so a caller that takes the steps of many searches in
-//! turn can fetch those lines together. A step guesses the place from the times on either side, which
-//! takes three or four steps at any degree if the times are spread evenly. In case they are not, every
-//! second step after the first few halves the range, so no search takes more than O(log degree) steps.
+//! A search says which entries its next step reads, so a caller that takes the steps of many searches in
+//! turn can fetch those together. A step guesses the place from the times on either side. The first guess takes
+//! the list to span the times of its whole stripe, which needs no read. If the times are spread evenly, a short
+//! list then takes one step, and a list of any length three or four. In case they are not, a step that came
+//! little closer is followed by one at the list's end, and every second step after the first few halves the
+//! range. So no search takes more than O(log degree) steps.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use super::entries::Entries;
+use super::entries::{Entries, WINDOW};
 use crate::Time;
-use crate::machine::LINE_BYTES;
+use crate::machine::Prefetcher;
 
 /// A search interpolates for this many steps. After that, every second step halves the range.
 const GUESSES: u32 = 4;
-
-/// For each size of an entry, how many entries fit into 256 bytes. It is a table because a division
-/// would cost more than a step of the search.
-const IN_256_BYTES: [u64; 17] =
-    [0, 256, 128, 85, 64, 51, 42, 36, 32, 28, 25, 23, 21, 19, 18, 17, 16];
 
 #[derive(Clone, Copy)]
 pub(crate) struct Search<'a> {
@@ -26,22 +24,42 @@ pub(crate) struct Search<'a> {
     /// The times before `low` are earlier than the one sought, and those from `high` on are not.
     low: u64,
     high: u64,
+    /// The first entry that the next step reads.
     probe: u64,
+    /// How far the time sought is from the times on either side of the range. They are only for guessing.
+    gaps: [f32; 2],
+    /// Whether each of those was read from the list.
+    are_read: [bool; 2],
     steps: u32,
 }
 
+/// The distance from one time to a later one.
+#[inline(always)]
+fn gap(from: Time, to: Time) -> f32 {
+    to.saturating_sub(from) as f32
+}
+
 impl<'a> Search<'a> {
-    /// Begins a search, by reading the cache line of the first time. If the answer is not in that line,
-    /// the first step reads the line of the last time.
+    /// Begins a search for a time that may be anywhere. It reads no entry.
     #[inline(always)]
     pub fn new(entries: &'a Entries, Range { start, end }: Range<u64>, time: Time) -> Self {
-        let mut search = Self { entries, time, low: start, high: end, probe: start, steps: 0 };
-        if start < end {
-            search.read_line(start);
-        }
-        if search.low < search.high {
-            search.probe = search.high - 1;
-        }
+        let (earliest, latest) = entries.times();
+        let (low, high) = (
+            select_unpredictable(time > latest, end, start),
+            select_unpredictable(time <= earliest && time <= latest, start, end),
+        );
+        let gaps = [gap(earliest, time) - 0.5, gap(time, latest) + 0.5];
+        let mut search =
+            Self { entries, time, low, high, probe: start, gaps, are_read: [false; 2], steps: 0 };
+        search.aim(gaps[0] / (gaps[0] + gaps[1]));
+        search
+    }
+
+    /// Begins a search for a time that is probably near the start, and takes its first step there.
+    #[inline(always)]
+    pub fn near_start(entries: &'a Entries, positions: Range<u64>, time: Time) -> Self {
+        let mut search = Self { probe: positions.start, ..Self::new(entries, positions, time) };
+        search.step();
         search
     }
 
@@ -57,54 +75,50 @@ impl<'a> Search<'a> {
         self.low < self.high
     }
 
-    /// A byte of the line that the next step reads.
+    /// Prefetches what the next step reads.
     #[inline(always)]
-    pub fn next_probe(&self) -> &'a u8 {
-        self.entries.at(self.probe).last_byte()
+    pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
+        let entry_at = self.entries.finder();
+        fetch.add(Some(entry_at(self.probe).first_byte()));
+        fetch.add(Some(entry_at(self.probe + WINDOW - 1).last_byte()));
     }
 
     /// Takes a step, if there is one, and says whether another is left.
     #[inline(always)]
     pub fn step(&mut self) -> bool {
-        if self.low < self.high {
-            self.read_line(self.probe);
-        }
-        if self.low >= self.high {
+        if !self.is_open() {
             return false;
         }
-        // Both ends have been read by now, so there is a time on each side of the range.
+        let (first, count) = (self.probe, WINDOW.min(self.high - self.probe));
+        let earlier = self.entries.count_earlier(first, count, self.time);
+        self.low = select_unpredictable(earlier > 0, first + earlier, self.low);
+        self.high = select_unpredictable(earlier < count, first + earlier, self.high);
         self.steps += 1;
-        let (before, after) = (self.at(self.low - 1), self.at(self.high));
-        let share = if self.steps > GUESSES && self.steps % 2 == 1 {
+        if !self.is_open() {
+            return false;
+        }
+        // All that it read lie on one side.
+        let side = usize::from(earlier == 0);
+        let nearest = self.entries.at(first + earlier - u64::from(earlier > 0)).time();
+        let distance = (gap(nearest, self.time) - 0.5).abs();
+        let is_stuck = 2.0 * distance > self.gaps[side] && self.are_read[side];
+        (self.gaps[side], self.are_read[side]) = (distance, true);
+        self.aim(if is_stuck && !self.are_read[1 - side] {
+            (1 - side) as f32
+        } else if self.steps > GUESSES && self.steps % 2 == 1 {
             0.5
         } else {
-            self.time.abs_diff(before) as f64 / after.abs_diff(before) as f64
-        };
-        let guess = ((self.high - self.low) as f64 * share) as u64;
-        self.probe = self.low.saturating_add(guess).min(self.high - 1);
+            self.gaps[0] / (self.gaps[0] + self.gaps[1])
+        });
         true
     }
 
-    /// Narrows the range by all the times that share a cache line with the one at `probe`.
+    /// Has the next step read the entries around this share of the range.
     #[inline(always)]
-    fn read_line(&mut self, probe: u64) {
-        let (entry_at, stride) = (self.entries.finder(), self.entries.stride());
-        let fitting = |bytes: usize| (bytes as u64 * IN_256_BYTES[stride]) >> 8;
-        let before = std::ptr::from_ref(entry_at(probe).last_byte()).addr() % LINE_BYTES + 1;
-        let first = (probe + 1).saturating_sub(fitting(before).max(1)).max(self.low);
-        let end = (probe + 1 + fitting(LINE_BYTES - before)).min(self.high);
-        let earlier = (first..end).filter(|&at| entry_at(at).time() < self.time).count() as u64;
-        if earlier > 0 {
-            self.low = first + earlier;
-        }
-        if first + earlier < end {
-            self.high = first + earlier;
-        }
-    }
-
-    #[inline(always)]
-    fn at(&self, position: u64) -> Time {
-        self.entries.at(position).time()
+    fn aim(&mut self, share: f32) {
+        let length = (self.high - self.low) as i64;
+        let first = ((length as f32 * share) as i64).saturating_sub(WINDOW as i64 / 2);
+        self.probe = self.low + first.min(length - WINDOW as i64).max(0) as u64;
     }
 }
 
@@ -118,7 +132,9 @@ mod tests {
     fn search(times: &[Time], time: Time) -> (u64, u32) {
         let entries = Entries::of(&Vec::from_iter(times.iter().map(|&time| (0, time))), 4);
         let mut search = Search::new(&entries, 0..times.len() as u64, time);
-        while search.step() {}
+        let mut other = Search::near_start(&entries, 0..times.len() as u64, time);
+        while search.step() | other.step() {}
+        assert_eq!(search.found(), other.found());
         (search.found(), search.steps)
     }
 

@@ -173,20 +173,19 @@ impl<'a> Spans<'a> {
     fn cut_to_times(&mut self, first: usize) {
         let count = self.found.len();
         let until = &self.until[first..first + count];
-        prefetch_all(&self.found, |span, fetch| {
-            span.list.prefetch_first(0, fetch);
-            span.list.prefetch_last(fetch);
-        });
         self.searches.clear();
         for (span, &until) in self.found.iter().zip(until) {
-            self.searches.push(span.list.search(0, self.since(until)));
+            self.searches.push(span.list.search_all(self.since(until)));
         }
         // No entry has the time `Time::MAX`, so it does no harm that adding one saturates.
         let ends = self.found.iter().zip(until);
         self.searches
-            .extend(ends.map(|(span, until)| span.list.search(0, until.saturating_add(1))));
+            .extend(ends.map(|(span, until)| span.list.search_all(until.saturating_add(1))));
         take_steps(&mut self.searches);
         let (starts, ends) = self.searches.split_at(count);
+        prefetch_all(self.found.iter().zip(ends), |(span, end), fetch| {
+            span.list.prefetch_finish(end, fetch)
+        });
         for ((span, start), end) in self.found.iter_mut().zip(starts).zip(ends) {
             let end = span.list.finish(end);
             span.first = span.list.finish(start).min(end);
@@ -216,7 +215,7 @@ fn take_steps(searches: &mut [Search]) {
     let mut open = Subset::<{ 2 * BLOCK }>::default();
     searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
     while !open.is_empty() {
-        prefetch_all(open.iter(), |at, fetch| fetch.add(Some(searches[at].next_probe())));
+        prefetch_all(open.iter(), |at, fetch| searches[at].prefetch(fetch));
         open.retain(|at| searches[at].step());
     }
 }
