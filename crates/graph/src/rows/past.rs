@@ -7,28 +7,21 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::time::Duration;
 
-use parking_lot::Mutex;
-
-use super::arena::{Arena, SLACK};
+use super::arena::SLACK;
 use super::file::{Cell, RowFile, read_cells};
 use super::files::file_at;
 use super::lease::Lease;
 use super::ledger::GROUP;
-use super::sealed::{Focus, Sealed};
-use super::sealing::NewSteps;
+use super::sealed::{Focus, NewSteps, Sealed, Work};
 use super::store::RowStore;
-use super::version::{Location, Stamp};
+use super::version::Stamp;
 use crate::machine::{Frame, HUGE_PAGE_BYTES, Vacant};
 use crate::{Damage, Epoch, Time};
 
 /// A read that has fetched rows waits no longer than this to keep them.
 const OFFER_PATIENCE: Duration = Duration::from_millis(1);
-/// At each eviction the demand fades to this share, so it halves in about ten seconds.
-const FADING: f64 = 31.0 / 32.0;
 /// Eviction and the scrub take this many of a table's turns at a time.
 const TURNS: usize = 256;
 /// The rows of this many slots are loaded ahead at a time.
@@ -36,49 +29,6 @@ const AHEAD_SLOTS: u32 = 4096;
 
 /// A row from disk, with the end of its step and its slot.
 pub(super) type PastRow<'a> = (Time, u32, Cell<'a>);
-
-pub(super) struct Past {
-    pub arena: Arena,
-    /// Whether not all the sealed rows fit.
-    is_short: AtomicBool,
-    /// How many sealed rows have been read since the last eviction, and the bits of a float that adds up the
-    /// earlier counts as they fade.
-    reads: AtomicU64,
-    demand: AtomicU64,
-    /// Only its holder may change the sealed steps or their tables. It is taken before the ledger's lock.
-    work: Mutex<Work>,
-}
-
-#[derive(Default)]
-struct Work {
-    /// The end of each step that has not been loaded yet, and the first location to load. The last goes first.
-    cold: Vec<(Time, Location)>,
-    focus: Option<Focus>,
-    /// The slot at which loading the focus goes on, round all slots, and how many are left.
-    ahead: (u32, u32),
-    /// The step and the turn at which eviction goes on.
-    hand: (usize, usize),
-}
-
-impl Past {
-    pub fn new(row_bytes: usize) -> Self {
-        let (is_short, reads, demand, work) = Default::default();
-        Self { arena: Arena::new(row_bytes), is_short, reads, demand, work }
-    }
-
-    /// Notes that this many sealed rows are being read, one of them as of this time.
-    pub fn count_reads(&self, sealed: &Sealed, rows: usize, time: Time) {
-        self.reads.fetch_add(rows as u64, Relaxed);
-        if let Some(step) = sealed.steps.get(sealed.after(time)).filter(|_| self.is_short()) {
-            step.reads.fetch_add(1, Relaxed);
-        }
-    }
-
-    #[inline]
-    pub fn is_short(&self) -> bool {
-        self.is_short.load(Relaxed)
-    }
-}
 
 /// What the checksum of a row in memory covers.
 fn name(end: Time, slot: u32) -> (u32, Stamp) {
@@ -96,7 +46,7 @@ impl RowStore {
     }
 
     pub fn past_demand(&self) -> f64 {
-        f64::from_bits(self.past.demand.load(Relaxed))
+        self.past.demand()
     }
 
     fn publish(&self, _: &mut Work, sealed: Sealed) {
@@ -143,7 +93,7 @@ impl RowStore {
     }
 
     fn load_past(&self, rows: &[PastRow], patience: Option<Duration>) {
-        let Past { arena, work, .. } = &self.past;
+        let (arena, work) = (&self.past.arena, &self.past.work);
         let vacant = arena.frames.take(rows.len(), arena.capacity());
         let fill = |(vacant, row): (Vacant, &PastRow)| vacant.fill(row.2.row);
         let frames = Vec::from_iter(vacant.into_iter().zip(rows).map(fill));
@@ -195,7 +145,7 @@ impl RowStore {
     pub(super) fn limit_past(&self, frames: u64) {
         let arena = &self.past.arena;
         arena.limit(frames.saturating_mul(arena.frames.row_bytes.max(1) as u64));
-        self.past.is_short.store(self.sealed().versions() > arena.capacity().into(), Relaxed);
+        self.past.set_short(self.sealed().versions() > arena.capacity().into());
     }
 
     /// Whether there are sealed rows to load, and room for them.
@@ -273,8 +223,7 @@ impl RowStore {
     /// Follows the focus, and evicts sealed rows until they are within their limit.
     pub(super) fn evict_past(&self) {
         let (arena, slots) = (&self.past.arena, self.ledger.lock().nodes);
-        let demand = FADING * self.past_demand() + self.past.reads.swap(0, Relaxed) as f64;
-        self.past.demand.store(demand.to_bits(), Relaxed);
+        self.past.fade();
         let (capacity, is_short) = (arena.capacity(), self.past.is_short());
         let (mut work, sealed) = (self.past.work.lock(), self.sealed());
         let (last, room) = (work.focus.take(), capacity - 2 * (capacity / SLACK));

@@ -11,7 +11,7 @@ use super::file::{Key, read_cells};
 use super::files::file_at;
 use super::lease::Lease;
 use super::ledger::GROUP;
-use super::sealed::{Listing, SealedStep, StepWriter};
+use super::sealed::{NewSteps, SealedStep, StepWriter};
 use super::store::RowStore;
 use super::version::{HorizonAt, Step, Version};
 use crate::disk::folder::FileSet;
@@ -24,13 +24,6 @@ const MOST_STEPS: usize = 32;
 const SHARE: u64 = 16;
 /// A file may take that share too, within these bounds. It is never rewritten, but may have to be mended.
 const FILE_BYTES: std::ops::Range<u64> = 16 << 20..4 << 30;
-
-/// A change to the sealed steps that has been written, and takes effect once its manifest is committed.
-#[must_use]
-pub(crate) struct NewSteps {
-    pub(super) listing: Listing,
-    pub(super) added: Vec<Arc<SealedStep>>,
-}
 
 /// A version that is to be sealed.
 struct Ended {

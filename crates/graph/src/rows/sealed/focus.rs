@@ -5,8 +5,10 @@
 //! Readers need not announce anything.
 
 use std::ops::RangeInclusive;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
+use super::step::SealedStep;
 use super::steps::Sealed;
 use crate::Time;
 
@@ -22,7 +24,7 @@ pub(in crate::rows) struct Focus(RangeInclusive<Time>);
 impl Focus {
     /// What follows the `last` focus, given the reads since. It has no more than `room` rows of these `slots`.
     pub fn next(last: Option<Self>, sealed: &Sealed, slots: u32, room: u32) -> Option<Self> {
-        let take = |step: &std::sync::Arc<super::SealedStep>| {
+        let take = |step: &Arc<SealedStep>| {
             let reads = step.reads.load(Relaxed);
             step.reads.store(reads / 2, Relaxed);
             u64::from(reads)

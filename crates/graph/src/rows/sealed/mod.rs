@@ -15,18 +15,21 @@
 //! | `step` | one step's files, and the list of all steps on disk |
 //! | `steps` | all the steps as a reader sees them, and which of them has a row |
 //! | `table` | which of one step's rows are in memory |
+//! | `memory` | the frames of those rows, and how much they are read |
 //! | `backlog` | how many versions wait to be sealed, and when that is worth doing |
 //! | `focus` | which times are being read, and so which rows to load ahead |
 
 mod backlog;
 mod bitmap;
 mod focus;
+mod memory;
 mod step;
 mod steps;
 mod table;
 
 pub(super) use backlog::{Backlog, is_worth_sealing};
 pub(super) use focus::Focus;
-pub(super) use step::{Listing, SealedStep, StepWriter};
+pub(super) use memory::{Past, Work};
+pub(super) use step::{Listing, NewSteps, SealedStep, StepWriter};
 pub(super) use steps::Sealed;
 pub(super) use table::FrameTable;

@@ -79,6 +79,13 @@ impl Listing {
     }
 }
 
+/// A change to the sealed steps that has been written, and takes effect once its manifest is committed.
+#[must_use]
+pub(crate) struct NewSteps {
+    pub(in crate::rows) listing: Listing,
+    pub(in crate::rows) added: Vec<Arc<SealedStep>>,
+}
+
 /// One step, open for reading. A location in its files is the rank of a slot in its bitmap.
 pub(in crate::rows) struct SealedStep {
     pub listed: Listed,
