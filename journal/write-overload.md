@@ -20,8 +20,9 @@ carried before was now too much for ever.
 | **a queue with a line for each writer, a window, the call `Backlog`, and a budget for second copies** (9036ab35, 9dd12732) | In the simulation, ten and forty times the capacity deliver over nine tenths of it, and no writer starves. |
 | the same on real processes, with [relays](wide-writes.md), while other work left the servers 3.5 cores, too few even for the steady load | 183 writes a second fell to 33, and 61 of the 64 servers were sending parts. No acknowledged write was lost. |
 | **and a gateway also reports a backlog while all its writes are slow, and is more patient with its relays** | 248 a second before the burst, 198 during it and 267 after. When other work later took the cores again, 183. |
+| the same, held to eight cores that others also used, of which the load took seven | 249 before, 109 during and 262 after. Those ten seconds had 64 refusals, and waits of 3 s took twenty seconds to end. |
 
-The last two rows are single runs under different loads of a shared machine, so they do not show what each change gains by itself.
+The last three rows are single runs under different loads of a shared machine, so they do not show what each change gains by itself.
 
 The third row corrected a wrong guess, that an overloaded gateway always has a queue. With several gateways none of their windows need be full while the *other* servers are the limit. Each then
 said that it had no backlog, and its writers sent second copies elsewhere.
