@@ -27,7 +27,7 @@ from .graph import Graph, Snapshot, connect
 from .history import History
 from .importing import import_graph
 from .loader import Loader
-from .results import Ack, Batch, LoaderBatch, Rows
+from .results import Ack, Batch, LoaderBatch, Rows, TypedBatch, TypedLoaderBatch
 
 __all__ = [
     "Ack",
@@ -48,6 +48,8 @@ __all__ = [
     "Rows",
     "Snapshot",
     "TimeExpired",
+    "TypedBatch",
+    "TypedLoaderBatch",
     "Unauthorized",
     "Unavailable",
     "UnknownNode",

@@ -25,7 +25,7 @@ def main() -> None:
     settings = next(requests)
     graph = connect(**settings["connect"])
     print("connected", flush=True)
-    batches: Iterator[LoaderBatch] = iter(())
+    batches: Iterator[Any] = iter(())
     for request in requests:
         if request is not None:
             seeds = np.array(request["batches"])

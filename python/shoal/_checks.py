@@ -35,7 +35,12 @@ NUMPY_DTYPES = {
     "float16": np.float16,
     "bfloat16": np.uint16,
     "float8_e4m3fn": np.uint8,
+    "int32": np.int32,
+    "int64": np.int64,
 }
+# The types that rows can be read as, and those that they can be stored as.
+READ_DTYPES = [name for name in NUMPY_DTYPES if not name.startswith("int")]
+STORED_DTYPES = [name for name in NUMPY_DTYPES if not name.startswith("float8")]
 
 
 def array(name: str, value: Any) -> NDArray[Any]:
@@ -128,21 +133,36 @@ def local_path(name: str, value: str | os.PathLike[str]) -> Path:
     return path
 
 
-def rows(value: Any, count: int, dim: int, dtype: str) -> bytes:
-    """The bytes of `count` rows, which must already be of the graph's type."""
+def rows(name: str, value: Any, count: int, dim: int, dtype: str) -> bytes:
+    """The bytes of `count` rows, which must already be of their group's type.
+
+    Integers may be of any type, as long as their values fit.
+    """
     if _is_tensor(value) and str(value.dtype) == "torch.bfloat16":
-        x, given = array("x", value.detach().view(sys.modules["torch"].int16)), "bfloat16"
+        x, given = array(name, value.detach().view(sys.modules["torch"].int16)), "bfloat16"
+    elif dtype.startswith("int"):
+        x = array(name, value)
+        if x.dtype.kind in "biu" and x.size:
+            limits = np.iinfo(dtype)
+            if outside := [
+                it for it in map(int, (x.min(), x.max())) if not limits.min <= it <= limits.max
+            ]:
+                raise InvalidArgument(f"{name} holds {outside[0]}, which {dtype} cannot hold")
+            x = x.astype(dtype, copy=False)
+        given = str(x.dtype)
     else:
-        x = floats("x", value, np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
+        x = floats(name, value, np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
         given = "bfloat16" if x.dtype == np.uint16 and dtype == "bfloat16" else str(x.dtype)
     if count == 0 and x.size == 0:
         return b""
     if given != dtype:
         how = "a bfloat16 tensor, or its bits as uint16" if dtype == "bfloat16" else dtype
-        raise InvalidArgument(f"x holds {given}, but this graph's rows are {dtype}: pass {how}")
+        raise InvalidArgument(
+            f"{name} holds {given}, but this graph's rows are {dtype}: pass {how}"
+        )
     if x.shape != (count, dim):
         raise InvalidArgument(
-            f"x must have shape ({count}, {dim}), one row for each id, but has shape {x.shape}"
+            f"{name} must have shape ({count}, {dim}), one row for each id, but has shape {x.shape}"
         )
     return x.tobytes()
 
@@ -171,8 +191,6 @@ def seed(value: Any) -> int:
 
 def fanouts(value: Any) -> list[int]:
     """One fanout for each hop."""
-    if isinstance(value, dict):
-        raise InvalidArgument("fanouts by edge type are not supported: pass one list")
     if isinstance(value, str | bytes) or array("fanouts", value).ndim != 1:
         raise InvalidArgument(f"fanouts must be a list such as [15, 10, 5], not {value!r}")
     return [integer("a fanout (-1 for all)", fanout, -1, MAX_INT32) for fanout in value]
@@ -189,13 +207,13 @@ def seconds(name: str, value: Any, *, zero: bool = False) -> float | None:
     return min(float(value), MAX_SECONDS)
 
 
-def dtype(value: Any, stored: str) -> str:
-    """The name of the type that rows are to be read in. PyTorch's and NumPy's types will do too."""
+def dtype(value: Any, allowed: list[str] = READ_DTYPES) -> str | None:
+    """The name of a type of rows, if one is given. PyTorch's and NumPy's types will do too."""
     if value is None:
-        return stored
+        return None
     name = str(getattr(value, "__name__", value)).removeprefix("torch.")
-    if name not in NUMPY_DTYPES:
-        raise InvalidArgument(f"dtype must be one of {', '.join(NUMPY_DTYPES)}, not {value!r}")
+    if name not in allowed:
+        raise InvalidArgument(f"dtype must be one of {', '.join(allowed)}, not {value!r}")
     return name
 
 

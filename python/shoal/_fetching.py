@@ -14,14 +14,12 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
-import numpy as np
-
 from . import _lag, _native, _prefetch
 from ._inputs import Nodes, Request
 from ._plan import Plan, Step, Timing
 from .errors import ClampWarning, RetryWarning, Unavailable, UnknownNode, warn
 from .graph import live_graph
-from .results import LoaderBatch
+from .results import Loaded
 
 T = TypeVar("T")
 
@@ -58,7 +56,7 @@ class Fetcher:
         self,
         inputs: Nodes,
         sampling: dict[str, Any],
-        dtype: str,
+        dtype: str | None,
         depth: _prefetch.Depth,
         retry_for: float,
     ) -> None:
@@ -78,7 +76,7 @@ class Fetcher:
         source = self._inputs.graph._source.with_dtype(self._dtype)
         return _native.Loader.own_buffers_for(source) if self.has_own_buffers else source
 
-    def fetch(self, step: Step) -> LoaderBatch:
+    def fetch(self, step: Step) -> Loaded:
         """One batch, outside any pass."""
         queue = self.new_queue()
         batch, _ = self.take(queue, step, self.ask(queue, step))
@@ -86,6 +84,10 @@ class Fetcher:
         return batch
 
     def new_queue(self) -> _native.Loader:
+        graph = self._inputs.graph
+        # A copy in another process has a connection of its own, which may lack a newer group.
+        if any(table not in graph._schema.groups for table in self._sampling["groups"]):
+            graph._refresh(self._sampling["timeout"])
         queue = _native.Loader(self._source, self._sampling)
         queue.advance_to(self.min_epoch)
         return queue
@@ -94,12 +96,12 @@ class Fetcher:
         """Starts to fetch a step's batch."""
         request = self._inputs.request(step.positions, step.seed)
         times = None if request.times is None else request.times.tobytes()
-        queue.ask(request.seeds.tobytes(), times, request.seed)
+        types = self._inputs.graph._schema.node_types
+        seeds = [(types[name].table, ids.tobytes()) for name, ids in request.seeds.items()]
+        queue.ask(seeds, times, request.seed)
         return request
 
-    def take(
-        self, queue: _native.Loader, step: Step, request: Request
-    ) -> tuple[LoaderBatch, _lag.Read]:
+    def take(self, queue: _native.Loader, step: Step, request: Request) -> tuple[Loaded, _lag.Read]:
         """The next batch of `queue`, for which `ask` returned `request`, and how fresh it is."""
         inputs = self._inputs
         for attempt in itertools.count(1):
@@ -163,7 +165,7 @@ class _Ahead:
     pid: int = field(default_factory=os.getpid)
 
 
-class Loop(Steps[LoaderBatch]):
+class Loop(Steps[Loaded]):
     """One loop over a loader. After an error, `next` tries the same batch again."""
 
     def __init__(self, plan: Plan, fetcher: Fetcher) -> None:
@@ -196,7 +198,7 @@ class Loop(Steps[LoaderBatch]):
             plan.course.begin(self.planned)
             self._fetcher.totals, self.has_begun = Totals(), True
 
-    def peek(self) -> LoaderBatch:
+    def peek(self) -> Loaded:
         self.begin()
         self._plan.course.ask(self.planned)
         if self.planned.is_finished:
@@ -247,7 +249,7 @@ class Loop(Steps[LoaderBatch]):
             step = self.planned.step(number)
             ahead.asked.append((step, self._fetcher.ask(ahead.queue, step), time.monotonic()))
 
-    def _fetch_patiently(self) -> tuple[Step, LoaderBatch]:
+    def _fetch_patiently(self) -> tuple[Step, Loaded]:
         seconds = self._fetcher.retry_for
         try:
             return self._fetch()
@@ -266,7 +268,7 @@ class Loop(Steps[LoaderBatch]):
                 if time.monotonic() >= give_up:
                     raise
 
-    def _fetch(self) -> tuple[Step, LoaderBatch]:
+    def _fetch(self) -> tuple[Step, Loaded]:
         # The queue is put back only at the end, so that an error or an interrupt discards it.
         ahead, self._ahead = self._ahead, None
         if ahead is None or (ahead.first, ahead.pid) != (self.planned.handed, os.getpid()):
@@ -277,7 +279,7 @@ class Loop(Steps[LoaderBatch]):
         # The wait for the first batch is ignored, since fetching more batches ahead would not
         # shorten it.
         waited = time.monotonic() - began if ahead.has_taken else 0.0
-        size = sum(it.nbytes for it in vars(batch).values() if isinstance(it, np.ndarray))
+        size = sum(it.nbytes for it in batch._arrays())
         self._fetcher.depth.observe(waited, began - asked_at, size)
         ahead.first, ahead.has_taken = ahead.first + 1, True
         self._fill(ahead)

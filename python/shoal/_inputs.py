@@ -11,12 +11,12 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike, NDArray
 
-from . import _checks, _seeds
+from . import _checks, _native, _seeds
 from ._checks import Ids
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
-from .results import LoaderBatch
+from .results import Loaded, LoaderBatch, TypedLoaderBatch, batch_of
 
 
 @dataclass(frozen=True)
@@ -25,12 +25,12 @@ class Request:
 
     positions: Ids
     """The inputs that the batch is about."""
-    seeds: Ids
-    """The nodes to sample from. Repeats are left out, unless each has its own subgraph."""
+    seeds: dict[str, Ids]
+    """The nodes to sample from, by type. Repeats are left out, unless each has its own subgraph."""
     places: Ids
-    """For each seed that the inputs called for, its place in `seeds`."""
+    """For each seed that the inputs called for, its place among the `seeds` of its type."""
     times: Times | None
-    """The time of each of `seeds`."""
+    """The time of each of `seeds`, one type after another."""
     seed: int
     skipped: int = 0
 
@@ -55,10 +55,13 @@ class Nodes:
     ) -> None:
         self.graph, self.skips_unknown = graph, skip_unknown
         self._is_disjoint, self._timeout = disjoint, timeout
-        self.seeds, self._mask_length = _seeds.read_input_nodes(graph, input_nodes, skip_unknown)
-        self._awaited = _seeds.Awaited(graph, input_nodes, self.seeds)
+        self.nodes, input_nodes = _seeds.read_type(graph, input_nodes)
+        self.seeds, self._mask_length = _seeds.read_input_nodes(
+            self.nodes, input_nodes, skip_unknown
+        )
+        self._awaited = _seeds.Awaited(self.nodes, input_nodes, self.seeds)
         if is_named is None:
-            is_named = input_nodes is None or _seeds.are_strings(graph, input_nodes)
+            is_named = input_nodes is None or _seeds.are_strings(self.nodes, input_nodes)
         self._is_named = is_named
         # Whether the seeds are whichever nodes the live graph had when they were listed.
         self.are_listed = input_nodes is None and isinstance(graph, Graph)
@@ -72,7 +75,9 @@ class Nodes:
 
     def fingerprints(self) -> Ids:
         """A number for each input's nodes, by which ranks tell whether they have the same ones."""
-        return self.lasting_seeds()
+        if not self.nodes.node_type:
+            return self.lasting_seeds()
+        return self.lasting_seeds() ^ _native.likely_ids([self.nodes.node_type])[0]
 
     def lasting_seeds(self) -> Ids:
         """The seeds, with the ids that unknown strings are going to get."""
@@ -84,18 +89,20 @@ class Nodes:
 
     def list_again(self, snapshot: Snapshot) -> None:
         """Makes the seeds all the nodes of a snapshot. They must have no labels, and one time."""
-        self.seeds = _seeds.all_ids(snapshot)
+        self.seeds = _seeds.all_ids(self.nodes._replace(graph=snapshot))
         self.times = None if self.times is None else np.resize(self.times[:1], len(self.seeds))
 
     def communities(self, graph: Graph | Snapshot) -> tuple[NDArray[np.uint32], bool]:
         """The community of each seed in `graph`, and whether all seeds have one."""
         self._awaited.look_up(np.arange(len(self)), self._timeout, surely=True)
+        nodes = self.nodes._replace(graph=graph)
         communities, known = np.zeros(len(self), np.uint32), 0
         for some in _seeds.pages(np.arange(len(self))):
             if self.skips_unknown:
-                some = some[_seeds.exist(graph, self.seeds[some], None, self._timeout)]
+                some = some[_seeds.exist(nodes, self.seeds[some], None, self._timeout)]
             try:
-                communities[some] = graph.community(self.seeds[some], timeout=self._timeout)
+                ids = (nodes.node_type, self.seeds[some])
+                communities[some] = graph.community(ids, timeout=self._timeout)
             except UnknownNode as error:
                 self.explain(error)
                 raise
@@ -110,27 +117,31 @@ class Nodes:
     def request(self, positions: Ids, seed: int) -> Request:
         """The request for the inputs at these positions."""
         times = None if self.times is None else self.times[positions]
-        return self._request_seeds(positions, self.seeds[positions], times, seed)
+        return self._request_seeds(
+            positions, {self.nodes.node_type: self.seeds[positions]}, times, seed
+        )
 
     def keep_known(self, request: Request) -> Ids:
         """The inputs of a request whose nodes exist."""
         self._awaited.look_up(request.positions, self._timeout)
         request = self.request(request.positions, request.seed)
-        exists = _seeds.exist(self.graph, request.seeds, request.times, self._timeout)
+        seeds = request.seeds[self.nodes.node_type]
+        exists = _seeds.exist(self.nodes, seeds, request.times, self._timeout)
         return request.positions[exists[request.places]]
 
-    def assemble(self, fields: dict[str, Any], request: Request) -> LoaderBatch:
+    def assemble(self, fields: dict[str, Any], request: Request) -> Loaded:
         """Builds the batch from the sampled `fields` and the request's inputs."""
         positions = request.positions
         input_id = positions.copy() if self._mask_length is None else self.seeds[positions]
-        return LoaderBatch(
-            **_seeds.repeat_seeds(fields, request.places),
-            batch_size=len(positions),
-            input_id=input_id,
-            y=None if self._labels is None else self._labels[input_id],
-            seed_time=request.times,
-            skipped=request.skipped,
-        )
+        fields = _seeds.repeat_seeds(fields, self.nodes.node_type, request.places) | {
+            "batch_size": len(positions),
+            "input_id": input_id,
+            "y": None if self._labels is None else self._labels[input_id],
+            "seed_time": request.times,
+            "skipped": request.skipped,
+        }
+        batch: Loaded = batch_of(fields, (LoaderBatch, TypedLoaderBatch))
+        return batch
 
     def check_labels(self, shape: Sequence[int]) -> None:
         if self._mask_length is None:
@@ -143,10 +154,15 @@ class Nodes:
                 f" shape {tuple(shape)}: {advice}"
             )
 
-    def _request_seeds(self, positions: Ids, seeds: Ids, times: Times | None, seed: int) -> Request:
-        if self._is_disjoint:
-            return Request(positions, seeds, np.arange(len(seeds)), times, seed)
-        return Request(positions, *_seeds.distinct(seeds), None, seed)
+    def _request_seeds(
+        self, positions: Ids, seeds: dict[str, Ids], times: Times | None, seed: int
+    ) -> Request:
+        found = {
+            name: (ids, np.arange(len(ids))) if self._is_disjoint else _seeds.distinct(ids)
+            for name, ids in seeds.items()
+        }
+        places = np.concatenate([places for _, places in found.values()])
+        return Request(positions, {name: it[0] for name, it in found.items()}, places, times, seed)
 
     def _read_times(self, value: Any) -> Times:
         """A time for each seed.

@@ -12,7 +12,7 @@ from typing import Any, NamedTuple
 from . import _native
 from .errors import Unavailable, warn_of_lag
 from .graph import Graph, Snapshot
-from .results import Batch
+from .results import Drawn
 
 
 class Read(NamedTuple):
@@ -60,9 +60,12 @@ def update(batch: Any, reads: Sequence[Read]) -> None:
     if isinstance(batch, tuple | list):
         for part in batch:
             update(part, reads)
+    elif not reads_of(batch) and isinstance(stores := getattr(batch, "node_stores", None), list):
+        # With PyG's own loaders, each type of node in a `HeteroData` has the epoch and the lag.
+        update(stores, reads)
     elif lags := [read.lag for own in reads_of(batch) for read in reads if read.epoch == own.epoch]:
         # A `Batch` is frozen for its user, who has not had it yet.
-        assign: Any = object.__setattr__ if isinstance(batch, Batch) else setattr
+        assign: Any = object.__setattr__ if isinstance(batch, Drawn) else setattr
         with suppress(AttributeError):  # A transform may return a frozen type of the user's.
             assign(batch, "lag", max(lags))
 

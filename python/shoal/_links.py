@@ -10,14 +10,15 @@ from numpy.typing import NDArray
 from . import _seeds
 from ._checks import Ids
 from ._inputs import Nodes, Request
+from ._seeds import Population
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
-from .results import LoaderBatch
+from .results import Loaded, LoaderBatch, TypedLoaderBatch, batch_of
 
 
 class Negatives(NamedTuple):
-    """How negative examples are drawn."""
+    """How negative examples are drawn from the nodes of one type."""
 
     is_binary: bool
     """True draws both ends of a negative pair. False keeps the source, which makes triplets."""
@@ -44,11 +45,21 @@ class Negatives(NamedTuple):
 
 
 @dataclass(frozen=True, eq=False, repr=False)
-class LinkBatch(LoaderBatch):
+class Paired(Loaded):
     """A batch around `batch_size` pairs and their negatives."""
 
     ends: Ids
     """Places in `n_id`: all the sources and then all the destinations, the positives first."""
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class LinkBatch(Paired, LoaderBatch):
+    """Such a batch of a graph without types."""
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class TypedLinkBatch(Paired, TypedLoaderBatch):
+    """Such a batch of a graph with types. Each end is a place among the nodes of its own type."""
 
 
 class Links(NamedTuple):
@@ -56,7 +67,10 @@ class Links(NamedTuple):
 
     src: Ids
     dst: Ids
-    negatives: Negatives | None
+    types: tuple[str, str]
+    """The types of `src` and of `dst`."""
+    negatives: dict[str, Negatives]
+    """For each type that any are drawn from."""
     given: Any
     """Both ends as the user gave them, which may be as strings."""
 
@@ -69,34 +83,42 @@ class Pairs(Nodes):
     """
 
     def __init__(self, graph: Graph | Snapshot, links: Links, **options: Any) -> None:
-        src, self._dst, negatives, given = links
-        super().__init__(graph, src, is_named=_seeds.are_strings(graph, given[0]), **options)
-        self._awaited = _seeds.Awaited(graph, given[0], self.seeds)
-        self._awaited_dst = _seeds.Awaited(graph, given[1], self._dst)
-        self._negatives = negatives
+        src, self._dst, types, self._negatives, given = links
+        self._dst_nodes = Population(graph, types[1])
+        is_named = any(
+            _seeds.are_strings(Population(graph, of), ids)
+            for of, ids in zip(types, given, strict=True)
+        )
+        super().__init__(graph, (types[0], src), is_named=is_named, **options)
+        self._awaited = _seeds.Awaited(self.nodes, given[0], self.seeds)
+        self._awaited_dst = _seeds.Awaited(self._dst_nodes, given[1], self._dst)
         self.is_just_before = self.times is not None
-        if negatives is not None and (self.times is not None or self.skips_unknown):
-            self._negatives = self._look_up(negatives, np.arange(len(negatives.ids)))
+        if self.times is not None or self.skips_unknown:
+            self._negatives = {
+                of: self._look_up(of, how, np.arange(len(how.ids)))
+                for of, how in self._negatives.items()
+            }
 
     def fingerprints(self) -> Ids:
         return super().fingerprints() * 0x2545F4914F6CDD1D + self._awaited_dst.lasting_ids()
 
-    def _look_up(self, how: Negatives, places: Ids) -> Negatives:
+    def _look_up(self, node_type: str, how: Negatives, places: Ids) -> Negatives:
         """Asks the graph about the negatives at these places, and leaves out those that it lacks.
 
         If the pairs have times, the result is in order of creation, so that the nodes which existed
         at a time come first.
         """
         ids, kept = how.ids[places], np.ones(len(how.ids), np.bool_)
+        nodes = Population(self.graph, node_type)
         if self.times is None:
-            kept[places] = _seeds.exist(self.graph, ids, None, self._timeout)
+            kept[places] = _seeds.exist(nodes, ids, None, self._timeout)
             return how.select(np.flatnonzero(kept))
         created = np.empty(len(how.ids), np.int64) if how.created is None else how.created.copy()
-        created[places] = _seeds.created(self.graph, ids, self._timeout)
+        created[places] = _seeds.created(nodes, ids, self._timeout)
         kept = created != _seeds.NEVER
         if not (kept.all() or self.skips_unknown):
             try:
-                self.graph.created(how.ids[~kept][:1], timeout=self._timeout)
+                self.graph.created((node_type, how.ids[~kept][:1]), timeout=self._timeout)
             except UnknownNode as error:
                 self.explain(error)
                 raise
@@ -106,19 +128,19 @@ class Pairs(Nodes):
     def request(self, positions: Ids, seed: int) -> Request:
         src, dst = [self.seeds[positions]], [self._dst[positions]]
         times = None if self.times is None else self.times[positions]
-        if how := self._negatives:
+        types = self.nodes.node_type, self._dst_nodes.node_type
+        if how := self._negatives.get(types[1]):
             random = np.random.RandomState(divmod(seed, 2**32))
             count = math.ceil(len(positions) * how.amount)
-            # As in PyG, negative `i` has the time of pair `i % pairs`.
-            among = np.full(count, len(how.ids))
-            if times is not None and how.created is not None:
-                among = np.searchsorted(how.created, np.resize(times, count), side="right")
             if how.is_binary:
-                src.append(_draw(random, how.ids, how.src_weights, among))
-            dst.append(_draw(random, how.ids, how.dst_weights, among))
+                own = self._negatives[types[0]]
+                src.append(_draw(random, own, own.src_weights, count, times))
+            dst.append(_draw(random, how, how.dst_weights, count, times))
         if times is not None:
             times = np.concatenate([np.resize(times, len(ends)) for ends in src + dst])
-        return self._request_seeds(positions, np.concatenate(src + dst), times, seed)
+        ends = {types[0]: src + dst} if types[0] == types[1] else {types[0]: src, types[1]: dst}
+        seeds = {node_type: np.concatenate(ids) for node_type, ids in ends.items()}
+        return self._request_seeds(positions, seeds, times, seed)
 
     def keep_known(self, request: Request) -> Ids:
         """Keeps the pairs whose ends both exist.
@@ -127,33 +149,45 @@ class Pairs(Nodes):
         even have been created anew. So the request's negatives are looked up again. A snapshot's
         negatives were all looked up at the start, and never change.
         """
-        if (how := self._negatives) and isinstance(self.graph, Graph):
-            self._negatives = self._look_up(how, np.flatnonzero(np.isin(how.ids, request.seeds)))
+        if isinstance(self.graph, Graph):
+            self._negatives = {
+                of: self._look_up(of, how, np.flatnonzero(np.isin(how.ids, request.seeds[of])))
+                for of, how in self._negatives.items()
+            }
         pairs = request.positions
         self._awaited.look_up(pairs, self._timeout)
         self._awaited_dst.look_up(pairs, self._timeout)
-        times = None if self.times is None else np.tile(self.times[pairs], 2)
-        ends = np.concatenate([self.seeds[pairs], self._dst[pairs]])
+        times = None if self.times is None else self.times[pairs]
+        has_src = _seeds.exist(self.nodes, self.seeds[pairs], times, self._timeout)
         return pairs[
-            _seeds.exist(self.graph, ends, times, self._timeout).reshape(2, -1).all(axis=0)
+            has_src & _seeds.exist(self._dst_nodes, self._dst[pairs], times, self._timeout)
         ]
 
-    def assemble(self, fields: dict[str, Any], request: Request) -> LinkBatch:
-        return LinkBatch(
-            **fields,
-            batch_size=len(request.positions),
-            input_id=request.positions.copy(),
-            y=None,
-            seed_time=request.times,
-            skipped=request.skipped,
-            ends=request.places,
-        )
+    def assemble(self, fields: dict[str, Any], request: Request) -> Paired:
+        fields = fields | {
+            "batch_size": len(request.positions),
+            "input_id": request.positions.copy(),
+            "y": None,
+            "seed_time": request.times,
+            "skipped": request.skipped,
+            "ends": request.places,
+        }
+        batch: Paired = batch_of(fields, (LinkBatch, TypedLinkBatch))
+        return batch
 
 
 def _draw(
-    random: "np.random.RandomState", ids: Ids, weights: NDArray[np.float64] | None, among: Ids
+    random: "np.random.RandomState",
+    how: Negatives,
+    weights: NDArray[np.float64] | None,
+    count: int,
+    times: Times | None,
 ) -> Ids:
-    """For each number `n` in `among`, draws one node from `ids[:n]`."""
+    """Draws `count` nodes. As in PyG, negative `i` has the time of pair `i % pairs`."""
+    ids = how.ids
+    among: Ids = np.full(count, len(ids))
+    if times is not None and how.created is not None:
+        among = np.searchsorted(how.created, np.resize(times, count), side="right")
     if len(among) == 0:
         return np.empty(0, np.int64)
     if among.min() == 0 or (weights is not None and weights[among - 1].min() == 0):

@@ -35,10 +35,16 @@ class Deadline:
 
 
 class Names:
-    """A graph's string ids. It connects to their table when they are first needed."""
+    """The string ids of one type of node. It connects to their table when it is first needed.
 
-    def __init__(self, client: _native.Client, exist: bool) -> None:
-        self._client, self.exist = client, exist
+    All types that have string ids share one table, and so take it from the `first` of them.
+    """
+
+    def __init__(
+        self, client: _native.Client, exist: bool, node_type: str = "", first: "Names | None" = None
+    ) -> None:
+        self._client, self.exist, self._first = client, exist, first
+        self._noun = node_type or "node"
         self._table: _native.Names | None = None
 
     def deadline(self, timeout: Any) -> Deadline:
@@ -60,7 +66,8 @@ class Names:
             more = f" (and {len(unknown) - SHOWN} more)" if len(unknown) > SHOWN else ""
             shown = ", ".join(json.dumps(it, ensure_ascii=False) for it in unknown[:SHOWN])
             raise UnknownNode(
-                f"the graph has no node {shown}{more}: check the id, or create the node first",
+                f"the graph has no {self._noun} {shown}{more}: check the id, or create the node"
+                " first",
                 unknown,
             )
         return ids
@@ -89,8 +96,8 @@ class Names:
                 self._surely(lambda: self.names(ids, deadline), deadline)
             except UnknownNode as error:
                 raise InvalidArgument(
-                    f"{name} holds {error.ids[0]}, which is no node's id. This graph has string"
-                    " ids, so give a new node's id as a string"
+                    f"{name} holds {error.ids[0]}, which is no {self._noun}'s id. This graph has"
+                    " string ids, so give a new node's id as a string"
                 ) from None
         return ids
 
@@ -123,6 +130,8 @@ class Names:
         return look_up()
 
     def _connect(self, deadline: Deadline) -> _native.Names:
+        if self._first is not None:
+            return self._first._connect(deadline)
         if self._table is None:
             self._table = self._client.names(deadline.left())
         return self._table

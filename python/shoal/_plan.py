@@ -262,8 +262,9 @@ class Plan:
         graph = self.inputs.graph
         if not isinstance(graph, Graph):
             return
+        imported = graph._schema.node_types[self.inputs.nodes.node_type].imported_nodes
         is_as_imported = graph._client.seen() <= 1 or (
-            len(self.inputs) == graph._imported_nodes and not graph._drops_idle
+            len(self.inputs) == imported and not graph._drops_idle
         )
         if self.inputs.are_listed and not is_as_imported:
             problem = "this graph's nodes change, so the ranks may list different ones"

@@ -4,20 +4,19 @@ import random
 import sys
 from collections.abc import Callable, Iterable
 from contextlib import ExitStack
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from . import _checks, _dealing, _native
 from ._checks import Ids
-from ._names import NO_ID
+from ._names import NO_ID, Names
 from ._times import Times
 from .errors import InvalidArgument, UnknownNode
 from .graph import Graph, Snapshot
 
-# The fields of a batch that have one entry for each node, and for each edge.
-NODE_FIELDS = ("n_id", "x")
+# The fields of a batch that have one entry for each edge.
 EDGE_FIELDS = ("time", "edge_attr", "e_id")
 
 NAMES_PER_CALL = 2**16
@@ -26,19 +25,40 @@ IDS_PER_CALL = 2**18
 NEVER = 2**63 - 1
 
 
-def read_input_nodes(
-    graph: Graph | Snapshot, input_nodes: Any, lenient: bool
-) -> tuple[Ids, int | None]:
+class Population(NamedTuple):
+    """The nodes of one type, or all those of a graph without types."""
+
+    graph: Graph | Snapshot
+    node_type: str = ""
+
+    @property
+    def names(self) -> Names:
+        return self.graph._names_of[self.node_type]
+
+    @property
+    def table(self) -> int:
+        return self.graph._schema.node_types[self.node_type].table
+
+
+def read_type(graph: Graph | Snapshot, input_nodes: Any) -> tuple[Population, Any]:
+    """The type that `input_nodes` names, and the rest of it. A name alone means all its nodes."""
+    if isinstance(input_nodes, str):
+        input_nodes = (input_nodes, None)
+    of, rest = graph._schema.split("input_nodes", input_nodes)
+    return Population(graph, of.name), rest
+
+
+def read_input_nodes(nodes: Population, input_nodes: Any, lenient: bool) -> tuple[Ids, int | None]:
     """The seeds, and the length of the mask if they were given as one."""
     if input_nodes is None:
-        return all_ids(graph), None
+        return all_ids(nodes), None
     given = _checks.array("input_nodes", input_nodes)
     if given.dtype == np.bool_ and given.ndim == 1:
         return np.flatnonzero(given), len(given)
-    return read_ids(graph, "input_nodes", input_nodes, lenient), None
+    return read_ids(nodes, "input_nodes", input_nodes, lenient), None
 
 
-def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = False) -> Ids:
+def read_ids(nodes: Population, name: str, value: Any, lenient: bool = False) -> Ids:
     """A copy of any number of ids. If `lenient`, an unknown string gets an id that no node has."""
     given = value if isinstance(value, list | tuple) else _checks.array(name, value)
     if isinstance(given, np.ndarray) and (given.ndim != 1 or given.dtype.kind in "iu"):
@@ -46,12 +66,12 @@ def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = Fal
     # Strings are looked up a page at a time, so that each call fits its deadline.
     found = [np.empty(0, np.int64)]
     for start in range(0, len(given), NAMES_PER_CALL):
-        page, deadline = given[start : start + NAMES_PER_CALL], graph._names.deadline(None)
-        ids = graph._names.ids(name, page, deadline, lenient=lenient)
-        if lenient and graph._names.exist and isinstance(graph, Snapshot):
+        page, deadline = given[start : start + NAMES_PER_CALL], nodes.names.deadline(None)
+        ids = nodes.names.ids(name, page, deadline, lenient=lenient)
+        if lenient and nodes.names.exist and isinstance(nodes.graph, Snapshot):
             # A string may have got its id after the snapshot's epoch. Treat such a string as
             # unknown, so that the snapshot always gives the same result.
-            ids = np.where(exist(graph, ids, None, None), ids, NO_ID)
+            ids = np.where(exist(nodes, ids, None, None), ids, NO_ID)
         found.append(ids)
     return np.concatenate(found)
 
@@ -59,12 +79,12 @@ def read_ids(graph: Graph | Snapshot, name: str, value: Any, lenient: bool = Fal
 class Awaited:
     """The strings among a loader's inputs that the live graph did not know, and may yet get."""
 
-    def __init__(self, graph: Graph | Snapshot, given: Any, ids: Ids) -> None:
+    def __init__(self, nodes: Population, given: Any, ids: Ids) -> None:
         """`ids` is what `read_ids` made of `given`. It is completed in place."""
-        self._graph, self._ids, self._strings = graph, ids, dict[int, str]()
-        if isinstance(graph, Graph) and graph._names.exist and given is not None:
+        self._nodes, self._ids, self._strings = nodes, ids, dict[int, str]()
+        if isinstance(nodes.graph, Graph) and nodes.names.exist and given is not None:
             unknown = np.flatnonzero(ids == NO_ID).tolist()
-            if unknown and are_strings(graph, given):
+            if unknown and are_strings(nodes, given):
                 given = given if isinstance(given, list | tuple) else _checks.array("ids", given)
                 # For a member of an Enum of strings, `str` would give its name and not its value.
                 self._strings = {at: str.__str__(given[at]) for at in unknown}
@@ -75,7 +95,7 @@ class Awaited:
             return
         unknown = positions[self._ids[positions] == NO_ID]
         for start in range(0, len(unknown), NAMES_PER_CALL):
-            names, some = self._graph._names, unknown[start : start + NAMES_PER_CALL]
+            names, some = self._nodes.names, unknown[start : start + NAMES_PER_CALL]
             strings, deadline = [self._strings[at] for at in some], names.deadline(timeout)
             if surely:
                 names.catch_up(deadline)
@@ -90,12 +110,12 @@ class Awaited:
         return ids
 
 
-def are_strings(graph: Graph | Snapshot, ids: Any) -> bool:
+def are_strings(nodes: Population, ids: Any) -> bool:
     """Whether ids that `read_ids` has accepted are strings. It looks only at the first."""
-    if not graph._names.exist:
+    if not nodes.names.exist:
         return False
     given = ids if isinstance(ids, list | tuple) else _checks.array("ids", ids)
-    return graph._names.are_in(given[:1])
+    return nodes.names.are_in(given[:1])
 
 
 def pages(ids: Ids) -> list[Ids]:
@@ -103,28 +123,32 @@ def pages(ids: Ids) -> list[Ids]:
     return np.array_split(ids, len(ids) // IDS_PER_CALL + 1)
 
 
-def all_ids(graph: Graph | Snapshot) -> Ids:
+def all_ids(nodes: Population) -> Ids:
     """The id of every node, in ascending order, so that the partitioning does not show."""
-    return np.sort(np.concatenate([np.empty(0, np.int64), *graph.ids()]))
+    return np.sort(np.concatenate([np.empty(0, np.int64), *nodes.graph.ids(nodes.node_type)]))
 
 
 def exist(
-    graph: Graph | Snapshot, ids: Ids, times: Times | None, timeout: float | None
+    nodes: Population, ids: Ids, times: Times | None, timeout: float | None
 ) -> NDArray[np.bool_]:
     """Whether the graph has each node, and had it at its time if there are times."""
     if times is not None:
-        return created(graph, ids, timeout) <= times
+        return created(nodes, ids, timeout) <= times
 
     def find(some: Ids) -> Ids:
-        graph.sample(some, [], disjoint=True, features=False, timeout=timeout)
+        nodes.graph.sample(
+            (nodes.node_type, some), [], disjoint=True, features=False, timeout=timeout
+        )
         return np.zeros_like(some)
 
     return _of_known(find, ids) < NEVER
 
 
-def created(graph: Graph | Snapshot, ids: Ids, timeout: float | None) -> Times:
+def created(nodes: Population, ids: Ids, timeout: float | None) -> Times:
     """When each node was created, or `NEVER` if the graph does not have it."""
-    return _of_known(lambda some: graph.created(some, timeout=timeout), ids)
+    return _of_known(
+        lambda some: nodes.graph.created((nodes.node_type, some), timeout=timeout), ids
+    )
 
 
 def _of_known(read: Callable[[Ids], NDArray[np.int64]], ids: Ids) -> NDArray[np.int64]:
@@ -199,38 +223,49 @@ def distinct(seeds: Ids) -> tuple[Ids, Ids]:
     return seeds[first[order]], np.argsort(order)[inverse]
 
 
-def repeat_seeds(fields: dict[str, Any], places: Ids) -> dict[str, Any]:
+def repeat_seeds(fields: dict[str, Any], node_type: str, places: Ids) -> dict[str, Any]:
     """Turns a batch of distinct seeds into one whose `i`th node is its seed number `places[i]`.
 
     Each copy of a seed gets the edges that the seed drew, so a model gives all copies one output.
     An edge that comes from a seed comes from its first copy.
     """
-    seeds, *later_nodes = fields["num_sampled_nodes"]
+    own = fields["nodes"][node_type]
+    seeds, *later_nodes = own["num_sampled_nodes"]
     if seeds == len(places):
         return fields
-    nodes = np.concatenate([places, np.arange(seeds, len(fields["n_id"]))])
-    new_place = np.arange(len(fields["n_id"])) + len(places) - seeds
+    nodes = np.concatenate([places, np.arange(seeds, len(own["n_id"]))])
+    new_place = np.arange(len(own["n_id"])) + len(places) - seeds
     new_place[:seeds] = np.unique(places, return_index=True)[1]
+    own = own | {
+        "n_id": own["n_id"][nodes],
+        "features": {name: rows[nodes] for name, rows in own["features"].items()},
+        "num_sampled_nodes": [len(places), *later_nodes],
+    }
+    edges = {}
+    for key, part in fields["edges"].items():
+        src, dst = part["edge_index"]
+        if key[2] == node_type:
+            taken, copies = _copy_edges(dst, seeds, places)
+            src, dst = src[taken], np.concatenate([copies, new_place[dst[taken[len(copies) :]]]])
+            hops = part["num_sampled_edges"]
+            part = part | _take(part, EDGE_FIELDS, taken)
+            part["num_sampled_edges"] = [len(copies), *hops[1:]] if hops else []
+        edges[key] = part | {
+            "edge_index": np.stack([new_place[src] if key[0] == node_type else src, dst])
+        }
+    return fields | {"nodes": fields["nodes"] | {node_type: own}, "edges": edges}
 
-    # The first hop's edges come first, grouped by the seed that drew them.
-    first_hop = sum(fields["num_sampled_edges"][:1])
-    drawn = np.bincount(fields["edge_index"][1, :first_hop], minlength=seeds)
+
+def _copy_edges(dst: Ids, seeds: int, places: Ids) -> tuple[Ids, Ids]:
+    """Which edges to take, with the seeds' first, and the copy of a seed that each of those has."""
+    of_seeds = np.flatnonzero(dst < seeds)
+    of_seeds = of_seeds[np.argsort(dst[of_seeds], kind="stable")]
+    drawn = np.bincount(dst[of_seeds], minlength=seeds)
     counts = drawn[places]
     shifts = (np.cumsum(drawn) - drawn)[places] - (np.cumsum(counts) - counts)
-    copied = np.arange(counts.sum()) + np.repeat(shifts, counts)
-    edges = np.concatenate([copied, np.arange(first_hop, fields["edge_index"].shape[1])])
-    edge_index = np.ascontiguousarray(new_place[fields["edge_index"][:, edges]])
-    edge_index[1, : len(copied)] = np.repeat(np.arange(len(places)), counts)
-
-    hops = fields["num_sampled_edges"]
-    return {
-        **fields,
-        **_take(fields, NODE_FIELDS, nodes),
-        **_take(fields, EDGE_FIELDS, edges),
-        "edge_index": edge_index,
-        "num_sampled_nodes": [len(places), *later_nodes],
-        "num_sampled_edges": [len(copied), *hops[1:]] if hops else [],
-    }
+    copied = of_seeds[np.arange(counts.sum()) + np.repeat(shifts, counts)]
+    taken = np.concatenate([copied, np.flatnonzero(dst >= seeds)])
+    return taken, np.repeat(np.arange(len(places)), counts)
 
 
 def _take(fields: dict[str, Any], names: Iterable[str], index: Ids) -> dict[str, NDArray[Any]]:

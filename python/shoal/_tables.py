@@ -21,11 +21,11 @@ ROW_GROUP_BYTES = 16 << 20
 ALWAYS_READ = ["x", "known_at", "shoal_*"]
 
 
-def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> list[str]:
+def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> dict[str, str]:
     """Writes the table that the argument `name` holds to `path`.
 
     A column that the import will not read may hold anything, so it is written as nulls. Returns the
-    columns of timestamps in seconds, which Parquet turns into milliseconds.
+    unit of each column of timestamps, since Parquet turns seconds into milliseconds.
     """
     try:
         import pyarrow as pa
@@ -59,7 +59,7 @@ def write(name: str, table: Any, wanted: Sequence[str], path: Path) -> list[str]
             for batch in map(plain, batches):
                 rows = max(1, len(batch) * ROW_GROUP_BYTES // max(1, batch.nbytes))
                 writer.write_table(batch, row_group_size=rows)
-    return [it.name for it in schema if pa.types.is_timestamp(it.type) and it.type.unit == "s"]
+    return {it.name: it.type.unit for it in schema if pa.types.is_timestamp(it.type)}
 
 
 def is_among(column: str, names: Iterable[str]) -> bool:

@@ -13,6 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from . import _checks, _native
+from ._schema import Relation
 from .errors import InvalidArgument
 
 Times = NDArray[np.int64]
@@ -158,7 +159,7 @@ def _seconds(length: Any) -> Fraction | None:
 
 
 def sampling(
-    has_times: bool, window: Any, strategy: Any, disjoint: Any, unit: str | None
+    has_times: bool, window: Any, strategy: Any, disjoint: Any, induced: Any, unit: str | None
 ) -> dict[str, Any]:
     """The arguments about time that all batches of a call or a loader share."""
     if strategy not in ("uniform", "last"):
@@ -168,8 +169,14 @@ def sampling(
             "time_window and temporal_strategy count back from each seed's time: also pass"
             " input_time, or edge_label_time for pairs"
         )
+    disjoint = _checks.flag("disjoint", disjoint) or has_times
+    if _checks.flag("induced", induced) and disjoint:
+        raise InvalidArgument(
+            "the seeds of an induced subgraph share it, so they cannot have times or be disjoint"
+        )
     return {
-        "disjoint": _checks.flag("disjoint", disjoint) or has_times,
+        "disjoint": disjoint,
+        "induced": bool(induced),
         "time_window": None if window is None else span("time_window", window, unit),
         "last": strategy == "last",
         "just_before": False,
@@ -186,20 +193,20 @@ def int64s(name: str, value: Any, count: int) -> Times:
     return np.ascontiguousarray(given, np.int64)
 
 
-def edge_attr(value: Any, count: int, dim: int) -> bytes:
+def edge_attr(value: Any, count: int, relation: Relation) -> bytes:
     """The bytes of the attributes of `count` edges, which must already be float32."""
-    given = _checks.floats("edge_attr", value, np.float32)
+    who = str(relation.key) if relation.key[1] else "this graph"
+    name, dim = f"edge_attr of {who}" if relation.key[1] else "edge_attr", relation.dim
+    given = _checks.floats(name, value, np.float32)
     if dim == 0:
-        raise InvalidArgument(
-            "this graph was imported without edge attributes: leave out edge_attr"
-        )
+        raise InvalidArgument(f"{who} was imported without edge attributes: leave out edge_attr")
     if given.dtype != np.float32 and given.size > 0:
         raise InvalidArgument(
-            f"edge_attr holds {given.dtype}, but edge attributes are float32: pass float32"
+            f"{name} holds {given.dtype}, but edge attributes are float32: pass float32"
         )
     if given.shape != (count, dim) and not (given.shape == (count,) and (dim == 1 or count == 0)):
         raise InvalidArgument(
-            f"edge_attr must have shape ({count}, {dim}), one row for each edge,"
+            f"{name} must have shape ({count}, {dim}), one row for each edge,"
             f" but has shape {given.shape}"
         )
     return given.tobytes()

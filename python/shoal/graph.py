@@ -5,7 +5,7 @@ is the Rust client's, which runs on the calling thread with the GIL released.
 """
 
 import os
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from multiprocessing.reduction import ForkingPickler
 from typing import Any
 
@@ -14,6 +14,8 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
 from ._names import Names
+from ._schema import Schema
+from ._writes import Sections
 from .errors import Error, InvalidArgument, LateWarning, Unavailable, warn
 from .history import Stamped, unstamp
 from .reader import Reader, view
@@ -109,15 +111,19 @@ class Graph(Reader):
         self._client = _native.Client(settings, min_epoch, saved)
         self._source = self._client.source()
         schema = self._client.schema()
-        self._names = Names(self._client, schema["has_names"])
-        self.dim, self.dtype = schema["dim"], schema["dtype"]
-        self.edge_dim, self.time_unit = schema["edge_dim"], schema["time_unit"]
-        self.feature_names = {"x": schema["feature_names"] or ["x"][: self.dim]}
-        self.edge_attr_names = schema["edge_attr_names"] or ["edge_attr"][: self.edge_dim]
-        self._communities, self._merges_repeats = schema["communities"], schema["merges_repeats"]
-        self._imported_nodes, self._drops_idle = schema["imported_nodes"], schema["drops_idle"]
-        self._has_time, self.window = schema["has_time"], schema["window"]
-        self.num_partitions, self.directed = schema["partitions"], schema["directed"]
+        self._schema, self._epoch = Schema(schema), None
+        types, relations = self._schema.node_types.values(), self._schema.relations.values()
+        self._names = Names(self._client, any(it.has_names for it in types))
+        self._names_of = {
+            it.name: Names(self._client, it.has_names, it.name, self._names) for it in types
+        }
+        self._communities, self._drops_idle = schema["communities"], schema["drops_idle"]
+        self._has_time, self.time_unit = schema["has_time"], schema["time_unit"]
+        self.num_partitions = schema["partitions"]
+        self.directed = all(it.is_directed and not it.is_reverse for it in relations)
+
+    def _refresh(self, timeout: float | None) -> None:
+        self._schema = Schema(self._client.newest_schema(timeout))
 
     @property
     def num_nodes(self) -> int:
@@ -144,6 +150,9 @@ class Graph(Reader):
         dst: ArrayLike | None = None,
         ids: ArrayLike | None = None,
         x: ArrayLike | None = None,
+        features: Mapping[str, ArrayLike] | None = None,
+        nodes: Mapping[str, Mapping[str, Any]] | None = None,
+        edges: Mapping[Any, Mapping[str, Any]] | None = None,
         time: Any = None,
         edge_attr: ArrayLike | None = None,
         e_id: ArrayLike | None = None,
@@ -171,6 +180,11 @@ class Graph(Reader):
             src, dst: The ends of the new edges. They must exist, or be among `ids`.
             ids, x: Nodes and their new rows, of the graph's `dtype`. A new id makes a node. An id
                 may appear more than once, if `row_time` gives each of its rows another time.
+            features: In place of `x` or beside it, the rows of other groups, by name. A group that
+                is left out stays as it is, and is zeros in a new node.
+            nodes, edges: On a graph with types, these hold the arguments that have a value for each
+                node or edge: `nodes={"account": dict(ids=i, x=x)}, edges={PAYS: dict(src=a,
+                dst=m)}`. A relation's reverse is filled by itself.
             time, edge_attr, e_id: One for each edge, if the graph was imported with them. An edge
                 keeps its time, even if that is before the graph's clock: see `Ack.late`.
                 An array of attributes must be float32.
@@ -199,76 +213,95 @@ class Graph(Reader):
                 `InvalidArgument`. A value is a string or up to 256 bytes. See `Graph.bookmark`.
             timeout: Seconds, in place of the connection's.
         """
-        if (src is None) != (dst is None):
-            raise InvalidArgument("src and dst go together: pass both or neither")
-        if (ids is None) != (x is None):
-            raise InvalidArgument("ids and x go together: pass both or neither")
+        own_nodes = {"ids": ids, "x": x, "features": features, "near": near}
+        own_nodes |= {"row_time": row_time, "row_known_at": row_known_at}
+        own_edges = {"src": src, "dst": dst, "time": time, "edge_attr": edge_attr, "e_id": e_id}
+        own_edges |= {"known_at": known_at, "src_near": src_near, "dst_near": dst_near}
+        if not self._schema.is_typed:
+            if nodes is not None or edges is not None:
+                raise InvalidArgument(
+                    "this graph has no types: pass ids, x, src and dst themselves"
+                )
+            nodes, edges = {"": own_nodes}, {None: own_edges}
+        elif loose := [name for name, it in (own_nodes | own_edges).items() if it is not None]:
+            where = "nodes={type: {...}}" if loose[0] in own_nodes else "edges={edge_type: {...}}"
+            raise InvalidArgument(f"this graph has types: pass {loose[0]} within {where}")
         create_missing = _checks.flag("create_missing", create_missing)
         deadline = self._names.deadline(timeout)
-        given = [src, dst, ids]
-
-        def times(name: str, value: Any, count: int) -> bytes:
-            return _times.times(name, value, count, self.time_unit, exact=True).tobytes()
-
-        try:
-            ids = self._names.ids_to_create("ids", () if ids is None else ids, deadline)
-            read_ends = self._names.ids_to_create if create_missing else self._names.ids_to_write
-            src = read_ends("src", () if src is None else src, deadline)
-            dst = read_ends("dst", () if dst is None else dst, deadline)
-        except Unavailable as error:
-            # If new strings find no room, the write is never sent, and no server sees its times.
-            dated = {"time": time, "row_time": row_time}
-            known = [times(name, it, np.size(it)) for name, it in dated.items() if it is not None]
-            if error.lack in ("memory", "disk"):
-                self._client.note_refusal(b"".join(known))
-            raise
-        if len(src) != len(dst):
-            raise InvalidArgument(f"src has {len(src)} ids and dst {len(dst)}: they must pair up")
-
-        def hints(name: str, value: Any, count: int) -> bytes:
-            if value is None:
-                return b""
-            return _times.int64s(name, self._names.hints(name, value, deadline), count).tobytes()
-
-        if row_time is None and len(ids) and not len(src) and time is not None and np.size(time):
+        if time is not None and row_time is None and _size(time) and _size(ids) and not _size(src):
             problem = "time dates edges, and this write has none: pass row_time to date its rows"
             # A feed's write may just happen to have no edge. Its rows then get the clock's time.
-            if given[0] is None:
+            if src is None:
                 raise InvalidArgument(problem)
             warn(UserWarning(problem))
-        columns = (
-            b"" if time is None else times("time", time, len(src)),
-            b"" if edge_attr is None else _times.edge_attr(edge_attr, len(src), self.edge_dim),
-            b"" if e_id is None else _times.int64s("e_id", e_id, len(src)).tobytes(),
-            b"" if row_time is None else times("row_time", row_time, len(ids)),
-            b"" if known_at is None else times("known_at", known_at, len(src)),
-            b"" if row_known_at is None else times("row_known_at", row_known_at, len(ids)),
-        )
+        sections = Sections(self, nodes, edges, deadline)
+        try:
+            rows, links = sections.nodes(), sections.edges(create_missing)
+        except Unavailable as error:
+            # If new strings find no room, the write is never sent, and no server sees its times.
+            if error.lack in ("memory", "disk"):
+                self._client.note_refusal(sections.all_times())
+            raise
+        count = sum(len(it["ids"]) for it in rows) // 8
         options = {
             "key": None if key is None else _checks.text("key", key),
             "create_missing": create_missing,
             "bookmark": None if bookmark is None else _checks.bookmark(bookmark),
-            "edges_before": None if edges_before is None else _edge_counts(edges_before, len(ids)),
+            "edges_before": None if edges_before is None else _edge_counts(edges_before, count),
         }
-        edges = (
-            src.tobytes(),
-            dst.tobytes(),
-            hints("src_near", src_near, len(src)),
-            hints("dst_near", dst_near, len(dst)),
-        )
-        rows = (
-            ids.tobytes(),
-            b"" if x is None else _checks.rows(x, len(ids), self.dim, self.dtype),
-            hints("near", near, len(ids)),
-        )
-        arguments = edges, rows, columns, options, deadline.left()
+        arguments = rows, links, options, deadline.left()
         fields, is_very_late = self._explaining(
-            lambda: self._client.write(*arguments), given, deadline
+            lambda: self._client.write(*arguments), sections.given_ids(), deadline
         )
         ack = Ack(*fields, history=self.history)
-        if is_very_late or (ack.superseded and row_time is None):
+        if is_very_late or (ack.superseded and not sections.dates_rows()):
             warn(LateWarning(SUPERSEDED_MESSAGE if ack.superseded else LATE_MESSAGE))
         return ack
+
+    def add_features(
+        self,
+        name: str,
+        dim: int | None = None,
+        dtype: Any = "float32",
+        *,
+        columns: Sequence[str] | None = None,
+        node_type: str | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Adds a group of features, which is zeros until it is written. Returns its first epoch.
+
+        Args:
+            name: What reads and writes call it.
+            dim: How many values each node has in it.
+            dtype: `"float32"`, `"float16"`, `"bfloat16"`, `"int32"` or `"int64"`.
+            columns: In place of `dim`, a name for each value. Files are then matched by them.
+            node_type: On a graph with types, the type that gets it.
+            timeout: Seconds, in place of the connection's.
+        """
+        names = [_checks.text("each of columns", it) for it in columns or ()]
+        if isinstance(columns, str) or (names and dim not in (None, len(names))):
+            raise InvalidArgument(f"columns must have a name for each value, but is {columns!r}")
+        epoch = self._client.add_features(
+            self._schema.node_type(node_type).name,
+            _checks.text("name", name),
+            (len(names) or _checks.integer("dim", dim, 1, _checks.MAX_INT32), names),
+            _checks.dtype(dtype, _checks.STORED_DTYPES) or "float32",
+            _checks.seconds("timeout", timeout),
+        )
+        self._refresh(timeout)
+        return epoch
+
+    def drop_features(
+        self, name: str, *, node_type: str | None = None, timeout: float | None = None
+    ) -> int:
+        """Drops a group of features. Returns the first epoch without it. Earlier ones keep it."""
+        epoch = self._client.drop_features(
+            self._schema.node_type(node_type).name,
+            _checks.text("name", name),
+            _checks.seconds("timeout", timeout),
+        )
+        self._refresh(timeout)
+        return epoch
 
     def set_feeds(
         self, names: Sequence[str], idle_after: Any = "30s", *, timeout: float | None = None
@@ -305,9 +338,11 @@ class Graph(Reader):
         """The partitions that have a replica on this host, whose rows do not cross the network."""
         return self._client.local_partitions()
 
-    def ids(self, *, timeout: float | None = None) -> Iterator[NDArray[np.int64]]:
-        """Yields the ids of all nodes at the newest epoch, in arrays, in no particular order."""
-        return self.snapshot(timeout=timeout).ids(timeout=timeout)
+    def ids(
+        self, node_type: str | None = None, *, timeout: float | None = None
+    ) -> Iterator[NDArray[np.int64]]:
+        """Yields the ids of all nodes, or of one type's, in arrays, in no particular order."""
+        return self.snapshot(timeout=timeout).ids(node_type, timeout=timeout)
 
     def snapshot(
         self,
@@ -358,6 +393,7 @@ class Graph(Reader):
         except Error:
             size = ""
         shape = f"dim={self.dim}, dtype={self.dtype!r}, directed={self.directed}"
+        shape = f"node_types={self.node_types}" if self._schema.is_typed else shape
         return f"Graph({self._settings['addresses']!r}, {size}{shape})"
 
 
@@ -380,18 +416,25 @@ class Snapshot(Reader, Stamped):
         self._snapshot = snapshot
         self._source, self._names = snapshot.source(), graph._names
         self.epoch, self.graph = snapshot.epoch(), graph
-        self.dim, self.dtype, self._client = graph.dim, graph.dtype, graph._client
-        self.edge_dim, self.time_unit = graph.edge_dim, graph.time_unit
-        self.feature_names, self.edge_attr_names = graph.feature_names, graph.edge_attr_names
-        self._has_time, self.window = graph._has_time, graph.window
-        self._communities = graph._communities
+        self._epoch, self._client, self._names_of = self.epoch, graph._client, graph._names_of
+        self._schema, self._communities = graph._schema, graph._communities
+        self._has_time, self.time_unit = graph._has_time, graph.time_unit
 
-    def ids(self, *, timeout: float | None = None) -> Iterator[NDArray[np.int64]]:
-        """Yields the ids of all nodes, in arrays, in no particular order."""
-        timeout = _checks.seconds("timeout", timeout)
+    def _refresh(self, timeout: float | None) -> None:
+        self.graph._refresh(timeout)
+        self._schema = self.graph._schema
+
+    def ids(
+        self, node_type: str | None = None, *, timeout: float | None = None
+    ) -> Iterator[NDArray[np.int64]]:
+        """Yields the ids of all nodes, or of one type's, in arrays, in no particular order."""
+        table, timeout = (
+            self._schema.node_type(node_type).table,
+            _checks.seconds("timeout", timeout),
+        )
         for partition in range(self.graph.num_partitions):
             start = 0
-            while len(page := view(self._snapshot.ids(partition, start, timeout), np.int64)):
+            while len(page := view(self._snapshot.ids(table, partition, start, timeout), np.int64)):
                 start += len(page)
                 yield page
 
@@ -416,6 +459,10 @@ def live_graph(reader: Any) -> Graph:
     raise InvalidArgument(
         f"expected what shoal.connect() or graph.snapshot() returns, not a {type(reader).__name__}"
     )
+
+
+def _size(value: Any) -> int:
+    return 0 if value is None else _checks.array("an argument", value).size
 
 
 def _edge_counts(edges_before: Any, rows: int) -> list[int]:

@@ -6,19 +6,24 @@ import os
 import re
 import subprocess
 import tempfile
-from collections.abc import Mapping, Sequence
-from datetime import timedelta
+from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeAlias, TypeVar
 
-from . import _checks, _command
+from . import _checks, _command, _schema_file
+from ._schema_file import word
 from ._tables import is_among, write
 from .errors import Error, InvalidArgument, Unauthorized, Unavailable, warn
 from .graph import Graph, connect
 
+T = TypeVar("T")
+ByType: TypeAlias = T | Mapping[Any, T]
+
 ERRORS: dict[str, type[Error]] = {"unavailable": Unavailable, "unauthorized": Unauthorized}
 # The options that name columns.
 COLUMNS = ["id", "features", "src", "dst", "time", "edge_attr", "edge_id"]
+# A table that lacks the `id`, `src` or `dst` that was chosen for all has these.
+KEYS = ["id", "src", "dst"]
 
 log = logging.getLogger("shoal")
 
@@ -29,21 +34,21 @@ def import_graph(
     edges: Any = None,
     *,
     name: str | None = None,
-    id: str = "id",
-    features: str | Sequence[str] | None = None,
-    src: str = "src",
-    dst: str = "dst",
+    id: ByType[str] = "id",
+    features: ByType[Any] = None,
+    src: ByType[str] = "src",
+    dst: ByType[str] = "dst",
     # This accepts columns such as float64 as they are. The gain was not measured. It is off because
     # no value may change unless the user asks. Turn it on if the lost digits do not matter. See
     # journal/inputs.md.
-    round: bool = False,
+    round: ByType[bool] = False,
     # This accepts tables with missing features. The gain was not measured. It is off because no
     # number means "missing" to every model. Set it if yours has one. See journal/inputs.md.
-    fill_nulls: float | None = None,
+    fill_nulls: ByType[float | None] = None,
     # This lists each edge at one end and not at both. The gain was not measured. It is off so that
     # a node samples all that it has dealt with. Turn it on if messages should flow one way only. It
     # has no journal entry of its own: journal/import.md covers the import.
-    directed: bool | None = None,
+    directed: ByType[bool | None] = None,
     token: str | None = None,
     tls_ca: str | os.PathLike[str] | None = None,
     **options: Any,
@@ -52,6 +57,10 @@ def import_graph(
 
     A table is the path or URL of Parquet or CSV files, a pandas or Polars `DataFrame`, an Arrow
     table or stream, or a dict of arrays. All but paths need the `pyarrow` package.
+
+    For a graph with types, `nodes` is a dict of tables by type, and `edges` one by `(src type,
+    name, dst type)`. An option is then one value for every table that has its column, or a dict by
+    type.
 
     Args:
         addresses: Any of the cluster's servers, as for `connect`.
@@ -62,12 +71,14 @@ def import_graph(
         id, src, dst: The columns of the nodes' ids and of the edges' ends.
         features: The columns of numbers, or of lists of numbers, that make a node's row. A name
             that ends in `*` stands for all the columns with that prefix. By default `x`, if there
-            is one.
+            is one. A dict such as `{"x": [...], "codes": [...]}` makes named groups, and `dtype`
+            may then be a dict by group.
         round: Allows values to be rounded to the graph's type, as most float64 values must be.
         fill_nulls: Takes the place of a null feature. By default nulls are refused. A NaN in a
             pandas frame is a null.
         directed: Makes each node sample only the nodes that point to it. By default the graph is
-            undirected, and an input that lists every edge in both directions is refused.
+            undirected, and an input that lists every edge in both directions is refused. With
+            types, it leaves out each relation's reverse.
         token, tls_ca: As for `connect`.
         **options: Any other option of `shoal import`, such as `dtype="bfloat16"`,
             `repeats="merge"` or `partitions=8`.
@@ -86,23 +97,46 @@ def import_graph(
     options |= {"graph": _checks.text("name", name)}
     options |= {"id": id, "features": features, "src": src, "dst": dst}
     options |= {"round": round, "fill_nulls": fill_nulls, "directed": directed}
-    if directed is False:
+    is_typed = _schema_file.is_typed(nodes, edges)
+    if is_typed:
+        own = _schema_file.sort({} if nodes is None else nodes, edges, options)
+        tables = {**(nodes or {}), **edges}
+    else:
+        own, tables = {"nodes": {}, "edges": {}}, {"nodes": nodes, "edges": edges}
+    if options.get("directed") is False:
         options["undirected"] = True
     access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
     environment = os.environ | {name: os.fspath(it) for name, it in access.items() if it}
     if (scratch := options.get("scratch")) is not None:
         _checks.local_path("scratch", scratch).mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="shoal-", dir=scratch) as folder:
-        wanted = [it for option in COLUMNS for it in _names(options.get(option))]
-        for table, given in [("nodes", nodes), ("edges", edges)]:
-            is_path = given is None or isinstance(given, str | os.PathLike)
-            options[table] = given if is_path else Path(folder, table)
-            in_seconds = [] if is_path else write(table, given, wanted, options[table])
-            if table == "edges" and is_among(str(options.get("time")), in_seconds):
-                options.setdefault("time_unit", "s")
+        are_seconds = []
+        for number, (key, table) in enumerate(tables.items()):
+            if table is None or isinstance(table, str | os.PathLike):
+                is_local = is_typed and table is not None and "://" not in os.fspath(table)
+                own[key] |= (
+                    {} if table is None else {"path": Path(table).absolute() if is_local else table}
+                )
+                continue
+            chosen, label = options | own[key], f"table-{number}" if is_typed else key
+            wanted = [it for option in COLUMNS for it in _names(chosen.get(option))]
+            wanted += KEYS if is_typed else []
+            own[key]["path"] = Path(folder, label)
+            units = write(str(key), table, wanted, own[key]["path"])
+            if key == "edges" or isinstance(key, tuple):
+                time = [str(chosen.get("time"))]
+                are_seconds += [unit == "s" for name, unit in units.items() if is_among(name, time)]
+        if any(are_seconds) and all(are_seconds):
+            options.setdefault("time_unit", "s")
+        if is_typed:
+            options["schema"] = Path(folder, "graph.toml")
+            options["schema"].write_text(_schema_file.text(own), encoding="utf-8")
+        else:
+            options |= {key: it.get("path") for key, it in own.items() if isinstance(key, str)}
         command = [_command.program(), "import", *_flags(options)]
         done = subprocess.run(command, capture_output=True, text=True, env=environment)
-    said = _in_python_terms(done.stderr.replace(folder + os.sep, ""))
+    said = re.sub(re.escape(folder + os.sep) + r"(table-\d+(, |(?=:)))?", "", done.stderr)
+    said = _in_python_terms(said.replace(", :", ":"))
     if done.returncode not in (0, 1, 2):
         raise Error(f"`shoal import` ended with status {done.returncode}: {said}")
     if done.returncode != 0:
@@ -118,6 +152,8 @@ def import_graph(
 
 def _names(option: Any) -> list[str]:
     """The names of columns in an option's value."""
+    if isinstance(option, Mapping):
+        return _names(option.values())
     if not isinstance(option, str) and hasattr(option, "__iter__"):
         return [name for each in option for name in _names(each)]
     return [] if option is None else str(option).split(",")
@@ -129,12 +165,16 @@ def _flags(options: Mapping[str, Any]) -> list[str]:
         flag = "--" + name.replace("_", "-")
         if value is True:
             flags.append(flag)
-        elif isinstance(value, timedelta):
-            flags.append(f"{flag}={value // timedelta(microseconds=1)}us")
-        elif not isinstance(value, str) and hasattr(value, "__iter__"):
+        elif isinstance(value, Mapping) and name in _schema_file.BY_GROUP:
+            flag = "--group" if name == "features" else flag
+            words = _names if name == "features" else lambda it: [word(it)]
+            flags += [f"{flag}={group}={','.join(words(it))}" for group, it in value.items()]
+        elif isinstance(value, Mapping):
+            raise InvalidArgument(f"{name} is a dict by type, but these tables have no types")
+        elif isinstance(value, Iterable) and not isinstance(value, str):
             flags += [f"{flag}={each}" for each in value]
         elif value is not None and value is not False:
-            flags.append(f"{flag}={value}")
+            flags.append(f"{flag}={word(value)}")
     return flags
 
 

@@ -4,7 +4,7 @@ A loader checks its arguments and joins two parts: `_plan` says what each step h
 `_fetching` gets it. The PyTorch loaders use the same two.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Iterable, Mapping
 from typing import Any, Literal
 
 from numpy.typing import ArrayLike
@@ -16,7 +16,8 @@ from ._links import Links, Pairs
 from ._plan import Job, Plan, Step
 from .errors import InvalidArgument, OtherHistory
 from .graph import Graph, Snapshot, live_graph
-from .results import LoaderBatch
+from .reader import Fanouts, Features
+from .results import Loaded
 
 # In version 1, the ranks' shares changed from pass to pass.
 STATE_VERSION = 2
@@ -25,16 +26,19 @@ STATE_VERSION = 2
 class Loader:
     """Batches over `input_nodes`, in NumPy arrays. Each `for` loop is one pass.
 
+    It yields `LoaderBatch`, or `TypedLoaderBatch` on a graph with types.
+
     No batch is older than an epoch that `graph` has seen, through this loader or in any other way.
     On a pinned snapshot a whole run repeats exactly.
 
     Args:
         graph: A graph, or a snapshot of one.
-        fanouts: How many neighbors each node draws at each hop; -1 for all.
+        fanouts: How many neighbors each node draws at each hop; -1 for all. See `Graph.sample`.
         input_nodes: The seeds: ids, which may repeat, or a boolean mask over the ids from 0. By
-            default, every node that the graph has when the loader is made.
+            default, every node that the graph has when the loader is made. On a graph with types
+            it is `(type, seeds)`, or a type alone for all its nodes.
         input_time: A time for each seed, as of which it is sampled.
-        time_window, temporal_strategy, disjoint: As for `Graph.sample`.
+        time_window, temporal_strategy, disjoint, induced, features: As for `Graph.sample`.
         skip_unknown: Leaves out of a batch the seeds that the graph does not have, or did not have
             yet at their time. `skipped` counts them, on each batch and on the loader.
         labels: One label for each entry of `input_nodes`.
@@ -52,7 +56,6 @@ class Loader:
             network. "community" also takes each batch from one community of its partition.
         prefetch: How many batches to fetch ahead, each on a thread. No more are ever held. By
             default from 2 to 8: as many as the trainer needs, and as fit its cores and 4 GiB.
-        features: False leaves `x` out.
         dtype: `"bfloat16"`, `"float16"` or `"float8_e4m3fn"` has the servers round `x` to that
             type. The first 8-bit value that reaches ±448 gives a `ClampWarning`.
         timeout: Seconds that fetching a batch may take, in place of the connection's.
@@ -63,8 +66,8 @@ class Loader:
     def __init__(
         self,
         graph: Graph | Snapshot,
-        fanouts: Sequence[int],
-        input_nodes: ArrayLike | Links | None = None,
+        fanouts: Fanouts,
+        input_nodes: ArrayLike | tuple[str, Any] | Links | None = None,
         *,
         input_time: Any = None,
         time_window: Any = None,
@@ -73,6 +76,10 @@ class Loader:
         # PyG, because seeds that share nodes make a smaller batch. Turn it on for a model that
         # needs one subgraph for each seed. See journal/time.md.
         disjoint: bool = False,
+        # This gives a model every edge among a batch's nodes. The gain was not measured. It is off,
+        # as in PyG, because it reads every node's whole list. Turn it on for a model that is deeper
+        # than its sample. See journal/typed-import.md.
+        induced: bool = False,
         # This lets a pass go on past seeds that do not exist. The gain was not measured. It is off
         # because it would hide wrong ids. Turn it on if seeds can go idle, or can be newer than
         # their times. See journal/bug-padding_hides_a_real_seed.md.
@@ -101,7 +108,7 @@ class Loader:
         # journal/communities.md.
         locality: bool | Literal["community"] = False,
         prefetch: int | None = None,
-        features: bool = True,
+        features: Features = True,
         # On 64 machines, 16-bit rows gave 1.86 times the batches, and on one machine 1.09 times.
         # The examples' scores moved by less than 0.001. It is off because it rounds the stored
         # values. Set it if the network limits training. See journal/narrow-rows.md,
@@ -114,19 +121,28 @@ class Loader:
         retry_for: float | None = None,
     ) -> None:
         self._live = live_graph(graph)
-        self.graph, self.fanouts = graph, _checks.fanouts(fanouts)
+        self.graph, by_relation = graph, graph._schema.fanouts(fanouts)
+        self.fanouts = fanouts if isinstance(fanouts, Mapping) else _checks.fanouts(fanouts)
         world_size = _checks.integer("world_size", world_size, 1, _checks.MAX_INT32)
         job = Job(_checks.integer("rank", rank, 0, world_size - 1), world_size)
         if prefetch is not None:
             prefetch = _checks.integer("prefetch", prefetch, 1, _native.MAX_PREFETCH)
-        dtype, timeout = _checks.dtype(dtype, graph.dtype), _checks.seconds("timeout", timeout)
+        dtype, timeout = _checks.dtype(dtype), _checks.seconds("timeout", timeout)
         retry_for = _checks.seconds("retry_for", retry_for, zero=True) or 0.0
+        if not isinstance(features, bool):
+            graph._refresh(timeout)  # Another client may have replaced a group of that name.
+        groups = graph._schema.choose(features, graph._epoch)
         sampling = {
-            "fanouts": self.fanouts,
-            "features": _checks.flag("features", features) and graph.dim > 0,
+            "fanouts": by_relation,
+            "groups": [group.table for group in groups if group.dim > 0],
             "timeout": timeout,
             **_times.sampling(
-                input_time is not None, time_window, temporal_strategy, disjoint, graph.time_unit
+                input_time is not None,
+                time_window,
+                temporal_strategy,
+                disjoint,
+                induced,
+                graph.time_unit,
             ),
         }
         kind: type[Nodes] = Pairs if isinstance(input_nodes, Links) else Nodes
@@ -185,7 +201,7 @@ class Loader:
     def __iter__(self) -> Loop:
         return Loop(self.plan, self.fetcher)
 
-    def __call__(self, index: ArrayLike) -> LoaderBatch:
+    def __call__(self, index: ArrayLike) -> Loaded:
         """Draws one batch, outside any pass, for these positions in `input_nodes`."""
         positions = _seeds.positions("index", index, len(self.plan.inputs))
         return self.fetcher.fetch(Step(positions, _checks.seed(None)))

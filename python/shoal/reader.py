@@ -1,6 +1,7 @@
 """The reads that the live graph and a snapshot both offer."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import numpy as np
@@ -8,45 +9,95 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
 from ._names import Deadline, Names
+from ._schema import EdgeType, Group, Relation, Schema, UnknownGroup
 from .errors import Error, InvalidArgument
 from .history import History
-from .results import Batch, Rows
+from .results import Batch, Rows, TypedBatch, batch_of
 
 T = TypeVar("T")
+
+# On a graph with types, nodes are named as `(type, ids)`.
+Nodes = ArrayLike | tuple[str, ArrayLike]
+Fanouts = Sequence[int] | Mapping[Any, Sequence[int]]
+# True means `x`. Otherwise it is the names of groups, for all types that have them, or by type.
+Features = bool | str | Sequence[str] | Mapping[str, Any]
 
 SAMPLER = "floyd-mix-1"
 DISJOINT_SAMPLER = "floyd-mix-timed-1"
 
 
 class Reader:
-    """What a `Graph` and a `Snapshot` have in common."""
+    """What a `Graph` and a `Snapshot` have in common.
 
-    dim: int
-    """The number of features in a row."""
-    dtype: str
-    """`"float32"`, `"float16"` or `"bfloat16"`. NumPy gets bfloat16 as its bits, in uint16."""
-    feature_names: dict[str, list[str]]
-    """The columns that the features came from, in order, as in `{"x": ["age", "spend"]}`.
-
-    A column of lists has one name for all its values. Features without names are the column `x`.
+    On a graph with types, `dim`, `dtype`, `feature_names`, `edge_dim`, `edge_attr_names`, `window`
+    and `horizon` are dicts by node type or by edge type.
     """
-    edge_attr_names: list[str]
-    """The same for the attributes of edges."""
-    edge_dim: int
-    """The number of float32 attributes on each edge, which is 0 if there are none."""
+
     time_unit: str | None
     """`"s"`, `"ms"`, `"us"` or `"ns"` if the graph's times are timestamps.
 
     Times in results are then integers in this unit.
     """
-    window: int | None
-    """How far behind its clock the graph keeps edges, if it was imported with a window."""
 
     _client: _native.Client
     _communities: int
+    _epoch: int | None
     _has_time: bool
     _names: Names
+    _names_of: dict[str, Names]
+    _schema: Schema
     _source: _native.Source
+
+    @property
+    def node_types(self) -> list[str]:
+        """The types of node. A graph without types has none."""
+        return list(self._schema.node_types) if self._schema.is_typed else []
+
+    @property
+    def edge_types(self) -> list[EdgeType]:
+        """The relations, each followed by its reverse if it has one."""
+        return list(self._schema.relations) if self._schema.is_typed else []
+
+    @property
+    def dim(self) -> Any:
+        """The number of features in `x`."""
+        return self._of_x(lambda x: x.dim, 0)
+
+    @property
+    def dtype(self) -> Any:
+        """The type of `x`, such as `"float32"`. NumPy gets bfloat16 as its bits, in uint16."""
+        return self._of_x(lambda x: x.dtype, None)
+
+    @property
+    def feature_names(self) -> Any:
+        """The columns of each group, as in `{"x": ["age", "spend"]}`. It asks the cluster.
+
+        A column of lists has one name for all its values. A group whose values have no names is
+        one column, with the group's name.
+        """
+        self._refresh(None)
+        groups = {name: it.groups_at(self._epoch) for name, it in self._schema.node_types.items()}
+        return self._schema.by_type(
+            {
+                name: {it.name: it.columns or [it.name][: it.dim] for it in own.values()}
+                for name, own in groups.items()
+            }
+        )
+
+    @property
+    def edge_dim(self) -> Any:
+        """The number of float32 attributes on each edge, which is 0 if there are none."""
+        return self._of_relations(lambda it: it.dim)
+
+    @property
+    def edge_attr_names(self) -> Any:
+        """The columns that those attributes came from, in order."""
+        return self._of_relations(lambda it: it.columns or ["edge_attr"][: it.dim])
+
+    @property
+    def window(self) -> Any:
+        """How far behind its clock the graph keeps edges, or None if it keeps all."""
+        return self._of_relations(lambda it: it.window)
 
     @property
     def history(self) -> History:
@@ -55,8 +106,8 @@ class Reader:
 
     def sample(
         self,
-        seeds: ArrayLike,
-        fanouts: Sequence[int],
+        seeds: Nodes | Mapping[str, ArrayLike],
+        fanouts: Fanouts,
         seed: int | None = None,
         *,
         input_time: Any = None,
@@ -66,7 +117,11 @@ class Reader:
         # PyG, because seeds that share nodes make a smaller batch. Turn it on for a model that
         # needs one subgraph for each seed. See journal/time.md.
         disjoint: bool = False,
-        features: bool = True,
+        # This gives a model every edge among a batch's nodes. The gain was not measured. It is off,
+        # as in PyG, because it reads every node's whole list. Turn it on for a model that is deeper
+        # than its sample. See journal/typed-import.md.
+        induced: bool = False,
+        features: Features = True,
         # On 64 machines, 16-bit rows gave 1.86 times the batches, and on one machine 1.09 times.
         # The examples' scores moved by less than 0.001. It is off because it rounds the stored
         # values. Set it if the network limits training. See journal/narrow-rows.md,
@@ -74,12 +129,14 @@ class Reader:
         dtype: Any = None,
         sampler: str | None = None,
         timeout: float | None = None,
-    ) -> Batch:
-        """Draws a batch, all of it at one epoch.
+    ) -> Any:
+        """Draws a `Batch`, or a `TypedBatch` of a graph with types, all of it at one epoch.
 
         Args:
-            seeds: The ids to start from. They may repeat only if each has its own subgraph.
-            fanouts: How many neighbors each node draws at each hop; -1 for all.
+            seeds: The ids to start from, or `(type, ids)`, or a dict of ids by type. They may repeat
+                only if each has its own subgraph.
+            fanouts: How many neighbors each node draws at each hop; -1 for all. A list holds for
+                each relation. A dict by edge type samples only the relations that it names.
             seed: Fixes the draw. Random if left out; the batch says which it was.
             input_time: A time for each seed, or one for all. Each seed then gets a subgraph of its
                 own, in which no edge or row is later than that time.
@@ -87,85 +144,119 @@ class Reader:
                 With timestamps, give a `timedelta` or a text such as `"30d"`.
             temporal_strategy: `"uniform"`, or `"last"` to take each node's latest edges.
             disjoint: Gives each seed a subgraph of its own even without times.
-            features: False leaves `x` out.
+            induced: Gives every edge among the batch's nodes, in place of those that were drawn.
+            features: The names of the groups to fetch, or a dict of them by node type. True means
+                `x`, and False none.
             dtype: `"bfloat16"` or `"float16"` has the servers round `x` to that type, which halves
                 the bytes on the network and in the cache. `"float8_e4m3fn"` halves them again, and
-                clamps to ±448. By default rows come as they are stored.
+                clamps to ±448. By default, rows come as they are stored.
             sampler: The name of the sampling algorithm. A name means the same algorithm in every
                 release. See `docs/draw.md`.
             timeout: Seconds, in place of the connection's.
         """
         deadline = self._names.deadline(timeout)
-        given, seeds = seeds, self._names.ids("seeds", seeds, deadline)
+        lists = seeds.items() if isinstance(seeds, Mapping) else [seeds]
+        named = [self._schema.split("seeds", it) for it in lists]
+        ids = [(of.table, self._names_of[of.name].ids("seeds", it, deadline)) for of, it in named]
+        has_times = input_time is not None
         sampling = {
-            "fanouts": _checks.fanouts(fanouts),
-            "features": _checks.flag("features", features),
-            "timeout": deadline.left(),
+            "fanouts": self._schema.fanouts(fanouts),
             **_times.sampling(
-                input_time is not None, time_window, temporal_strategy, disjoint, self.time_unit
+                has_times, time_window, temporal_strategy, disjoint, induced, self.time_unit
             ),
         }
         only = DISJOINT_SAMPLER if sampling["disjoint"] else SAMPLER
         if sampler is not None and _checks.text("sampler", sampler) != only:
             raise InvalidArgument(f"there is no sampler {sampler!r} for this batch: only {only!r}")
-        times = self._input_time(input_time, len(seeds))
-        dtype = _checks.dtype(dtype, self.dtype)
-        source = self._source.with_dtype(dtype)
-        arguments = seeds.tobytes(), times, _checks.seed(seed), sampling
-        fields = self._explaining(lambda: source.sample(*arguments), [given], deadline)
-        return Batch(**self._hand_over(fields, dtype))
+        times = self._input_time(input_time, sum(len(own) for _, own in ids))
+        dtype, given = _checks.dtype(dtype), [it for _, it in named]
+        arguments = [(table, own.tobytes()) for table, own in ids], times, _checks.seed(seed)
+
+        def read(groups: list[Group]) -> dict[str, Any]:
+            own = {"groups": [it.table for it in groups], "timeout": deadline.left()}
+            return self._source.with_dtype(dtype).sample(*arguments, sampling | own)
+
+        fields = self._explaining(
+            lambda: self._with_groups(features, None, read, deadline), given, deadline
+        )
+        return batch_of(self._hand_over(fields, dtype), (Batch, TypedBatch))
 
     def features(
         self,
-        ids: ArrayLike,
+        ids: Nodes,
         *,
+        features: Features = True,
         input_time: Any = None,
         dtype: Any = None,
         timeout: float | None = None,
     ) -> Rows:
-        """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given."""
-        deadline = self._names.deadline(timeout)
-        given, ids = ids, self._names.ids("ids", ids, deadline)
-        times = self._input_time(input_time, len(ids))
-        dtype = _checks.dtype(dtype, self.dtype)
-        source = self._source.with_dtype(dtype)
-        arguments = ids.tobytes(), times, deadline.left()
-        fields = self._explaining(lambda: source.features(*arguments), [given], deadline)
-        return Rows(**self._hand_over(fields | {"rows": len(ids)}, dtype))
+        """Reads the rows of these nodes, all at one epoch, and as of `input_time` if given.
 
-    def degree(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+        `features` names the groups, as for `sample`.
+        """
+        deadline = self._names.deadline(timeout)
+        of, given = self._schema.split("ids", ids)
+        ids = self._names_of[of.name].ids("ids", given, deadline)
+        times, dtype = self._input_time(input_time, len(ids)), _checks.dtype(dtype)
+
+        def read(groups: list[Group]) -> dict[str, Any]:
+            source, tables = self._source.with_dtype(dtype), [it.table for it in groups]
+            return source.features(of.table, tables, ids.tobytes(), times, deadline.left())
+
+        fields = self._explaining(
+            lambda: self._with_groups(features, of.name, read, deadline), [given], deadline
+        )
+        rows = self._rows(fields.pop("features"), len(ids), dtype)
+        x: Any = rows.get("x")
+        return Rows(x=x, features=rows, history=self.history, **fields)
+
+    def degree(
+        self, ids: Nodes, edge_type: Any = None, *, timeout: float | None = None
+    ) -> NDArray[np.int64]:
         """The length of each node's neighbor list, all at one epoch.
 
-        In a directed graph, that is the number of edges that point to the node.
+        In a directed graph, that is the number of edges that point to the node. On a graph with
+        types, it counts the edges of `edge_type`, which must end at the nodes' type.
         """
-        return self._for_each(self._source.degrees, ids, timeout)
+        relation, of = self._schema.relation(edge_type), self._schema.split("ids", ids)[0]
+        if relation.key[2] != of.name:
+            ending = [key for key in self._schema.relations if key[2] == of.name]
+            raise InvalidArgument(
+                f"{relation.key} is counted at {relation.key[2]!r}, and not at {of.name!r}: name"
+                f" one of {ending}"
+            )
+        return self._for_each("degrees", ids, timeout, relation.table)
 
-    def owner(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+    def owner(self, ids: Nodes, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The partition of each id."""
         return self.community(ids, timeout=timeout) // self._communities
 
-    def community(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+    def community(self, ids: Nodes, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The community of each id: a closely knit part of its partition that the import found.
 
         Within a partition, communities with close numbers are close in the graph.
         """
-        return self._for_each(self._source.community, ids, timeout)
+        return self._for_each("community", ids, timeout)
 
-    def names(self, ids: ArrayLike, *, timeout: float | None = None) -> list[str]:
+    def names(self, ids: Nodes, *, timeout: float | None = None) -> list[str]:
         """The string of each integer id, in a graph that was imported with string ids."""
+        of, ids = self._schema.split("ids", ids)
+        if of.name and not of.has_names:
+            raise InvalidArgument(f"the ids of {of.name!r} are integers, which have no strings")
         return self._names.names(_checks.ids("ids", ids), self._names.deadline(timeout))
 
-    def ids_of(self, names: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+    def ids_of(self, names: Nodes, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The permanent integer id of each string, in a graph that was imported with string ids."""
-        return self._names.ids("names", names, self._names.deadline(timeout))
+        of, names = self._schema.split("names", names)
+        return self._names_of[of.name].ids("names", names, self._names.deadline(timeout))
 
-    def created(self, ids: ArrayLike, *, timeout: float | None = None) -> NDArray[np.int64]:
+    def created(self, ids: Nodes, *, timeout: float | None = None) -> NDArray[np.int64]:
         """The time of each node's first row.
 
         It is the least int64 if that row was imported without a time, or is no later than the
         horizon.
         """
-        return self._for_each(self._source.created, ids, timeout)
+        return self._for_each("created", ids, timeout)
 
     @property
     def clock(self) -> int | None:
@@ -173,20 +264,69 @@ class Reader:
         return self._source.clock() if self._has_time else None
 
     @property
-    def horizon(self) -> int | None:
+    def horizon(self) -> Any:
         """The clock minus the window, which no edge is older than. None without a window."""
-        return None if self.window is None else max(self._source.clock() - self.window, -(2**63))
+        has_window = any(it.window is not None for it in self._schema.relations.values())
+        clock = self._source.clock() if has_window else 0
+        return self._of_relations(
+            lambda it: None if it.window is None else max(clock - it.window, -(2**63))
+        )
+
+    def _of_x(self, read: Callable[[Group], Any], default: Any) -> Any:
+        xs = {
+            name: it.groups_at(self._epoch).get("x") for name, it in self._schema.node_types.items()
+        }
+        return self._schema.by_type(
+            {name: default if x is None else read(x) for name, x in xs.items()}
+        )
+
+    def _of_relations(self, read: Callable[[Relation], Any]) -> Any:
+        return self._schema.by_type({key: read(it) for key, it in self._schema.relations.items()})
+
+    def _refresh(self, timeout: float | None) -> None:
+        """Learns of the groups that have been added or dropped since the schema was last read."""
+        raise NotImplementedError
+
+    def _with_groups(
+        self,
+        features: Any,
+        node_type: str | None,
+        use: Callable[[list[Group]], T],
+        deadline: Deadline,
+    ) -> T:
+        """Calls `use` with the groups that `features` names, of one type or of all.
+
+        Another client may have added a group, or replaced one, so a refusal is checked against the
+        newest schema.
+        """
+
+        def choose() -> list[Group]:
+            only = None if node_type is None else self._schema.node_types[node_type]
+            return self._schema.choose(features, self._epoch, only)
+
+        try:
+            groups = choose()
+        except UnknownGroup:
+            self._refresh(deadline.left())
+            groups = choose()
+        try:
+            return use(groups)
+        except InvalidArgument:
+            with suppress(Error):
+                self._refresh(deadline.left())
+            if choose() == groups:
+                raise
+        return use(choose())
 
     def _for_each(
-        self,
-        read: Callable[[bytes, float | None], _native.Buffer],
-        ids: ArrayLike,
-        timeout: float | None,
+        self, what: str, ids: Nodes, timeout: float | None, table: int | None = None
     ) -> NDArray[np.int64]:
-        """Reads one integer for each node."""
+        """Reads one integer for each node, from the table of its type or from another."""
         deadline = self._names.deadline(timeout)
-        arguments = self._names.ids("ids", ids, deadline).tobytes(), deadline.left()
-        return view(self._explaining(lambda: read(*arguments), [ids], deadline), np.int64)
+        of, given = self._schema.split("ids", ids)
+        read = getattr(self._source.table(of.table if table is None else table), what)
+        arguments = self._names_of[of.name].ids("ids", given, deadline).tobytes(), deadline.left()
+        return view(self._explaining(lambda: read(*arguments), [given], deadline), np.int64)
 
     def _explaining(self, call: Callable[[], T], given: list[Any], deadline: Deadline) -> T:
         """Makes a call. If the nodes were `given` as strings, its errors name them so too."""
@@ -205,25 +345,31 @@ class Reader:
     def _as_of(self, name: str, value: Any, count: int) -> _times.Times:
         return _times.as_of(name, value, count, self._client, self._source)
 
-    def _hand_over(self, fields: dict[str, Any], dtype: str) -> dict[str, Any]:
-        """Wraps a result's buffers in NumPy arrays, without copying them."""
-        fields["history"] = self.history
-        if "n_id" in fields:
-            fields["n_id"] = view(fields["n_id"], np.int64)
-            fields["edge_index"] = view(fields["edge_index"], np.int64).reshape(2, -1)
-            for name in ("time", "e_id", "batch"):
-                if fields[name] is not None:
-                    fields[name] = view(fields[name], np.int64)
-            if self.edge_dim:
-                fields["edge_attr"] = view(fields["edge_attr"], np.float32).reshape(
-                    -1, self.edge_dim
-                )
-        # A graph may have no features, so the size of `x` does not tell how many rows it has.
-        rows = len(fields["n_id"]) if "n_id" in fields else fields.pop("rows")
-        if fields["x"] is not None:
-            x = view(fields["x"], _checks.NUMPY_DTYPES[dtype])
-            fields["x"] = x.reshape(rows, self.dim)
+    def _hand_over(self, fields: dict[str, Any], dtype: str | None) -> dict[str, Any]:
+        """Wraps a batch's buffers in NumPy arrays, without copying them, and names its parts."""
+        schema, fields["history"] = self._schema, self.history
+        for part in fields["nodes"] + fields["edges"]:
+            for name in ("n_id", "batch", "edge_index", "time", "e_id"):
+                if part.get(name) is not None:
+                    part[name] = view(part[name], np.int64)
+        for part in fields["nodes"]:
+            part["features"] = self._rows(part["features"], len(part["n_id"]), dtype)
+        for part, relation in zip(fields["edges"], schema.relations.values(), strict=True):
+            part["edge_index"] = part["edge_index"].reshape(2, -1)
+            if part["edge_attr"] is not None:
+                part["edge_attr"] = view(part["edge_attr"], np.float32).reshape(-1, relation.dim)
+        fields["nodes"] = dict(zip(schema.node_types, fields["nodes"], strict=True))
+        fields["edges"] = dict(zip(schema.relations, fields["edges"], strict=True))
         return fields
+
+    def _rows(
+        self, buffers: list[tuple[int, _native.Buffer]], count: int, dtype: str | None
+    ) -> dict[str, NDArray[Any]]:
+        groups = [(self._schema.groups[table], buffer) for table, buffer in buffers]
+        return {
+            it.name: view(buffer, _checks.NUMPY_DTYPES[it.read_as(dtype)]).reshape(count, it.dim)
+            for it, buffer in groups
+        }
 
 
 def view(buffer: _native.Buffer, dtype: Any) -> NDArray[Any]:

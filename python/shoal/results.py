@@ -5,36 +5,58 @@ to change: the memory is used again only when the last array or tensor over it i
 """
 
 from dataclasses import dataclass, field
-from typing import Any
+from typing import Any, overload
 
 import numpy as np
 from numpy.typing import NDArray
 
+from ._schema import PLAIN_EDGES, EdgeType, is_edge_type
+from .errors import InvalidArgument
 from .history import History, Stamped
 
 
 @dataclass(frozen=True, eq=False, repr=False)
-class Batch(Stamped):
-    """A sampled subgraph and its rows, laid out as PyG's `NeighborLoader` does it."""
+class BatchNodes:
+    """A batch's nodes, or those of one type."""
 
     n_id: NDArray[np.int64]
     """`[n]`: the seeds as given, then the other nodes in order of first appearance."""
-    edge_index: NDArray[np.int64]
-    """`[2, e]`, positions in `n_id`: row 0 is the neighbor, row 1 the node that drew it."""
     x: NDArray[Any] | None
-    """`[n, dim]`: row `i` belongs to `n_id[i]`. None with `features=False`."""
-    time: NDArray[np.int64] | None
-    """`[e]`: each edge's time, if the graph has times."""
-    edge_attr: NDArray[np.float32] | None
-    """`[e, edge_dim]`: each edge's attributes, if the graph has any."""
-    e_id: NDArray[np.int64] | None
-    """`[e]`: your id for each edge, if the graph has them."""
+    """`[n, dim]`: row `i` belongs to `n_id[i]`. None if the group `x` was not asked for."""
+    features: dict[str, NDArray[Any]]
+    """Each group of features that was asked for, by its name, in the form of `x`."""
     batch: NDArray[np.int64] | None
     """`[n]`: with `input_time` or `disjoint=True`, the position of each node's seed."""
     num_sampled_nodes: list[int]
     """The number of seeds, then of the nodes first reached at each hop."""
+
+    def __repr__(self) -> str:
+        return f"BatchNodes({self.num_sampled_nodes}, features={list(self.features)})"
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class BatchEdges:
+    """A batch's edges, or those of one relation."""
+
+    edge_index: NDArray[np.int64]
+    """`[2, e]`, positions in `n_id`: row 0 is the neighbor, row 1 the node that drew it."""
+    time: NDArray[np.int64] | None
+    """`[e]`: each edge's time, if the edges have times."""
+    edge_attr: NDArray[np.float32] | None
+    """`[e, edge_dim]`: each edge's attributes, if the edges have any."""
+    e_id: NDArray[np.int64] | None
+    """`[e]`: your id for each edge, if the edges have them."""
     num_sampled_edges: list[int]
-    """The number of edges drawn at each hop."""
+    """The number of edges drawn at each hop. It is empty in an induced subgraph."""
+
+    def __repr__(self) -> str:
+        return f"BatchEdges({self.num_sampled_edges})"
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Drawn(Stamped):
+    """What every batch says of how it was read."""
+
     epoch: int
     """The graph epoch that every neighbor and every byte of `x` was read at."""
     history: History
@@ -51,6 +73,26 @@ class Batch(Stamped):
     for it.
     """
 
+    def _parts(self) -> tuple[dict[str, BatchNodes], dict[EdgeType, BatchEdges]]:
+        raise NotImplementedError
+
+    def _arrays(self) -> list[NDArray[Any]]:
+        """Each of its arrays, once."""
+        nodes, edges = self._parts()
+        values = [
+            it for part in (self, *nodes.values(), *edges.values()) for it in vars(part).values()
+        ]
+        values += [rows for part in nodes.values() for rows in part.features.values()]
+        return list({id(it): it for it in values if isinstance(it, np.ndarray)}.values())
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Batch(Drawn, BatchEdges, BatchNodes):
+    """A sampled subgraph and its rows, laid out as PyG's `NeighborLoader` does it."""
+
+    def _parts(self) -> tuple[dict[str, BatchNodes], dict[EdgeType, BatchEdges]]:
+        return {"": self}, {PLAIN_EDGES: self}
+
     def __repr__(self) -> str:
         return (
             f"{type(self).__name__}(nodes={self.num_sampled_nodes}, edges={self.num_sampled_edges},"
@@ -59,8 +101,45 @@ class Batch(Stamped):
 
 
 @dataclass(frozen=True, eq=False, repr=False)
-class LoaderBatch(Batch):
-    """A batch whose first `batch_size` nodes are some of a loader's `input_nodes`."""
+class TypedBatch(Drawn):
+    """A batch of a graph with types: `batch["account"].x`, `batch[PAYS].edge_index`."""
+
+    nodes: dict[str, BatchNodes]
+    """The nodes of every type, even if there are none."""
+    edges: dict[EdgeType, BatchEdges]
+    """The edges of every relation. Row 0 of each `edge_index` has positions among the nodes of the
+    relation's first type, and row 1 among those of its last."""
+
+    @overload
+    def __getitem__(self, key: str) -> BatchNodes: ...
+    @overload
+    def __getitem__(self, key: tuple[str, ...]) -> BatchEdges: ...
+    def __getitem__(self, key: Any) -> Any:
+        parts: dict[Any, Any] = self.edges if is_edge_type(key) else self.nodes
+        found = [
+            part
+            for own, part in parts.items()
+            if key == own or (own in self.edges and key == own[::2])
+        ]
+        if len(found) != 1:
+            raise InvalidArgument(f"there is no type {key!r}: the batch has {list(parts)}")
+        return found[0]
+
+    def _parts(self) -> tuple[dict[str, BatchNodes], dict[EdgeType, BatchEdges]]:
+        return self.nodes, self.edges
+
+    def __repr__(self) -> str:
+        nodes = {name: len(part.n_id) for name, part in self.nodes.items()}
+        edges = sum(part.edge_index.shape[1] for part in self.edges.values())
+        return (
+            f"{type(self).__name__}(nodes={nodes}, edges={edges},"
+            f" epoch={self.epoch}, seed={self.seed}, lag={self.lag:.3f})"
+        )
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class Loaded(Drawn):
+    """What a loader adds to a batch, whose first `batch_size` seeds are of its `input_nodes`."""
 
     batch_size: int
     """The number of seeds."""
@@ -81,12 +160,39 @@ class LoaderBatch(Batch):
     """How many inputs `skip_unknown` left out of this batch."""
 
 
+@dataclass(frozen=True, eq=False, repr=False)
+class LoaderBatch(Loaded, Batch):
+    """A loader's batch."""
+
+
+@dataclass(frozen=True, eq=False, repr=False)
+class TypedLoaderBatch(Loaded, TypedBatch):
+    """A loader's batch of a graph with types."""
+
+
+def batch_of(fields: dict[str, Any], kinds: tuple[type[Any], type[Any]]) -> Any:
+    """Builds the first of `kinds` for a graph without types, and otherwise the second."""
+    fields = dict(fields)
+    nodes, edges = fields.pop("nodes"), fields.pop("edges")
+    if "" in nodes:
+        return kinds[0](
+            **fields, **nodes[""], **edges[PLAIN_EDGES], x=nodes[""]["features"].get("x")
+        )
+    return kinds[1](
+        **fields,
+        nodes={name: BatchNodes(**it, x=it["features"].get("x")) for name, it in nodes.items()},
+        edges={key: BatchEdges(**it) for key, it in edges.items()},
+    )
+
+
 @dataclass(frozen=True, eq=False)
 class Rows(Stamped):
     """Feature rows at one epoch."""
 
     x: NDArray[Any]
-    """`[len(ids), dim]`, in the order asked for."""
+    """`[len(ids), dim]`, in the order asked for. None if the group `x` was not asked for."""
+    features: dict[str, NDArray[Any]]
+    """Each group of features that was asked for, by its name, in the form of `x`."""
     epoch: int
     """The graph epoch that every byte of `x` was read at."""
     history: History

@@ -7,14 +7,15 @@ use std::time::Instant;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{At, Bookmark, Call, Epoch, Error, Options, PartitionId, Write};
-use shoal_types::Repeats;
+use shoal_client::{At, Bookmark, Call, Epoch, Error, Options, PartitionId, Subgraphs, TimeRules, TypedSample};
+use shoal_types::{Column, ColumnSet, Dtype, TableId};
 
 use crate::call::{self, call, duration};
 use crate::fields::from_dictionary;
 use crate::names::Names;
 use crate::results::{self, Buffer};
-use crate::sampling::Sampling;
+use crate::sampling::{self, Sampling, Seeds};
+use crate::{schema, write};
 
 /// Concurrent writers overtake each other, so a write's times are often a little behind the graph's
 /// clock. Being behind by up to this much gives no `LateWarning`.
@@ -23,9 +24,6 @@ const JITTER: std::time::Duration = std::time::Duration::from_secs(60);
 /// The fields of `shoal.Ack`: the epoch, the position, the clock, and the numbers of late times and of
 /// superseded rows.
 type AckFields = (u64, u64, Option<i64>, u64, u64);
-
-/// A write's `time`, `edge_attr`, `e_id`, `row_time`, `known_at` and `row_known_at`.
-type Columns<'a> = (&'a [u8], &'a [u8], &'a [u8], &'a [u8], &'a [u8], &'a [u8]);
 
 from_dictionary! {
     struct Settings {
@@ -42,19 +40,12 @@ from_dictionary! {
     }
 }
 
-from_dictionary! {
-    /// The arguments of a write that are not columns of its edges or rows.
-    struct WriteOptions {
-        key: Option<String>,
-        create_missing: bool,
-        /// The bookmark's name, what it must hold, and what it is to hold.
-        bookmark: Option<(String, Vec<u8>, Vec<u8>)>,
-        edges_before: Option<Vec<u32>>,
-    }
-}
-
 fn parse<T: FromStr<Err = shoal_client::Error>>(text: &str) -> PyResult<T> {
     text.parse().map_err(call::exception)
+}
+
+fn parse_dtype(name: &str) -> PyResult<Dtype> {
+    name.parse().map_err(|why| call::exception(Error::InvalidArgument(why)))
 }
 
 /// Starts the clock of a call that has several steps. The result gives the call with the time that is left.
@@ -103,28 +94,32 @@ impl Client {
     }
 
     fn schema<'py>(&self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
-        let (schema, fields) = (self.0.schema(), PyDict::new(py));
-        fields.set_item("has_names", schema.names().is_some())?;
-        fields.set_item("partitions", schema.partitions)?;
-        fields.set_item("communities", schema.communities)?;
-        fields.set_item("dim", schema.dim())?;
-        fields.set_item("feature_names", Vec::from_iter(schema.group().columns.names()))?;
-        fields.set_item("edge_attr_names", Vec::from_iter(schema.relation().attributes.names()))?;
-        fields.set_item("dtype", schema.dtype().to_string())?;
-        fields.set_item("directed", schema.directed())?;
-        fields.set_item("merges_repeats", schema.repeats() == Repeats::Merge)?;
-        fields.set_item("imported_nodes", schema.imported_nodes())?;
-        fields.set_item("drops_idle", schema.drops_idle())?;
-        fields.set_item("edge_dim", schema.attr_dim())?;
-        fields.set_item("has_time", schema.timed.is_some())?;
-        fields
-            .set_item("time_unit", schema.timed.and_then(|timed| Some(timed.unit?.to_string())))?;
-        fields.set_item("window", schema.timed.and_then(|timed| timed.window))?;
-        fields.set_item(
-            "imported_times",
-            schema.timed.and_then(|it| it.first_time.zip(it.last_time)),
-        )?;
-        Ok(fields)
+        schema::fields(py, self.0.schema())
+    }
+
+    fn newest_schema<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyDict>> {
+        schema::fields(py, &call(py, timeout, |call| self.0.newest_schema(call))?)
+    }
+
+    fn add_features(
+        &self,
+        py: Python,
+        node_type: &str,
+        name: &str,
+        columns: (u32, Vec<String>),
+        dtype: &str,
+        timeout: Option<f64>,
+    ) -> PyResult<u64> {
+        let (dtype, (dim, names)) = (parse_dtype(dtype)?, columns);
+        let columns = match names.is_empty() {
+            true => ColumnSet::unnamed(dim),
+            false => ColumnSet::of(names.into_iter().map(|name| Column { name, width: 1 })),
+        };
+        call(py, timeout, |call| self.0.add_features(node_type, name, columns, dtype, call)).map(|it| it.0)
+    }
+
+    fn drop_features(&self, py: Python, node_type: &str, name: &str, timeout: Option<f64>) -> PyResult<u64> {
+        call(py, timeout, |call| self.0.drop_features(node_type, name, call)).map(|it| it.0)
     }
 
     fn mark(&self) -> String {
@@ -157,51 +152,22 @@ impl Client {
     fn write(
         &self,
         py: Python,
-        edges: (&[u8], &[u8], &[u8], &[u8]),
-        rows: (&[u8], &[u8], &[u8]),
-        columns: Columns,
-        options: WriteOptions,
+        nodes: Vec<write::Nodes>,
+        edges: Vec<write::Edges>,
+        options: write::Options,
         timeout: Option<f64>,
     ) -> PyResult<(AckFields, bool)> {
-        let (time, edge_attr, e_id, row_time, known_at, row_known_at) = columns;
-        let [time, e_id, row_time, known_at, row_known_at] =
-            &[time, e_id, row_time, known_at, row_known_at].map(call::ids);
         let ack = call(py, timeout, |call| {
-            let [src, dst, ids, near] = &[edges.0, edges.1, rows.0, rows.2].map(call::ids);
-            let [src_near, dst_near] = &[edges.2, edges.3].map(call::ids);
-            let write = Write {
-                nodes: &[],
-                edges: &[],
-                src,
-                dst,
-                ids,
-                x: rows.1,
-                time,
-                edge_attr,
-                e_id,
-                row_time,
-                known_at,
-                row_known_at,
-                create_missing: options.create_missing,
-                near,
-                src_near,
-                dst_near,
-                keep_rows: false,
-                edges_before: options.edges_before.as_deref(),
-                // The Python package has already checked this.
-                ids_have_names: true,
-                key: options.key.as_deref(),
-            };
-            match &options.bookmark {
+            write::with(&nodes, &edges, &options, |write| match &options.bookmark {
                 Some((name, from, to)) => {
-                    self.0.write_and_move(&write, &Bookmark { name, from, to }, call)
+                    self.0.write_and_move(write, &Bookmark { name, from, to }, call)
                 }
-                None => self.0.write(&write, call),
-            }
+                None => self.0.write(write, call),
+            })
         })?;
-        let times = time.iter().chain(row_time.iter()).min().zip(ack.clock);
+        let times = write::earliest(&nodes, &edges).zip(ack.clock);
         let is_very_late = (self.0.schema().timed.zip(times))
-            .is_some_and(|(timed, (&earliest, clock))| timed.is_gap_over(JITTER, earliest, clock));
+            .is_some_and(|(timed, (earliest, clock))| timed.is_gap_over(JITTER, earliest, clock));
         Ok(((ack.epoch.0, ack.position.0, ack.clock, ack.late, ack.superseded), is_very_late))
     }
 
@@ -258,7 +224,9 @@ impl Client {
     }
 
     fn names(&self, py: Python, timeout: Option<f64>) -> PyResult<Names> {
-        call(py, timeout, |call| self.0.connect_to_names(call)).map(Names)
+        let types = &self.0.schema().node_types;
+        let table = types.iter().find(|it| it.names.is_some()).unwrap_or(&types[0]).table;
+        call(py, timeout, |call| self.0.table(table)?.connect_to_names(call)).map(Names)
     }
 
     fn describe<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyDict>> {
@@ -291,8 +259,8 @@ impl Snapshot {
         self.0.epoch().0
     }
 
-    fn ids(&self, py: Python, partition: u32, from: u64, timeout: Option<f64>) -> PyResult<Buffer> {
-        call(py, timeout, |call| self.0.ids(PartitionId(partition), from, call)).map(Buffer::new)
+    fn ids(&self, py: Python, table: u32, partition: u32, from: u64, timeout: Option<f64>) -> PyResult<Buffer> {
+        call(py, timeout, |call| self.0.table(TableId(table))?.ids(PartitionId(partition), from, call)).map(Buffer::new)
     }
 
     fn pin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {
@@ -305,36 +273,52 @@ pub struct Source(pub shoal_client::Source);
 
 #[pymethods]
 impl Source {
-    fn with_dtype(&self, dtype: &str) -> PyResult<Self> {
-        let dtype = dtype.parse().map_err(|why| call::exception(Error::InvalidArgument(why)))?;
-        Ok(Self(self.0.with_dtype(dtype)))
+    fn with_dtype(&self, dtype: Option<&str>) -> PyResult<Self> {
+        let dtype = dtype.map(parse_dtype).transpose()?;
+        Ok(Self(dtype.map_or_else(|| self.0.clone(), |dtype| self.0.with_dtype(dtype))))
+    }
+
+    fn table(&self, table: u32) -> PyResult<Self> {
+        self.0.table(TableId(table)).map(Self).map_err(call::exception)
     }
 
     fn sample<'py>(
         &self,
         py: Python<'py>,
-        seeds: &[u8],
+        seeds: Seeds,
         times: Option<&[u8]>,
         seed: u64,
         sampling: Sampling,
     ) -> PyResult<Bound<'py, PyDict>> {
-        let (recipe, seeds, times) = (sampling.recipe()?, call::ids(seeds), times.map(call::ids));
+        let (recipe, seeds, times) = (sampling.recipe()?, sampling::seeds(&seeds), times.map(call::ids));
         let sample = recipe.sample(&seeds, times.as_deref(), seed);
-        results::batch(py, call(py, sampling.timeout, |call| self.0.sample(&sample, call))?)
+        results::batch(py, call(py, sampling.timeout, |call| self.0.sample_typed(&sample, call))?)
     }
 
+    /// The rows of some `groups` of the type `nodes`, all at one epoch.
     fn features<'py>(
         &self,
         py: Python<'py>,
+        nodes: u32,
+        groups: Vec<u32>,
         ids: &[u8],
         times: Option<&[u8]>,
         timeout: Option<f64>,
     ) -> PyResult<Bound<'py, PyDict>> {
-        let rows = call(py, timeout, |call| match times {
-            Some(times) => self.0.features_as_of(&call::ids(ids), &call::ids(times), call),
-            None => self.0.features(&call::ids(ids), call),
-        });
-        results::rows(py, rows?)
+        let (ids, times) = (call::ids(ids), times.map(call::ids));
+        let (groups, nodes) = (Vec::from_iter(groups.into_iter().map(TableId)), TableId(nodes));
+        if let [group] = groups[..] {
+            let rows = call(py, timeout, |call| match &times {
+                Some(times) => self.0.table(group)?.features_as_of(&ids, times, call),
+                None => self.0.table(group)?.features(&ids, call),
+            })?;
+            return results::rows(py, vec![(group, rows.x)], rows.epoch, rows.lag);
+        }
+        let subgraphs = times.as_deref().map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, TimeRules::default()));
+        let sample = TypedSample { seeds: vec![(nodes, &ids)], groups, subgraphs, ..Default::default() };
+        let batch = call(py, timeout, |call| self.0.sample_typed(&sample, call))?;
+        let features = batch.nodes.into_iter().flat_map(|it| it.features).collect();
+        results::rows(py, features, batch.epoch, batch.lag)
     }
 
     /// Each node's community. Communities are numbered over the whole graph, with those of partition 0

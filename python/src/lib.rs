@@ -12,6 +12,8 @@ mod loader;
 mod names;
 mod results;
 mod sampling;
+mod schema;
+mod write;
 
 #[pyo3::pymodule(name = "_native")]
 mod native {

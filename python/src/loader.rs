@@ -9,7 +9,7 @@ use shoal_client::Epoch;
 use crate::call::{self, exception, interruptibly};
 use crate::client::Source;
 use crate::results;
-use crate::sampling::Sampling;
+use crate::sampling::{self, Sampling, Seeds};
 
 /// The mutex is only there to make the class `Sync`, as PyO3 requires. It is never locked, because PyO3
 /// already ensures that each `&mut self` is exclusive.
@@ -26,7 +26,7 @@ impl Loader {
 impl Loader {
     #[new]
     fn new(source: &Source, sampling: Sampling) -> PyResult<Self> {
-        Ok(Self(Mutex::new(shoal_client::Loader::new(&source.0, sampling.recipe()?))))
+        Ok(Self(Mutex::new(shoal_client::Loader::typed(&source.0, sampling.recipe()?))))
     }
 
     /// A source for loaders whose batches use memory that no other read's ever do.
@@ -39,8 +39,8 @@ impl Loader {
         self.inner().advance_to(Epoch(epoch));
     }
 
-    fn ask(&mut self, seeds: &[u8], times: Option<&[u8]>, seed: u64) -> PyResult<()> {
-        self.inner().ask(call::ids(seeds), times.map(call::ids), seed).map_err(exception)
+    fn ask(&mut self, seeds: Seeds, times: Option<&[u8]>, seed: u64) -> PyResult<()> {
+        self.inner().ask_typed(sampling::seeds(&seeds), times.map(call::ids), seed).map_err(exception)
     }
 
     fn has_reached_limit(&mut self) -> bool {
@@ -48,7 +48,7 @@ impl Loader {
     }
 
     fn take<'py>(&mut self, py: Python<'py>) -> PyResult<Bound<'py, PyDict>> {
-        let batch = interruptibly(py, |interrupted| self.inner().take(interrupted))?;
+        let batch = interruptibly(py, |interrupted| self.inner().take_typed(interrupted))?;
         let fetch_us = batch.stats.fetch_time.as_micros();
         let fields = results::batch(py, batch)?;
         fields.as_any().get_item("stats")?.set_item("fetch_us", fetch_us)?;

@@ -7,8 +7,9 @@ use std::time::Duration;
 use pyo3::exceptions::PyTypeError;
 use pyo3::prelude::*;
 use pyo3::types::{IntoPyDict, PyDict};
-use shoal_client::{Batch, Lag, Rows, Stats};
+use shoal_client::{BatchEdges, BatchNodes, Epoch, Lag, Stats, TypedBatch};
 use shoal_digest::Parts;
+use shoal_types::TableId;
 
 /// Bytes that NumPy can wrap in an array without copying. The array, and any tensor over it, keeps them
 /// alive.
@@ -96,17 +97,12 @@ pub fn digest(
     Ok(shoal_digest::digest(&parts).0)
 }
 
-pub fn batch(py: Python, batch: Batch) -> PyResult<Bound<PyDict>> {
+pub fn batch(py: Python, batch: TypedBatch) -> PyResult<Bound<PyDict>> {
     let fields = PyDict::new(py);
-    fields.set_item("n_id", Buffer::new(batch.n_id))?;
-    fields.set_item("edge_index", Buffer::new(batch.edge_index))?;
-    fields.set_item("x", batch.x.map(Buffer::new))?;
-    fields.set_item("time", batch.edges.time.map(Buffer::new))?;
-    fields.set_item("edge_attr", batch.edges.edge_attr.map(Buffer::new))?;
-    fields.set_item("e_id", batch.edges.e_id.map(Buffer::new))?;
-    fields.set_item("batch", batch.batch.map(Buffer::new))?;
-    fields.set_item("num_sampled_nodes", batch.num_sampled_nodes)?;
-    fields.set_item("num_sampled_edges", batch.num_sampled_edges)?;
+    let of_nodes = batch.nodes.into_iter().map(|it| nodes(py, it));
+    fields.set_item("nodes", of_nodes.collect::<PyResult<Vec<_>>>()?)?;
+    let of_edges = batch.edges.into_iter().map(|it| edges(py, it));
+    fields.set_item("edges", of_edges.collect::<PyResult<Vec<_>>>()?)?;
     fields.set_item("epoch", batch.epoch.0)?;
     fields.set_item("seed", batch.seed)?;
     fields.set_item("stats", stats(py, &batch.stats)?)?;
@@ -114,11 +110,37 @@ pub fn batch(py: Python, batch: Batch) -> PyResult<Bound<PyDict>> {
     Ok(fields)
 }
 
-pub fn rows(py: Python, rows: Rows) -> PyResult<Bound<PyDict>> {
+fn nodes(py: Python, nodes: BatchNodes) -> PyResult<Bound<PyDict>> {
     let fields = PyDict::new(py);
-    fields.set_item("x", Buffer::new(rows.x))?;
-    fields.set_item("epoch", rows.epoch.0)?;
-    fields.set_item("lag", seconds(rows.lag))?;
+    fields.set_item("n_id", Buffer::new(nodes.n_id))?;
+    fields.set_item("features", features(nodes.features))?;
+    fields.set_item("batch", nodes.batch.map(Buffer::new))?;
+    fields.set_item("num_sampled_nodes", nodes.num_sampled_nodes)?;
+    Ok(fields)
+}
+
+fn edges(py: Python, edges: BatchEdges) -> PyResult<Bound<PyDict>> {
+    let fields = PyDict::new(py);
+    fields.set_item("edge_index", Buffer::new(edges.edge_index))?;
+    fields.set_item("time", edges.values.time.map(Buffer::new))?;
+    fields.set_item("edge_attr", edges.values.edge_attr.map(Buffer::new))?;
+    fields.set_item("e_id", edges.values.e_id.map(Buffer::new))?;
+    fields.set_item("num_sampled_edges", edges.num_sampled_edges)?;
+    Ok(fields)
+}
+
+/// The rows of each group.
+type Features = Vec<(TableId, shoal_client::Buffer<u8>)>;
+
+fn features(groups: Features) -> Vec<(u32, Buffer)> {
+    groups.into_iter().map(|(table, rows)| (table.0, Buffer::new(rows))).collect()
+}
+
+pub fn rows(py: Python, groups: Features, epoch: Epoch, lag: Lag) -> PyResult<Bound<PyDict>> {
+    let fields = PyDict::new(py);
+    fields.set_item("features", features(groups))?;
+    fields.set_item("epoch", epoch.0)?;
+    fields.set_item("lag", seconds(lag))?;
     Ok(fields)
 }
 

@@ -1,16 +1,19 @@
 //! The options of a sample, as Python passes them.
 
 use pyo3::prelude::*;
-use shoal_client::{Recipe, TimeRules};
+use pyo3::pybacked::PyBackedBytes;
+use shoal_client::{TimeRules, TypedRecipe};
+use shoal_types::TableId;
 
-use crate::call::duration;
+use crate::call::{self, duration};
 use crate::fields::from_dictionary;
 
 from_dictionary! {
     /// What the batches of one call or one loader have in common, from a dictionary.
     pub struct Sampling {
-        fanouts: Vec<i32>,
-        features: bool,
+        fanouts: Vec<(u32, Vec<i32>)>,
+        groups: Vec<u32>,
+        induced: bool,
         disjoint: bool,
         time_window: Option<i64>,
         last: bool,
@@ -19,11 +22,19 @@ from_dictionary! {
     }
 }
 
+/// The table of each type that has seeds, and the bytes of their ids.
+pub type Seeds = Vec<(u32, PyBackedBytes)>;
+
+pub fn seeds(seeds: &Seeds) -> Vec<(TableId, Vec<i64>)> {
+    seeds.iter().map(|(table, ids)| (TableId(*table), call::ids(ids))).collect()
+}
+
 impl Sampling {
-    pub fn recipe(&self) -> PyResult<Recipe> {
-        Ok(Recipe {
-            fanouts: self.fanouts.clone(),
-            features: self.features,
+    pub fn recipe(&self) -> PyResult<TypedRecipe> {
+        Ok(TypedRecipe {
+            fanouts: self.fanouts.iter().map(|(table, own)| (TableId(*table), own.clone())).collect(),
+            groups: self.groups.iter().copied().map(TableId).collect(),
+            induced: self.induced,
             disjoint: self.disjoint,
             time_rules: TimeRules {
                 window: self.time_window,

@@ -4,6 +4,9 @@ import inspect
 from enum import Enum
 from typing import Any
 
+from torch_geometric.sampler import NumNeighbors
+
+from .. import _checks
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot
 from ..loader import Loader
@@ -22,13 +25,12 @@ IGNORED = {
     "worker_init_fn",
 }
 
-NOT_INDUCED = "a batch holds only the edges that were drawn, or also their reverses"
+SUBGRAPH_TYPES = ("directional", "bidirectional", "induced")
 
 # Each of these is accepted only at PyG's default. An entry gives that default, and the reason why
 # other values are refused.
 UNSUPPORTED: dict[str, tuple[Any, str]] = {
     "batch_sampler": (None, "use sampler= and batch_size= instead"),
-    "directed": (True, NOT_INDUCED),
     "neighbor_sampler": (None, "the servers do the sampling"),
     "replace": (False, "neighbors are drawn without replacement"),
     "transform_sampler_output": (None, "use transform= instead"),
@@ -36,8 +38,8 @@ UNSUPPORTED: dict[str, tuple[Any, str]] = {
 }
 
 
-def loader_options(given: dict[str, Any]) -> dict[str, Any]:
-    """The arguments to pass on to `shoal.Loader`."""
+def loader_options(given: dict[str, Any], times: str) -> dict[str, Any]:
+    """The arguments to pass on to `shoal.Loader`. `times` is the loader's word for `input_time`."""
     ours = inspect.signature(Loader).parameters
     options = {}
     for name, value in given.items():
@@ -47,13 +49,13 @@ def loader_options(given: dict[str, Any]) -> dict[str, Any]:
             default, reason = UNSUPPORTED[name]
             if type(value) is not type(default) or value != default:
                 raise InvalidArgument(f"{name} is not supported: {reason}")
-        elif name not in IGNORED and name not in ("generator", "time_attr"):
+        elif name not in IGNORED and name not in ("directed", "generator", "time_attr"):
             raise InvalidArgument(f"this loader has no argument {name}: leave it out")
     # Times always come from the graph in the cluster, so the name in `time_attr` is not used.
     if given.get("time_attr") is not None and options.get("input_time") is None:
         raise InvalidArgument(
-            "time_attr needs the seeds' times: pass input_time or edge_label_time. To sample each"
-            " seed as of its own time, as PyG does, pass input_time=data[time_attr][input_nodes]"
+            f"time_attr needs the seeds' times, but {times!r} is not set. To sample each seed as of"
+            " its own time, as PyG does, pass input_time=data[time_attr][input_nodes]"
         )
     # PyTorch writes "no timeout" as 0, and "in order" as None.
     if options.get("timeout") == 0:
@@ -67,18 +69,16 @@ def loader_options(given: dict[str, Any]) -> dict[str, Any]:
     return options
 
 
-def is_bidirectional(subgraph_type: Any) -> bool:
-    name = subgraph_type.value if isinstance(subgraph_type, Enum) else subgraph_type
-    if name not in ("directional", "bidirectional"):
-        raise InvalidArgument(f"subgraph_type={name!r} is not supported: {NOT_INDUCED}")
-    return bool(name == "bidirectional")
+def subgraph_type(given: Any, is_directed: Any) -> str:
+    """One of `SUBGRAPH_TYPES`. PyG's older word for an induced subgraph is `directed=False`."""
+    name = given.value if isinstance(given, Enum) else given
+    if name not in SUBGRAPH_TYPES:
+        raise InvalidArgument(f"subgraph_type must be one of {SUBGRAPH_TYPES}, not {name!r}")
+    return str(name) if _checks.flag("directed", is_directed) else "induced"
 
 
-def refuse_types(name: str, value: Any, graph: Graph | Snapshot) -> None:
-    """PyG names a node or edge type with a string, or with a tuple that begins with one."""
-    while isinstance(value, tuple) and value and not graph._names.exist:
-        value = value[0]
-    if isinstance(value, str):
-        raise InvalidArgument(
-            f"{name} names a type, but node and edge types are not supported: make them features"
-        )
+def fanouts(given: Any, graph: Graph | Snapshot) -> Any:
+    """The fanouts as a list or a dict, even if they were given as PyG's `NumNeighbors`."""
+    if not isinstance(given, NumNeighbors):
+        return given
+    return given.get_values(graph.edge_types or None)

@@ -7,7 +7,7 @@ from typing import Any
 import numpy as np
 import torch
 from numpy.typing import ArrayLike
-from torch_geometric.data import Data
+from torch_geometric.data import Data, HeteroData
 
 from .. import _checks, _lag, _seeds
 from .._checks import Ids
@@ -17,17 +17,20 @@ from .._plan import Job, Plan
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
 from ..loader import Loader
-from ..results import LoaderBatch
+from ..results import Loaded
 from . import _arguments, _balance, _batches, _gpu, _presence, _ranks, _same_graph
+from ._stores import Local, gathered
 
 
 class BaseLoader:
     """Tells a loader's plan about the other ranks, and makes a `Data` of each batch.
 
+    On a graph with types, each `Data` is a `HeteroData`.
+
     A subclass reads the inputs, and adds its own fields to each `Data`.
     """
 
-    data: Graph | Snapshot | Data
+    data: Graph | Snapshot | Local
     """What the loader was given."""
     graph: Graph | Snapshot
     """Where the edges and the feature rows come from."""
@@ -41,31 +44,36 @@ class BaseLoader:
         pin_memory: bool,
         device: Any,
     ) -> None:
-        if isinstance(data, Data) and graph is None:
+        data = data if graph is None else gathered(data)
+        is_local = isinstance(data, Data | HeteroData)
+        if is_local and graph is None:
             raise InvalidArgument(
                 "the loader samples from a cluster: also pass graph=shoal.connect(address), or"
                 " graph=shoal.torch.import_data(address, data) if the cluster is empty"
             )
-        if not isinstance(data, Graph | Snapshot | Data):
+        if not isinstance(data, Graph | Snapshot) and not is_local:
             raise InvalidArgument(
                 "data must come from shoal.connect() or graph.snapshot(), or be a Data with graph=,"
-                f" not a {type(data).__name__}. Node and edge types are not supported"
+                f" not a {type(data).__name__}"
             )
-        if not isinstance(data, Data) and graph is not None:
+        if not is_local and graph is not None:
             raise InvalidArgument("graph= goes with a Data: leave it out")
         if transform is not None and not callable(transform):
             raise InvalidArgument(f"transform must be a function of a Data, not {transform!r}")
         self.data, self.transform = data, transform
         self.graph = data if graph is None else graph
-        self._local = data if isinstance(data, Data) else None
+        self._local = data if is_local else None
         if self._local is not None:
             _same_graph.check(self._local, self.graph)
-        self._is_bidirectional = _arguments.is_bidirectional(subgraph_type)
+        self._subgraph_type = subgraph_type
         self._delivery = _gpu.Delivery(pin_memory, device)
 
-    def _options(self, given: dict[str, Any], balance: Any) -> dict[str, Any]:
+    def _options(self, given: dict[str, Any], balance: Any, times: str) -> dict[str, Any]:
         """The arguments for the NumPy loader."""
-        options = _arguments.loader_options(given)
+        options = _arguments.loader_options(given, times)
+        is_directed = given.get("directed", True) and not options.get("induced")
+        self._subgraph_type = _arguments.subgraph_type(self._subgraph_type, is_directed)
+        options["induced"] = self._subgraph_type == "induced"
         self._is_balanced = _checks.flag("balance", balance)
         if self._is_balanced and options.get("prefetch") is None:
             options["prefetch"] = _balance.PREFETCH
@@ -157,7 +165,11 @@ class BaseLoader:
         """Makes the next loop resume at the first batch that had not been returned."""
         self._ready().load_state_dict(state)
 
-    def _complete(self, data: Data, batch: LoaderBatch) -> None:
+    def _mark(self, data: Local, batch: Loaded) -> None:
+        """Adds the fields that say which inputs a batch is of."""
+        raise NotImplementedError
+
+    def _complete(self, data: Local, batch: Loaded) -> None:
         """Adds the fields that are particular to the kind of loader."""
         raise NotImplementedError
 
@@ -215,14 +227,14 @@ class BaseLoader:
             balance = _balance.Balance(comparison.name, *job, loader.batch_size, loader.prefetch)
         return Job(*job, hosts=list(hosts) if loader.plan.locality else None, balance=balance)
 
-    def _finish(self, batch: LoaderBatch) -> Any:
-        data = _batches.to_data(batch, self._local)
+    def _finish(self, batch: Loaded) -> Any:
+        data = _batches.to_data(batch, self._local, self._subgraph_type == "induced")
         if self._local is not None:
             _batches.check_edge_ids(data, self._local, live_graph(self.graph).directed)
-        if self._is_bidirectional:
-            _batches.make_bidirectional(data)
+        self._mark(data, batch)
+        merged = _batches.make_bidirectional(data) if self._subgraph_type == "bidirectional" else []
         if self._local is not None:
-            _batches.add_local_attributes(data, self._local)
+            _batches.add_local_attributes(data, self._local, merged)
         self._complete(data, batch)
         self._delivery.deliver(data, batch)
         return data if self.transform is None else self.transform(data)

@@ -26,7 +26,7 @@ from torch_geometric.data import Data
 
 from .. import _native
 from ..errors import InvalidArgument, warn
-from ..results import Batch
+from ..results import Drawn
 
 # Makes the memory count as pinned for every GPU of this process.
 CU_MEMHOSTREGISTER_PORTABLE = 1
@@ -51,7 +51,7 @@ class Delivery:
         self.pins = self._is_cuda or self._pin_memory
         self._streams: dict[int, torch.cuda.Stream] = {}
 
-    def deliver(self, data: Data, batch: Batch) -> None:
+    def deliver(self, data: Data, batch: Drawn) -> None:
         """Replaces the tensors of `data`, which was made from `batch`."""
         if self._is_cuda:
             self._copy_to_gpu(data, batch)
@@ -60,16 +60,16 @@ class Delivery:
         elif self._pin_memory:
             _pinned().hold_once_dropped(self._pin(data, batch))
 
-    def _pin(self, data: Data, batch: Batch) -> list[Any]:
+    def _pin(self, data: Data, batch: Drawn) -> list[Any]:
         """Pins the tensors of `data`. Returns the arrays of `batch` that were pinned in place."""
         _pinned().users.add(self)
-        arrays = [_whole(value) for value in vars(batch).values() if isinstance(value, np.ndarray)]
+        arrays = [_whole(value) for value in batch._arrays()]
         ours = [array for array in arrays if isinstance(array.base, _native.Buffer)]
         in_place = [array for array in ours if _pinned().pin(array.base.region())]
         data.apply(lambda tensor: tensor if tensor.is_cuda else tensor.pin_memory())
         return in_place
 
-    def _copy_to_gpu(self, data: Data, batch: Batch) -> None:
+    def _copy_to_gpu(self, data: Data, batch: Drawn) -> None:
         """Copies on a side stream, so that the copy overlaps the training step that is running."""
         with torch.cuda.device(self._device):
             training = torch.cuda.current_stream()

@@ -4,17 +4,20 @@ The edges of a batch come from the cluster. So a script that passes a training s
 the whole graph as `graph=`, would train on the edges that it had held out.
 """
 
+from typing import Any
+
 import numpy as np
 from numpy.typing import NDArray
-from torch_geometric.data import Data
 
 from .. import _checks, _seeds
 from .._checks import Ids
+from .._schema import Relation
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
+from ._stores import Local, edge_stores, has_edges, node_stores, title
 
 
-def check(data: Data, graph: Graph | Snapshot) -> None:
+def check(data: Local, graph: Graph | Snapshot) -> None:
     """Raises unless both have the same nodes, with the same number of neighbors.
 
     A graph with a window may have fewer nodes and fewer neighbors, since old ones expire.
@@ -28,36 +31,57 @@ def check(data: Data, graph: Graph | Snapshot) -> None:
         )
 
 
-def _difference(data: Data, snapshot: Snapshot) -> str | None:
-    count, pages = data.num_nodes or 0, [np.empty(0, np.int64)]
-    may_have_less = snapshot.window is not None
-    for page in snapshot.ids():
-        if page.max() >= count:
-            return f"data has {count} nodes, and the graph has one with the id {page.max()}"
-        pages.append(page)
-    ids = np.concatenate(pages)
-    if len(ids) < count and not may_have_less:
-        return f"data has {count} nodes, and the graph has {len(ids)}"
-    if not data.num_edges and "edge_index" not in data:
-        return None
+def _difference(data: Local, snapshot: Snapshot) -> str | None:
+    schema, of_nodes, of_edges = snapshot._schema, node_stores(data), edge_stores(data)
+    if of_nodes.keys() != schema.node_types.keys():
+        ours, theirs = (
+            [it for it in names if it] or "none" for names in (of_nodes, schema.node_types)
+        )
+        return f"the types of node are {ours} in data, and {theirs} in the graph"
+    listed = {key for key, own in of_edges.items() if has_edges(own)}
+    if schema.is_typed and listed and (odd := listed ^ schema.relations.keys()):
+        return f"only one of them has the edge type {min(odd)}"
+    may_have_less = any(it.window is not None for it in schema.relations.values())
+    ids = {}
+    for name, own in of_nodes.items():
+        count, pages = own.num_nodes or 0, [np.empty(0, np.int64)]
+        for page in snapshot.ids(name):
+            if page.max() >= count:
+                theirs = f"one with the id {page.max()}"
+                return f"{title(name)} has {count} nodes, and the graph has {theirs}"
+            pages.append(page)
+        ids[name] = np.concatenate(pages)
+        if len(ids[name]) < count and not may_have_less:
+            return f"{title(name)} has {count} nodes, and the graph has {len(ids[name])}"
+    for key, relation in schema.relations.items():
+        own, count = of_edges.get(key, ()), of_nodes[key[2]].num_nodes or 0
+        if has_edges(own) and (problem := _of_edges(own, relation, snapshot, ids[key[2]], count)):
+            return problem
+    return None
 
-    degrees = np.concatenate([snapshot.degree(some) for some in _seeds.pages(ids)])
-    sizes = f"data has {data.num_edges} edges, and the graph's nodes have {degrees.sum()} neighbors"
-    if "edge_index" not in data:
-        most = data.num_edges * (1 if snapshot.graph.directed else 2)
+
+def _of_edges(own: Any, relation: Relation, snapshot: Snapshot, ids: Ids, count: int) -> str | None:
+    """Compares the edges of one relation. `ids` are the graph's nodes of its target type."""
+    key, where = relation.key, title(relation.key)
+    degrees = np.concatenate([snapshot.degree((key[2], some), key) for some in _seeds.pages(ids)])
+    sizes = (
+        f"{where} has {own.num_edges} edges, and the graph's nodes have {degrees.sum()} neighbors"
+    )
+    if "edge_index" not in own:
+        most = own.num_edges * (1 if relation.is_directed else 2)
         return sizes if degrees.sum() > most else None
-    agree = np.less_equal if may_have_less else np.equal
-    pairs = _checks.array("data.edge_index", data.edge_index)
-    if any(agree(degrees, it[ids]).all() for it in _possible_degrees(pairs, count, snapshot.graph)):
+    agree = np.equal if relation.window is None else np.less_equal
+    pairs = _checks.array(f"{where}.edge_index", own.edge_index)
+    if any(agree(degrees, it[ids]).all() for it in _possible_degrees(pairs, count, relation)):
         return None
     return f"{sizes}, which are not the ends of those edges"
 
 
-def _possible_degrees(pairs: Ids, count: int, graph: Graph) -> list[NDArray[np.int64]]:
+def _possible_degrees(pairs: Ids, count: int, relation: Relation) -> list[NDArray[np.int64]]:
     """The degrees that these edges give. An undirected edge may be among them once or twice."""
     lists = [pairs]
-    if not graph.directed:
+    if not relation.is_directed:
         lists.append(np.concatenate([pairs, pairs[::-1, pairs[0] != pairs[1]]], axis=1))
-    if graph._merges_repeats:
+    if relation.merges_repeats:
         lists = [np.unique(entries, axis=1) for entries in lists]
     return [np.bincount(entries[1], minlength=count) for entries in lists]

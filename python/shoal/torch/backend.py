@@ -13,7 +13,7 @@ Worker processes are other clients than the trainer's. `_workers` keeps their ba
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping
 from typing import Any, NamedTuple, NoReturn
 
 import torch
@@ -21,6 +21,7 @@ import torch_geometric.data as pyg
 from numpy.typing import ArrayLike
 from torch_geometric.sampler import (
     EdgeSamplerInput,
+    HeteroSamplerOutput,
     NegativeSampling,
     NodeSamplerInput,
     SamplerOutput,
@@ -28,9 +29,10 @@ from torch_geometric.sampler import (
 
 from .. import _checks, _seeds
 from .._lag import Read
+from .._schema import PLAIN_EDGES
 from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot, live_graph
-from ..results import Batch
+from ..reader import Fanouts, Features
 from ._hand_over import CheckedSampler, Reading
 from ._tensors import rows_tensor
 from ._workers import Choices
@@ -49,20 +51,30 @@ ORIGIN_FIELDS = ("epoch", "seed", "lag")
 
 
 class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
-    """The rows, as the attribute `x`.
+    """The rows, with an attribute for each group of features. `group_name` is the type of node.
 
     Asked with the very tensor that `NeighborSampler` made (`data.n_id`), it answers at that
     sample's epoch, and gives its `epoch`, `seed` and `lag` too. Asked with any other ids, it
     answers as `graph.features` does.
+
+    Args:
+        graph: A graph, or a snapshot of one.
+        features: The groups that a loader gets, as for `Graph.sample`. By default, `x`.
     """
 
-    def __init__(self, graph: Graph | Snapshot) -> None:
+    def __init__(self, graph: Graph | Snapshot, features: Features = True) -> None:
         super().__init__()
         self._live = live_graph(graph)
         self.graph = graph
+        self._groups = graph._with_groups(features, None, list, graph._names.deadline(None))
 
     def get_all_tensor_attrs(self) -> list[pyg.TensorAttr]:
-        return [pyg.TensorAttr(group_name=None, attr_name=name) for name in ("x", *ORIGIN_FIELDS)]
+        tables = {group.table for group in self._groups}
+        return [
+            pyg.TensorAttr(group_name=of.name or None, attr_name=name)
+            for of in self.graph._schema.node_types.values()
+            for name in (*(it.name for it in of.groups if it.table in tables), *ORIGIN_FIELDS)
+        ]
 
     def _get_tensor(self, attr: pyg.TensorAttr) -> Any:
         origin: Origin | None = getattr(attr.index, "shoal_origin", None)
@@ -70,18 +82,21 @@ class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
             return origin.seed if attr.attr_name == "seed" else getattr(origin.read, attr.attr_name)
         if attr.attr_name in ORIGIN_FIELDS:
             raise InvalidArgument("these ids are not from a shoal.torch.NeighborSampler: use one")
-        _only_x(attr)
         if origin is not None and origin.history != self._live.history:
             raise InvalidArgument(
                 "these ids were sampled from another graph or history than this store's, so no"
                 " epoch holds both: build the stores and the sampler on the same graph"
             )
         reader = self.graph if origin is None else self._live.snapshot(origin.read.epoch)
-        return rows_tensor(reader.features(attr.index).x)
+        rows = reader.features((self._type_of(attr), attr.index), features=[attr.attr_name])
+        return rows_tensor(rows.features[attr.attr_name])
+
+    def _type_of(self, attr: pyg.TensorAttr) -> str:
+        return self.graph._schema.node_type(attr.group_name).name
 
     def _put_tensor(self, tensor: Any, attr: pyg.TensorAttr) -> bool:
-        _only_x(attr)
-        _writable(self.graph).write(ids=attr.index, x=tensor)
+        of, own = self._type_of(attr), {"ids": attr.index, "features": {attr.attr_name: tensor}}
+        _writable(self.graph).write(**({"nodes": {of: own}} if of else own))
         return True
 
     def update_tensor(self, tensor: Any, *args: Any, **kwargs: Any) -> bool:
@@ -92,10 +107,11 @@ class FeatureStore(pyg.FeatureStore):  # type: ignore[misc]
         raise InvalidArgument("a row cannot be removed, only replaced: use put_tensor")
 
     def _get_tensor_size(self, attr: pyg.TensorAttr) -> tuple[int, int]:
-        _only_x(attr)
         if attr.index is None:
             raise InvalidArgument("ids are not counted from 0 to a size: pass the ids you mean")
-        return len(attr.index), self.graph.dim
+        deadline = self.graph._names.deadline(None)
+        groups = self.graph._with_groups(attr.attr_name, self._type_of(attr), list, deadline)
+        return len(attr.index), groups[0].dim
 
 
 class GraphStore(pyg.GraphStore):  # type: ignore[misc]
@@ -107,7 +123,9 @@ class GraphStore(pyg.GraphStore):  # type: ignore[misc]
         self.graph = graph
 
     def get_all_edge_attrs(self) -> list[pyg.EdgeAttr]:
-        return [pyg.EdgeAttr(edge_type=None, layout="coo")]
+        return [
+            pyg.EdgeAttr(edge_type=key, layout="coo") for key in [*self.graph.edge_types] or [None]
+        ]
 
     def _get_edge_index(self, edge_attr: pyg.EdgeAttr) -> NoReturn:
         raise InvalidArgument(
@@ -116,9 +134,11 @@ class GraphStore(pyg.GraphStore):  # type: ignore[misc]
         )
 
     def _put_edge_index(self, edge_index: Any, edge_attr: pyg.EdgeAttr) -> bool:
-        if edge_attr.edge_type is not None or edge_attr.layout.value != "coo":
-            raise InvalidArgument("edges are added with edge_type=None and layout='coo'")
-        _writable(self.graph).write(src=edge_index[0], dst=edge_index[1])
+        if edge_attr.layout.value != "coo":
+            raise InvalidArgument("edges are added with layout='coo'")
+        key = self.graph._schema.relation(edge_attr.edge_type).key
+        own: dict[str, Any] = {"src": edge_index[0], "dst": edge_index[1]}
+        _writable(self.graph).write(**(own if key == PLAIN_EDGES else {"edges": {key: own}}))
         return True
 
     def _remove_edge_index(self, edge_attr: pyg.EdgeAttr) -> NoReturn:
@@ -133,58 +153,69 @@ class NeighborSampler(CheckedSampler):
     Args:
         graph: A graph, or a snapshot of one.
         num_neighbors: How many neighbors each node draws at each hop; -1 for all.
-        negatives: The ids that `LinkLoader`'s `neg_sampling` draws from, uniformly.
+        negatives: The ids that `LinkLoader`'s `neg_sampling` draws from, uniformly. With types, it
+            is a dict by type.
     """
 
     def __init__(
         self,
         graph: Graph | Snapshot,
-        num_neighbors: Sequence[int],
+        num_neighbors: Fanouts,
         *,
-        negatives: torch.Tensor | ArrayLike | None = None,
+        negatives: torch.Tensor | ArrayLike | Mapping[str, Any] | None = None,
     ) -> None:
         live_graph(graph)
         self.graph = graph
         self._choices = Choices()
         self._reading = Reading()
-        self.num_neighbors = _checks.fanouts(num_neighbors)
-        self._negatives = torch.tensor(
-            _checks.ids("negatives", () if negatives is None else negatives)
-        )
+        graph._schema.fanouts(num_neighbors)
+        is_by_type = isinstance(num_neighbors, Mapping)
+        self.num_neighbors = num_neighbors if is_by_type else _checks.fanouts(num_neighbors)
+        given = negatives if isinstance(negatives, Mapping) else {None: negatives}
+        self._negatives = {
+            graph._schema.node_type(name).name: torch.tensor(_checks.ids("negatives", ids))
+            for name, ids in given.items()
+            if ids is not None
+        }
 
-    def sample_from_nodes(self, index: NodeSamplerInput) -> SamplerOutput:
-        _untyped_and_timeless(index)
-        return self._sample(index.node, (index.input_id, None))
+    def sample_from_nodes(self, index: NodeSamplerInput) -> Any:
+        _timeless(index)
+        of = self.graph._schema.node_type(index.input_type).name
+        return self._sample({of: index.node}, (index.input_id, None))
 
     def sample_from_edges(
         self, index: EdgeSamplerInput, neg_sampling: NegativeSampling | None = None
-    ) -> SamplerOutput:
-        _untyped_and_timeless(index)
+    ) -> Any:
+        _timeless(index)
+        of_src, _, of_dst = self.graph._schema.relation(index.input_type).key
         src, dst, label = index.row, index.col, index.label
         positives = len(src)
         if neg_sampling is not None:
             negatives = math.ceil(positives * neg_sampling.amount)
-            dst = torch.cat([dst, self._draw_negatives(neg_sampling, negatives)])
+            dst = torch.cat([dst, self._draw_negatives(of_dst, neg_sampling, negatives)])
             if neg_sampling.is_binary():
-                src = torch.cat([src, self._draw_negatives(neg_sampling, negatives)])
+                src = torch.cat([src, self._draw_negatives(of_src, neg_sampling, negatives)])
                 label = torch.ones(positives) if label is None else label
                 label = torch.cat([label, label.new_zeros(negatives, *label.shape[1:])])
 
-        seeds, ends = torch.cat([src, dst]).unique(return_inverse=True)
+        given = {of_src: torch.cat([src, dst])} if of_src == of_dst else {of_src: src, of_dst: dst}
+        found = {name: ids.unique(return_inverse=True) for name, ids in given.items()}
+        seeds = {name: ids for name, (ids, _) in found.items()}
+        ends = torch.cat([places for _, places in found.values()])
         if neg_sampling is None or neg_sampling.is_binary():
             return self._sample(seeds, (index.input_id, ends.view(2, -1), label, None))
         anchor, true, false = ends.tensor_split([positives, 2 * positives])
         false = false.view(positives, -1).squeeze(-1)
         return self._sample(seeds, (index.input_id, anchor, true, false, None))
 
-    def _draw_negatives(self, how: NegativeSampling, count: int) -> torch.Tensor:
+    def _draw_negatives(self, node_type: str, how: NegativeSampling, count: int) -> torch.Tensor:
         if how.src_weight is not None or how.dst_weight is not None:
             raise InvalidArgument("weights are not supported: repeat an id in negatives= instead")
-        if len(self._negatives) == 0:
+        if len(ids := self._negatives.get(node_type, torch.empty(0))) == 0:
             raise InvalidArgument("neg_sampling needs ids to draw from: pass negatives=")
-        return self._negatives[torch.randint(len(self._negatives), (count,))]
+        return ids[torch.randint(len(ids), (count,))]
 
-    def _reader(self, seeds: torch.Tensor) -> Graph | Snapshot:
+    def _reader(self, seeds: dict[str, torch.Tensor]) -> Graph | Snapshot:
         """What the next batch is read from. Workers must keep the live graph's epochs in order."""
         if isinstance(self.graph, Snapshot):
             return self.graph
@@ -192,42 +223,57 @@ class NeighborSampler(CheckedSampler):
             floor = self._reading.floor
             return self.graph if floor is None else self.graph.snapshot(floor)
         # Unlike taking a snapshot, this waits for seeds that another client has only just created.
-        self.graph.owner(seeds)
+        for nodes in seeds.items():
+            self.graph.owner(nodes)
         return self.graph.snapshot(self._choices.agree(self.graph._client.seen()))
 
-    def _sample(self, seeds: torch.Tensor, metadata: tuple[Any, ...]) -> SamplerOutput:
+    def _sample(self, seeds: dict[str, torch.Tensor], metadata: tuple[Any, ...]) -> Any:
         seed = int(torch.randint(2**63 - 1, ()))
-        distinct, places = _seeds.distinct(_checks.ids("seeds", seeds))
+        found = {name: _seeds.distinct(_checks.ids("seeds", ids)) for name, ids in seeds.items()}
+        distinct = {name: ids for name, (ids, _) in found.items()}
         batch = self._reader(seeds).sample(distinct, self.num_neighbors, seed, features=False)
-        batch = Batch(**_seeds.repeat_seeds(vars(batch), places))
+        nodes, edges = ({key: vars(it) for key, it in parts.items()} for parts in batch._parts())
+        fields = {"nodes": nodes, "edges": edges}
+        for name, (_, places) in found.items():
+            fields = _seeds.repeat_seeds(fields, name, places)
         read = Read.of(batch.epoch, batch.lag)
         if self._reading.reads is not None:
             self._reading.reads.append(read)
-        row, col = torch.from_numpy(batch.edge_index)
-        output = _Output(
-            node=torch.from_numpy(batch.n_id),
-            row=row,
-            col=col,
-            edge=None,
-            num_sampled_nodes=batch.num_sampled_nodes,
-            num_sampled_edges=batch.num_sampled_edges,
+
+        def each(part: str, value: Any) -> Any:
+            return self.graph._schema.by_type({key: value(it) for key, it in fields[part].items()})
+
+        output = (_TypedOutput if self.graph._schema.is_typed else _Output)(
+            node=each("nodes", lambda it: torch.from_numpy(it["n_id"])),
+            row=each("edges", lambda it: torch.from_numpy(it["edge_index"][0])),
+            col=each("edges", lambda it: torch.from_numpy(it["edge_index"][1])),
+            edge=each("edges", lambda _: None),
+            num_sampled_nodes=each("nodes", lambda it: it["num_sampled_nodes"]),
+            num_sampled_edges=each("edges", lambda it: it["num_sampled_edges"]),
             metadata=metadata,
         )
-        output.origin = output.node.shoal_origin = Origin(read, batch.seed, str(batch.history))
+        output.__setstate__({"origin": Origin(read, batch.seed, str(batch.history))})
         return output
 
 
-class _Output(SamplerOutput):  # type: ignore[misc]
+class _HasOrigin:
+    """A sampler's output whose tensors of node ids know their origin, also after a pickle."""
+
+    node: Any
     origin: Origin
 
     def __setstate__(self, state: dict[str, Any]) -> None:
         self.__dict__.update(state)
-        self.node.shoal_origin = self.origin
+        for ids in self.node.values() if isinstance(self.node, dict) else [self.node]:
+            ids.shoal_origin = self.origin
 
 
-def _only_x(attr: pyg.TensorAttr) -> None:
-    if attr.group_name is not None or attr.attr_name != "x":
-        raise InvalidArgument("Shoal holds one attribute: pass group_name=None, attr_name='x'")
+class _Output(_HasOrigin, SamplerOutput):  # type: ignore[misc]
+    pass
+
+
+class _TypedOutput(_HasOrigin, HeteroSamplerOutput):  # type: ignore[misc]
+    pass
 
 
 def _writable(graph: Graph | Snapshot) -> Graph:
@@ -236,8 +282,6 @@ def _writable(graph: Graph | Snapshot) -> Graph:
     return graph
 
 
-def _untyped_and_timeless(index: NodeSamplerInput | EdgeSamplerInput) -> None:
-    if index.input_type is not None:
-        raise InvalidArgument("node and edge types are not supported: pass None as the type")
+def _timeless(index: NodeSamplerInput | EdgeSamplerInput) -> None:
     if index.time is not None:
         raise InvalidArgument("sampling as of a time is not supported: use a snapshot")

@@ -1,88 +1,109 @@
-"""Imports a PyG `Data`."""
+"""Imports a PyG `Data` or `HeteroData`."""
 
 from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
 import torch
-from torch_geometric.data import Data
+from torch_geometric.data import Data, HeteroData
 
 from .. import _checks
+from .._schema import PLAIN_EDGES, EdgeType
 from ..errors import InvalidArgument, warn
 from ..graph import Graph
 from ..importing import import_graph, log
+from ._stores import edge_stores, gathered, has_edges, node_stores, title
+
+Table = dict[str, Any]
 
 
 def import_data(
-    addresses: str | Sequence[str], data: Data, *, time_attr: str | None = None, **options: Any
+    addresses: str | Sequence[str], data: Any, *, time_attr: str | None = None, **options: Any
 ) -> Graph:
-    """Imports a `Data` into a cluster, and connects to it.
+    """Imports a `Data` or a `HeteroData` into a cluster, and connects to it.
 
     A node's id is its position in `data`, and an edge's `e_id` is its position in `edge_index`. The
-    edges are taken as given, so the graph is directed. `x` and `edge_attr` are imported if they are
-    matrices of floats. float64 becomes float32, with a warning, and needs `round=True` if that
-    changes a value. Everything else stays in `data`: to get it in batches, pass both to a loader,
-    as in `NeighborLoader(data, [15, 10], graph=graph)`.
+    edges are taken as given, so the graph is directed, and no relation gets a reverse. `x` and
+    `edge_attr` are imported if they are matrices of floats. float64 becomes float32, with a
+    warning, and needs `round=True` if that changes a value. Everything else stays in `data`: to get
+    it in batches, pass both to a loader, as in `NeighborLoader(data, [15, 10], graph=graph)`.
 
     Args:
         addresses: Any of the cluster's servers, as for `shoal.connect`.
-        data: A graph with one type of node and one of edge.
+        data: The graph. It may also be a `FeatureStore` and a `GraphStore` that fit in memory.
         time_attr: The attribute that holds a time for each edge, or for each node. In the second
             case a node exists from its time on, and an edge from when both of its ends do.
         **options: As for `shoal.import_graph`, such as `partitions` or `round`.
     """
-    if not isinstance(data, Data):
-        raise InvalidArgument(
-            f"data must be a Data, not a {type(data).__name__}. Node and edge types are not"
-            " supported: make them features, as data.to_homogeneous() does"
-        )
-    if "edge_index" in data:
-        src, dst = _checks.array("data.edge_index", data.edge_index)
-    elif data.num_edges:
-        raise InvalidArgument("data has its edges in a sparse matrix: give it an edge_index")
-    else:
-        src = dst = np.empty(0, np.int64)
-    nodes: dict[str, Any] = {"id": np.arange(data.num_nodes or 0)}
-    edges: dict[str, Any] = {"src": src, "dst": dst, "e_id": np.arange(len(src))}
-    for table, name in [(nodes, "x"), (edges, "edge_attr")]:
-        if (matrix := _float_matrix(data, name)) is not None:
-            table[name] = matrix
-    doubles = [name for name in ("x", "edge_attr") if _is_float64((nodes | edges).get(name))]
-    if "edge_attr" in edges:
-        options["edge_attr"] = "edge_attr"
-    if time_attr is not None:
-        if time_attr not in data:
-            raise InvalidArgument(f"time_attr is {time_attr!r}, but data has no such attribute")
-        times = _checks.array(f"data.{time_attr}", data[time_attr])
-        if not data.is_edge_attr(time_attr):
-            nodes["time"], times = times, np.maximum(times[src], times[dst])
-        edges["time"] = times
-        options["time"] = "time"
+    data = gathered(data)
+    if not isinstance(data, Data | HeteroData):
+        raise InvalidArgument(f"data must be a Data or a HeteroData, not a {type(data).__name__}")
+    of_nodes = node_stores(data)
+    of_edges = {key: it for key, it in edge_stores(data).items() if has_edges(it) or not key[1]}
+    nodes = {name: _nodes(name, own, time_attr) for name, own in of_nodes.items()}
+    edges = {key: _edges(key, own, time_attr, nodes) for key, own in of_edges.items()}
+    tables: dict[Any, Table] = {**nodes, **edges}
+    for name in ("edge_attr", "time"):
+        if any(name in table for table in tables.values()):
+            options[name] = name
+    if time_attr is not None and "time" not in options:
+        raise InvalidArgument(f"time_attr is {time_attr!r}, but data has no such attribute")
 
-    imported = {"edge_index", "num_nodes", time_attr, *({"x", "edge_attr"} & {*nodes, *edges})}
-    if left_out := sorted(set(data.keys()) - imported):
+    columns = {name for table in tables.values() for name in table} & {"x", "edge_attr"}
+    if left_out := sorted(set(data.keys()) - {"edge_index", "num_nodes", time_attr, *columns}):
         log.warning("these attributes stay in data, and are not imported: %s", ", ".join(left_out))
-    options = {"directed": True, "edge_id": "e_id", **options}
-    graph = import_graph(addresses, nodes, edges, **options)
-    for name in doubles:
-        stored = graph.dtype if name == "x" else "float32"
-        warn(UserWarning(f"data.{name} is float64, but is stored and comes back as {stored}"))
+    options = {"directed": True, "edge_id": "e_id" if edges else None, **options}
+    given = (nodes[""], edges[PLAIN_EDGES]) if isinstance(data, Data) else (nodes, edges)
+    graph = import_graph(addresses, *given, **options)
+    for key, table in tables.items():
+        for name in ("x", "edge_attr"):
+            if name in table and table[name].dtype == np.float64:
+                stored = (
+                    graph._schema.node_types[key].group(name).dtype if name == "x" else "float32"
+                )
+                problem = f"{title(key)}.{name} is float64"
+                warn(UserWarning(f"{problem}, but is stored and comes back as {stored}"))
     return graph
 
 
-def _is_float64(matrix: Any) -> bool:
-    return matrix is not None and bool(matrix.dtype == np.float64)
+def _nodes(node_type: str, own: Any, time_attr: str | None) -> Table:
+    table = {"id": np.arange(own.num_nodes or 0), **_float_matrix(own, "x")}
+    if time_attr in own and not own.is_edge_attr(time_attr):
+        table["time"] = _checks.array(f"{title(node_type)}.{time_attr}", own[time_attr])
+    return table
 
 
-def _float_matrix(data: Data, name: str) -> Any:
-    """An attribute as an array, if it is a matrix of floats. bfloat16 is given as its bits."""
-    value = data[name] if name in data else None  # noqa: SIM401
+def _edges(key: EdgeType, own: Any, time_attr: str | None, nodes: dict[str, Table]) -> Table:
+    if missing := [end for end in key[::2] if end not in nodes]:
+        raise InvalidArgument(f"data has no nodes of the type {missing[0]!r}: set their num_nodes")
+    if "edge_index" in own:
+        src, dst = _checks.array(f"{title(key)}.edge_index", own.edge_index)
+    elif own.num_edges:
+        raise InvalidArgument(
+            f"{title(key)} has its edges in a sparse matrix: give it an edge_index"
+        )
+    else:
+        src = dst = np.empty(0, np.int64)
+    table = {"src": src, "dst": dst, "e_id": np.arange(len(src)), **_float_matrix(own, "edge_attr")}
+    ends = [(nodes[key[0]], src), (nodes[key[2]], dst)]
+    if time_attr in own and (key[1] or own.is_edge_attr(time_attr)):
+        table["time"] = _checks.array(f"{title(key)}.{time_attr}", own[time_attr])
+    elif times := [end["time"][ids] for end, ids in ends if "time" in end]:
+        table["time"] = np.maximum(times[0], times[-1])
+    return table
+
+
+def _float_matrix(own: Any, name: str) -> Table:
+    """An attribute as a column, if it is a matrix of floats. bfloat16 is given as its bits."""
+    value = own.get(name)
     if isinstance(value, np.ndarray):
-        return value if value.ndim == 2 and value.dtype.kind == "f" and value.shape[1] else None
+        return (
+            {name: value} if value.ndim == 2 and value.dtype.kind == "f" and value.shape[1] else {}
+        )
     is_tensor = isinstance(value, torch.Tensor) and value.is_floating_point()
     if value is None or not is_tensor or value.ndim != 2 or value.shape[1] == 0:
-        return None
+        return {}
     value = value.detach().cpu().to_dense()
     if value.dtype == torch.bfloat16:
-        return value.view(torch.int16).numpy().view(np.uint16)
-    return value.numpy()
+        return {name: value.view(torch.int16).numpy().view(np.uint16)}
+    return {name: value.numpy()}

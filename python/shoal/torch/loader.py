@@ -1,17 +1,20 @@
 """PyG's `NeighborLoader`, over `shoal.Loader`."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import Any
 
 import torch
 from numpy.typing import ArrayLike
 from torch_geometric.data import Data
 
+from .. import _seeds
 from ..graph import Graph, Snapshot
 from ..loader import Loader
-from ..results import LoaderBatch
-from . import _arguments
+from ..reader import Fanouts
+from ..results import Loaded
+from . import _arguments, _batches
 from ._base import BaseLoader
+from ._stores import Local, store
 from ._tensors import labels_tensor
 
 
@@ -21,17 +24,21 @@ class NeighborLoader(BaseLoader):
     Each has PyG's `x`, `edge_index`, `n_id`, `input_id`, `batch_size`, `num_sampled_nodes` and
     `num_sampled_edges`, and `epoch`, `seed`, `lag`, `stats`, `padding` and `loss_scale` as in
     `shoal.LoaderBatch`. If the graph has them, `time`, `edge_attr` and `e_id` describe the edges.
+    Each group in `features=` is an attribute of its name. A graph with types yields `HeteroData`.
 
     Args:
-        data: A graph or a snapshot. It may also be a `Data`, together with `graph=`. Then each
-            batch also gets its part of that `Data`'s other attributes, such as `y`, as in PyG.
-        num_neighbors: How many neighbors each node draws at each hop; -1 for all.
-        input_nodes: The seeds, as ids or a mask. By default, all nodes.
+        data: A graph or a snapshot. It may also be a `Data` or a `HeteroData`, together with
+            `graph=`. Then each batch also gets its part of the other attributes, such as `y`.
+        num_neighbors: How many neighbors each node draws at each hop; -1 for all. With types, it
+            may be a dict by edge type.
+        input_nodes: The seeds, as ids or a mask. By default, all nodes. With types, it is
+            `(type, seeds)`, or a type alone for all its nodes.
         input_time: A time for each seed. Each seed then gets a subgraph of its own, with no edge or
             row later than that time, and `batch` says which seed each node belongs to.
         graph: The graph or snapshot that holds the edges and the rows of a `Data`.
         labels: One for each entry of `input_nodes`. A batch's `y` then holds those of its seeds.
-        subgraph_type: `"directional"`, or `"bidirectional"` to add the reverse of each edge.
+        subgraph_type: `"directional"`, `"bidirectional"` to add the reverse of each edge, or
+            `"induced"` for every edge among the batch's nodes.
         transform: Applied to each `Data` before it is yielded.
         pin_memory: Whether to receive the tensors in pinned memory, if there is a GPU.
         device: Where to put the tensors. A GPU gets them on a side stream, while the last training
@@ -47,9 +54,9 @@ class NeighborLoader(BaseLoader):
 
     def __init__(
         self,
-        data: Graph | Snapshot | Data,
-        num_neighbors: Sequence[int],
-        input_nodes: torch.Tensor | ArrayLike | None = None,
+        data: Graph | Snapshot | Local,
+        num_neighbors: Fanouts,
+        input_nodes: torch.Tensor | ArrayLike | tuple[str, Any] | None = None,
         input_time: torch.Tensor | ArrayLike | None = None,
         *,
         graph: Graph | Snapshot | None = None,
@@ -68,16 +75,22 @@ class NeighborLoader(BaseLoader):
         **kwargs: Any,
     ) -> None:
         super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
-        options = self._options(kwargs | {"input_time": input_time}, balance)
-        _arguments.refuse_types("input_nodes", input_nodes, self.graph)
-        if input_nodes is None and self._local is not None:
-            input_nodes = torch.arange(self._local.num_nodes)
-        loader = Loader(self.graph, num_neighbors, input_nodes, **options)
+        options = self._options(kwargs | {"input_time": input_time}, balance, "input_time")
+        (_, self._type), seeds = _seeds.read_type(self.graph, input_nodes)
+        if seeds is None and self._local is not None:
+            seeds = torch.arange(store(self._local, self._type).num_nodes)
+        fanouts = _arguments.fanouts(num_neighbors, self.graph)
+        loader = Loader(self.graph, fanouts, (self._type, seeds), **options)
         self._labels = None if labels is None else labels_tensor("labels", labels)
         if self._labels is not None:
             loader.plan.inputs.check_labels(self._labels.shape)
         self._wrap(loader, options, has_labels=labels is not None)
 
-    def _complete(self, data: Data, batch: LoaderBatch) -> None:
+    def _mark(self, data: Local, batch: Loaded) -> None:
+        _batches.put(store(data, self._type), batch, ("input_id", "batch_size", "seed_time"))
+        if self._type:
+            data.input_type = self._type
+
+    def _complete(self, data: Local, batch: Loaded) -> None:
         if self._labels is not None:
-            data.y = self._labels[data.input_id]
+            store(data, self._type).y = self._labels[torch.from_numpy(batch.input_id)]

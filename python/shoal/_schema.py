@@ -1,0 +1,174 @@
+"""A graph's types, relations and groups of features, and the arguments that name them.
+
+A graph without types has one node type, called "", and one relation, called `("", "", "")`.
+"""
+
+from collections.abc import Iterable, Mapping
+from typing import Any, NamedTuple
+
+from . import _checks
+from .errors import InvalidArgument
+
+EdgeType = tuple[str, str, str]
+
+PLAIN_EDGES = ("", "", "")
+
+
+class UnknownGroup(InvalidArgument):
+    """A group that the schema does not have, though a newer schema may."""
+
+
+class Group(NamedTuple):
+    """Features that are written and read together."""
+
+    table: int
+    name: str
+    dim: int
+    dtype: str
+    columns: list[str]
+    added: int | None
+    dropped: int | None
+
+    def is_in(self, epoch: int | None) -> bool:
+        """Whether an epoch has it. None stands for the newest."""
+        if epoch is None:
+            return self.dropped is None
+        return (self.added or 0) <= epoch and (self.dropped is None or epoch < self.dropped)
+
+    def read_as(self, dtype: str | None) -> str:
+        """The type of the rows that a reader gets. Integers are never converted."""
+        return self.dtype if dtype is None or self.dtype.startswith("int") else dtype
+
+
+class NodeType(NamedTuple):
+    """A type of node."""
+
+    table: int
+    name: str
+    has_names: bool
+    imported_nodes: int
+    groups: list[Group]
+    """With those that have been dropped."""
+
+    def groups_at(self, epoch: int | None) -> dict[str, Group]:
+        return {group.name: group for group in self.groups if group.is_in(epoch)}
+
+    def group(self, name: Any, epoch: int | None = None) -> Group:
+        groups = self.groups_at(epoch)
+        if _checks.text("the name of a group of features", name) not in groups:
+            who = f"the node type {self.name!r}" if self.name else "the graph"
+            raise UnknownGroup(f"{who} has no features named {name!r}, only {list(groups)}")
+        return groups[name]
+
+
+class Relation(NamedTuple):
+    """A type of edge."""
+
+    table: int
+    key: EdgeType
+    dim: int
+    """The number of attributes."""
+    columns: list[str]
+    has_time: bool
+    window: int | None
+    is_directed: bool
+    merges_repeats: bool
+    is_reverse: bool
+
+
+class Schema:
+    """What `_native.Client.schema` says of the tables."""
+
+    def __init__(self, fields: Mapping[str, Any]) -> None:
+        types = [NodeType(*it[:-1], [*map(Group._make, it[-1])]) for it in fields["node_types"]]  # type: ignore[call-arg]
+        self.node_types = {it.name: it for it in types}
+        self.relations = {it.key: it for it in map(Relation._make, fields["relations"])}
+        self.groups = {group.table: group for it in types for group in it.groups}
+        self.is_typed = "" not in self.node_types
+
+    def by_type(self, values: Mapping[Any, Any]) -> Any:
+        """A value for each type or relation, or the only one in a graph without types."""
+        return dict(values) if self.is_typed else next(iter(values.values()))
+
+    def node_type(self, name: Any) -> NodeType:
+        """The type with this name. None stands for the one of a graph without types."""
+        key = "" if name is None else name
+        if isinstance(key, str) and key in self.node_types:
+            return self.node_types[key]
+        if not self.is_typed:
+            raise InvalidArgument(f"there is no node type {name!r}: this graph has no types")
+        problem = "no node type is named" if key == "" else f"there is no node type {name!r}"
+        raise InvalidArgument(f"{problem}: this graph has {list(self.node_types)}")
+
+    def relation(self, key: Any) -> Relation:
+        """The relation with this key. As in PyG, its name or its two ends will do if unique."""
+        if key is None or (isinstance(key, tuple) and key == PLAIN_EDGES):
+            if self.is_typed:
+                raise InvalidArgument(f"no edge type is named: this graph has {[*self.relations]}")
+            return self.relations[PLAIN_EDGES]
+        if not self.is_typed:
+            raise InvalidArgument(f"there is no edge type {key!r}: this graph has no types")
+        key = tuple(key) if is_edge_type(key) else key
+        if isinstance(key, str) or is_edge_type(key):
+            found = [
+                it for it in self.relations.values() if key in (it.key, it.key[::2], it.key[1])
+            ]
+            if len(found) == 1:
+                return found[0]
+            if found:
+                raise InvalidArgument(f"{key!r} may be any of {[it.key for it in found]}: choose")
+            if key[::-1] in self.relations:
+                raise InvalidArgument(
+                    f"the edge type {key!r} is backwards: this graph has {key[::-1]!r}"
+                )
+        raise InvalidArgument(f"there is no edge type {key!r}: this graph has {[*self.relations]}")
+
+    def split(self, name: str, value: Any) -> tuple[NodeType, Any]:
+        """The type and the ids in an argument that names nodes."""
+        is_pair = isinstance(value, tuple) and len(value) == 2 and isinstance(value[0], str)
+        if is_pair and not isinstance(value[1], str):
+            return self.node_type(value[0]), value[1]
+        if self.is_typed:
+            raise InvalidArgument(
+                f"{name} must be (type, ids), since this graph has the types {[*self.node_types]}"
+            )
+        return self.node_types[""], value
+
+    def fanouts(self, value: Any) -> list[tuple[int, list[int]]]:
+        """The table of each relation that is sampled, with its fanout at each hop."""
+        if not isinstance(value, Mapping):
+            fanouts = _checks.fanouts(value)
+            return [(it.table, fanouts) for it in self.relations.values()]
+        given = [(self.relation(key), _checks.fanouts(own)) for key, own in value.items()]
+        if len({len(fanouts) for _, fanouts in given}) > 1:
+            hops = {relation.key: len(fanouts) for relation, fanouts in given}
+            raise InvalidArgument(f"the number of hops must be the same across all types: {hops}")
+        if len({relation.table for relation, _ in given}) < len(given):
+            raise InvalidArgument(f"the fanouts name an edge type twice: {list(value)}")
+        return [(relation.table, fanouts) for relation, fanouts in given]
+
+    def choose(self, value: Any, epoch: int | None, only: NodeType | None = None) -> list[Group]:
+        """The groups that the argument `features` asks for, of all types or of `only` one."""
+        types = list(self.node_types.values()) if only is None else [only]
+        if isinstance(value, Mapping):
+            own = [(self.node_type(name), names) for name, names in value.items()]
+            return [it for of, names in own if of in types for it in self.choose(names, epoch, of)]
+        if isinstance(value, str) or not isinstance(value, Iterable):
+            if not isinstance(value, str):
+                types = [it for it in types if any(group.name == "x" for group in it.groups)]
+                wanted = types if _checks.flag("features", value) else []
+                return [it.group("x", epoch) for it in wanted]
+            value = [value]
+        chosen = []
+        for name in dict.fromkeys(_checks.text("each of features", it) for it in value):
+            owners = [it for it in types if name in it.groups_at(epoch)]
+            if not owners and len(types) > 1:
+                raise UnknownGroup(f"no type of node has features named {name!r}")
+            chosen += [it.group(name, epoch) for it in owners or types]
+        return chosen
+
+
+def is_edge_type(value: Any) -> bool:
+    """Whether a value is two or three names."""
+    is_short = isinstance(value, tuple | list) and len(value) in (2, 3)
+    return is_short and all(isinstance(it, str) for it in value)

@@ -1,0 +1,148 @@
+"""Turns the nodes and edges of a write into the sections that the client sends."""
+
+from collections.abc import Iterator, Mapping
+from typing import Any
+
+import numpy as np
+
+from . import _checks, _times
+from ._names import Deadline, Names
+from ._schema import Group
+from .errors import InvalidArgument
+from .reader import Reader
+
+NODE_COLUMNS = ("ids", "x", "features", "row_time", "row_known_at", "near")
+EDGE_COLUMNS = ("src", "dst", "time", "edge_attr", "e_id", "known_at", "src_near", "dst_near")
+
+Columns = Mapping[str, Any]
+
+
+class Sections:
+    """One write's nodes of each type, and its edges of each relation."""
+
+    def __init__(self, graph: Reader, nodes: Any, edges: Any, deadline: Deadline) -> None:
+        self._graph, self._deadline = graph, deadline
+        self._nodes = list(_sections("nodes", nodes, NODE_COLUMNS))
+        self._edges = list(_sections("edges", edges, EDGE_COLUMNS))
+
+    def given_ids(self) -> list[Any]:
+        """Every argument that names nodes."""
+        return self._given("ids", "src", "dst")
+
+    def dates_rows(self) -> bool:
+        return bool(self._given("row_time"))
+
+    def all_times(self) -> bytes:
+        return b"".join(
+            self._times(own, name, np.size(own[name]))
+            for _, own in self._nodes + self._edges
+            for name in ("time", "row_time")
+            if own.get(name) is not None
+        )
+
+    def nodes(self) -> list[dict[str, Any]]:
+        return [self._of_nodes(*it) for it in self._nodes]
+
+    def edges(self, create_missing: bool) -> list[dict[str, Any]]:
+        return [self._of_edges(*it, create_missing) for it in self._edges]
+
+    def _given(self, *names: str) -> list[Any]:
+        values = [own.get(name) for _, own in self._nodes + self._edges for name in names]
+        return [value for value in values if value is not None]
+
+    def _of_nodes(self, node_type: Any, given: Columns) -> dict[str, Any]:
+        graph, features = self._graph, given.get("features")
+        node_type = graph._schema.node_type(node_type).name
+        if features is not None and not isinstance(features, Mapping):
+            raise InvalidArgument('features must be a dict such as {"embedding": rows}')
+        features = dict(features or {})
+        if given.get("x") is not None:
+            if "x" in features:
+                raise InvalidArgument("x is given twice: leave it out of features")
+            features["x"] = given["x"]
+        # Only a node with a type can be created without any features.
+        has_ids = given.get("ids") is not None
+        if has_ids != bool(features) and not (has_ids and node_type):
+            raise InvalidArgument("ids and x go together: pass both or neither")
+        names = graph._names_of[node_type]
+        ids = names.ids_to_create("ids", given["ids"] if has_ids else (), self._deadline)
+
+        def rows(name: str) -> bytes:
+            def convert(groups: list[Group]) -> bytes:
+                title = f"{name} of {node_type}" if node_type else name
+                return _checks.rows(title, features[name], len(ids), groups[0].dim, groups[0].dtype)
+
+            return graph._with_groups([name], node_type, convert, self._deadline)
+
+        near_type, near = node_type, given.get("near")
+        if isinstance(near, tuple) and node_type and len(near) == 2 and isinstance(near[0], str):
+            of, near = graph._schema.split("near", near)
+            near_type = of.name
+        return {
+            "node_type": node_type,
+            "ids": ids.tobytes(),
+            "features": [(name, rows(name)) for name in features],
+            "row_time": self._times(given, "row_time", len(ids)),
+            "row_known_at": self._times(given, "row_known_at", len(ids)),
+            "near": self._hints(graph._names_of[near_type], "near", near, len(ids)),
+            "near_type": "" if near_type == node_type else near_type,
+        }
+
+    def _of_edges(self, key: Any, given: Columns, create_missing: bool) -> dict[str, Any]:
+        relation = self._graph._schema.relation(key)
+        if relation.is_reverse:
+            forward = (relation.key[2], relation.key[1].removeprefix("rev_"), relation.key[0])
+            raise InvalidArgument(f"{relation.key} is filled by itself: write {forward} instead")
+        if (given.get("src") is None) != (given.get("dst") is None):
+            raise InvalidArgument("src and dst go together: pass both or neither")
+        names = {"src": relation.key[0], "dst": relation.key[2]}
+        ends, hints = {}, {}
+        for end, node_type in names.items():
+            own, ids = self._graph._names_of[node_type], given.get(end)
+            read = own.ids_to_create if create_missing else own.ids_to_write
+            ends[end] = read(end, () if ids is None else ids, self._deadline)
+            near = given.get(f"{end}_near")
+            if near is not None and node_type:
+                raise InvalidArgument(
+                    f"{end}_near needs a graph without types: pass near= in nodes"
+                )
+            hints[f"{end}_near"] = self._hints(own, f"{end}_near", near, len(ends[end]))
+        count, attr, e_id = len(ends["src"]), given.get("edge_attr"), given.get("e_id")
+        if count != len(ends["dst"]):
+            raise InvalidArgument(
+                f"src has {count} ids and dst {len(ends['dst'])}: they must pair up"
+            )
+        return {
+            "edge_type": relation.key,
+            **{end: ids.tobytes() for end, ids in ends.items()},
+            **hints,
+            "time": self._times(given, "time", count),
+            "edge_attr": b"" if attr is None else _times.edge_attr(attr, count, relation),
+            "e_id": b"" if e_id is None else _times.int64s("e_id", e_id, count).tobytes(),
+            "known_at": self._times(given, "known_at", count),
+        }
+
+    def _times(self, given: Columns, name: str, count: int) -> bytes:
+        if given.get(name) is None:
+            return b""
+        return _times.times(name, given[name], count, self._graph.time_unit, exact=True).tobytes()
+
+    def _hints(self, names: Names, name: str, value: Any, count: int) -> bytes:
+        if value is None:
+            return b""
+        return _times.int64s(name, names.hints(name, value, self._deadline), count).tobytes()
+
+
+def _sections(name: str, given: Any, known: tuple[str, ...]) -> Iterator[tuple[Any, Columns]]:
+    if given is None:
+        return
+    if not isinstance(given, Mapping) or not all(isinstance(it, Mapping) for it in given.values()):
+        raise InvalidArgument(
+            f"{name} must map each type to a dict of {', '.join(known[:2])} and so on"
+        )
+    for key, columns in given.items():
+        if unknown := [it for it in columns if it not in known]:
+            raise InvalidArgument(
+                f"{name}[{key!r}] has {unknown[0]!r}, which is not one of {known}"
+            )
+        yield key, columns

@@ -1,0 +1,111 @@
+//! A write's nodes and edges, as `shoal/_writes.py` passes them.
+
+use pyo3::prelude::*;
+use pyo3::pybacked::PyBackedBytes;
+use shoal_client::{Write, WriteEdges, WriteNodes};
+use shoal_types::Group;
+
+use crate::call;
+use crate::fields::from_dictionary;
+
+/// The bytes of an int64 array.
+struct Ints(Vec<i64>);
+
+impl<'py> FromPyObject<'_, 'py> for Ints {
+    type Error = PyErr;
+
+    fn extract(bytes: Borrowed<'_, 'py, PyAny>) -> PyResult<Self> {
+        Ok(Self(call::ids(bytes.extract()?)))
+    }
+}
+
+from_dictionary! {
+    pub struct Nodes {
+        node_type: String,
+        ids: Ints,
+        features: Vec<(String, PyBackedBytes)>,
+        row_time: Ints,
+        row_known_at: Ints,
+        near: Ints,
+        near_type: String,
+    }
+}
+
+from_dictionary! {
+    pub struct Edges {
+        edge_type: (String, String, String),
+        src: Ints,
+        dst: Ints,
+        src_near: Ints,
+        dst_near: Ints,
+        time: Ints,
+        edge_attr: PyBackedBytes,
+        e_id: Ints,
+        known_at: Ints,
+    }
+}
+
+from_dictionary! {
+    /// The arguments of a write that are not columns of its edges or rows.
+    pub struct Options {
+        key: Option<String>,
+        create_missing: bool,
+        /// The bookmark's name, what it must hold, and what it is to hold.
+        pub bookmark: Option<(String, Vec<u8>, Vec<u8>)>,
+        edges_before: Option<Vec<u32>>,
+    }
+}
+
+/// The earliest time of any edge or row.
+pub fn earliest(nodes: &[Nodes], edges: &[Edges]) -> Option<i64> {
+    let of_rows = nodes.iter().flat_map(|it| &it.row_time.0);
+    of_rows.chain(edges.iter().flat_map(|it| &it.time.0)).copied().min()
+}
+
+/// Calls `send` with the write that these make.
+pub fn with<T>(
+    nodes: &[Nodes],
+    edges: &[Edges],
+    options: &Options,
+    send: impl FnOnce(&Write) -> T,
+) -> T {
+    let mut write = Write {
+        create_missing: options.create_missing,
+        edges_before: options.edges_before.as_deref(),
+        // The Python package has already checked this.
+        ids_have_names: true,
+        key: options.key.as_deref(),
+        ..Write::default()
+    };
+    let (mut named_nodes, mut named_edges) = (Vec::new(), Vec::new());
+    for it in nodes {
+        let (ids, near) = (&it.ids.0[..], &it.near.0[..]);
+        let (row_time, row_known_at) = (&it.row_time.0[..], &it.row_known_at.0[..]);
+        let features = Vec::from_iter(it.features.iter().map(|(name, rows)| (&name[..], &rows[..])));
+        match (&it.node_type[..], &features[..]) {
+            ("", []) => {}
+            ("", &[(Group::DEFAULT, x)]) => write = Write { ids, x, near, row_time, row_known_at, ..write },
+            (node_type, _) => named_nodes.push(WriteNodes {
+                node_type,
+                ids,
+                features,
+                row_time,
+                row_known_at,
+                near,
+                near_type: &it.near_type,
+            }),
+        }
+    }
+    for it in edges {
+        let [src, dst, time, e_id, known_at, src_near, dst_near] =
+            [&it.src, &it.dst, &it.time, &it.e_id, &it.known_at, &it.src_near, &it.dst_near].map(|it| &it.0[..]);
+        let (edge_attr, (source, name, target)) = (&it.edge_attr[..], &it.edge_type);
+        if name.is_empty() {
+            write = Write { src, dst, time, edge_attr, e_id, known_at, src_near, dst_near, ..write };
+        } else {
+            let edge_type = (&source[..], &name[..], &target[..]);
+            named_edges.push(WriteEdges { edge_type, src, dst, time, edge_attr, e_id, known_at });
+        }
+    }
+    send(&Write { nodes: &named_nodes, edges: &named_edges, ..write })
+}
