@@ -7,7 +7,9 @@ use std::time::Instant;
 
 use pyo3::prelude::*;
 use pyo3::types::PyDict;
-use shoal_client::{At, Bookmark, Call, Epoch, Error, Options, PartitionId, Subgraphs, TimeRules, TypedSample};
+use shoal_client::{
+    At, Bookmark, Call, Epoch, Error, Options, PartitionId, Subgraphs, TimeRules, TypedSample,
+};
 use shoal_types::{Column, ColumnSet, Dtype, TableId};
 
 use crate::call::{self, call, duration};
@@ -97,7 +99,11 @@ impl Client {
         schema::fields(py, self.0.schema())
     }
 
-    fn newest_schema<'py>(&self, py: Python<'py>, timeout: Option<f64>) -> PyResult<Bound<'py, PyDict>> {
+    fn newest_schema<'py>(
+        &self,
+        py: Python<'py>,
+        timeout: Option<f64>,
+    ) -> PyResult<Bound<'py, PyDict>> {
         schema::fields(py, &call(py, timeout, |call| self.0.newest_schema(call))?)
     }
 
@@ -115,10 +121,17 @@ impl Client {
             true => ColumnSet::unnamed(dim),
             false => ColumnSet::of(names.into_iter().map(|name| Column { name, width: 1 })),
         };
-        call(py, timeout, |call| self.0.add_features(node_type, name, columns, dtype, call)).map(|it| it.0)
+        call(py, timeout, |call| self.0.add_features(node_type, name, columns, dtype, call))
+            .map(|it| it.0)
     }
 
-    fn drop_features(&self, py: Python, node_type: &str, name: &str, timeout: Option<f64>) -> PyResult<u64> {
+    fn drop_features(
+        &self,
+        py: Python,
+        node_type: &str,
+        name: &str,
+        timeout: Option<f64>,
+    ) -> PyResult<u64> {
         call(py, timeout, |call| self.0.drop_features(node_type, name, call)).map(|it| it.0)
     }
 
@@ -259,8 +272,18 @@ impl Snapshot {
         self.0.epoch().0
     }
 
-    fn ids(&self, py: Python, table: u32, partition: u32, from: u64, timeout: Option<f64>) -> PyResult<Buffer> {
-        call(py, timeout, |call| self.0.table(TableId(table))?.ids(PartitionId(partition), from, call)).map(Buffer::new)
+    fn ids(
+        &self,
+        py: Python,
+        table: u32,
+        partition: u32,
+        from: u64,
+        timeout: Option<f64>,
+    ) -> PyResult<Buffer> {
+        call(py, timeout, |call| {
+            self.0.table(TableId(table))?.ids(PartitionId(partition), from, call)
+        })
+        .map(Buffer::new)
     }
 
     fn pin(&self, py: Python, name: &str, timeout: Option<f64>) -> PyResult<()> {
@@ -290,7 +313,8 @@ impl Source {
         seed: u64,
         sampling: Sampling,
     ) -> PyResult<Bound<'py, PyDict>> {
-        let (recipe, seeds, times) = (sampling.recipe()?, sampling::seeds(&seeds), times.map(call::ids));
+        let (recipe, seeds, times) =
+            (sampling.recipe()?, sampling::seeds(&seeds), times.map(call::ids));
         let sample = recipe.sample(&seeds, times.as_deref(), seed);
         results::batch(py, call(py, sampling.timeout, |call| self.0.sample_typed(&sample, call))?)
     }
@@ -314,8 +338,11 @@ impl Source {
             })?;
             return results::rows(py, vec![(group, rows.x)], rows.epoch, rows.lag);
         }
-        let subgraphs = times.as_deref().map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, TimeRules::default()));
-        let sample = TypedSample { seeds: vec![(nodes, &ids)], groups, subgraphs, ..Default::default() };
+        let subgraphs = times
+            .as_deref()
+            .map_or(Subgraphs::Disjoint, |it| Subgraphs::AsOf(it, TimeRules::default()));
+        let sample =
+            TypedSample { seeds: vec![(nodes, &ids)], groups, subgraphs, ..Default::default() };
         let batch = call(py, timeout, |call| self.0.sample_typed(&sample, call))?;
         let features = batch.nodes.into_iter().flat_map(|it| it.features).collect();
         results::rows(py, features, batch.epoch, batch.lag)

@@ -40,7 +40,9 @@ impl Loader {
     }
 
     fn ask(&mut self, seeds: Seeds, times: Option<&[u8]>, seed: u64) -> PyResult<()> {
-        self.inner().ask_typed(sampling::seeds(&seeds), times.map(call::ids), seed).map_err(exception)
+        self.inner()
+            .ask_typed(sampling::seeds(&seeds), times.map(call::ids), seed)
+            .map_err(exception)
     }
 
     fn has_reached_limit(&mut self) -> bool {

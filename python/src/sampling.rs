@@ -32,7 +32,11 @@ pub fn seeds(seeds: &Seeds) -> Vec<(TableId, Vec<i64>)> {
 impl Sampling {
     pub fn recipe(&self) -> PyResult<TypedRecipe> {
         Ok(TypedRecipe {
-            fanouts: self.fanouts.iter().map(|(table, own)| (TableId(*table), own.clone())).collect(),
+            fanouts: self
+                .fanouts
+                .iter()
+                .map(|(table, own)| (TableId(*table), own.clone()))
+                .collect(),
             groups: self.groups.iter().copied().map(TableId).collect(),
             induced: self.induced,
             disjoint: self.disjoint,

@@ -81,10 +81,13 @@ pub fn with<T>(
     for it in nodes {
         let (ids, near) = (&it.ids.0[..], &it.near.0[..]);
         let (row_time, row_known_at) = (&it.row_time.0[..], &it.row_known_at.0[..]);
-        let features = Vec::from_iter(it.features.iter().map(|(name, rows)| (&name[..], &rows[..])));
+        let features =
+            Vec::from_iter(it.features.iter().map(|(name, rows)| (&name[..], &rows[..])));
         match (&it.node_type[..], &features[..]) {
             ("", []) => {}
-            ("", &[(Group::DEFAULT, x)]) => write = Write { ids, x, near, row_time, row_known_at, ..write },
+            ("", &[(Group::DEFAULT, x)]) => {
+                write = Write { ids, x, near, row_time, row_known_at, ..write }
+            }
             (node_type, _) => named_nodes.push(WriteNodes {
                 node_type,
                 ids,
@@ -98,10 +101,12 @@ pub fn with<T>(
     }
     for it in edges {
         let [src, dst, time, e_id, known_at, src_near, dst_near] =
-            [&it.src, &it.dst, &it.time, &it.e_id, &it.known_at, &it.src_near, &it.dst_near].map(|it| &it.0[..]);
+            [&it.src, &it.dst, &it.time, &it.e_id, &it.known_at, &it.src_near, &it.dst_near]
+                .map(|it| &it.0[..]);
         let (edge_attr, (source, name, target)) = (&it.edge_attr[..], &it.edge_type);
         if name.is_empty() {
-            write = Write { src, dst, time, edge_attr, e_id, known_at, src_near, dst_near, ..write };
+            write =
+                Write { src, dst, time, edge_attr, e_id, known_at, src_near, dst_near, ..write };
         } else {
             let edge_type = (&source[..], &name[..], &target[..]);
             named_edges.push(WriteEdges { edge_type, src, dst, time, edge_attr, e_id, known_at });

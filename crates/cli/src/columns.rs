@@ -1,5 +1,7 @@
 //! The options of `shoal import` and `shoal ingest` that say how to read their tables.
 
+use std::convert::Infallible;
+
 use shoal_import::source::{Casts, Columns, GroupColumns, Tables};
 
 #[derive(clap::Args)]
@@ -13,7 +15,8 @@ pub struct Args {
     /// is such a column].
     #[arg(long, value_name = "COLUMNS", value_delimiter = ',')]
     features: Vec<String>,
-    /// A named group of features and its columns, as in codes=mcc,bin. Give it once for each group.
+    /// A named group of features and its columns, as in codes=mcc,bin. Give it once for each group. A
+    /// name alone means the column of that name or, in an ingest, the columns that the group was made from.
     #[arg(long, value_name = "NAME=COLUMNS", value_parser = group)]
     group: Vec<GroupColumns>,
     /// The column of the node that each edge starts at.
@@ -63,10 +66,10 @@ impl Args {
     }
 }
 
-fn group(text: &str) -> Result<GroupColumns, &'static str> {
-    let (name, columns) = text.split_once('=').ok_or("write a group as codes=mcc,bin")?;
+fn group(text: &str) -> Result<GroupColumns, Infallible> {
+    let (name, columns) = text.split_once('=').unwrap_or((text, text));
     let columns = columns.split(',').map(str::to_owned).collect();
-    Ok(GroupColumns { name: name.into(), columns, dtype: None })
+    Ok(GroupColumns::new(name, columns))
 }
 
 /// Says which columns are not being read. `title` names the tables' type, if they have one.

@@ -204,12 +204,12 @@ pub fn import_flags(schema: &Schema) -> String {
     flags.into_iter().chain(time_flags).flatten().map(|flag| format!(" --{flag}")).collect()
 }
 
-/// Replaces the ids of nodes in a page by their string ids.
-pub fn with_names(page: &RecordBatch, names: &Names) -> Result<RecordBatch> {
+/// Replaces the ids of nodes in the `named` columns of a page by their string ids.
+pub fn with_names(page: &RecordBatch, named: &[&str], names: &Names) -> Result<RecordBatch> {
     let mut columns = Vec::new();
     for (field, column) in page.schema().fields().iter().zip(page.columns()) {
         let column: ArrayRef = match field.name().as_str() {
-            "id" | "src" | "dst" => {
+            name if named.contains(&name) => {
                 let ids = column.as_primitive::<Int64Type>().values();
                 Arc::new(StringArray::from(names.names(ids, &Call::default())?))
             }

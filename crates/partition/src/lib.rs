@@ -27,6 +27,7 @@ mod budget;
 mod edge_data;
 mod error;
 mod layout;
+mod more_rows;
 mod nodes;
 mod options;
 mod outline;

@@ -15,7 +15,7 @@ use xxhash_rust::xxh3::xxh3_64_with_seed;
 use crate::budget::Budget;
 use crate::scratch::Scratch;
 use crate::source::{Input, NodeRun, Source};
-use crate::{Error, Progress, Result, Step, workers};
+use crate::{Error, Progress, Result, Silent, Step, workers};
 
 /// Every node's id, and a digest of every row.
 pub(crate) struct Nodes {
@@ -38,15 +38,24 @@ pub(crate) struct Nodes {
 impl Nodes {
     pub fn read(input: &Input<'_>, budget: Budget, progress: &dyn Progress) -> Result<Self> {
         progress.begin(Step::ReadNodes, input.size()[0]);
-        let (ids, ends, timed, digests, first_times, versions) = Default::default();
-        let latest_time = Time::MIN;
-        let mut nodes = Self { ids, ends, timed, digests, first_times, versions, latest_time };
+        let mut nodes = Self::empty();
         for of_type in &input.node_types {
             nodes
                 .add_type(of_type.nodes, budget, progress)
                 .map_err(|error| of_type.blame(error))?;
         }
         Ok(nodes)
+    }
+
+    /// The nodes that have rows in one source, as a type of their own.
+    pub fn of_source(source: &dyn Source, budget: Budget) -> Result<Self> {
+        let mut nodes = Self::empty();
+        nodes.add_type(source, budget, &Silent).map(|()| nodes)
+    }
+
+    fn empty() -> Self {
+        let (ids, ends, timed, digests, first_times, versions) = Default::default();
+        Self { ids, ends, timed, digests, first_times, versions, latest_time: Time::MIN }
     }
 
     fn add_type(

@@ -1,8 +1,8 @@
 //! The tables that an input becomes. They follow from its columns, before any row has been read.
 
-use shoal_types::{GraphId, Relation, Repeats, Schema, Timed};
+use shoal_types::{GraphId, Group, Relation, Repeats, Schema, Timed};
 
-use crate::source::{EdgeColumns, Input, RelationInput};
+use crate::source::{EdgeColumns, Features, Input, RelationInput, Source};
 use crate::{Error, Options, Result};
 
 /// A graph's schema, and which part of the input fills which of its tables.
@@ -45,9 +45,12 @@ impl<'a> Outline<'a> {
             let table = schema.add_node_type(of_type.name);
             schema.type_mut(table).names = of_type.nodes.names().map(|names| names.table());
             // A graph without types has an `x` even if that has no columns.
-            for group in
-                of_type.nodes.groups().into_iter().filter(|it| !is_typed || it.row_bytes() > 0)
-            {
+            let groups = Vec::from_iter(of_type.sources().flat_map(Source::groups));
+            let has_x = groups.iter().any(|it| it.name == Group::DEFAULT && it.row_bytes() > 0);
+            let is_kept = |(at, it): &(usize, Features)| {
+                it.row_bytes() > 0 || (*at == 0 && !is_typed && !has_x)
+            };
+            for (_, group) in groups.into_iter().enumerate().filter(is_kept) {
                 schema.add_group(table, &group.name, group.columns, group.dtype);
             }
         }

@@ -2,7 +2,7 @@
 
 use std::path::PathBuf;
 
-use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema};
+use shoal_types::{GraphId, Handle, NodeId, PartitionId, Schema, Time};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 use zerocopy::IntoBytes;
 
@@ -10,6 +10,7 @@ use crate::adjacency::{self, Adjacency};
 use crate::assign::{self, Assignment, Weights};
 use crate::budget::Budget;
 use crate::layout::Layout;
+use crate::more_rows::MoreRows;
 use crate::nodes::Nodes;
 use crate::outline::Outline;
 use crate::scratch::Scratch;
@@ -22,6 +23,8 @@ pub struct Plan<'a> {
     pub(crate) options: &'a Options,
     pub(crate) budget: Budget,
     pub(crate) nodes: Nodes,
+    /// For each type, its further tables of features.
+    pub(crate) more_rows: Vec<Vec<MoreRows>>,
     pub(crate) graph: Adjacency,
     pub(crate) layout: Layout,
     pub(crate) scratch: Scratch,
@@ -46,7 +49,9 @@ impl<'a> Plan<'a> {
         let targets =
             (0..schema.relations.len()).map(|at| &input.node_types[outline.target_of(at)]);
         let lists = targets.map(|it| it.nodes.shape().nodes).chain([nodes]);
-        let lists = lists.filter(|_| input.is_typed()).sum();
+        // A further table has a count for each node, and is sorted by itself first.
+        let more = input.node_types.iter().flat_map(|it| &it.more).map(|it| it.shape().nodes * 9);
+        let lists = lists.filter(|_| input.is_typed()).chain(more).sum();
         let budget =
             Budget::new(options.memory_bytes, [nodes, lists], partitions, assigning_bytes)?;
         if let Partitioner::Given(name) = &options.partitioner {
@@ -62,6 +67,7 @@ impl<'a> Plan<'a> {
         });
         let scratch = Scratch::open(&options.scratch, key)?;
         let (nodes, graph) = sort(&outline, budget, &scratch, progress)?;
+        let more_rows = MoreRows::read(input, &nodes, budget)?;
         let weights = Weights::new(&graph, options, partitions);
         let assignment = match &options.partitioner {
             _ if nodes.ids.is_empty() => Vec::new().into(),
@@ -78,7 +84,9 @@ impl<'a> Plan<'a> {
         let layout = Layout::new(&graph, &nodes, &assignment, partitions)?;
 
         let earliest = [graph.edge_data.earliest_time, nodes.earliest_time()];
-        let latest = [graph.edge_data.latest_time, nodes.latest_time];
+        let latest_row =
+            more_rows.iter().flatten().map(|it| it.latest_time).fold(nodes.latest_time, Time::max);
+        let latest = [graph.edge_data.latest_time, latest_row];
         let timed = schema.timed.map(|it| time_options::complete(it, input, earliest, latest));
         outline.schema.timed = timed.transpose()?;
         outline.schema.communities = layout.communities;
@@ -91,6 +99,7 @@ impl<'a> Plan<'a> {
             options,
             budget,
             nodes,
+            more_rows,
             graph,
             layout,
             scratch,
@@ -104,6 +113,7 @@ impl<'a> Plan<'a> {
         digest.update(format!("{:?}", plan.schema(GraphId::default())).as_bytes());
         digest.update(plan.nodes.ids.as_bytes());
         digest.update(plan.layout.handles.as_bytes());
+        plan.more_rows.iter().flatten().for_each(|it| digest.update(it.digest.as_bytes()));
         plan.graph.digest(&mut digest);
         // A graph that has been loaded with one export must not pass for the empty graph of another.
         let awaited = plan.outline.input.awaited_export();

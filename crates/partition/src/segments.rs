@@ -37,7 +37,16 @@ impl Plan<'_> {
         let of_nodes = schema.node_types.iter().enumerate().map(|(at, of_type)| {
             let versions: usize = members(at).map(|rank| nodes.versions(rank)).sum();
             let rows = of_type.groups.iter().map(|it| it.row_bytes() + size_of::<Time>());
-            let later_rows = (versions - members(at).len()) * rows.sum::<usize>();
+            let further = outline.input.node_types[at].more.iter().zip(&self.more_rows[at]).map(
+                |(source, more)| {
+                    let versions = members(at)
+                        .map(|rank| more.versions[(rank - nodes.of_type(at).start) as usize]);
+                    versions.map(|it| it as usize).sum::<usize>()
+                        * (source.row_bytes() + size_of::<Time>())
+                },
+            );
+            let later_rows =
+                (versions - members(at).len()) * rows.sum::<usize>() + further.sum::<usize>();
             let (count, first) = (members(at).len() as u64, of_type.groups.iter().take(1));
             let others = of_type.groups.iter().skip(1).map(|it| it.row_bytes() as u64 * count);
             let table = first.map(|it| it.table).next().unwrap_or(of_type.table);

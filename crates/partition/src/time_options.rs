@@ -140,8 +140,10 @@ fn refuse_future(rules: &Timed, input: &Input<'_>, latest: Time) -> Result<()> {
         }
     }
     for of_type in &input.node_types {
-        for chunk in 0..of_type.nodes.shape().node_chunks {
-            let read = of_type.nodes.read_nodes(chunk, &mut |run| check(run.place, run.time));
+        let chunks =
+            of_type.sources().flat_map(|it| (0..it.shape().node_chunks).map(move |at| (it, at)));
+        for (source, chunk) in chunks {
+            let read = source.read_nodes(chunk, &mut |run| check(run.place, run.time));
             read.map_err(|error| of_type.blame(error))?;
         }
     }

@@ -16,6 +16,8 @@ use crate::tables;
 
 pub const NODES: &str = "nodes";
 pub const EDGES: &str = "edges";
+/// The file that lists the tables of a graph with types or groups.
+pub const SCHEMA: &str = "graph.toml";
 /// Where the tables are until they are complete.
 const UNFINISHED: &str = "unfinished";
 
@@ -41,7 +43,7 @@ impl Folder {
         let path = fs::canonicalize(out).with_context(cannot)?;
         let folder = Self { unfinished: path.join(UNFINISHED), path, _lock: lock };
         folder.take_back_half_an_export().with_context(cannot)?;
-        for path in [NODES, EDGES, DESCRIPTION].map(|name| out.join(name)) {
+        for path in [NODES, EDGES, DESCRIPTION, SCHEMA].map(|name| out.join(name)) {
             let is_there = exists(&path).with_context(cannot)?;
             ensure!(!is_there, "{} exists: remove it, or choose another --out", path.display());
         }
@@ -57,26 +59,30 @@ impl Folder {
         if has_moved(NODES)? != (false, true) || has_moved(EDGES)? != (true, false) {
             return Ok(());
         }
-        if exists(&self.path.join(DESCRIPTION))? {
-            fs::remove_file(self.path.join(DESCRIPTION))?;
+        for file in [DESCRIPTION, SCHEMA].map(|name| self.path.join(name)) {
+            if exists(&file)? {
+                fs::remove_file(file)?;
+            }
         }
         fs::rename(self.path.join(NODES), self.unfinished.join(NODES))
     }
 
     /// Makes an empty folder for each of the two tables, in place of what a failed export has left.
-    pub fn begin(&self) -> Result<[PathBuf; 2]> {
-        let folders = [NODES, EDGES].map(|table| self.unfinished.join(table));
-        for folder in &folders {
+    /// Returns the folder that holds both.
+    pub fn begin(&self) -> Result<&Path> {
+        for folder in &[NODES, EDGES].map(|table| self.unfinished.join(table)) {
             let _ = fs::remove_dir_all(folder);
             tables::create_folder(folder)?;
         }
-        Ok(folders)
+        Ok(&self.unfinished)
     }
 
     /// Moves the tables into place, with their description.
-    pub fn finish(&self, description: &str) -> Result<()> {
+    pub fn finish(&self, description: &str, schema: Option<&str>) -> Result<()> {
         fs::write(self.unfinished.join(DESCRIPTION), description)?;
-        for name in [NODES, DESCRIPTION, EDGES] {
+        schema.map_or(Ok(()), |text| fs::write(self.unfinished.join(SCHEMA), text))?;
+        let _ = schema.is_none().then(|| fs::remove_file(self.unfinished.join(SCHEMA)));
+        for name in [NODES, DESCRIPTION].into_iter().chain(schema.map(|_| SCHEMA)).chain([EDGES]) {
             sync(&self.unfinished.join(name))?;
             fs::rename(self.unfinished.join(name), self.path.join(name))?;
             sync(&self.path)?;

@@ -3,6 +3,7 @@
 mod collisions;
 mod folder;
 mod table;
+mod typed;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
@@ -10,6 +11,7 @@ use std::time::Duration;
 
 use anyhow::Result;
 use indicatif::{ProgressBar, ProgressStyle};
+use rayon::prelude::*;
 use shoal_client::admin::Admin;
 use shoal_client::{
     At, Call, Client, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
@@ -20,8 +22,9 @@ use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_protocol::status::{EXPORT_PIN_PREFIX, halt_pin};
 
 use self::collisions::Collisions;
-use self::folder::{EDGES, Folder, NODES};
+use self::folder::{EDGES, Folder, NODES, SCHEMA};
 use self::table::Writer;
+use self::typed::{Content, Part};
 use crate::cluster::{Cluster, GraphName};
 use crate::patience::patiently;
 use crate::tables;
@@ -59,7 +62,7 @@ pub struct Args {
     #[command(flatten)]
     graph: GraphName,
     /// The folder to write to. It gets the folders `nodes` and `edges`, and a description in
-    /// `export.json`.
+    /// `export.json`. A graph with types or groups also gets `graph.toml`, for `shoal import --schema`.
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
     /// The epoch to export [default: the newest, with its bookmarks].
@@ -85,6 +88,9 @@ pub fn run(args: Args) -> Result<()> {
     let client = Client::connect(&args.cluster.addresses, options)?;
     let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
 
+    // A group may have been added since the client connected. Without the catalog, none can have been.
+    let schema =
+        client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.schema().clone());
     let pin = Pin::take(&snapshot, &out.path);
     let on_signal = pin.clone();
     ctrlc::set_handler(move || {
@@ -92,12 +98,11 @@ pub fn run(args: Args) -> Result<()> {
         std::process::exit(INTERRUPTED);
     })?;
     let pool = rayon::ThreadPoolBuilder::new().num_threads(args.jobs.get()).build()?;
-    let written = pool.install(|| write(&snapshot, &bookmarks, &out));
+    let written = pool.install(|| write(&snapshot, &schema, &bookmarks, &out));
     let [nodes, edges] = written.inspect_err(|_| pin.release_if_new())?;
     pin.release();
 
-    let (schema, [nodes_at, edges_at]) =
-        (client.schema(), [NODES, EDGES].map(|it| args.out.join(it)));
+    let [nodes_at, edges_at, schema_at] = [NODES, EDGES, SCHEMA].map(|it| args.out.join(it));
     if !schema.directed() {
         println!("The graph is undirected, so an edge's src and dst may be the other way round.");
     }
@@ -114,11 +119,15 @@ pub fn run(args: Args) -> Result<()> {
     };
     let bookmarks =
         is_needed.then(|| format!(" --bookmarks {}", args.out.join(DESCRIPTION).display()));
+    let tables = match typed::is_simple(&schema, snapshot.epoch()) {
+        true => {
+            let flags = tables::import_flags(&schema);
+            format!("--nodes {} --edges {}{flags}", nodes_at.display(), edges_at.display())
+        }
+        false => format!("--schema {}", schema_at.display()),
+    };
     println!(
-        "shoal import --cluster ADDRS --nodes {} --edges {}{}{}{}",
-        nodes_at.display(),
-        edges_at.display(),
-        tables::import_flags(schema),
+        "shoal import --cluster ADDRS {tables}{}{}",
         if nodes == 0 { " --empty" } else { "" },
         bookmarks.unwrap_or_default(),
     );
@@ -225,36 +234,74 @@ impl Pin {
 }
 
 /// Writes the tables and their description, and returns how many rows each has.
-fn write(snapshot: &Snapshot, bookmarks: &Bookmarks, out: &Folder) -> Result<[u64; 2]> {
-    let (schema, folders) = (snapshot.client().schema(), out.begin()?);
+fn write(
+    snapshot: &Snapshot,
+    schema: &Schema,
+    bookmarks: &Bookmarks,
+    out: &Folder,
+) -> Result<[u64; 2]> {
+    let (folder, is_simple) = (out.begin()?, typed::is_simple(schema, snapshot.epoch()));
+    let mut parts = typed::parts(schema, snapshot.epoch());
+    if is_simple {
+        parts.iter_mut().zip([NODES, EDGES]).for_each(|(part, name)| part.path = name.into());
+    }
     let style = ProgressStyle::with_template("{bar:40} {percent}%, {eta} left")?;
-    let bar = ProgressBar::new(2 * Writer::steps(schema)).with_style(style);
+    let steps = parts.iter().filter_map(|it| schema.only(it.table())).map(|it| Writer::steps(&it));
+    let (bar, collisions) =
+        (ProgressBar::new(steps.sum()).with_style(style), Collisions::default());
+    let named = schema.node_types.iter().find(|it| it.names.is_some());
     let names =
-        schema.names().map(|_| snapshot.client().connect_to_names(&Call::default())).transpose()?;
-    let writer =
-        Writer { schema: schema.clone(), names, collisions: Collisions::default(), bar: &bar };
+        named.map(|it| snapshot.client().table(it.table)?.connect_to_names(&Call::default()));
+    let names = names.transpose()?;
     let clock = || Source::Snapshot(snapshot.clone()).clock(&Call::default());
     let clock = schema.timed.map(|_| clock()).transpose()?;
     let earliest = earliest_row_time(schema, clock);
-    let not_too_early = |mut page: NodePage| {
-        page.time.iter_mut().for_each(|time| *time = earliest.max(*time));
-        page
+    let not_too_early = |page: Result<NodePage, Error>| {
+        page.map(|mut page| {
+            page.time.iter_mut().for_each(|time| *time = earliest.max(*time));
+            page
+        })
     };
-    let (nodes, edges) = rayon::join(
-        || writer.write(&folders[0], |it| snapshot.nodes(it).map(|page| page.map(not_too_early))),
-        || writer.write(&folders[1], |it| snapshot.edges(it)),
-    );
-    let (nodes, edges) = (nodes?, edges?);
+    let write_part = |part: &Part<'_>| {
+        let (own, folder) = (snapshot.table(part.table())?, folder.join(&part.path));
+        let columns = match part.content {
+            Content::Nodes(nodes, _) => vec![("id", nodes.table)],
+            Content::Edges(relation) => vec![("src", relation.source), ("dst", relation.target)],
+        };
+        let has_names = |it: &(&str, _)| schema.type_of(it.1).is_some_and(|it| it.names.is_some());
+        let named = columns.into_iter().filter(has_names).map(|it| it.0).collect();
+        let (schema, names) = (own.client().schema().clone(), names.as_ref());
+        let writer = Writer { schema, names, named, collisions: &collisions, bar: &bar };
+        match part.content {
+            Content::Nodes(_, Some(_)) => {
+                writer.write(&folder, |it| own.nodes(it).map(not_too_early))
+            }
+            Content::Nodes(_, None) => {
+                let schema = writer.schema.clone().with_node_type(|it| it.groups.clear());
+                Writer { schema, ..writer }
+                    .write(&folder, |it| typed::bare_nodes(&own, it).map(not_too_early))
+            }
+            Content::Edges(_) => writer.write(&folder, |it| own.edges(it)),
+        }
+    };
+    // Each table sorts in a buffer of its own, so no more than two are written at once.
+    let pairs =
+        parts.chunks(2).map(|pair| pair.par_iter().map(write_part).collect::<Result<Vec<_>>>());
+    let rows = pairs.collect::<Result<Vec<_>>>()?.concat();
     bar.finish_and_clear();
+    let count = |within| {
+        parts.iter().zip(&rows).filter(|it| it.0.path.starts_with(within)).map(|it| it.1).sum()
+    };
+    let [nodes, edges]: [u64; 2] = [NODES, EDGES].map(count);
 
     if schema.timed.is_some_and(|rules| rules.drop_idle) {
-        writer.names.iter().for_each(|names| writer.collisions.note_dropped(names));
+        names.iter().for_each(|names| collisions.note_dropped(names));
     }
-    let colliding = writer.names.map(|names| writer.collisions.in_order(&names)).transpose()?;
+    let colliding = names.map(|names| collisions.in_order(&names)).transpose()?;
     let all = if let Bookmarks::Exact(all) = bookmarks { Some(all) } else { None };
     let parted = all.map(|all| all.iter().partition::<BTreeMap<_, _>, _>(|it| is_proof(it.0)));
     let (writes, bookmarks) = parted.unzip();
-    let about = serde_json::json!({
+    let mut about = serde_json::json!({
         "version": 1, "epoch": snapshot.epoch(), "nodes": nodes, "edges": edges,
         "dim": schema.dim(), "dtype": schema.dtype(), "directed": schema.directed(), "repeats": schema.repeats(),
         "time": schema.timed, "clock": clock, "edge_dim": schema.attr_dim(), "edge_ids": schema.edge_ids(),
@@ -263,7 +310,15 @@ fn write(snapshot: &Snapshot, bookmarks: &Bookmarks, out: &Folder) -> Result<[u6
         "bookmarks": bookmarks, "writes": writes, "colliding_ids": colliding.unwrap_or_default(),
         "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });
-    out.finish(&format!("{about:#}\n"))?;
+    if !is_simple {
+        let tables =
+            parts.iter().zip(rows).map(|(part, rows)| (part.path.clone(), part.describe(rows)));
+        about["tables"] = tables.collect();
+        // `graph.toml` says this of each relation.
+        about["directed"] = serde_json::Value::Null;
+    }
+    let schema_file = (!is_simple).then(|| typed::schema_file(schema, &parts));
+    out.finish(&format!("{about:#}\n"), schema_file.as_deref())?;
     Ok([nodes, edges])
 }
 

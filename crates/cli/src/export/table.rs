@@ -26,11 +26,14 @@ pub trait Page: Sized {
     fn into_batch(self, schema: &Schema) -> Result<RecordBatch>;
 }
 
-/// What both tables of an export are written with.
+/// What a table of an export is written with.
 pub struct Writer<'a> {
+    /// The graph as the table sees it.
     pub schema: Schema,
-    pub names: Option<Names>,
-    pub collisions: Collisions,
+    pub names: Option<&'a Names>,
+    /// The columns that hold string ids.
+    pub named: Vec<&'a str>,
+    pub collisions: &'a Collisions,
     pub bar: &'a ProgressBar,
 }
 
@@ -47,13 +50,14 @@ impl Writer<'_> {
         pages_of: impl Fn(PartitionId) -> Pages + Sync,
     ) -> Result<u64> {
         let (schema, rows) = (&self.schema, AtomicU64::new(0));
+        tables::create_folder(folder)?;
         let partitions = || (0..schema.partitions).par_bridge();
         if schema.timed.is_none() {
             partitions().try_for_each(|number| {
                 let pages = pages_of(PartitionId(number)).map(|page| Ok(page?));
                 self.write_file(folder, number, pages, &rows)
             })?;
-            return Ok(rows.into_inner());
+            return sync(folder).map(|()| rows.into_inner());
         }
         let sorting = || format!("cannot sort the records in {}", folder.display());
         let sorter =
@@ -70,7 +74,7 @@ impl Writer<'_> {
             let pages = pages.map(|records| Ok(P::from_records(&records?, schema)));
             self.write_file(folder, number, pages, &rows)
         })?;
-        Ok(rows.into_inner())
+        sync(folder).map(|()| rows.into_inner())
     }
 
     fn write_file(
@@ -83,8 +87,8 @@ impl Writer<'_> {
         let batches = pages.map(|page| {
             let batch = page?.into_batch(&self.schema)?;
             rows.fetch_add(batch.num_rows() as u64, Ordering::Relaxed);
-            match &self.names {
-                Some(names) => tables::with_names(&batch, names)
+            match self.names.filter(|_| !self.named.is_empty()) {
+                Some(names) => tables::with_names(&batch, &self.named, names)
                     .inspect(|named| self.collisions.note(&batch, named)),
                 None => Ok(batch),
             }

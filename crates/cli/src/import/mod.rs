@@ -186,10 +186,13 @@ impl Args {
 
     fn open(&self, file: Option<&SchemaFile>, origin: Option<&Origin>) -> anyhow::Result<Opened> {
         let Some(file) = file else { return self.source(origin).map(Opened::Plain) };
-        let mut opened = file.open(&self.columns(), &Dtypes(self.dtype.clone()), self.empty)?;
+        anyhow::ensure!(
+            !self.empty || origin.is_none_or(|it| it.nodes == Some(0)) || self.bookmarks.is_none(),
+            "an export with types or groups cannot be ingested with its bookmarks: import it without --empty"
+        );
+        let opened = file.open(&self.columns(), &Dtypes(self.dtype.clone()), self.empty)?;
         for (title, tables) in opened.tables() {
-            columns::report_left_out(tables, Some(&title));
-            origin.filter(|_| self.empty).into_iter().for_each(|it| tables.await_export(it));
+            columns::report_left_out(tables, Some(&title[..]).filter(|it| !it.is_empty()));
         }
         Ok(Opened::Typed(opened))
     }

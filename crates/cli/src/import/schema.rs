@@ -36,6 +36,9 @@ struct Nodes {
     name_bytes: Option<u32>,
     round: Option<bool>,
     fill_nulls: Option<f64>,
+    /// Further tables, with other groups of features for the same nodes.
+    #[serde(default)]
+    more: Vec<Nodes>,
 }
 
 #[derive(Deserialize)]
@@ -111,11 +114,12 @@ impl SchemaFile {
             }
         }
         let nodes = types.into_iter().map(|(name, own)| {
-            let spec = self.nodes(own, shared, dtypes);
-            Ok((name.clone(), spec.with_context(|| format!("the node type {name}"))?))
+            let specs = [own].into_iter().chain(&own.more).map(|it| self.nodes(it, shared, dtypes));
+            let specs = specs.collect::<Result<Vec<_>>>();
+            Ok((name.clone(), specs.with_context(|| format!("the node type {name}"))?))
         });
         let nodes = nodes.collect::<Result<Vec<_>>>()?;
-        dtypes.check(nodes.iter().flat_map(|(_, spec)| &spec.columns.groups))?;
+        dtypes.check(nodes.iter().flat_map(|it| &it.1).flat_map(|it| &it.columns.groups))?;
         let edges = self.contents.edges.iter().map(|own| {
             let window = own.window.as_ref().map(|it| text(it).parse()).transpose();
             let window = window.map_err(|it| anyhow!("the window of {}: {it}", own.r#type[1]))?;
@@ -140,12 +144,8 @@ impl SchemaFile {
                 inherited.extend(shared.features.iter().chain(of_groups).cloned());
             }
             Some(Value::Table(groups)) => {
-                let group = |(name, names): (&String, _)| GroupColumns {
-                    name: name.clone(),
-                    columns: texts(names),
-                    dtype: None,
-                };
-                columns.set_groups(groups.iter().map(group));
+                columns
+                    .set_groups(groups.iter().map(|(name, it)| GroupColumns::new(name, texts(it))));
             }
             Some(names) => columns.features = texts(names),
         }

@@ -10,9 +10,11 @@
 //! The catalog refuses a record whose time is too far from the clock. Any record that it might refuse
 //! is put first in a new write, where it is judged as if it had come alone.
 
-use shoal_client::{Time, Timed, Write};
+use shoal_client::{Time, Timed, Write, WriteEdges, WriteNodes};
+use shoal_types::Group;
 
 use super::input::{NO_HINT, Record};
+use super::target::Target;
 
 /// No further record joins a write of this size.
 const WRITE_BYTES: usize = 1 << 20;
@@ -130,7 +132,58 @@ impl Batch {
         }
     }
 
-    pub fn write(&self) -> Write<'_> {
+    /// Calls `send` with the write of these records to the `target`'s tables.
+    pub fn send<T>(&self, target: &Target, send: impl FnOnce(&Write) -> T) -> T {
+        let whole = self.write();
+        if !target.is_typed() && matches!(target.groups(), [only] if only.name == Group::DEFAULT) {
+            return send(&whole);
+        }
+        let mut matrices = vec![Vec::new(); target.groups().len()];
+        for mut row in self.x.chunks(target.row_bytes().max(1)) {
+            for (matrix, group) in matrices.iter_mut().zip(target.groups()) {
+                matrix.extend(row.split_off(..group.row_bytes()).expect("a row has every group"));
+            }
+        }
+        let features =
+            target.groups().iter().zip(&matrices).map(|(it, rows)| (&it.name[..], &rows[..]));
+        let Write {
+            ids,
+            near,
+            row_time,
+            row_known_at,
+            src,
+            dst,
+            time,
+            edge_attr,
+            e_id,
+            known_at,
+            ..
+        } = whole;
+        let nodes = target.node_type.as_deref().filter(|_| !ids.is_empty()).map(|node_type| {
+            let features = features.collect();
+            WriteNodes { node_type, ids, features, row_time, row_known_at, near, near_type: "" }
+        });
+        let without_rows =
+            Write { ids: &[], x: &[], near: &[], row_time: &[], row_known_at: &[], ..whole };
+        let Some([source, name, end]) = target.edge_type.as_ref().filter(|_| target.is_typed())
+        else {
+            return send(&Write { nodes: nodes.as_slice(), ..without_rows });
+        };
+        let edge_type = (&source[..], &name[..], &end[..]);
+        let edges = &[WriteEdges { edge_type, src, dst, time, edge_attr, e_id, known_at }];
+        let Write { edges_before, create_missing, ids_have_names, .. } = whole;
+        send(&Write {
+            nodes: nodes.as_slice(),
+            edges,
+            edges_before,
+            create_missing,
+            ids_have_names,
+            ..Write::default()
+        })
+    }
+
+    /// The write for a graph that has one table of each kind.
+    fn write(&self) -> Write<'_> {
         let Self { rules, src, dst, ids, x, time, edge_attr, e_id, row_time, .. } = self;
         let is_given = |hints: &[i64]| hints.iter().any(|&hint| hint != NO_HINT);
         let [src_near, dst_near, near] =

@@ -4,8 +4,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use anyhow::{Result, ensure};
-use shoal_client::{Schema, Time};
+use shoal_client::Time;
 use shoal_import::source::{Columns, Source as _, Tables};
+use shoal_types::Group;
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::input::{Record, read_piece};
@@ -13,11 +14,12 @@ use super::names::Registrar;
 use super::order::{self, Order, Piece, Placed};
 use super::progress::{Progress, Start, differs};
 use super::sorted::SortedGroup;
+use super::target::Target;
 use crate::columns;
 
 pub struct Files {
     pub source: Tables,
-    schema: Schema,
+    schema: Target,
     groups: Vec<Placed>,
     /// How many of the groups are not read, since they are wholly written.
     skipped: usize,
@@ -32,7 +34,7 @@ impl Files {
     pub fn open(
         [nodes, edges]: [Option<&str>; 2],
         columns: Columns,
-        schema: Schema,
+        schema: Target,
         (written, saved): (Progress, &Order),
         registrar: Option<Arc<Registrar>>,
     ) -> Result<Self> {
@@ -53,7 +55,10 @@ impl Files {
         // A file's digest must not depend on which of its strings the graph knows.
         if registrar.is_some() {
             let hash = |name: &&str| (xxh3_64(name.as_bytes()) >> 1) as i64;
-            source.look_up_with(Box::new(move |names| Ok(names.iter().map(hash).collect())));
+            source.look_up_with(
+                schema.strings,
+                Box::new(move |names| Ok(names.iter().map(hash).collect())),
+            );
         }
         if take_digests(&source, &schema, &mut groups) {
             // The missing files were renamed or joined, so the input must match from its first record on.
@@ -63,9 +68,10 @@ impl Files {
         }
         let fault = schema.timed.and_then(|_| stop_at_fault(&source, &schema, &mut groups));
         if let Some(registrar) = registrar {
-            source.look_up_with(Box::new(move |names| {
-                registrar.ids(names).map_err(|error| error.to_string())
-            }));
+            source.look_up_with(
+                schema.strings,
+                Box::new(move |names| registrar.ids(names).map_err(|error| error.to_string())),
+            );
         }
         let skipped = count_skipped(&groups, written.records)?;
         Ok(Self { source, schema, groups, skipped, sorted: Vec::new(), fault })
@@ -110,14 +116,20 @@ impl Files {
     }
 }
 
-fn check_widths(source: &Tables, schema: &Schema) -> Result<()> {
+fn check_widths(source: &Tables, schema: &Target) -> Result<()> {
     let shape = source.shape();
-    ensure!(
-        shape.nodes == 0 || shape.dim == schema.dim(),
-        "the rows have {} features, and the graph's {}: name the graph's columns with --features",
-        shape.dim,
-        schema.dim(),
-    );
+    for read in source.groups().iter().filter(|_| shape.nodes > 0) {
+        let own = schema.groups().iter().find(|it| it.name == read.name);
+        let (given, wanted) = (read.columns.dim(), own.map_or(0, |it| it.columns.dim()));
+        let (of, flag) = match read.name.as_str() {
+            Group::DEFAULT => (String::new(), "--features"),
+            name => (format!(" of {name}"), "--group"),
+        };
+        ensure!(
+            given == wanted,
+            "the rows{of} have {given} features, and the graph's {wanted}: name the graph's columns with {flag}",
+        );
+    }
     ensure!(
         shape.edges == 0 || shape.edge_data.attr_dim == schema.attr_dim(),
         "the edges have {} attributes, and the graph's {}: name the graph's columns with --edge-attr",
@@ -129,7 +141,7 @@ fn check_widths(source: &Tables, schema: &Schema) -> Result<()> {
 
 /// Works out the digest of each piece whose file is there. Returns whether a new file begins with the very
 /// records of one that is gone.
-fn take_digests(source: &Tables, schema: &Schema, groups: &mut [Placed]) -> bool {
+fn take_digests(source: &Tables, schema: &Target, groups: &mut [Placed]) -> bool {
     let (mut gone, mut has_returned) = (HashMap::<(u64, Option<u64>), Vec<Piece>>::new(), false);
     for (piece, from) in
         groups.iter_mut().flat_map(|it| it.group.pieces.iter_mut().zip(&it.sources))
@@ -159,7 +171,7 @@ fn take_digests(source: &Tables, schema: &Schema, groups: &mut [Placed]) -> bool
 /// sorting the group fails.
 fn stop_at_fault(
     source: &Tables,
-    schema: &Schema,
+    schema: &Target,
     groups: &mut Vec<Placed>,
 ) -> Option<anyhow::Error> {
     let is_faulty =

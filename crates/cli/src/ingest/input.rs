@@ -1,11 +1,12 @@
 //! An input as a sequence of records, the same every time that it is read.
 
 use anyhow::Result;
-use shoal_client::{Schema, Time};
+use shoal_client::Time;
 use shoal_import::source::{Source, Tables};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::order::{PieceSource, Table};
+use super::target::Target;
 
 /// The value that stands for no placement hint.
 pub const NO_HINT: i64 = -1;
@@ -45,15 +46,18 @@ impl Record {
         xxh3_64_with_seed(bytes, numbers.into_iter().flatten().fold(before, add))
     }
 
-    /// Every node that the record names, and its hints.
-    pub fn nodes(&mut self) -> impl Iterator<Item = &mut i64> {
+    /// Every node and hint that the record names by a string. See [`Target::strings`].
+    pub fn strings(
+        &mut self,
+        [of_rows, of_src, of_dst]: [bool; 3],
+    ) -> impl Iterator<Item = &mut i64> {
         let nodes = match self {
             Self::Edge { src, dst, near: [src_near, dst_near], .. } => {
-                [Some(src), Some(dst), Some(src_near), Some(dst_near)]
+                [of_src.then_some([src, src_near]), of_dst.then_some([dst, dst_near])]
             }
-            Self::Row { id, near, .. } => [Some(id), Some(near), None, None],
+            Self::Row { id, near, .. } => [of_rows.then_some([id, near]), None],
         };
-        nodes.into_iter().flatten()
+        nodes.into_iter().flatten().flatten()
     }
 
     pub fn time(&self) -> Option<Time> {
@@ -74,7 +78,7 @@ impl Record {
 pub fn read_piece(
     source: &Tables,
     piece: &PieceSource,
-    schema: &Schema,
+    schema: &Target,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
     let (Some(file), mut row) = (&piece.file, 0) else { return Ok(()) };

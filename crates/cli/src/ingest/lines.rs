@@ -6,12 +6,13 @@ use std::slice::from_ref;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Deserialize;
 use serde_json::{Map, Number, Value};
-use shoal_client::{Dtype, Schema};
+use shoal_client::Dtype;
 use shoal_import::source::{Casts, Columns, Role, is_same_name};
 use shoal_types::ColumnSet;
 
 use super::input::{NO_HINT, Record};
 use super::names::Registrar;
+use super::target::Target;
 use crate::clock::parse_time;
 
 const MAX_LINE_BYTES: u64 = 16 << 20;
@@ -40,11 +41,11 @@ const FORMS: &str = r#"write {"src": 1, "dst": 2} or {"id": 1, "x": [0.5, ...]}"
 /// The fields of a line that give each of [`Line`]'s, if the user has named them otherwise.
 struct Renames<'a> {
     fields: Vec<(&'static str, Vec<String>)>,
-    schema: &'a Schema,
+    schema: &'a Target,
 }
 
 impl<'a> Renames<'a> {
-    fn new(columns: &Columns, schema: &'a Schema) -> Result<Self> {
+    fn new(columns: &Columns, schema: &'a Target) -> Result<Self> {
         ensure!(
             (columns.edge_attr.is_empty() || schema.attr_dim() > 0)
                 && (columns.edge_id.is_none() || schema.edge_ids()),
@@ -63,7 +64,18 @@ impl<'a> Renames<'a> {
             }
             Ok(role.choose(given, &Vec::from_iter(graph.names()), graph)?)
         };
-        let features = ordered(Role::FEATURES, &columns.features, &schema.group().columns)?;
+        ensure!(
+            schema.groups().len() <= 1,
+            "a line has one group of features: ingest each by itself"
+        );
+        let own = &schema.group().columns;
+        let features = match &columns.groups[..] {
+            [only] if only.columns == [only.name.clone()] && !own.named().is_empty() => {
+                own.names().map(str::to_owned).collect()
+            }
+            [only] => ordered(Role::FEATURES, &only.columns, own)?,
+            _ => ordered(Role::FEATURES, &columns.features, own)?,
+        };
         let attributes =
             ordered(Role::ATTRIBUTES, &columns.edge_attr, &schema.relation().attributes)?;
         let given = [
@@ -129,13 +141,13 @@ fn side_by_side(line: &Map<String, Value>, names: &[String], graph: &ColumnSet) 
 /// Reads one JSON object from each line. Unknown fields and blank lines are skipped.
 pub fn read(
     input: impl Read,
-    schema: &Schema,
+    schema: &Target,
     columns: &Columns,
     registrar: Option<&Registrar>,
     mut each: impl FnMut(Record),
 ) -> Result<()> {
     let (mut input, mut line) = (BufReader::with_capacity(BUFFER_BYTES, input), String::new());
-    let (mut records, mut names) = (Vec::new(), Vec::new());
+    let (mut records, mut names) = (Vec::<Record>::new(), Vec::new());
     let renames = Renames::new(columns, schema)?;
     for number in 1u64.. {
         line.clear();
@@ -153,7 +165,8 @@ pub fn read(
                 continue;
             }
             let ids = registrar.ids(&Vec::from_iter(names.iter().map(String::as_str)))?;
-            for place in records.iter_mut().flat_map(Record::nodes).filter(|it| **it != NO_HINT) {
+            let places = records.iter_mut().flat_map(|it| it.strings(schema.strings));
+            for place in places.filter(|it| **it != NO_HINT) {
                 *place = ids[*place as usize];
             }
             names.clear();
@@ -168,7 +181,7 @@ pub fn read(
 
 /// The record in one line. In a graph with string ids, the strings are appended to `names` and the record
 /// holds their indexes there.
-fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) -> Result<Record> {
+fn record(line: Line, schema: &Target, casts: Casts, names: &mut Vec<String>) -> Result<Record> {
     let time = match (&line.time, schema.timed) {
         (Some(Value::String(text)), Some(timed)) => {
             Some(parse_time(text, timed.unit, casts.round)?)
@@ -176,8 +189,13 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
         (Some(number), Some(_)) => Some(integer("time", Some(number))?),
         (None, _) | (_, None) => None,
     };
-    let mut node = |field: &str, value: Value| match value {
-        Value::String(name) if let Some(table) = schema.names() => {
+    let table_for = |field: &str| {
+        let at =
+            ["src", "dst"].iter().position(|end| field.starts_with(end)).map_or(0, |end| end + 1);
+        schema.names().filter(|_| schema.strings[at])
+    };
+    let mut node = |field: &str, value: Value| match (value, table_for(field)) {
+        (Value::String(name), Some(table)) => {
             let width = table.width as usize;
             ensure!(
                 name.len() <= width,
@@ -187,10 +205,10 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
             names.push(name);
             Ok(names.len() as i64 - 1)
         }
-        _ if schema.names().is_some() => {
+        (value, Some(_)) => {
             bail!("the {field} {value} is not a string, as this graph's ids are")
         }
-        _ => integer(field, Some(&value)),
+        (value, None) => integer(field, Some(&value)),
     };
     match line {
         Line {
@@ -203,6 +221,11 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
             dst_near,
             ..
         } => {
+            ensure!(schema.edge_type.is_some(), "it is an edge: say its type with --edge-type");
+            ensure!(
+                !schema.is_typed() || (&src_near, &dst_near) == (&None, &None),
+                "hints for an edge's ends need a graph without types"
+            );
             ensure!(time.is_some() || schema.timed.is_none(), "the edge has no \"time\"");
             let values = match edge_attr.filter(|_| schema.attr_dim() > 0) {
                 Some(Value::Number(one)) => vec![one],
@@ -219,8 +242,11 @@ fn record(line: Line, schema: &Schema, casts: Casts, names: &mut Vec<String>) ->
             let near = [hint("src_near", src_near)?, hint("dst_near", dst_near)?];
             Ok(Record::Edge { src, dst, time, known_at: None, attr, e_id, near })
         }
-        Line { id: Some(id), x: Some(values), src: None, dst: None, near, .. } => {
-            let x = floats("x", values, schema.dim(), schema.dtype(), casts)?;
+        Line { id: Some(id), x, src: None, dst: None, near, .. }
+            if x.is_some() || schema.groups().is_empty() =>
+        {
+            ensure!(schema.node_type.is_some(), "it is a node: say its type with --node-type");
+            let x = floats("x", x.unwrap_or_default(), schema.dim(), schema.dtype(), casts)?;
             let id = node("id", id)?;
             let near = near.map_or(Ok(NO_HINT), |it| node("near", it))?;
             Ok(Record::Row { id, x, time, near })
@@ -245,6 +271,14 @@ fn floats(
     ensure!(given == dim as usize, "{name} has {given} features, and the graph's rows {dim}");
     let mut bytes = Vec::with_capacity(given * dtype.bytes());
     for number in values {
+        if dtype.is_integer() {
+            let fits = |&it: &i64| dtype == Dtype::Int64 || i32::try_from(it).is_ok();
+            let integer = number.as_i64().filter(fits);
+            let integer =
+                integer.with_context(|| format!("{name} has {number}, which is no {dtype}"))?;
+            bytes.extend_from_slice(&integer.to_le_bytes()[..dtype.bytes()]);
+            continue;
+        }
         let value = number.as_f64().unwrap_or(f64::INFINITY);
         let stored = casts.push_rounded(value, dtype, &mut bytes);
         ensure!(

@@ -15,6 +15,7 @@ mod order;
 mod progress;
 mod saved;
 mod sorted;
+mod target;
 
 use std::sync::Arc;
 use std::sync::mpsc::sync_channel;
@@ -22,21 +23,20 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result, bail, ensure};
 use indicatif::{ProgressBar, ProgressStyle};
-use shoal_client::{
-    Ack, Bookmark, Call, Client, Dtype, Error, Options, Schema, Source, Time, Write,
-};
+use shoal_client::{Ack, Bookmark, Call, Client, Dtype, Error, Options, Source, Time, Write};
 use shoal_import::source::{Columns, Origin, Source as _};
-use shoal_types::format_time;
+use shoal_types::{Group, format_time};
 
 use self::batch::Rules;
 use self::files::Files;
 use self::names::Registrar;
 use self::progress::{Backlog, Progress, Start};
 use self::saved::Saved;
+use self::target::Target;
 use crate::bookmarks::{Bookmarks, Export};
 use crate::cluster::{Cluster, GraphName};
+use crate::columns;
 use crate::patience::{is_passing, patiently};
-use crate::{columns, tables};
 
 /// About how many bytes of the input are read ahead. It is turned into a number of records by assuming
 /// that each is a row.
@@ -91,6 +91,8 @@ pub struct Args {
     #[arg(long)]
     create_missing: bool,
     #[command(flatten)]
+    types: target::Args,
+    #[command(flatten)]
     columns: columns::Args,
     // With these three hints, 27% of a grown graph's edges crossed partitions, and 51% without.
     // They are off because only the feed knows where a node belongs. Give them if it has a column
@@ -118,6 +120,7 @@ pub fn run(args: Args) -> Result<()> {
         forget,
         patience,
         create_missing,
+        types,
         columns,
         near,
         src_near,
@@ -127,17 +130,8 @@ pub fn run(args: Args) -> Result<()> {
     let (patience, options) =
         (patience.into(), Options { graph: graph.name(), ..Options::default() });
     let client = patiently(patience, || Client::connect(&cluster.addresses, options.clone()))?;
-    let connect_to_names = || patiently(patience, || client.connect_to_names(&Call::default()));
-    let names = client.schema().names().map(|_| connect_to_names()).transpose()?;
-    let registrar = names.map(|names| Arc::new(Registrar::new(client.clone(), names, patience)));
-    let mut ingest = Ingest {
-        client,
-        name,
-        patience,
-        registrar: registrar.clone(),
-        is_export: false,
-        rounds_once: false,
-    };
+    let mut ingest =
+        Ingest { client, name, patience, registrar: None, is_export: false, rounds_once: false };
     if count {
         println!("{}", ingest.progress()?.records);
         return Ok(());
@@ -149,13 +143,29 @@ pub fn run(args: Args) -> Result<()> {
         return ingest.sweep(&listed, &Saved::default());
     }
     let named_time = columns.time.clone();
-    let mut columns = for_graph(columns, ingest.client.schema())?;
+    let target = Target::new(ingest.client.schema(), &types, &columns)?;
+    ensure!(
+        nodes.is_none() || target.node_type.is_some(),
+        "say the type of --nodes with --node-type"
+    );
+    ensure!(
+        edges.is_none() || target.edge_type.is_some(),
+        "say the type of --edges with --edge-type"
+    );
+    ensure!(
+        !target.is_typed() || columns.ends_near == [None, None],
+        "--src-near and --dst-near need a graph without types: give the nodes --near"
+    );
+    let registrar = Registrar::connect(&ingest.client, target.strings, patience)?.map(Arc::new);
+    ingest.registrar = registrar.clone();
+    let mut columns = target.complete(columns)?;
     columns.casts.rounds_twice = before.records > 0 && !before.rounds_once;
-    ingest.rounds_once = !columns.casts.rounds_twice && columns.dtype != Some(Dtype::Float32);
+    let is_narrow = |it: &Group| matches!(it.dtype, Dtype::Float16 | Dtype::Bfloat16);
+    ingest.rounds_once = !columns.casts.rounds_twice && target.groups().iter().any(is_narrow);
     let mut files = match (nodes.as_deref(), edges.as_deref()) {
         (None, None) => None,
         (nodes, edges) => {
-            let (schema, written) = (ingest.client.schema().clone(), (before, &saved.order()?));
+            let (schema, written) = (target.clone(), (before, &saved.order()?));
             Some(Files::open([nodes, edges], columns.clone(), schema, written, registrar.clone())?)
         }
     };
@@ -171,7 +181,7 @@ pub fn run(args: Args) -> Result<()> {
 
     let export = edges.as_deref().map(|it| Export::of(nodes.as_deref(), it, None));
     let export = export.transpose()?.flatten();
-    export.iter().try_for_each(|it| it.check_direction(ingest.client.schema().directed()))?;
+    export.iter().try_for_each(|it| it.check_direction(target.directed()))?;
     let has_nodes = nodes.as_deref().map(|it| Origin::of_table(it, "nodes"));
     let has_nodes = has_nodes.transpose()?.flatten().is_some();
     let is_early = !has_nodes && Bookmarks::are_awaited(&ingest.client, patience)?;
@@ -184,16 +194,16 @@ pub fn run(args: Args) -> Result<()> {
     let create_missing = create_missing && !is_early;
     ingest.is_export = files.as_ref().is_some_and(|files| files.source.is_timed_export());
     // The graph of an export may have had a later clock than any of its records.
-    let is_whole = nodes.is_some() && edges.is_some() && ingest.client.schema().timed.is_some();
+    let is_whole = nodes.is_some() && edges.is_some() && target.timed.is_some();
     let last_clock = files.as_ref().filter(|_| is_whole).and_then(|files| files.source.clock());
-    if let Some(files) = files.as_mut().filter(|_| ingest.client.schema().timed.is_some()) {
+    if let Some(files) = files.as_mut().filter(|_| target.timed.is_some()) {
         files.sort(ingest.clock()?)?;
     }
     let order = files.as_ref().map(Files::order);
     let start =
         files.as_ref().map_or(Start { records: after, digest: None, latest: None }, Files::start);
 
-    let schema = ingest.client.schema().clone();
+    let schema = target.clone();
     let rules =
         Rules { timed: schema.timed, create_missing, clock: None, most_records: usize::MAX };
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
@@ -206,7 +216,7 @@ pub fn run(args: Args) -> Result<()> {
         }
     });
     let mut backlog = Backlog::new(arrivals, start, ingest.registrar.clone());
-    let written = ingest.write_all(&mut backlog, before, saved, order.as_deref(), rules);
+    let written = ingest.write_all(&mut backlog, &target, (before, saved), order.as_deref(), rules);
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {
         reader.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))?;
@@ -246,8 +256,8 @@ impl Ingest {
     fn write_all(
         &self,
         backlog: &mut Backlog,
-        mut progress: Progress,
-        mut saved: Saved,
+        target: &Target,
+        (mut progress, mut saved): (Progress, Saved),
         order: Option<&[u8]>,
         mut rules: Rules,
     ) -> Result<Progress> {
@@ -290,7 +300,7 @@ impl Ingest {
             after.last_page = stored.as_ref().map_or(after.last_page, Saved::last_page);
             let switched = stored.as_ref().filter(|_| after.last_page != progress.last_page);
             let listed = switched.map(|_| self.list_pages()).transpose()?;
-            let error = match self.send(&batch.write(), progress, after) {
+            let error = match batch.send(target, |write| self.send(write, progress, after)) {
                 Ok(ack) => {
                     late += ack.clock.map_or(0, |clock| batch.count_late(clock));
                     superseded += ack.superseded;
@@ -390,24 +400,4 @@ impl Ingest {
         patiently(self.patience, || self.client.catch_up(&call))?;
         patiently(self.patience, || Source::Live(self.client.clone()).clock(&call))
     }
-}
-
-/// Completes the user's choice of columns with what the graph needs.
-fn for_graph(mut columns: Columns, schema: &Schema) -> Result<Columns> {
-    ensure!(
-        columns.time.is_none() || schema.timed.is_some(),
-        "this graph was imported without --time, so it cannot keep times"
-    );
-    if let Some(timed) = schema.timed {
-        columns.time.get_or_insert_with(|| tables::TIME.into());
-        columns.time_unit = timed.unit;
-    }
-    if schema.attr_dim() > 0 && columns.edge_attr.is_empty() {
-        columns.edge_attr.push(tables::EDGE_ATTR.into());
-    }
-    if schema.edge_ids() {
-        columns.edge_id.get_or_insert_with(|| tables::EDGE_ID.into());
-    }
-    let of_graph = Some([schema.group().columns.clone(), schema.relation().attributes.clone()]);
-    Ok(Columns { dtype: Some(schema.dtype()), of_graph, ..columns })
 }

@@ -28,6 +28,8 @@ use crate::patience::{may_pass, patiently};
 pub struct Registrar {
     client: Client,
     names: Names,
+    /// See [`Target::strings`](super::target::Target::strings).
+    strings: [bool; 3],
     patience: Duration,
     stand_ins: Mutex<StandIns>,
     is_writing: AtomicBool,
@@ -81,14 +83,18 @@ impl StandIns {
 }
 
 impl Registrar {
-    pub fn new(client: Client, names: Names, patience: Duration) -> Self {
-        Self {
-            client,
-            names,
-            patience,
-            stand_ins: Mutex::default(),
-            is_writing: AtomicBool::new(false),
-        }
+    /// Connects to the graph's string ids, if the input has any `strings`.
+    pub fn connect(
+        client: &Client,
+        strings: [bool; 3],
+        patience: Duration,
+    ) -> Result<Option<Self>, Error> {
+        let named = client.schema().node_types.iter().find(|it| it.names.is_some());
+        let Some(named) = named.filter(|_| strings.contains(&true)) else { return Ok(None) };
+        let of_type = client.table(named.table)?;
+        let names = patiently(patience, || of_type.connect_to_names(&Call::default()))?;
+        let (stand_ins, is_writing) = Default::default();
+        Ok(Some(Self { client: client.clone(), names, strings, patience, stand_ins, is_writing }))
     }
 
     /// The id of each string, or a stand-in for it.
@@ -114,7 +120,7 @@ impl Registrar {
     }
 
     pub fn has_stand_ins(&self, record: &mut Record) -> bool {
-        record.nodes().any(|id| *id < NO_HINT)
+        record.strings(self.strings).any(|id| *id < NO_HINT)
     }
 
     /// Replaces the stand-ins in `records`, retrying while the cluster is unavailable.
@@ -128,7 +134,9 @@ impl Registrar {
     ) -> anyhow::Result<()> {
         let mut records = records.peekable();
         let next = records.peek().and_then(|record| record.time());
-        let places = Vec::from_iter(records.flat_map(Record::nodes).filter(|id| **id < NO_HINT));
+        let places = Vec::from_iter(
+            records.flat_map(|it| it.strings(self.strings)).filter(|id| **id < NO_HINT),
+        );
         let strings = places.iter().map(|id| self.stand_ins.lock().take(**id));
         let strings = strings.collect::<io::Result<Vec<_>>>()?;
         let names = Vec::from_iter(strings.iter().map(String::as_str));

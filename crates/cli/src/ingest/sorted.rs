@@ -7,13 +7,14 @@
 use std::time::SystemTime;
 
 use anyhow::{Context, Result, anyhow, bail};
-use shoal_client::{Schema, Time};
+use shoal_client::Time;
 use shoal_import::source::Tables;
 use shoal_types::{format_span, format_time};
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
 use super::input::{Record, read_piece};
 use super::order::{Placed, Table};
+use super::target::Target;
 use crate::sort::{BUFFER_BYTES, Sorted, Sorter};
 
 /// A record in the scratch file. Its row or its attributes follow.
@@ -35,13 +36,13 @@ struct Head {
 /// The rows and the edges of a group, each in a scratch file.
 pub struct SortedGroup([Sorted; 2]);
 
-fn width(table: Table, schema: &Schema) -> usize {
+fn width(table: Table, schema: &Target) -> usize {
     size_of::<Head>() + if table == Table::Nodes { schema.row_bytes() } else { schema.attr_bytes() }
 }
 
 impl SortedGroup {
     /// Sorts a group, and notes in it where each piece ends. `clock` is the graph's.
-    pub fn new(source: &Tables, schema: &Schema, group: &mut Placed, clock: Time) -> Result<Self> {
+    pub fn new(source: &Tables, schema: &Target, group: &mut Placed, clock: Time) -> Result<Self> {
         let sort = |table| sort(source, schema, group, table);
         let sorted = Self([sort(Table::Nodes)?, sort(Table::Edges)?]);
         let rules = schema.timed.unwrap_or_default();
@@ -89,7 +90,7 @@ impl SortedGroup {
     }
 
     /// Passes on the records in order.
-    pub fn read(&self, schema: &Schema, mut each: impl FnMut(Record)) -> Result<()> {
+    pub fn read(&self, schema: &Target, mut each: impl FnMut(Record)) -> Result<()> {
         self.merge(
             schema,
             |table, Head { known_at, time, nodes: [src, dst], near, e_id, .. }, rest| {
@@ -116,7 +117,7 @@ impl SortedGroup {
 
     fn merge(
         &self,
-        schema: &Schema,
+        schema: &Target,
         mut each: impl FnMut(Table, Head, &[u8]) -> Result<()>,
     ) -> Result<()> {
         let mut tables = [self.0[0].share(0)?.fuse(), self.0[1].share(0)?.fuse()];
@@ -145,7 +146,7 @@ fn rest(pages: &[(Vec<u8>, usize); 2], table: Table) -> &[u8] {
 }
 
 /// Sorts the records of one of a group's tables.
-fn sort(source: &Tables, schema: &Schema, placed: &Placed, table: Table) -> Result<Sorted> {
+fn sort(source: &Tables, schema: &Target, placed: &Placed, table: Table) -> Result<Sorted> {
     let folder = std::env::temp_dir();
     let failed = || {
         anyhow!("cannot sort the records in {}: set TMPDIR to a folder with room", folder.display())

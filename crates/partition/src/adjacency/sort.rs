@@ -114,7 +114,7 @@ pub(crate) fn find_ends(
         ranks[of_type].find(ids, found).err().map(|at| (at, end, ids[at], of_type))
     });
     missing.min().map_or(Ok(()), |(at, end, id, of_type)| {
-        let NodeInput { name, nodes } = input.node_types[of_type];
+        let NodeInput { name, nodes, .. } = input.node_types[of_type];
         let (id, of) = (nodes.format_id(id), if name.is_empty() { "" } else { " of type " });
         let problem = format!("{end} is {id}, which is not among the nodes{of}{name}");
         Err(Error::input(run.place.after(at), problem, "Give that node a row, or drop the edge"))

@@ -23,6 +23,9 @@ pub struct NodeInput<'a> {
     pub name: &'a str,
     /// Only its nodes are read.
     pub nodes: &'a dyn Source,
+    /// Further groups of features, each source with times of its own. A node has zeros before its first row
+    /// in one of them, and a row without a time holds from its node's creation.
+    pub more: Vec<&'a dyn Source>,
 }
 
 /// The edges of one relation.
@@ -63,7 +66,7 @@ impl<'a> Input<'a> {
     /// Adds a type of node.
     #[must_use]
     pub fn with_nodes(mut self, name: &'a str, nodes: &'a dyn Source) -> Self {
-        self.node_types.push(NodeInput { name, nodes });
+        self.node_types.push(NodeInput { name, nodes, more: Vec::new() });
         self
     }
 
@@ -86,7 +89,7 @@ impl<'a> Input<'a> {
 
     /// Formats a node for a message, with its type if it has one.
     pub fn format_node(&self, node_type: usize, id: i64) -> String {
-        let NodeInput { name, nodes } = self.node_types[node_type];
+        let NodeInput { name, nodes, .. } = self.node_types[node_type];
         format!("{} {}", if name.is_empty() { "node" } else { name }, nodes.format_id(id))
     }
 
@@ -108,7 +111,10 @@ impl<'a> Input<'a> {
     }
 
     fn sources(&self) -> impl Iterator<Item = &'a dyn Source> {
-        self.node_types.iter().map(|it| it.nodes).chain(self.relations.iter().map(|it| it.edges))
+        self.node_types
+            .iter()
+            .flat_map(NodeInput::sources)
+            .chain(self.relations.iter().map(|it| it.edges))
     }
 
     /// See [`Source::identity`].
@@ -136,7 +142,12 @@ impl<'a> Input<'a> {
     }
 }
 
-impl NodeInput<'_> {
+impl<'a> NodeInput<'a> {
+    /// Its nodes, and then its further features.
+    pub(crate) fn sources(&self) -> impl Iterator<Item = &'a dyn Source> {
+        [self.nodes].into_iter().chain(self.more.iter().copied())
+    }
+
     /// Makes an error name this type.
     pub(crate) fn blame(&self, error: Error) -> Error {
         error.within(&title_of_nodes(self.name))

@@ -20,7 +20,7 @@ use crate::{Error, Plan, Progress, Result, Step};
 pub(crate) struct Wave<'a> {
     plan: &'a Plan<'a>,
     schema: Schema,
-    /// For each type.
+    /// For each table of nodes.
     nodes: Vec<NodeFiles<'a>>,
     lists: ListFiles<'a>,
     /// If idle nodes are to be dropped, the time of each node's latest row or edge, by type and handle.
@@ -34,16 +34,20 @@ impl<'a> Wave<'a> {
         partitions: &[PartitionId],
         progress: &dyn Progress,
     ) -> Result<Self> {
-        let types = 0..schema.node_types.len();
-        let nodes = types.map(|at| NodeFiles::new(plan, at, partitions));
+        let tables = plan
+            .more_rows
+            .iter()
+            .enumerate()
+            .flat_map(|(at, more)| (0..=more.len()).map(move |it| (at, it)));
+        let nodes = tables.map(|(at, number)| NodeFiles::new(plan, at, number, partitions));
         let (nodes, lists) =
             (nodes.collect::<Result<Vec<_>>>()?, ListFiles::new(plan, partitions)?);
         let (known, activity) = (plan.nodes.ranks(), Activity::new(plan));
         progress
             .begin(Step::Scatter, lists.work() + nodes.iter().map(NodeFiles::work).sum::<u64>());
         lists.scatter(&known, &activity, progress)?;
-        for (files, known) in nodes.iter().zip(&known) {
-            files.scatter(known, &activity, progress)?;
+        for files in &nodes {
+            files.scatter(&known, &activity, progress)?;
         }
         Ok(Self { plan, schema, nodes, lists, activity: activity.finish() })
     }

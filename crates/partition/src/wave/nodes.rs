@@ -1,13 +1,14 @@
-//! Sorts one type's rows and directory entries by partition.
+//! Sorts the rows and the directory entries of one table of nodes by partition.
 
 use std::io;
 
 use shoal_graph::SegmentWriter;
-use shoal_types::{Handle, NodeId, NodeType, PartitionId, Time};
+use shoal_types::{Group, Handle, NodeId, NodeType, PartitionId, Time};
 use zerocopy::{FromBytes, IntoBytes};
 
 use super::activity::Activity;
 use crate::buckets::{Buckets, Records};
+use crate::more_rows::MoreRows;
 use crate::nodes::{self, Ranks};
 use crate::source::Source;
 use crate::spill::Spill;
@@ -24,6 +25,11 @@ pub(super) struct NodeFiles<'a> {
     /// Which type it is.
     at: usize,
     source: &'a dyn Source,
+    /// Set unless it is the type's first table, which says which nodes there are.
+    more: Option<&'a MoreRows>,
+    has_times: bool,
+    /// The groups that it fills.
+    groups: Vec<&'a Group>,
     /// The width of the rows of all its groups, which a record has side by side.
     row_bytes: usize,
     rows: Buckets<'a>,
@@ -32,17 +38,36 @@ pub(super) struct NodeFiles<'a> {
 }
 
 impl<'a> NodeFiles<'a> {
-    pub fn new(plan: &'a Plan<'a>, at: usize, partitions: &[PartitionId]) -> Result<Self> {
+    /// The files for the table with this `number` among those of the type `at`.
+    pub fn new(
+        plan: &'a Plan<'a>,
+        at: usize,
+        number: usize,
+        partitions: &[PartitionId],
+    ) -> Result<Self> {
         let Plan { outline, nodes, layout, budget, scratch, .. } = plan;
-        let (source, members) = (outline.input.node_types[at].nodes, &layout.members[at]);
-        let row_bytes = source.row_bytes();
-        let bytes_each = row_bytes + if nodes.have_times(at) { VERSION_BYTES } else { 0 };
-        let records = move |rank| Records { count: nodes.versions(rank), bytes_each };
-        let dir = scratch.passing(&format!("rows-{at}"));
-        let rows = Buckets::new(dir, members, partitions, budget.buffer_bytes, records)?;
-        let directories =
-            Spill::create(scratch.passing(&format!("directories-{at}")), members.len())?;
-        Ok(Self { plan, at, source, row_bytes, rows, directories })
+        let source =
+            outline.input.node_types[at].sources().nth(number).expect("the type has the table");
+        let (more, members) =
+            (number.checked_sub(1).map(|it| &plan.more_rows[at][it]), &layout.members[at]);
+        let (row_bytes, has_times) =
+            (source.row_bytes(), more.map_or(nodes.have_times(at), |it| it.has_times));
+        let (own, all) = (source.groups(), outline.schema.node_types[at].groups.iter());
+        let is_own = |group: &&Group| match group.row_bytes() {
+            0 => more.is_none(),
+            _ => own.iter().any(|it| it.name == group.name && it.row_bytes() > 0),
+        };
+        let (bytes_each, first) =
+            (row_bytes + if has_times { VERSION_BYTES } else { 0 }, nodes.of_type(at).start);
+        let count = move |rank: u32| {
+            more.map_or(nodes.versions(rank), |it| it.versions[(rank - first) as usize] as usize)
+        };
+        let records = move |rank| Records { count: count(rank), bytes_each };
+        let dir = |name| scratch.passing(&format!("{name}-{at}-{number}"));
+        let rows = Buckets::new(dir("rows"), members, partitions, budget.buffer_bytes, records)?;
+        let (directories, groups) =
+            (Spill::create(dir("directories"), members.len())?, all.filter(is_own).collect());
+        Ok(Self { plan, at, source, more, has_times, groups, row_bytes, rows, directories })
     }
 
     /// How far [`scatter`](Self::scatter) advances the progress.
@@ -56,7 +81,7 @@ impl<'a> NodeFiles<'a> {
 
     pub fn scatter(
         &self,
-        known: &Ranks<'_>,
+        known: &[Ranks<'_>],
         activity: &Activity,
         progress: &dyn Progress,
     ) -> Result<()> {
@@ -71,7 +96,7 @@ impl<'a> NodeFiles<'a> {
             let (rows, directories, ranks, handles, digest) = state;
             self.source.read_nodes(chunk, &mut |run| {
                 *digest = digest.wrapping_add(nodes::digest(&run, row_bytes));
-                known.find(run.ids, ranks).map_err(|_| Error::changed())?;
+                known[self.at].find(run.ids, ranks).map_err(|_| Error::changed())?;
                 handles.clear();
                 handles.extend(ranks.iter().map(|&rank| layout.handles[rank as usize]));
                 for (at, (&id, &handle)) in run.ids.iter().zip(&*handles).enumerate() {
@@ -87,7 +112,10 @@ impl<'a> NodeFiles<'a> {
                         record.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
                     }
                     let shard = owners.shard_of(NodeId(id));
-                    if self.rows.has(shard) && run.time_of(at) == nodes.first_time(ranks[at]) {
+                    if self.more.is_none()
+                        && self.rows.has(shard)
+                        && run.time_of(at) == nodes.first_time(ranks[at])
+                    {
                         let record = directories.room(shard.index(), DIRECTORY_RECORD_BYTES)?;
                         record.extend_from_slice(id.as_bytes());
                         record.extend_from_slice(handle.as_bytes());
@@ -103,7 +131,11 @@ impl<'a> NodeFiles<'a> {
             directories.finish()?;
             digest = digest.wrapping_add(sum);
         }
-        if digest == nodes.digests[self.at] { Ok(()) } else { Err(Error::changed()) }
+        if digest == self.more.map_or(nodes.digests[self.at], |it| it.digest) {
+            Ok(())
+        } else {
+            Err(Error::changed())
+        }
     }
 
     pub fn write_rows(
@@ -114,18 +146,27 @@ impl<'a> NodeFiles<'a> {
         failed: &impl Fn(io::Error) -> Error,
     ) -> Result<()> {
         let (nodes, of_type) = (&self.plan.nodes, self.node_type());
+        let zeros = vec![0; self.row_bytes];
         self.rows.drain(partition, buffer, |rank, records| {
-            let (id, only, mut sorted) =
-                (NodeId(nodes.ids[rank as usize]), [(Time::MIN, records)], Vec::new());
-            if nodes.have_times(self.at) {
+            let (id, created) = (NodeId(nodes.ids[rank as usize]), nodes.first_time(rank));
+            let (only, mut sorted) =
+                ([(created, if records.is_empty() { &zeros } else { records })], Vec::new());
+            if self.has_times {
                 let records = records.chunks_exact(VERSION_BYTES + self.row_bytes);
                 sorted.extend(records.flat_map(Time::read_from_prefix));
                 sorted.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
-                sorted.iter_mut().for_each(|(_, rest)| *rest = &rest[1..]);
+                sorted
+                    .iter_mut()
+                    .for_each(|(time, rest)| (*time, *rest) = (created.max(*time), &rest[1..]));
+                if sorted.first().is_some_and(|first| first.0 > created) {
+                    sorted.insert(0, (created, &zeros));
+                }
             }
             let (versions, mut start) = (if sorted.is_empty() { &only[..] } else { &sorted }, 0);
-            segment.push_node_of(of_type.table, id, versions[0].0).map_err(failed)?;
-            for group in &of_type.groups {
+            if self.more.is_none() {
+                segment.push_node_of(of_type.table, id, created).map_err(failed)?;
+            }
+            for group in &self.groups {
                 let own = start..start + group.row_bytes();
                 let rows = versions.iter().map(|&(time, row)| (time, &row[own.clone()]));
                 segment.push_rows_of(group.table, id, rows).map_err(failed)?;
@@ -141,6 +182,9 @@ impl<'a> NodeFiles<'a> {
         segment: &mut SegmentWriter,
         failed: &impl Fn(io::Error) -> Error,
     ) -> Result<()> {
+        if self.more.is_some() {
+            return Ok(());
+        }
         let mut directory = Vec::new();
         self.directories.read(partition.index(), |mut records| {
             while let Ok((id, rest)) = NodeId::read_from_prefix(records)

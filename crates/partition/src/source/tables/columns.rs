@@ -64,6 +64,15 @@ pub struct GroupColumns {
     pub columns: Vec<String>,
     /// As [`Columns::dtype`].
     pub dtype: Option<Dtype>,
+    /// If the records are for an existing graph, the group's columns there, which they are matched to.
+    pub of_graph: Option<ColumnSet>,
+}
+
+impl GroupColumns {
+    /// A group of a new graph, in its default type.
+    pub fn new(name: &str, columns: Vec<String>) -> Self {
+        Self { name: name.into(), columns, dtype: None, of_graph: None }
+    }
 }
 
 impl Default for Columns {

@@ -7,17 +7,22 @@ use crate::{Error, Result};
 
 /// The features of nodes, or the attributes of edges.
 #[derive(Clone, Copy)]
-pub struct Role {
+pub struct Role<'a> {
     flag: &'static str,
     /// The column of lists that holds whole rows, as an export's does.
-    pub(super) whole: &'static str,
+    pub(super) whole: &'a str,
 }
 
-impl Role {
+impl<'a> Role<'a> {
     /// The features of nodes.
     pub const FEATURES: Self = Self { flag: "--features", whole: "x" };
     /// The attributes of edges.
     pub const ATTRIBUTES: Self = Self { flag: "--edge-attr", whole: "edge_attr" };
+
+    /// The features of a named group.
+    pub(super) fn group(name: &'a str) -> Self {
+        Self { flag: "--group", whole: name }
+    }
 
     /// Whether the user has named no columns but that of whole rows.
     pub fn is_whole(self, given: &[String]) -> bool {
@@ -94,7 +99,10 @@ impl Role {
 /// gives them.
 pub(super) fn names(whole: &str, read: ColumnSet, export: &[Column]) -> ColumnSet {
     match read.named() {
-        [only] if is_same_name(&only.name, whole) => {
+        [only]
+            if is_same_name(&only.name, whole)
+                || (only.name == Role::FEATURES.whole && !export.is_empty()) =>
+        {
             let named = Some(ColumnSet::of(export.to_vec())).filter(|it| it.dim() == read.dim());
             named.unwrap_or_else(|| ColumnSet::unnamed(read.dim()))
         }

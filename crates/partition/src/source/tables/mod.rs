@@ -158,10 +158,12 @@ impl Tables {
     }
 
     /// Treats the input's ids as string ids of an existing graph, which `look_up` turns into integers.
-    pub fn look_up_with(&mut self, look_up: Box<LookUp>) {
+    /// `strings` says whether that holds for the nodes, for `src` and for `dst`.
+    pub fn look_up_with(&mut self, strings: [bool; 3], look_up: Box<LookUp>) {
         let naming = Naming::LookedUp(Arc::from(look_up));
-        self.edges.namings = [naming.clone(), naming.clone()];
-        self.nodes.naming = naming;
+        let [nodes, src, dst] =
+            strings.map(|it| if it { naming.clone() } else { Naming::Integers });
+        (self.nodes.naming, self.edges.namings) = (nodes, [src, dst]);
     }
 
     /// Whether the table of nodes has the column of times.

@@ -5,7 +5,7 @@ use arrow_schema::DataType;
 use shoal_types::{Group, Time};
 
 use super::columns::{Columns, FIRST_ROW, GroupColumns};
-use super::matching::Role;
+use super::matching::{self, Role};
 use super::naming::Naming;
 use super::numbers::{Numbers, side_by_side};
 use super::table::{RUN_BYTES, Table};
@@ -59,18 +59,27 @@ impl NodeTable {
         if let Some([graph, _]) = columns.of_graph.as_ref().filter(|_| table.chunks() > 0) {
             features = Role::FEATURES.choose(&features, &available, graph)?;
         }
-        let is_in_a_group = columns.groups.iter().any(|it| it.columns == [Group::DEFAULT]);
+        // An ingest that names other groups leaves `x` alone.
+        let is_in_a_group =
+            columns.groups.iter().any(|it| it.columns == [Group::DEFAULT] || it.of_graph.is_some());
         if features.is_empty() && table.has(Group::DEFAULT) && !is_in_a_group {
             features.push(Group::DEFAULT.into());
         }
         let x =
-            GroupColumns { name: Group::DEFAULT.into(), columns: features, dtype: columns.dtype };
+            GroupColumns { dtype: columns.dtype, ..GroupColumns::new(Group::DEFAULT, features) };
         let mut groups = Vec::new();
-        for GroupColumns { name, columns: names, dtype } in [&x].into_iter().chain(&columns.groups)
+        for GroupColumns { name, columns: names, dtype, of_graph } in
+            [&x].into_iter().chain(&columns.groups)
         {
+            let (role, graph) =
+                (Role::group(name), of_graph.as_ref().filter(|_| table.chunks() > 0));
+            let names = &graph
+                .map_or_else(|| Ok(names.clone()), |it| role.choose(names, &available, it))?;
             let remedy = "Check the names given to --features";
             let numbers =
                 Numbers::of(&mut table, names, &available, *dtype, columns.casts, remedy)?;
+            let read = matching::names(name, numbers.column_set(), &[]);
+            graph.map_or(Ok(()), |graph| role.check(&read, graph))?;
             groups.push((name.clone(), numbers));
         }
         let (naming, implied, implied_times) = Default::default();

@@ -1,4 +1,4 @@
-//! The tables of a graph with types: one for each relation, and at most one for each type of node.
+//! The tables of a graph with types: one for each relation, and any number for each type of node.
 
 use std::collections::BTreeSet;
 
@@ -24,21 +24,27 @@ pub struct TableSpec {
 
 /// The open tables of a graph with types.
 pub struct TypedTables {
+    /// The type of each table of nodes. Those of one type come together.
     node_types: Vec<String>,
     relations: Vec<([String; 3], RelationOptions)>,
-    /// One for each type of node, and then one for each relation.
+    /// The tables of nodes, and then one for each relation.
     tables: Vec<Tables>,
 }
 
 impl TypedTables {
-    /// Opens all tables. Both ends of each relation must be among `nodes`. `export` is the folder of the
+    /// Opens all tables. Both ends of each relation must be among `nodes`. A type's first table says
+    /// which nodes it has, and any others hold further groups of features. `export` is the folder of the
     /// export that they are of, if any. A graph that `is_empty` gets their columns and none of their rows.
     pub fn open(
-        nodes: Vec<(String, TableSpec)>,
+        nodes: Vec<(String, Vec<TableSpec>)>,
         edges: Vec<([String; 3], TableSpec, RelationOptions)>,
         export: Option<&str>,
         is_empty: bool,
     ) -> Result<Self> {
+        let nodes = nodes
+            .into_iter()
+            .flat_map(|(name, specs)| specs.into_iter().map(move |it| (name.clone(), it)));
+        let nodes = Vec::from_iter(nodes);
         let node_types = Vec::from_iter(nodes.iter().map(|it| it.0.clone()));
         let relations = Vec::from_iter(edges.iter().map(|it| (it.0.clone(), it.2)));
         let titles = Vec::from_iter(node_types.iter().map(|name| title_of_nodes(name)));
@@ -60,12 +66,19 @@ impl TypedTables {
             ));
         }
         let mut opened = Self { node_types, relations, tables };
-        let input = opened.input();
-        let ends = input.relations.iter().map(|relation| input.ends_of(relation));
-        let relations =
-            (opened.node_types.len()..).zip(ends.collect::<Result<Vec<_>>>()?).collect();
-        let node_types = titles.into_iter().enumerate().collect();
+        let (input, names) = (opened.input(), &opened.node_types);
+        let first = |name: &str| names.iter().position(|it| it == name).unwrap_or_default();
+        let ends = input
+            .relations
+            .iter()
+            .map(|it| input.ends_of(it).map(|_| [it.key[0], it.key[2]].map(first)));
+        let relations = (names.len()..).zip(ends.collect::<Result<Vec<_>>>()?).collect();
+        let firsts = Vec::from_iter(names.iter().map(|name| first(name)));
+        let node_types = titles.into_iter().enumerate().filter(|it| firsts[it.0] == it.0).collect();
         Whole { tables: &mut opened.tables, node_types, relations, is_empty }.settle()?;
+        for (at, first) in firsts.into_iter().enumerate() {
+            opened.tables[at].nodes.naming = opened.tables[first].nodes.naming.clone();
+        }
         Ok(opened)
     }
 
@@ -74,7 +87,10 @@ impl TypedTables {
         let (mut input, (nodes, edges)) =
             (Input::default(), self.tables.split_at(self.node_types.len()));
         for (name, tables) in self.node_types.iter().zip(nodes) {
-            input = input.with_nodes(name, tables);
+            match input.node_types.last_mut().filter(|it| it.name == name) {
+                Some(same) => same.more.push(tables),
+                None => input = input.with_nodes(name, tables),
+            }
         }
         for (at, ((key, options), tables)) in self.relations.iter().zip(edges).enumerate() {
             input = input.with_edges(strs(key), tables);
@@ -84,10 +100,10 @@ impl TypedTables {
     }
 
     /// Each table, with what a message calls it.
-    pub fn tables(&mut self) -> impl Iterator<Item = (String, &mut Tables)> {
+    pub fn tables(&self) -> impl Iterator<Item = (String, &Tables)> {
         let nodes = self.node_types.iter().map(|name| title_of_nodes(name));
         let edges = self.relations.iter().map(|(key, _)| title_of_edges(strs(key)));
-        nodes.chain(edges).zip(&mut self.tables)
+        nodes.chain(edges).zip(&self.tables)
     }
 }
 

@@ -1,0 +1,141 @@
+//! The tables of a graph that one ingest writes: some groups of one type of node, and one relation.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use anyhow::{Context, Result, anyhow, ensure};
+use shoal_client::Schema;
+use shoal_import::source::Columns;
+use shoal_types::{Group, NodeType, Relation};
+
+use crate::tables;
+
+#[derive(clap::Args)]
+#[group(skip)]
+#[command(next_help_heading = "Types")]
+pub struct Args {
+    /// In a graph with types, the type of the nodes.
+    #[arg(long, value_name = "TYPE")]
+    node_type: Option<String>,
+    /// In a graph with types, the relation of the edges, as in account,pays,merchant.
+    #[arg(long, value_name = "SRC,NAME,DST")]
+    edge_type: Option<String>,
+}
+
+/// As a schema, it is a graph that has only those tables.
+#[derive(Clone)]
+pub struct Target {
+    schema: Schema,
+    /// The name of the nodes' type. It is `None` if the graph has types, and none was chosen.
+    pub node_type: Option<String>,
+    /// The same for the edges.
+    pub edge_type: Option<[String; 3]>,
+    /// Whether the nodes, the edges' `src` and their `dst` have string ids.
+    pub strings: [bool; 3],
+}
+
+impl Deref for Target {
+    type Target = Schema;
+
+    fn deref(&self) -> &Schema {
+        &self.schema
+    }
+}
+
+impl Target {
+    /// The tables of the `graph` that the user's options mean.
+    pub fn new(graph: &Schema, args: &Args, columns: &Columns) -> Result<Self> {
+        let is_plain = !graph.is_typed();
+        let node_type = args.node_type.as_deref().or(is_plain.then_some(""));
+        let edge_type = args.edge_type.as_deref().or(is_plain.then_some(",,"));
+        ensure!(
+            node_type.or(edge_type).is_some(),
+            "this graph has types: say which the records have with --node-type or --edge-type"
+        );
+        let nodes =
+            node_type.map(|name| graph.type_named(name).map_err(|why| anyhow!(why))).transpose()?;
+        let relation = edge_type.map(|names| relation(graph, names)).transpose()?;
+        ensure!(
+            nodes.is_none() || relation.is_none_or(|it| !it.is_untimed),
+            "these edges have no times, so they cannot be sorted with rows: ingest each under its own --name"
+        );
+        let table = relation.map(|it| it.table).or(nodes.map(|it| it.table));
+        let mut schema =
+            table.and_then(|table| graph.only(table)).expect("the graph has the table");
+        let groups = nodes.map(|it| groups(it, columns)).transpose()?.unwrap_or_default();
+        let own = nodes.unwrap_or(schema.node_type());
+        let ends = [relation.map(|it| it.source), relation.map(|it| it.target)];
+        let types = [
+            nodes,
+            ends[0].and_then(|it| graph.type_of(it)),
+            ends[1].and_then(|it| graph.type_of(it)),
+        ];
+        let names = types.iter().flatten().find_map(|it| it.names);
+        schema.node_types = Arc::new(vec![NodeType { groups, names, ..own.clone() }]);
+        Ok(Self {
+            schema,
+            node_type: node_type.map(str::to_owned),
+            edge_type: relation.map(|it| <[&str; 3]>::from(graph.triple(it)).map(str::to_owned)),
+            strings: types.map(|it| it.is_some_and(|it| it.names.is_some())),
+        })
+    }
+
+    /// The groups of features that a row has, side by side.
+    pub fn groups(&self) -> &[Group] {
+        &self.schema.node_type().groups
+    }
+
+    /// The width of such a row.
+    pub fn row_bytes(&self) -> usize {
+        self.groups().iter().map(Group::row_bytes).sum()
+    }
+
+    /// Completes the user's choice of columns with what the graph needs.
+    pub fn complete(&self, mut columns: Columns) -> Result<Columns> {
+        ensure!(
+            columns.time.is_none() || self.timed.is_some(),
+            "this {} was imported without --time, so it cannot keep times",
+            if self.is_typed() { "relation" } else { "graph" }
+        );
+        if let Some(timed) = self.timed {
+            columns.time.get_or_insert_with(|| tables::TIME.into());
+            columns.time_unit = timed.unit;
+        }
+        if self.attr_dim() > 0 && columns.edge_attr.is_empty() {
+            columns.edge_attr.push(tables::EDGE_ATTR.into());
+        }
+        if self.edge_ids() {
+            columns.edge_id.get_or_insert_with(|| tables::EDGE_ID.into());
+        }
+        let group = |name: &str| self.groups().iter().find(|it| it.name == name);
+        for own in &mut columns.groups {
+            own.dtype = group(&own.name).map(|it| it.dtype);
+            own.of_graph = group(&own.name).map(|it| it.columns.clone());
+        }
+        let x = group(Group::DEFAULT);
+        let features = x.map(|it| it.columns.clone()).unwrap_or_default();
+        let of_graph = Some([features, self.relation().attributes.clone()]);
+        Ok(Columns { dtype: x.map(|it| it.dtype), of_graph, ..columns })
+    }
+}
+
+fn relation<'a>(graph: &'a Schema, names: &str) -> Result<&'a Relation> {
+    let names = <[&str; 3]>::try_from(Vec::from_iter(names.split(','))).ok();
+    let names = names.context("write --edge-type as three names, such as account,pays,merchant")?;
+    let relation = graph.relation_named(names.into()).map_err(|why| anyhow!(why))?;
+    match relation.reverse_of.and_then(|forward| graph.relation_of(forward)) {
+        Some(forward) => {
+            Err(anyhow!("{names:?} is filled by itself: write {:?}", graph.triple(forward)))
+        }
+        None => Ok(relation),
+    }
+}
+
+/// The groups that the columns are for. That is `x`, unless the user has named only others.
+fn groups(nodes: &NodeType, columns: &Columns) -> Result<Vec<Group>> {
+    let has_x = nodes.group_named(Group::DEFAULT).is_ok();
+    let wants_x = !columns.features.is_empty() || (columns.groups.is_empty() && has_x);
+    let names = wants_x.then_some(Group::DEFAULT).into_iter();
+    let names = names.chain(columns.groups.iter().map(|it| it.name.as_str()));
+    names.map(|name| nodes.group_named(name).cloned().map_err(|why| anyhow!(why))).collect()
+}
