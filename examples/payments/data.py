@@ -6,6 +6,8 @@ import numpy as np
 import pandas as pd
 
 FEATURES = ["paid", "received", "mean_amount", "reports"]
+# An integer code, such as a merchant's category or a card's bank, is less than this.
+CODES = 10_000
 
 
 def simulate(seed, cards=5000, merchants=500, days=120):
@@ -15,7 +17,7 @@ def simulate(seed, cards=5000, merchants=500, days=120):
     usual, fame = rng.normal(3.5, 0.6, cards), 1 / np.arange(20, 20 + merchants)
     card = rng.integers(cards, size=count)
     shop = rng.choice(merchants, count, p=fame / fame.sum())
-    honest = {"src": card, "dst": cards + shop, "day": rng.integers(1, days + 1, count)}
+    honest = {"src": card, "dst": shop, "day": rng.integers(1, days + 1, count)}
     honest |= {"log_amount": rng.normal(usual[card], 0.5), "fraud": False}
 
     # Each theft leads to five payments within four days. A merchant launders for about a month.
@@ -23,7 +25,7 @@ def simulate(seed, cards=5000, merchants=500, days=120):
     day += rng.integers(1, 5, len(day))
     launderer = rng.permutation(merchants)[day // 6 + rng.integers(5, size=len(day))]
     shop = np.where(rng.random(len(day)) < 0.7, launderer, rng.integers(merchants, size=len(day)))
-    stolen = {"src": card, "dst": cards + shop, "day": day}
+    stolen = {"src": card, "dst": shop, "day": day}
     stolen |= {"log_amount": rng.normal(usual[card] + 0.7, 0.5), "fraud": True}
     return in_order(pd.concat([pd.DataFrame(honest), pd.DataFrame(stolen)]))
 
@@ -42,18 +44,27 @@ def in_order(payments):
     return payments.sort_values("day", kind="stable", ignore_index=True)
 
 
-def account_rows(payments, report_after):
-    """A row for each account on day 0, and another at the end of each day on which it changed.
+def node_rows(payments, relation, report_after):
+    """The table of each type of node. A node's `code` is made up, and never changes."""
+    paid = payments.assign(id=payments["src"], paid=1, received=0)
+    received = payments.assign(id=payments["dst"], paid=0, received=1)
+    payer, _, payee = relation
+    ends = (
+        {payer: pd.concat([paid, received])} if payer == payee else {payer: paid, payee: received}
+    )
+    tables = {name: daily_rows(own, report_after) for name, own in ends.items()}
+    return {name: rows.assign(code=5000 + rows["id"] % 12) for name, rows in tables.items()}
 
-    A fraudulent payment is reported against both accounts `report_after` days later.
+
+def daily_rows(own, report_after):
+    """A row for each node on day 0, and another at the end of each day on which it changed.
+
+    A fraudulent payment is reported against both of its ends `report_after` days later.
     """
-    paid = payments.assign(id=payments["src"], paid=1)
-    received = payments.assign(id=payments["dst"], received=1)
-    both = pd.concat([paid, received])
-    frauds = both[both["fraud"]]
+    frauds = own[own["fraud"]]
     reports = pd.DataFrame({"id": frauds["id"], "day": frauds["day"] + report_after, "reports": 1})
-    opened = pd.DataFrame({"id": both["id"].unique(), "day": 0})
-    events = pd.concat([opened, both, reports[reports["day"] <= payments["day"].max()]])
+    opened = pd.DataFrame({"id": own["id"].unique(), "day": 0})
+    events = pd.concat([opened, own, reports[reports["day"] <= own["day"].max()]])
     counts = ["paid", "received", "reports"]
     totals = events.groupby(["id", "day"])[[*counts, "log_amount"]].sum().groupby("id").cumsum()
     rows = np.log1p(totals[counts])

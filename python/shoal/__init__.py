@@ -25,7 +25,7 @@ from .errors import (
 )
 from .graph import Graph, Snapshot, connect
 from .history import History
-from .importing import import_graph
+from .importing import import_features, import_graph
 from .loader import Loader
 from .results import Ack, Batch, LoaderBatch, Rows, TypedBatch, TypedLoaderBatch
 
@@ -56,6 +56,7 @@ __all__ = [
     "WriteInDoubt",
     "__version__",
     "connect",
+    "import_features",
     "import_graph",
     "local",
 ]

@@ -8,7 +8,7 @@ import subprocess
 import tempfile
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, TypeAlias, TypeVar
+from typing import Any, NoReturn, TypeAlias, TypeVar
 
 from . import _checks, _command, _schema_file
 from ._schema_file import word
@@ -148,6 +148,15 @@ def import_graph(
         elif line.startswith("warning: "):
             warn(UserWarning(line.removeprefix("warning: ")))
     return connect(addresses, graph=name, token=token, tls_ca=tls_ca)
+
+
+def import_features(addresses: str | Sequence[str], table: Any, **options: Any) -> NoReturn:
+    """Would add a group of features with its past to a live graph, which servers cannot do yet."""
+    raise InvalidArgument(
+        "a live graph cannot take a group of features with its past. To add one that counts from"
+        " now on, call graph.add_features, and then graph.write or `shoal ingest --group`. To give"
+        " it its past, export the graph, and import that with the table: see docs/types.md"
+    )
 
 
 def _names(option: Any) -> list[str]:

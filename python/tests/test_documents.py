@@ -59,7 +59,7 @@ def test_the_guide_from_tables_to_a_model(tmp_path, amlsim):
         run(BIN / "shoal", "down", "--dir", tmp_path / "cluster")
     assert_finds_the_fraud(output)
     accuracies = re.findall(r"accuracy ([\d.]+)", output)
-    assert len(accuracies) == 2
+    assert len(accuracies) == 3
     assert min(map(float, accuracies)) > 0.85
 
 
@@ -74,6 +74,11 @@ def test_the_reference(own_cluster):
 
 def test_string_ids():
     run(sys.executable, "-c", code_blocks("docs/string-ids.md")[0][1])
+
+
+def test_types():
+    blocks = code_blocks("docs/types.md")
+    run(sys.executable, "-c", "".join(code for kind, code in blocks if kind == "python"))
 
 
 def test_the_readme(own_cluster):

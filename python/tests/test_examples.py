@@ -122,18 +122,27 @@ def test_a_model_that_saw_the_future_does_well_in_testing_and_badly_in_service()
     (leaky_test, leaky_service), (honest_test, honest_service) = leaky, honest
     assert leaky_test > honest_test
     assert leaky_service < honest_service
+    assert output.count("'embedding': [") == 2
 
 
 def test_the_scorer_takes_payments_of_new_accounts(start_cluster, monkeypatch):
     monkeypatch.syspath_prepend(ROOT / "examples/payments")
     score_one = runpy.run_path(str(ROOT / "examples/payments/train.py"))["score_one"]
-    nodes, edges = {"id": [1, 2], "x": [3.0, 4.0]}, {"src": [1], "dst": [2], "t": [1], "a": [1.0]}
-    graph = shoal.import_graph(start_cluster(1).address, nodes, edges, time="t", edge_attr="a")
-    graph.write(src=[9], dst=[2], time=5, edge_attr=[1.0], create_missing=True)
+    pays, table = ("card", "pays", "merchant"), {"src": [1], "dst": [2], "t": [1], "a": [1.0]}
+    nodes = {
+        "card": {"id": [1], "x": [3.0], "c": [0]},
+        "merchant": {"id": [2], "x": [4.0], "c": [0]},
+    }
+    options = {"time": "t", "edge_attr": "a", "features": {"x": "x", "codes": "c"}}
+    graph = shoal.import_graph(start_cluster(1).address, nodes, {pays: table}, **options)
+    graph.write(
+        edges={pays: {"src": [9], "dst": [2], "time": 5, "edge_attr": [1.0]}}, create_missing=True
+    )
 
-    def model(x, edge_index, edge_attr, pair, amount):
-        return 10 * x[pair[0]] + x[pair[1]]
+    def model(payer, payee, amount):
+        return 10 * payer[0, 0] + payee[0, 0]
 
+    model.encode = lambda data: data.x_dict
     pairs = [(1, 2), (9, 2), (1, 8), (8, 9), (8, 8)]
     payments = [SimpleNamespace(src=src, dst=dst, day=5, log_amount=1.0) for src, dst in pairs]
     assert [score_one(model, graph, it) for it in payments] == [34, 4, 30, 0, 0]

@@ -69,7 +69,7 @@ def test_state_transform_and_harmless_arguments(graph):
         {"time_attr": "t"},
         {"input_time": torch.zeros(2)},
         {"weight_attr": "amount"},
-        {"subgraph_type": "induced"},
+        {"subgraph_type": "indirect"},
         {"batch_sampler": [[0]]},
         {"bath_size": 2},
         {"rank": 1},

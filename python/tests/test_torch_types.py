@@ -55,10 +55,13 @@ def test_batches_are_hetero_data(typed):
         own, seeds = data["account"], data["account"].n_id[: data["account"].batch_size]
         assert (type(data), data.input_type, data.epoch) == (HeteroData, "account", 1)
         assert (data.node_types, data.edge_types) == (typed.node_types, typed.edge_types)
-        assert torch.equal(own.y, (seeds - 10) * 2) and torch.equal(seeds, ids[own.input_id])
+        assert torch.equal(own.y, (seeds - 10) * 2)
+        assert torch.equal(seeds, ids[own.input_id])
         assert torch.equal(own.codes[:, 0], own.n_id + LARGE)
         assert set(data.x_dict) == {"account", "merchant"}
-        assert edges_of(typed, data.apply(torch.Tensor.numpy), PAID) == listed(PAID, set(seeds.tolist()))
+        assert edges_of(typed, data.apply(torch.Tensor.numpy), PAID) == listed(
+            PAID, set(seeds.tolist())
+        )
 
 
 @pytest.mark.parametrize("subgraph_type", ["directional", "bidirectional", "induced"])
@@ -66,13 +69,19 @@ def test_a_model_gives_the_same_as_on_the_whole_graph(papers, subgraph_type):
     data, graph = papers
     model = to_hetero(GraphSAGE(-1, 8, num_layers=2, aggr="max"), data.metadata())
     whole = model(data.x_dict, data.edge_index_dict)["paper"]
-    loader = NeighborLoader(data, [-1, -1], "paper", graph=graph, batch_size=16, subgraph_type=subgraph_type)
+    loader = NeighborLoader(
+        data, [-1, -1], "paper", graph=graph, batch_size=16, subgraph_type=subgraph_type
+    )
     for batch in loader:
         seeds = batch["paper"].y[: batch["paper"].batch_size]
         assert batch.title == "papers"
         if subgraph_type == "bidirectional":
-            pairs = [set(map(tuple, it.T.tolist())) for it in (batch[WRITES].edge_index, batch[WRITTEN].edge_index.flip(0))]
-            assert pairs[0] == pairs[1] and "rank" not in batch[WRITES]
+            pairs = [
+                set(map(tuple, it.T.tolist()))
+                for it in (batch[WRITES].edge_index, batch[WRITTEN].edge_index.flip(0))
+            ]
+            assert pairs[0] == pairs[1]
+            assert "rank" not in batch[WRITES]
             continue
         out = model(batch.x_dict, batch.edge_index_dict)["paper"]
         assert torch.allclose(out[: len(seeds)], whole[seeds], atol=1e-6)
@@ -90,12 +99,19 @@ def test_another_hetero_data_is_refused(papers):
 
 @pytest.mark.parametrize("has_times", [False, True])
 def test_each_end_of_a_negative_is_drawn_from_its_own_type(typed, has_times):
-    pairs, times = np.stack([PAYMENTS["src"], PAYMENTS["dst"]]), PAYMENTS["ts"] if has_times else None
+    pairs, times = (
+        np.stack([PAYMENTS["src"], PAYMENTS["dst"]]),
+        PAYMENTS["ts"] if has_times else None,
+    )
     options = {"edge_label_index": (PAYS, pairs), "edge_label_time": times, "batch_size": 300}
     (data,) = LinkNeighborLoader(typed, [3], neg_sampling_ratio=1.0, **options)
-    src, dst = (data[end].n_id[places] for end, places in zip(PAYS[::2], data[PAYS].edge_label_index, strict=True))
+    src, dst = (
+        data[end].n_id[places]
+        for end, places in zip(PAYS[::2], data[PAYS].edge_label_index, strict=True)
+    )
     assert np.array_equal([src[:300], dst[:300]], pairs)
-    assert src[300:].max() > 50 and set(dst[300:].tolist()) == set(range(20))
+    assert src[300:].max() > 50
+    assert set(dst[300:].tolist()) == set(range(20))
     assert data[PAYS].edge_label.tolist() == [1] * 300 + [0] * 300
     if has_times:
         of_edges = data["account"].batch[data[PAID].edge_index[1]]
@@ -125,9 +141,14 @@ def test_the_remote_backend(typed, num_workers):
     (data,) = NodeLoader(stores, sampler, ("account", torch.tensor([3, 8, 3])), **options)
     assert (data["account"].codes[:3, 1].tolist(), data["account"].epoch) == ([-3, -8, -3], 1)
     assert np.array_equal(data["merchant"].x, MERCHANTS["x"][data["merchant"].n_id])
-    assert edges_of(typed, data.apply(torch.Tensor.numpy), PAID) == listed(PAID, {3, 8}) + listed(PAID, {3})
+    assert edges_of(typed, data.apply(torch.Tensor.numpy), PAID) == listed(PAID, {3, 8}) + listed(
+        PAID, {3}
+    )
 
     pairs = (PAYS, torch.tensor([[7], [9]]))
     (data,) = LinkLoader(stores, sampler, pairs, neg_sampling_ratio=1.0, **options)
     src, dst = data[PAYS].edge_label_index
-    assert (data["account"].n_id[src].tolist(), data["merchant"].n_id[dst].tolist()) == ([7, 1], [9, 2])
+    assert (data["account"].n_id[src].tolist(), data["merchant"].n_id[dst].tolist()) == (
+        [7, 1],
+        [9, 2],
+    )

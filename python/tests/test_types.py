@@ -66,6 +66,12 @@ def test_the_schema(typed):
     assert (typed.num_nodes, typed.num_edges) == (60 + 20 + 9, 300 + 40 + 51)
 
 
+def test_the_status_counts_each_table(address, typed):
+    printed = command(address, typed, "status")
+    assert "account: 60 nodes, x of 2 float32, codes of 2 int64" in printed
+    assert all(it in printed for it in ("device: 9 nodes", "account knows account: 51 edges"))
+
+
 def test_each_node_is_expanded_once_along_every_relation(typed):
     batch = typed.sample(("account", [3, 41]), [-1, -1], features=["x", "codes"])
     assert batch["account"].n_id[:2].tolist() == [3, 41]
@@ -93,7 +99,10 @@ def test_fanouts_by_relation_and_reads_as_of_a_time(typed):
 
 def test_features_and_degrees(typed):
     rows = typed.features(("account", [5, 5, 1]), features=["codes", "x"], dtype="float16")
-    assert (rows.x.dtype, rows.features["codes"][:, 0].tolist()) == (np.float16, [LARGE + 5, LARGE + 5, LARGE + 1])
+    assert (rows.x.dtype, rows.features["codes"][:, 0].tolist()) == (
+        np.float16,
+        [LARGE + 5, LARGE + 5, LARGE + 1],
+    )
     assert typed.features(("account", [1]), features="codes").x is None
     assert np.array_equal(typed.features(("merchant", [1])).x, MERCHANTS["x"][[1]])
     assert np.array_equal(typed.degree(("merchant", range(20)), PAYS), np.bincount(PAYMENTS["dst"]))
@@ -109,12 +118,17 @@ def test_an_induced_subgraph_has_every_edge_among_its_nodes(typed):
 
 
 def test_the_loader_repeats_seeds_and_survives_a_pickle(typed):
-    loader = shoal.Loader(typed, [-1], ("account", [3, 8, 3]), batch_size=3, locality=True, features=["codes"])
+    loader = shoal.Loader(
+        typed, [-1], ("account", [3, 8, 3]), batch_size=3, locality=True, features=["codes"]
+    )
     (batch,) = pickle.loads(pickle.dumps(loader))
     assert batch["account"].features["codes"][:3, 1].tolist() == [-3, -8, -3]
     for key in (PAID, USED, KNOWS, KNOWN):
         assert edges_of(typed, batch, key) == listed(key, {3, 8}) + listed(key, {3})
-    seeds = [batch["device"].n_id[: batch.batch_size] for batch in shoal.Loader(typed, [], "device", batch_size=4)]
+    seeds = [
+        batch["device"].n_id[: batch.batch_size]
+        for batch in shoal.Loader(typed, [], "device", batch_size=4)
+    ]
     assert len(np.unique(np.concatenate(seeds))) == 9
 
 
@@ -130,8 +144,14 @@ def test_one_write_has_every_type(own):
     )
     batch = own.sample(("account", [99]), [-1], features=["x", "codes"])
     assert batch.epoch >= ack.epoch
-    assert (edges_of(own, batch, PAID), edges_of(own, batch, USED)) == ({(99, 99): 1}, {("tablet", 99): 1})
-    assert (batch["account"].features["codes"].tolist(), batch["merchant"].x.tolist()) == ([[0, 0]], [[0, 0, 0]])
+    assert (edges_of(own, batch, PAID), edges_of(own, batch, USED)) == (
+        {(99, 99): 1},
+        {("tablet", 99): 1},
+    )
+    assert (batch["account"].features["codes"].tolist(), batch["merchant"].x.tolist()) == (
+        [[0, 0]],
+        [[0, 0, 0]],
+    )
     assert (own.horizon[PAID], own.horizon[USES]) == (400, None)
 
 
@@ -145,10 +165,16 @@ MISTAKES = {
     "counted at 'merchant'": lambda g: g.degree(("account", [1]), PAYS),
     "pass ids within nodes": lambda g: g.write(ids=[1], x=ROW),
     r"x of merchant .* float16": lambda g: g.write(nodes={"merchant": {"ids": [1], "x": ROW}}),
-    r"codes of account .* \(1, 2\)": lambda g: g.write(nodes={"account": {"ids": [1], "features": {"codes": [[1]]}}}),
+    r"codes of account .* \(1, 2\)": lambda g: g.write(
+        nodes={"account": {"ids": [1], "features": {"codes": [[1]]}}}
+    ),
     "has 'amount'": lambda g: g.write(edges={PAYS: {"src": [1], "dst": [1], "amount": [1]}}),
-    "write .'account', 'uses', 'device'": lambda g: g.write(edges={USED: {"src": ["phone-1"], "dst": [1]}}),
-    "is backwards": lambda g: g.write(nodes={"account": {"ids": [1], "x": ROW}}, edges={USES[::-1]: {}}),
+    "write .'account', 'uses', 'device'": lambda g: g.write(
+        edges={USED: {"src": ["phone-1"], "dst": [1]}}
+    ),
+    "is backwards": lambda g: g.write(
+        nodes={"account": {"ids": [1], "x": ROW}}, edges={USES[::-1]: {}}
+    ),
 }
 
 
@@ -159,21 +185,32 @@ def test_a_mistake_is_named_and_writes_nothing(typed):
     with pytest.raises(shoal.UnknownNode, match='no device "laptop"'):
         typed.sample(("device", ["laptop"]), [1])
     with pytest.raises(shoal.UnknownNode, match="merchant"):
-        typed.write(edges={PAYS: {"src": [1], "dst": [41], "time": 1300, "edge_attr": [1], "e_id": [1]}})
+        typed.write(
+            edges={PAYS: {"src": [1], "dst": [41], "time": 1300, "edge_attr": [1], "e_id": [1]}}
+        )
     assert typed.snapshot().epoch == 1
 
 
 @pytest.mark.parametrize(
     ("message", "change"),
     [
-        ("relation .account, pays, merchant., row 1: dst is 30.* type merchant", {"edges": {PAYS: {"src": [1, 1], "dst": [1, 30]}}}),
-        ("node type merchant, row 1: node 1 is listed twice", {"nodes": {"merchant": {"id": [1, 1]}}}),
+        (
+            "relation .account, pays, merchant., row 1: dst is 30.* type merchant",
+            {"edges": {PAYS: {"src": [1, 1], "dst": [1, 30]}}},
+        ),
+        (
+            "node type merchant, row 1: node 1 is listed twice",
+            {"nodes": {"merchant": {"id": [1, 1]}}},
+        ),
         ("the column when: no table has it", {"time": "when"}),
         ("no column when", {"time": {"account": "when"}}),
         ("edge_id names 'pays'", {"edge_id": {"pays": "txn"}}),
         ("the edges have no times", {"window": {PAYS: 5}}),
         ("two edge types", {"edges": {PAID: {"src": [1], "dst": [1]}}}),
-        (f"mcc is {LARGE}, which int32", {"features": {"codes": ["mcc"]}, "dtype": {"codes": "int32"}}),
+        (
+            f"mcc is {LARGE}, which int32",
+            {"features": {"codes": ["mcc"]}, "dtype": {"codes": "int32"}},
+        ),
         ("age is 0.*, which int64", {"features": {"codes": ["age"]}, "dtype": {"codes": np.int64}}),
         ("no group", {"dtype": {"risk": "int64"}}),
     ],
@@ -186,15 +223,20 @@ def test_a_bad_import_names_its_table(address, message, change):
 
 
 def test_a_schema_file_with_empty_tables_and_strings_that_two_types_share(address, tmp_path):
-    files = {"cards": "number,limit\nc1,5\nshared,6\n", "swipes": "card,shop\nc1,shared\nc1,shared\n"}
+    files = {
+        "cards": "number,limit\nc1,5\nshared,6\n",
+        "swipes": "card,shop\nc1,shared\nc1,shared\n",
+    }
     for name, text in (files | {"refunds": "src,dst\n"}).items():
         (tmp_path / f"{name}.csv").write_text(text)
     (tmp_path / "graph.toml").write_text("""
         partitions = 2
         features = ["limit"]
         nodes.card = {path = "cards.csv", id = "number"}
+        src = "card"
+        dst = "shop"
         edges = [
-          {type = ["card", "at", "shop"], path = "swipes.csv", src = "card", dst = "shop", repeats = "merge"},
+          {type = ["card", "at", "shop"], path = "swipes.csv", repeats = "merge"},
           {type = ["shop", "refunds", "card"], path = "refunds.csv", directed = true},
         ]""")
     printed = command(address, "cards", "import", "--schema", tmp_path / "graph.toml")
@@ -214,22 +256,32 @@ def test_a_schema_file_with_empty_tables_and_strings_that_two_types_share(addres
 def test_groups_come_and_go_on_a_live_graph(address):
     name, features = next(NAMES), {"x": ["age"], "codes": ["mcc", "bin"]}
     edges = {"src": [1], "dst": [2]}
-    graph = shoal.import_graph(address, ACCOUNTS, edges, name=name, features=features, dtype={"codes": "int64"})
+    graph = shoal.import_graph(
+        address, ACCOUNTS, edges, name=name, features=features, dtype={"codes": "int64"}
+    )
     other, before = shoal.connect(address, graph=name, timeout=60), graph.snapshot()
     graph.add_features("embedding", dim=2, dtype="float16")
     ack = graph.write(ids=[1], features={"embedding": np.float16([[1, 2]])})
     other._client.advance_to(ack.epoch)
     batch = other.sample([1], [-1], features=["x", "embedding"])
-    assert (batch.features["embedding"].tolist(), batch.x[0, 0]) == ([[1, 2], [0, 0]], ACCOUNTS["age"][1])
+    assert (batch.features["embedding"].tolist(), batch.x[0, 0]) == (
+        [[1, 2], [0, 0]],
+        ACCOUNTS["age"][1],
+    )
     assert list(other.sample([1], [-1]).features) == ["x"]
-    assert (other.feature_names, before.feature_names) == (features | {"embedding": ["embedding"]}, features)
+    assert (other.feature_names, before.feature_names) == (
+        features | {"embedding": ["embedding"]},
+        features,
+    )
 
     pinned = graph.snapshot()
     graph.drop_features("embedding")
     for reader in (graph, before):
         with pytest.raises(shoal.InvalidArgument, match="embedding"):
             reader.features([1], features=["embedding"])
-    other._client.advance_to(graph.add_features("embedding", columns=["u", "v", "w"], dtype="int32"))
+    other._client.advance_to(
+        graph.add_features("embedding", columns=["u", "v", "w"], dtype="int32")
+    )
     assert other.features([1], features="embedding").features["embedding"].tolist() == [[0, 0, 0]]
     assert pinned.features([1], features="embedding").features["embedding"].tolist() == [[1, 2]]
 
@@ -242,8 +294,12 @@ def exported_and_imported(address, graph, folder):
 
 def test_an_export_imports_to_the_same_batches(address, typed, tmp_path):
     copy = exported_and_imported(address, typed, tmp_path)
-    batches = [it.sample(("account", range(9)), [2, 2], 5, features=["x", "codes"]) for it in (typed, copy)]
-    assert [it.tobytes() for it in batches[0]._arrays()] == [it.tobytes() for it in batches[1]._arrays()]
+    batches = [
+        it.sample(("account", range(9)), [2, 2], 5, features=["x", "codes"]) for it in (typed, copy)
+    ]
+    assert [it.tobytes() for it in batches[0]._arrays()] == [
+        it.tobytes() for it in batches[1]._arrays()
+    ]
     payments = pd.read_parquet(tmp_path / "edges/account.pays.merchant").sort_values("e_id")
     assert np.array_equal(payments[["src", "dst"]].T, [PAYMENTS["src"], PAYMENTS["dst"]])
 
@@ -251,35 +307,65 @@ def test_an_export_imports_to_the_same_batches(address, typed, tmp_path):
 def test_an_export_keeps_what_was_written_with_each_groups_own_times(address, own, tmp_path):
     own.add_features("risk", columns=["high", "low"], node_type="device")
     for time, value in [(1350, 1), (1360, 2)]:
-        risk = {"ids": ["phone-1", "watch"], "features": {"risk": [[value, 0]] * 2}, "row_time": time}
+        risk = {
+            "ids": ["phone-1", "watch"],
+            "features": {"risk": [[value, 0]] * 2},
+            "row_time": time,
+        }
         codes = {"ids": [1], "features": {"codes": [[LARGE, value]]}, "row_time": time + 5}
-        own.write(nodes={"device": risk, "account": codes}, edges={USES: {"src": [1], "dst": ["watch"]}})
+        own.write(
+            nodes={"device": risk, "account": codes}, edges={USES: {"src": [1], "dst": ["watch"]}}
+        )
     copy = exported_and_imported(address, own, tmp_path)
     assert everything(copy) == everything(own)
     times = [1349, 1350, 1355, 1360, 1365]
     for nodes, group in [(("device", ["phone-1"] * 5), "risk"), (("account", [1] * 5), "codes")]:
-        past = [it.features(nodes, features=group, input_time=times).features[group] for it in (own, copy)]
-        assert np.array_equal(*past) and len(np.unique(past[0], axis=0)) == 3
+        past = [
+            it.features(nodes, features=group, input_time=times).features[group]
+            for it in (own, copy)
+        ]
+        assert np.array_equal(*past)
+        assert len(np.unique(past[0], axis=0)) == 3
     assert copy.created(("device", ["watch"])) == own.created(("device", ["watch"]))
 
 
 def test_a_graph_without_types_exports_its_groups(address, tmp_path):
     edges, features = {"src": [1, 2], "dst": [2, 1]}, {"codes": ["mcc"]}
-    graph = shoal.import_graph(address, ACCOUNTS, edges, name=next(NAMES), features=features, dtype={"codes": "int64"}, directed=False)
+    graph = shoal.import_graph(
+        address,
+        ACCOUNTS,
+        edges,
+        name=next(NAMES),
+        features=features,
+        dtype={"codes": "int64"},
+        directed=False,
+    )
     graph.add_features("embedding", 1)
     graph.write(ids=[2, 70], features={"embedding": [[0.5], [1.5]]})
     copy = exported_and_imported(address, graph, tmp_path)
     assert (copy.node_types, copy.directed, copy.feature_names) == ([], False, graph.feature_names)
     batch = copy.sample([1, 70], [-1], features=["codes", "embedding"])
     assert batch.edge_index.tolist() == [[2, 2], [0, 0]]
-    assert [it[:, 0].tolist() for it in batch.features.values()] == [[LARGE + 1, 0, LARGE + 2], [0, 1.5, 0.5]]
+    assert [it[:, 0].tolist() for it in batch.features.values()] == [
+        [LARGE + 1, 0, LARGE + 2],
+        [0, 1.5, 0.5],
+    ]
 
 
 def test_an_ingest_names_its_types_and_matches_groups_by_name(address, own, tmp_path):
     (tmp_path / "nodes.csv").write_text(f"bin,ts,spend,id,mcc,age\n4,1310,2,77,{LARGE},1\n")
     (tmp_path / "edges.csv").write_text("src,dst,ts,amount,e_id\n77,2,1311,9,5\n")
     files = ["--nodes", tmp_path / "nodes.csv", "--edges", tmp_path / "edges.csv", "--time", "ts"]
-    types = ["--node-type", "account", "--edge-type", ",".join(PAYS), "--group", "x", "--group", "codes"]
+    types = [
+        "--node-type",
+        "account",
+        "--edge-type",
+        ",".join(PAYS),
+        "--group",
+        "x",
+        "--group",
+        "codes",
+    ]
     for _ in range(2):
         command(address, own, "ingest", "--name", "day", *files, *types)
     lines = ["ingest", "--name", "logins", "--edge-type", ",".join(USES), "--create-missing"]
@@ -293,6 +379,9 @@ def test_an_ingest_names_its_types_and_matches_groups_by_name(address, own, tmp_
     assert batch["account"].x.tolist() == [[1, 2], [ACCOUNTS["age"][2], 0.5]]
     assert (own.degree(("account", [77]), PAID), batch[PAID].edge_attr[0]) == (1, 9)
     assert ("watch", 77) in edges_of(own, batch, USED)
-    for message, wrong in [("--node-type", []), ("backwards", ["--edge-type", "device,uses,account"])]:
+    for message, wrong in [
+        ("--node-type", []),
+        ("backwards", ["--edge-type", "device,uses,account"]),
+    ]:
         with pytest.raises(AssertionError, match=message):
             command(address, own, "ingest", "--name", "wrong", *wrong, stdin=subprocess.DEVNULL)

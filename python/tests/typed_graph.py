@@ -48,7 +48,9 @@ def ids_of(graph, batch, node_type):
 def edges_of(graph, batch, key):
     """How often a batch has each pair of ends in one relation."""
     src, dst = np.asarray(batch[key].edge_index)
-    return Counter(zip(ids_of(graph, batch, key[0])[src], ids_of(graph, batch, key[2])[dst], strict=True))
+    return Counter(
+        zip(ids_of(graph, batch, key[0])[src], ids_of(graph, batch, key[2])[dst], strict=True)
+    )
 
 
 def listed(key, at):
@@ -71,6 +73,8 @@ def everything(graph):
         for key, part in batch.edges.items():
             if key[2] == node_type:
                 ends = batch[key[0]].n_id[part.edge_index[0]], ids[part.edge_index[1]]
-                data = (it.ravel() for it in (part.time, part.e_id, part.edge_attr) if it is not None)
+                data = (
+                    it.ravel() for it in (part.time, part.e_id, part.edge_attr) if it is not None
+                )
                 held[key] = Counter(zip(*ends, *data, strict=True))
     return held
