@@ -84,6 +84,7 @@ in the history, at the commit that its entry names.
 | --- | --- |
 | [partitioner](partitioner.md) | A multilevel partitioner that streams the edges. |
 | [import](import.md) | Every step of an import is a pure function, so that it can be resumed and split. |
+| [typed-import](typed-import.md) | Types and groups on the way in and out: one partitioning, a table for each group, and one form of batch in Python. |
 | [string-ids](string-ids.md) | String ids that can never collide, kept as the rows of a companion graph. |
 | [inputs](inputs.md) | CSV, data frames and casts: no value changes unless the user asks. |
 | [export-and-ingest](export-and-ingest.md) | An export reads as a trainer does, and an ingest keeps its place in the catalog. |

@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _checks, _native, _times
 from ._names import Deadline, Names
 from ._schema import EdgeType, Group, Relation, Schema, UnknownGroup
-from .errors import Error, InvalidArgument
+from .errors import Error, InvalidArgument, Unavailable
 from .history import History
 from .results import Batch, Rows, TypedBatch, batch_of
 
@@ -21,6 +21,9 @@ Nodes = ArrayLike | tuple[str, ArrayLike]
 Fanouts = Sequence[int] | Mapping[Any, Sequence[int]]
 # True means `x`. Otherwise it is the names of groups, for all types that have them, or by type.
 Features = bool | str | Sequence[str] | Mapping[str, Any]
+
+# How long to wait for a newer schema, if the one at hand will do.
+REFRESH_SECONDS = 2.0
 
 SAMPLER = "floyd-mix-1"
 DISJOINT_SAMPLER = "floyd-mix-timed-1"
@@ -70,12 +73,14 @@ class Reader:
 
     @property
     def feature_names(self) -> Any:
-        """The columns of each group, as in `{"x": ["age", "spend"]}`. It asks the cluster.
+        """The columns of each group, as in `{"x": ["age", "spend"]}`.
 
-        A column of lists has one name for all its values. A group whose values have no names is
-        one column, with the group's name.
+        It asks the cluster, and gives what it last heard if that does not answer. A column of lists
+        has one name for all its values. A group whose values have no names is one column, with the
+        group's name.
         """
-        self._refresh(None)
+        with suppress(Unavailable):
+            self._refresh(REFRESH_SECONDS)
         groups = {name: it.groups_at(self._epoch) for name, it in self._schema.node_types.items()}
         return self._schema.by_type(
             {
@@ -133,8 +138,8 @@ class Reader:
         """Draws a `Batch`, or a `TypedBatch` of a graph with types, all of it at one epoch.
 
         Args:
-            seeds: The ids to start from, or `(type, ids)`, or a dict of ids by type. They may repeat
-                only if each has its own subgraph.
+            seeds: The ids to start from, or `(type, ids)`, or a dict of ids by type. They may
+                repeat only if each has its own subgraph.
             fanouts: How many neighbors each node draws at each hop; -1 for all. A list holds for
                 each relation. A dict by edge type samples only the relations that it names.
             seed: Fixes the draw. Random if left out; the batch says which it was.
@@ -313,7 +318,7 @@ class Reader:
             return use(groups)
         except InvalidArgument:
             with suppress(Error):
-                self._refresh(deadline.left())
+                self._refresh(min(deadline.left(), REFRESH_SECONDS))
             if choose() == groups:
                 raise
         return use(choose())

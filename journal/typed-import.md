@@ -1,0 +1,61 @@
+# Types and groups on the way in and out
+
+**The problem.** The importer, the Python package, the export and the ingest each knew one table of nodes and one of edges. A user with accounts, merchants and devices had to
+pad them into one table. That took 2.3 times the bytes, and 44% of the accounts that had a device sampled none. Of PyG's 70 tests that make a loader, 38 passed.
+[format-11](format-11.md) has the stored form. This entry has the decisions around it.
+
+## The partitioner sees one graph
+
+A node's rank is now its place by type and then by id, and the edges of all relations go into the one sorted adjacency that the partitioner already read. No line of `assign/` changed.
+Only the numbering of rows is by type. In a test with four towns, whose ids are the same in both types, under 5% of the edges are cut, where a hash cuts 75%.
+
+That adjacency does not say which relation an entry has, so it cannot give the lists.
+
+| option | |
+| --- | --- |
+| a relation in each record of the sort | *Reasoned about.* A record has two slots for each node, and would need two for each relation. The plain graph's six bytes would grow, or there would be two formats. |
+| an adjacency for each relation | *Reasoned about.* The partitioner would have to merge them in each of its ten passes. |
+| **read the edges again** | Graphs with times or attributes already did, and most typed graphs have those. It costs a count for each list, which is four bytes. A plain graph without edge data still takes its lists from the sort. |
+
+SPEED
+
+A wrong guess: that a node's *mentions*, from which its reads are estimated, stay its degree less its list. That holds only if all relations are directed. With a mixture, an edge that has a reverse is in both,
+so the entries of directed relations are counted apart.
+
+## A source did not change
+
+About thirty tests and tools build a `Source`. A typed input is a list of them, of which only the nodes or only the edges are read, and one source converts to a list of one of each. Splitting the trait in two
+would be tidier, and would have touched all thirty.
+
+## One table of strings for all types
+
+A companion graph for each type would need its name in the catalog, in swaps, in drops and in every client. But a string's integer is only a hash with a rule for collisions, and ids are compared within a type.
+So all types share one companion, and the servers' code for strings did not change. The price is that the longest id of any type sets the width for all, and that a string of another type is found unknown only by the second look-up.
+
+## An export has a table for each group
+
+Each group has its own versions, so a node's history is not one list of rows.
+
+| option | |
+| --- | --- |
+| one table for each type, with a row whenever any group changes | *Reasoned about.* The scans of two groups do not come in one order, so a partition would have to be joined in memory. A counter that changes every second would copy a wide embedding every second. |
+| **a table for each group, and an import that takes several for a type** | About 90 lines in the importer. A further table is checked against the type's nodes, and a node has zeros before its first row in it. |
+
+That is also the only way, so far, to give a new group its past. `import_features` would have to attach files to live replicas in one epoch, which the servers cannot do. Writing the rows instead
+would move them up to the clock, and a model that trains on the past would silently see zeros. So it is refused.
+
+## Options by type
+
+`graph.toml` has typed keys for each table. Its other keys are turned into flags and parsed by the command's own parser, so there is no second list of twenty options. Python writes such a file.
+A column that is named for all tables is skipped where it is absent, which would hide a misspelling. So it is an error if no table has it.
+
+## Python has one form of batch
+
+The bindings always pass a list of types and a list of relations, and a plain graph has one of each, called "". `Batch` is the two parts and the epoch's fields in one class, and `TypedBatch` has them in dicts.
+Repeated seeds, negatives, pinned memory and the local attributes of a `Data` are therefore each written once. The plan of passes did not change at all, since a loader's inputs still have one type, or two for pairs.
+
+A connection's schema may lack a group that another client has added, or have one that was replaced. Asking for the schema with every read would add a call. So it is asked for again only when a name is unknown or a read is refused.
+
+PyG drops the attributes of edges when it makes a `HeteroData` bidirectional, though not for a `Data`. Its tests assert that, so ours does the same.
+
+PYG
