@@ -123,9 +123,8 @@ class GraphStore(pyg.GraphStore):  # type: ignore[misc]
         self.graph = graph
 
     def get_all_edge_attrs(self) -> list[pyg.EdgeAttr]:
-        return [
-            pyg.EdgeAttr(edge_type=key, layout="coo") for key in [*self.graph.edge_types] or [None]
-        ]
+        keys: list[Any] = self.graph.edge_types
+        return [pyg.EdgeAttr(edge_type=key, layout="coo") for key in keys or [None]]
 
     def _get_edge_index(self, edge_attr: pyg.EdgeAttr) -> NoReturn:
         raise InvalidArgument(

@@ -2,7 +2,7 @@
 
 use shoal_types::{ColumnSet, Dtype, Group, TimeUnit};
 
-use super::numbers::Casts;
+use super::casts::Casts;
 
 /// The name of a column of booleans that marks each node's first row. An export writes it because a
 /// node's second row may have the same time as its first. An import ignores the order of its input, so

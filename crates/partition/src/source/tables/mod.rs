@@ -6,6 +6,7 @@
 //! `typed` opens a table for each type, `whole` settles what all tables share, and `description` reads what
 //! an export has left beside them.
 
+mod casts;
 mod columns;
 mod csv;
 mod description;
@@ -37,11 +38,11 @@ use self::whole::Whole;
 use super::{EdgeColumns, EdgeSink, Features, Names, NodeSink, Place, Shape, Source};
 use crate::{Error, Result};
 
+pub use casts::Casts;
 pub use columns::{Columns, FIRST_ROW, GroupColumns, KNOWN_AT, is_same_name};
 pub use description::{DESCRIPTION, Origin};
 pub use files::read_if_there as read_small_file;
 pub use matching::Role;
-pub use numbers::Casts;
 pub(crate) use table::Table;
 pub use times::parse_timestamp;
 pub use typed::{TableSpec, TypedTables};
