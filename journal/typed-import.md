@@ -17,8 +17,6 @@ That adjacency does not say which relation an entry has, so it cannot give the l
 | an adjacency for each relation | *Reasoned about.* The partitioner would have to merge them in each of its ten passes. |
 | **read the edges again** | Graphs with times or attributes already did, and most typed graphs have those. It costs a count for each list, which is four bytes. A plain graph without edge data still takes its lists from the sort. |
 
-SPEED
-
 A wrong guess: that a node's *mentions*, from which its reads are estimated, stay its degree less its list. That holds only if all relations are directed. With a mixture, an edge that has a reverse is in both,
 so the entries of directed relations are counted apart.
 
@@ -58,4 +56,8 @@ A connection's schema may lack a group that another client has added, or have on
 
 PyG drops the attributes of edges when it makes a `HeteroData` bidirectional, though not for a `Data`. Its tests assert that, so ours does the same.
 
-PYG
+## PyG's tests
+
+Its two files have 78 cases that make a loader, of which 70 need no data set. 68 of those 70 pass, and 74 of the 78. The switches that say which samplers are installed were all set, since without them the cases
+of induced subgraphs return at once, and pass without a loader. Types and induced subgraphs alone would have given 64 of 70. Four more give the loader a `FeatureStore` and a `GraphStore`, so `import_data` and the loaders now read those into a `Data`.
+The rest need weights, or `time_attr` without `input_time`.

@@ -57,7 +57,9 @@ class NodeType(NamedTuple):
         groups = self.groups_at(epoch)
         if _checks.text("the name of a group of features", name) not in groups:
             who = f"the node type {self.name!r}" if self.name else "the graph"
-            raise UnknownGroup(f"{who} has no features named {name!r}, only {list(groups)}")
+            raise UnknownGroup(
+                f"{who} has no features named {name!r}: features must be among {list(groups)}"
+            )
         return groups[name]
 
 

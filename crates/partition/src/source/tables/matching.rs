@@ -95,14 +95,11 @@ impl<'a> Role<'a> {
     }
 }
 
-/// The names of the numbers that were `read`. A single column of `whole` rows has none, unless an `export`
+/// The names of the numbers that were `read`. A single column of `whole` rows, or of `x`, has none, unless an `export`
 /// gives them.
 pub(super) fn names(whole: &str, read: ColumnSet, export: &[Column]) -> ColumnSet {
     match read.named() {
-        [only]
-            if is_same_name(&only.name, whole)
-                || (only.name == Role::FEATURES.whole && !export.is_empty()) =>
-        {
+        [only] if is_same_name(&only.name, whole) || only.name == Role::FEATURES.whole => {
             let named = Some(ColumnSet::of(export.to_vec())).filter(|it| it.dim() == read.dim());
             named.unwrap_or_else(|| ColumnSet::unnamed(read.dim()))
         }
