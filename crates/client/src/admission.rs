@@ -31,7 +31,7 @@ const DEVIATIONS: f32 = 4.0;
 /// The weight of one batch in the moving averages.
 const GAIN: f32 = 0.125;
 /// A batch waits for the process's first batch for at most this share of its timeout, and at most this
-/// long.
+/// long. A patient one waits for as long as the first gets answers.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
 
 /// One process's large batches.
@@ -103,9 +103,11 @@ impl Admission {
         if most_nodes < LARGE_BATCH {
             return Ok(None);
         }
-        let patience = deadline.within(deadline.timeout.mul_f32(RAMP_WAIT.0).min(RAMP_WAIT.1));
+        let most = deadline.timeout.mul_f32(RAMP_WAIT.0).min(RAMP_WAIT.1);
+        let patience = deadline.within(most);
         loop {
             let mut state = lock(&self.state);
+            let patience = state.renewed(patience);
             if state.start == Start::NotBegun {
                 state.start = Start::UnderWay;
                 return Ok(Some(First(self)));
@@ -262,6 +264,23 @@ mod tests {
         assert!(admission.ramp_up(LARGE_BATCH, &within(Duration::from_millis(50)))?.is_none());
         drop(first);
         assert!(ramp_up(LARGE_BATCH)?.is_none());
+        Ok(())
+    }
+
+    #[test]
+    fn a_patient_batch_waits_for_the_first_while_that_gets_answers() -> Result<(), Error> {
+        let (admission, began) = (Admission::default(), Instant::now());
+        let _first = admission.ramp_up(LARGE_BATCH, &within(Duration::from_secs(600)))?;
+        let answered_until = Duration::from_millis(600);
+        let answers = || {
+            if began.elapsed() < answered_until {
+                admission.note_progress();
+            }
+            false
+        };
+        let call = Call { timeout: Some(Duration::from_millis(500)), interrupted: Some(&answers) };
+        admission.ramp_up(LARGE_BATCH, &Deadline::new(&call, &Options::default()).patient())?;
+        assert!(began.elapsed() >= answered_until);
         Ok(())
     }
 

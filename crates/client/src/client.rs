@@ -147,6 +147,13 @@ impl Client {
         self.sample_typed(&self.typed(sample)?, call).map(TypedBatch::plain)
     }
 
+    /// As [`Client::sample`], but with a loader's timeout, which does not run while the batch is only queued.
+    pub fn sample_patiently(&self, sample: &Sample, call: &Call) -> Result<Batch, Error> {
+        let (sample, deadline) = (self.typed(sample)?, self.deadline(call).patient());
+        let read = |reader: Reader, wanted| reader.sample(&sample, wanted);
+        self.read_newest_until(deadline, read).map(TypedBatch::plain)
+    }
+
     /// Samples a batch of any types and groups from the newest epoch.
     pub fn sample_typed(&self, sample: &TypedSample, call: &Call) -> Result<TypedBatch, Error> {
         self.read_newest(call, |reader, wanted| reader.sample(sample, wanted))

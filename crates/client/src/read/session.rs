@@ -75,6 +75,8 @@ pub struct Session<'a> {
     allowed: Duration,
     map: Arc<ClusterMap>,
     last_interruption_check: Instant,
+    /// Whether a chunk has come since then.
+    has_new_answers: bool,
     /// How long this machine had been suspended in all when the read began.
     suspended: std::time::Duration,
 }
@@ -124,6 +126,7 @@ impl<'a> Session<'a> {
             allowed: deadline.left(),
             map: cluster.map.load_full(),
             last_interruption_check: now,
+            has_new_answers: false,
             suspended: shoal_protocol::suspension::total(),
         }
     }
@@ -411,7 +414,7 @@ impl<'a> Session<'a> {
             while let Some((reply, body)) = link.inbox.take()? {
                 match reply {
                     Reply::Chunk(partition) => {
-                        call.pending_bytes = 0;
+                        (call.pending_bytes, self.has_new_answers) = (0, true);
                         let take = |nodes| {
                             self.taken_bytes += body.len();
                             task.deliver(Chunk { partition, section: 0, nodes, work, body }, sink)
@@ -522,10 +525,14 @@ impl<'a> Session<'a> {
         }
     }
 
-    /// Checks for an interruption. That may take Python's GIL, so it is done only now and then.
+    /// Checks for an interruption, and tells the batches that wait of this one's progress. That may take
+    /// Python's GIL, so it is done only now and then.
     fn check_interrupted(&mut self) {
         if self.last_interruption_check.elapsed() >= Deadline::TICK {
             self.last_interruption_check = Instant::now();
+            if std::mem::take(&mut self.has_new_answers) {
+                self.process.admission.note_progress();
+            }
             if let Err(interrupted) = self.deadline.check_interrupted() {
                 self.read.round().fail(interrupted);
             }

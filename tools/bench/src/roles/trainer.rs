@@ -171,7 +171,10 @@ impl Trainer<'_> {
         let deadline =
             if phase.kind == PhaseKind::Overload { due } else { asked } + part.plan.timeout;
         let call = Call { timeout: Some(deadline - asked), ..Call::default() };
-        let answer = (asked < deadline).then(|| client.sample(&sample, &call));
+        let answer = (asked < deadline).then(|| match phase.kind {
+            PhaseKind::Overload => client.sample(&sample, &call),
+            _ => client.sample_patiently(&sample, &call),
+        });
         let done = clock.now();
         let fetched = is_balanced.then(|| Fetched {
             report: Report {
