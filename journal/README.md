@@ -21,6 +21,8 @@ in the history, at the commit that its entry names.
 | [draw](draw.md) | Neighbors are drawn by Floyd's algorithm, from the seed and the node's id. |
 | [lag](lag.md) | Staleness and expiry are measured without synchronized clocks. |
 | [placement](placement.md) | Replicas go in random copysets across zones, and move while writes go on. |
+| [readers](readers.md) | Partitions follow the size of the graph, and spare servers hold replicas that do not vote. |
+| [idle-traffic](idle-traffic.md) | No server calls every other, when it starts or when it is idle. |
 | [renewal](renewal.md) | An export carries its bookmarks to a new graph, so a graph can be partitioned afresh under load. |
 | [history](history.md) | A restore begins a new history, so that an epoch number never stands for two contents. |
 | [named-graphs](named-graphs.md) | A cluster holds several graphs, each with its own catalog state and replicas. |

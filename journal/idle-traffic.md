@@ -1,0 +1,24 @@
+# No server calls every other
+
+**The problem.** On 256 idle servers, every 30 s brought 791,000 packets and stalled writes for 4.6 s, and each server held 802 descriptors. The leader sent 16 N² bytes a second.
+
+**The decision.** Each of these is gone, and the table says what took its place.
+
+| what grew with the square | now |
+| --- | --- |
+| Each server asked all others for their memory, to bound the log. | The roster has it. A server corrects it if its limit changes. Our first version left that out, and a simulation that lowers a running server's limit failed. |
+| A server that started greeted all others. | It greets the first five founders and eight at random. One that could found a cluster still greets all, and so does one that meets another cluster. |
+| Each probe and its answer listed the founders. | They are sent only if the answer shows that the server is not in the cluster. A hash of the list would have added nothing to the cluster's id. |
+| Connections for the catalog were kept for ever. | They are closed when idle. |
+
+Greeting only the members was measured first, and is as cheap. But a founder with an empty folder would then miss a cluster whose first servers have all been replaced, and found a second.
+
+**The result.** RESULT
+
+## A paused catalog
+
+With 192 servers on two cores, a pause of 10 s cost 34 s more. We expected a storm of calls, but the servers used no more CPU without a majority than with one: 1.9 to 2.5 cores, against 2.4.
+An idle server wakes 165 times a second for its timers and its mirror, which takes about 10 ms, so 192 of them fill two cores by themselves. A member then gets no more of a core than any other server, and
+misses the 400 ms that a heartbeat has. Any further work keeps it there, and an outage made some: each server opened two connections a second to servers chosen at random.
+
+A server of a large cluster now opens a fifth as many. PAUSE
