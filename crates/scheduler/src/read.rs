@@ -93,6 +93,7 @@ impl Read {
             evidence: Evidence::new(partitions),
             random: fastrand::Rng::with_seed(seed),
             waited: Duration::ZERO,
+            has_met_silence: false,
             denials: Vec::new(),
         };
         Self {

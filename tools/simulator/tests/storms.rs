@@ -32,3 +32,10 @@ fn nor_is_one_when_readers_fail_too() {
         assert_eq!(outcome("storm-with-readers", seed).violations, [""; 0], "seed {seed}");
     }
 }
+
+#[test]
+fn no_read_fails_while_a_zone_with_readers_is_paused() {
+    for seed in 0..3 {
+        assert_eq!(outcome("readers-zone-paused", seed).failed, 0, "seed {seed}");
+    }
+}

@@ -184,6 +184,12 @@ impl Round {
             return self.candidates(partition, cx, |_| true);
         }
         let mut takers = self.among(cx.map.answerers(partition), partition, cx);
+        // A whole zone may have gone silent. Finding another of its servers in every round would use up the
+        // read's time, so the read keeps to those that have answered it.
+        let is_wary = self.terms.has_met_silence && takers.len() > voters.len();
+        if is_wary && takers.iter().any(|it| it.heard) {
+            takers.retain(|it| it.heard);
+        }
         // A voter that takes a small piece confirms the epoch for free. But the epoch is chosen in the first
         // round, and must be one that the readers have.
         let seeks_witness = !self.explores && cost < SMALL_COST;

@@ -133,6 +133,8 @@ pub struct Terms {
     /// The read's *idle clock*, which counts only the time that it has spent waiting. Servers are
     /// judged by this, so that they are not blamed for the client's own slowness.
     pub waited: Duration,
+    /// Whether a call has been late without sending a byte, so that more servers may have gone silent.
+    pub has_met_silence: bool,
     /// The servers that have refused the client's token.
     pub denials: Vec<ServerId>,
 }
@@ -410,6 +412,7 @@ impl Round {
                 || self.calls_finished == 0 && self.terms.is_too_slow(call, &self.step, cx);
             if call.silence(idle) >= hedge_delay || crawls() || misses_deadline() {
                 call.late = true;
+                self.terms.has_met_silence |= call.received_bytes == 0;
                 let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
                 self.unassigned.extend(asks.map(|ask| ask.partition));
                 self.next_plan = cx.now;
