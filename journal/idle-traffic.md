@@ -13,7 +13,7 @@
 
 Greeting only the members was measured first, and is as cheap. But a founder with an empty folder would then miss a cluster whose first servers have all been replaced, and found a second.
 
-**The result.** RESULT
+**The result.** On 256 servers the busiest second of 42 had 1.6 times the usual packets, and a server held 62 descriptors.
 
 ## A paused catalog
 
@@ -21,4 +21,5 @@ With 192 servers on two cores, a pause of 10 s cost 34 s more. We expected a sto
 An idle server wakes 165 times a second for its timers and its mirror, which takes about 10 ms, so 192 of them fill two cores by themselves. A member then gets no more of a core than any other server, and
 misses the 400 ms that a heartbeat has. Any further work keeps it there, and an outage made some: each server opened two connections a second to servers chosen at random.
 
-A server of a large cluster now opens a fifth as many. PAUSE
+A server of a large cluster now opens a fifth as many. Whether that ends the delay on two cores is not known: on a machine that had only 1.3 cores to give them, the
+servers had lost their leader before the pause began. With all cores, a write succeeded 1.1 s after the pause.

@@ -6,7 +6,8 @@ rounds: 173 calls on 64, and 620 on 248. Its CPU time went from 202 to 599 ms, w
 **The decision.** The number of partitions follows the graph's size (24 at least, and one for each server at most). Every server is filled to three replicas with *readers*, which do
 not vote. [docs/readers.md](../docs/readers.md) has the rules.
 
-**The result.** A batch makes about 80 calls on any number of servers. RESULT
+**The result.** On one machine, with 24 partitions, a batch of 256 seeds made 59 calls on 64 servers and 63 on 96. One of 1,024 seeds made 80 on 32 servers, where a partition
+for each had made 100 on 32 and 537 on 256. That machine was too busy for rates. The simulator, below, expects 3.9 times the batches from 248 servers as from 64.
 
 ## What a reader may say
 
@@ -59,4 +60,7 @@ Filling all spare memory was not built. Every replica applies its partition's wr
 - A partition without a majority waited five minutes. A move is safe at any time, since it ends only when its target has every committed write. So it now begins after a hundredth of `--replace-after`, and a reader, which has nothing to copy, is preferred.
 - Growing from 64 servers to 96 with 256 partitions raised the pairs that stop every batch from 192 to 620. Preferring a move that adds no pair gave 394. The rest came from old servers that took
   replicas from each other while the new ones were busy copying. Without that it is at most 288. With fewer partitions than servers, growth moves no voter at all.
+- With two voters of a partition killed among 96 servers, reads and writes stopped for 6.6 to 8.5 s in three runs. Three of those go to noticing the silence, and three to waiting for a restart.
+- With one of four zones paused, on a machine loaded sevenfold, reads failed in two runs of three. A round calls few servers, so each of the five found another paused one, and waited for it.
+  Now a read that has met a silent server keeps to those that have answered it. In the simulator (`readers-zone-paused`, three seeds) failed reads went from 21 to none, and p99 from 3.3 to 1.9 s.
 - Spreading a dead server's replicas over more servers was not built. It has three, and each is either replaced by a reader or copied to a server of its own.
