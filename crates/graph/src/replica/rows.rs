@@ -95,6 +95,13 @@ impl Replica {
         self.stores().any(|store| store.is_cold())
     }
 
+    /// Whether it is cold, apart from sealed versions that will never all fit. It need not wait for those.
+    pub fn is_too_cold_to_serve(&self) -> bool {
+        self.stores().any(|store| {
+            if store.is_past_short() { store.are_others_cold() } else { store.is_cold() }
+        })
+    }
+
     /// Loads rows into memory, so that reads need not fetch them one by one. It stops when
     /// [`Replica::is_cold`] is false, or after reading about `bytes`. Several threads may call it at
     /// once.

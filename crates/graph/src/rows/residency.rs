@@ -162,7 +162,12 @@ impl RowStore {
 
     /// Whether there are rows that have not been loaded since opening, and room for them.
     pub fn is_cold(&self) -> bool {
-        (!self.cold.is_empty() && !self.arena.is_nearly_full(1)) || self.is_past_cold()
+        self.are_others_cold() || self.is_past_cold()
+    }
+
+    /// The same, for the rows that are not sealed.
+    pub fn are_others_cold(&self) -> bool {
+        !self.cold.is_empty() && !self.arena.is_nearly_full(1)
     }
 
     /// Loads rows from disk, a block at a time, until [`RowStore::is_cold`] is false or it has read

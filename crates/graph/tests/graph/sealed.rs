@@ -144,6 +144,10 @@ fn steps_are_sealed_as_the_clock_passes_them_and_deleted_as_they_leave_the_windo
 fn the_next_day_is_loaded_ahead_and_old_reads_evict_none_of_the_newest_rows() {
     let (days, limit) = (Days::new(30, None), 7 * u64::from(NODES) / 2 * ROW_BYTES as u64);
     days.replica.limit_row_memory(limit);
+    while days.replica.is_too_cold_to_serve() {
+        days.replica.warm(1).unwrap();
+    }
+    assert!(days.replica.is_cold() && days.replica.has_old_rows_on_disk());
     days.tick();
     for day in 2..12 {
         for _ in 0..4 {

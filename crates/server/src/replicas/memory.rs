@@ -37,7 +37,8 @@ impl Replicas {
             self.ports.disk.run(job).await;
             for slot in self.slots() {
                 if let Some(replica) = slot.replica()
-                    && let Err(damage) = self.warm(&replica, Instant::now() + TICK).await
+                    && let Err(damage) =
+                        self.warm(&replica, Instant::now() + TICK, Replica::is_cold).await
                 {
                     slot.condemn(&replica, &damage);
                 }
@@ -59,9 +60,14 @@ impl Replicas {
         }
     }
 
-    /// Loads a replica's rows until all are in memory, its share of memory is full, or the time is up.
-    pub(super) async fn warm(&self, replica: &Arc<Replica>, until: Instant) -> Result<(), Damage> {
-        while replica.is_cold() && Instant::now() < until {
+    /// Loads a replica's rows for as long as it `is_cold`, or until the time is up.
+    pub(super) async fn warm(
+        &self,
+        replica: &Arc<Replica>,
+        until: Instant,
+        is_cold: fn(&Replica) -> bool,
+    ) -> Result<(), Damage> {
+        while is_cold(replica) && Instant::now() < until {
             self.budget.measure(&self.ports.disk).await;
             let rows = replica.row_memory();
             let threads = ((rows.wanted_bytes + rows.wanted_past_bytes) / WARMING_BYTES)

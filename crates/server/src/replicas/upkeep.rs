@@ -19,7 +19,9 @@ const TICK: Duration = Duration::from_millis(500);
 /// Stored parts must be gone within 90 s. They wait for this, then for the minute that an
 /// [earlier](super::earlier) checkpoint is kept, for the rest of their file, and for the next sweep.
 pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
-const SCRUB_BYTES_PER_S: u64 = 8 << 20;
+/// The scrub reads within these rates, and as fast as it must to get through the server's files in a day.
+const SCRUB_BYTES_PER_S: (u64, u64) = (8 << 20, 256 << 20);
+const SCRUB_PASS: Duration = Duration::from_secs(86_400);
 const SCRUB_REST: Duration = Duration::from_secs(30);
 /// Changes of the layout make the servers repeat their reports, but at most one server in this time.
 const REPORT_AGAIN: Duration = Duration::from_millis(20);
@@ -47,6 +49,10 @@ impl Replicas {
     pub(super) async fn scrub(self: Arc<Self>) {
         loop {
             sleep(SCRUB_REST).await;
+            let replicas = self.slots().into_iter().filter_map(|slot| slot.replica());
+            let bytes: u64 = replicas.map(|replica| replica.checkpoint().manifest().bytes()).sum();
+            let rate =
+                (bytes / SCRUB_PASS.as_secs()).clamp(SCRUB_BYTES_PER_S.0, SCRUB_BYTES_PER_S.1);
             for slot in self.slots() {
                 // A replica that is dropped or moved away meanwhile must not stay in memory for the scrub.
                 let Some(replica) = slot.replica().map(|it| Arc::downgrade(&it)) else { continue };
@@ -59,7 +65,7 @@ impl Replicas {
                     let with_room = || current().filter(|_| !headroom.is_disk_short());
                     Checkpoint::renew_companions(&with_room, pace)
                 };
-                match self.ports.disk.paced(Some(SCRUB_BYTES_PER_S), job).await {
+                match self.ports.disk.paced(Some(rate), job).await {
                     Ok(()) => {}
                     Err(StoreError::Damaged(damage)) => {
                         replica.upgrade().iter().for_each(|it| slot.condemn(it, &damage));

@@ -200,7 +200,7 @@ impl Copier<'_> {
         self.tenancy.note_opened(&replica);
         self.replicas.budget.add(&replica);
         self.replicas.budget.measure(&ports.disk).await;
-        self.replicas.warm(&replica, warm_until).await?;
+        self.replicas.warm(&replica, warm_until, Replica::is_too_cold_to_serve).await?;
         let (slot, home) = (self.slot.clone(), self.slot.home.clone());
         ports.disk.run(move || slot.fill(replica, start_epoch)).await;
         ports.disk.run(self.turn.admit(move || home.keep_only(&dir)).await).await;
