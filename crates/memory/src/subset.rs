@@ -17,17 +17,6 @@ impl<const N: usize> Default for Subset<N> {
 }
 
 impl<const N: usize> Subset<N> {
-    /// The numbers below `end` that pass `test`.
-    #[inline(always)]
-    pub fn of(end: usize, test: impl Fn(usize) -> bool) -> Self {
-        let (mut members, mut len) = ([0; N], 0);
-        for number in 0..end {
-            members[len] = number as u16;
-            len += usize::from(test(number));
-        }
-        Self { members, len }
-    }
-
     /// Adds a number if it is `wanted`. Each may be offered once.
     #[inline(always)]
     pub fn add_if(&mut self, wanted: bool, number: usize) {
@@ -38,14 +27,10 @@ impl<const N: usize> Subset<N> {
     /// Keeps only the numbers for which `keep` returns true.
     #[inline(always)]
     pub fn retain(&mut self, mut keep: impl FnMut(usize) -> bool) {
-        // The count stays in a register, which `self.len` would not.
-        let mut kept = 0;
-        for at in 0..self.len {
-            let number = self.members[at];
-            self.members[kept] = number;
-            kept += usize::from(keep(number.into()));
+        for at in 0..std::mem::take(&mut self.len) {
+            let number = self.members[at].into();
+            self.add_if(keep(number), number);
         }
-        self.len = kept;
     }
 
     /// Whether it has no number.

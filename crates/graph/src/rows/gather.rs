@@ -231,13 +231,14 @@ impl<'a> Gathered<'a> {
         found.resize(slots.len(), (NodeId(0), None));
         let blocks = slots.chunks(BLOCK).zip(times.chunks(BLOCK)).zip(found.chunks_mut(BLOCK));
         for (first, ((slots, times), found)) in (0..).step_by(BLOCK).zip(blocks) {
+            prefetch_all(slots, |&slot, fetch| index.prefetch_head_with(slot, fetch));
             let mut rows = lease.divide(slots, times).map_err(|error| error.after(first))?;
             if let count @ 1.. = rows.sealed.iter().count() {
                 store.past.count_reads(sealed, count, times[0]);
             }
             let (steps, first_miss) = (&rows.steps, misses.len());
             let table = |at: usize| &sealed.tables[steps[at] as usize];
-            prefetch_all(slots, |&slot, fetch| index.prefetch_head_with(slot, fetch));
+            prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(slots[at])));
             if store.heat.is_crowded() {
                 store.heat.count_reads(&Vec::from_iter(rows.unsealed.iter().map(|at| slots[at])));
             }
@@ -245,11 +246,9 @@ impl<'a> Gathered<'a> {
                 let only = index.only_at(slots[at], lease.epoch);
                 only.map(|(id, frame)| found[at] = (id, Some(lease.row(frame)))).is_none()
             });
-            prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(slots[at])));
             for at in rows.sealed.iter() {
                 let (slot, step) = (slots[at], steps[at]);
-                let quick = if is_counted { None } else { table(at).get_quickly(slot) };
-                if let Some(frame) = quick.or_else(|| table(at).get(slot, is_counted)) {
+                if let Some(frame) = table(at).get(slot, is_counted) {
                     found[at] = (index.id(slot), Some(lease.past_row(frame)));
                 } else {
                     let location = sealed.steps[step as usize].slots.rank(slot);

@@ -32,15 +32,14 @@ impl Lease {
         let (sealed, mut steps) = (self.sealed(), [0; BLOCK]);
         steps.iter_mut().zip(times).for_each(|(step, &time)| *step = sealed.after(time) as u32);
         sealed.find(slots, &mut steps);
-        let is_sealed = |at: usize| (steps[at] as usize) < sealed.len();
-        let (found, unsealed) =
-            (Subset::of(slots.len(), is_sealed), Subset::of(slots.len(), |at| !is_sealed(at)));
-        let mut found = Division { sealed: found, unsealed, steps };
+        let mut found = Division { sealed: Subset::default(), unsealed: Subset::default(), steps };
+        for (at, &step) in steps[..slots.len()].iter().enumerate() {
+            found.sealed.add_if((step as usize) < sealed.len(), at);
+            found.unsealed.add_if(step as usize >= sealed.len(), at);
+        }
         let mut doubtful = Subset::<BLOCK>::default();
-        if !sealed.is_all_certain(times.iter().copied().fold(Time::MAX, Time::min), self.epoch) {
-            for at in found.sealed.iter() {
-                doubtful.add_if(!sealed.is_certain(steps[at] as usize, times[at], self.epoch), at);
-            }
+        for at in found.sealed.iter() {
+            doubtful.add_if(!sealed.is_certain(steps[at] as usize, times[at], self.epoch), at);
         }
         if let Some(step) = self.store.step.filter(|_| !doubtful.is_empty()) {
             let mut is_newest = [false; BLOCK];

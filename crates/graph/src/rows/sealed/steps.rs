@@ -75,16 +75,15 @@ pub(in crate::rows) struct Sealed {
     ends: Vec<Time>,
     newest: Vec<Epoch>,
     pub tables: Vec<Arc<FrameTable>>,
-    newest_of_all: Epoch,
     /// They are shared with later values of this type, and so may have bits for further steps.
     planes: Vec<Arc<Plane>>,
 }
 
 impl Sealed {
     pub fn new(length: i64) -> Self {
-        let (steps, ends, newest, tables, newest_of_all, planes) = Default::default();
+        let (steps, ends, newest, tables, planes) = Default::default();
         let (through, complete_from) = (Time::MIN, Time::MIN);
-        Self { through, complete_from, length, steps, ends, newest, tables, newest_of_all, planes }
+        Self { through, complete_from, length, steps, ends, newest, tables, planes }
     }
 
     /// The memory that the steps of a manifest take once they are open, without any rows.
@@ -159,7 +158,6 @@ impl Sealed {
         self.tables.resize_with(self.steps.len(), Arc::default);
         (self.ends, self.newest) =
             self.steps.iter().map(|it| (it.listed.end, it.listed.newest)).unzip();
-        self.newest_of_all = self.newest.iter().copied().max().unwrap_or_default();
         dropped
     }
 
@@ -191,7 +189,8 @@ impl Sealed {
     /// result is no less than the number of steps.
     #[inline(always)]
     pub fn find<const N: usize>(&self, slots: &[u32], steps: &mut [u32; N]) {
-        let mut open = Subset::<N>::of(slots.len(), |at| (steps[at] as usize) < self.len());
+        let mut open = Subset::<N>::default();
+        (0..slots.len()).for_each(|at| open.add_if((steps[at] as usize) < self.len(), at));
         while !open.is_empty() {
             let words = |step: u32| &self.planes[step as usize / PLANE_STEPS].words;
             prefetch_all(open.iter(), |at, fetch| {
@@ -211,12 +210,6 @@ impl Sealed {
     #[inline(always)]
     pub fn is_certain(&self, step: usize, time: Time, epoch: Epoch) -> bool {
         (self.newest[step] <= epoch) & (self.complete_from <= time)
-    }
-
-    /// Whether that holds for every step, at this time and all later ones.
-    #[inline(always)]
-    pub fn is_all_certain(&self, time: Time, epoch: Epoch) -> bool {
-        self.newest_of_all <= epoch && self.complete_from <= time
     }
 
     /// The steps that have or had a slot, from this one on.

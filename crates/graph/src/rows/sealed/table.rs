@@ -6,7 +6,6 @@
 //! One thread at a time adds and removes entries, and any number read without a lock. A reader may miss an entry
 //! that is being moved, and then gets the row from disk. It never finds a wrong one.
 
-use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU32, AtomicU64};
@@ -79,17 +78,6 @@ impl FrameTable {
             let _ = self.entries()[at].compare_exchange(entry, entry + HEAT, Relaxed, Relaxed);
         }
         frame_of(entry)
-    }
-
-    /// The frame of a slot's row, if that is in the first or the second place of its search, as most are. It does
-    /// not branch on which.
-    #[inline(always)]
-    pub fn get_quickly(&self, slot: u32) -> Option<Frame> {
-        let at = self.place(slot);
-        let [first, second] =
-            self.entries().get(at..)?.first_chunk()?.each_ref().map(|it| it.load(Acquire));
-        let entry = select_unpredictable(slot_of(first) == slot, first, second);
-        frame_of(entry).filter(|_| slot_of(entry) == slot)
     }
 
     /// Adds a row that it lacks, and has [room](FrameTable::room) for.
