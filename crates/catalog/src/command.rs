@@ -298,14 +298,14 @@ pub enum Command {
     /// Keeps every feed from going idle until the next restore. A restore puts this in place of the first
     /// epoch that it gives up, so that the rest of the old log cannot make an epoch by moving the clock.
     PauseFeeds,
-    /// Adds a group of features to a type, or drops one, in a new epoch. It is answered with [`Outcome::Epoch`].
+    /// Changes a group of features, in a new epoch. It is answered with [`Outcome::Group`].
     ChangeFeatures {
         /// The name of the type.
         node_type: String,
         /// The name of the group.
         name: String,
-        /// The shape of a new group. Without it, the group is dropped.
-        shape: Option<(ColumnSet, Dtype)>,
+        /// What becomes of it.
+        change: GroupChange,
         /// As in [`Command::Pin`].
         nonce: u64,
     },
@@ -331,9 +331,23 @@ shoal_wire::oneof! {
         30: ImportBookmarks(1: it),
         50: SetFeeds { 1: names, 2: idle_after, 3: nonce }, 51: Retry { 1: bookmark, 2: latest },
         52: ReadClock, 53: PauseFeeds,
-        70: ChangeFeatures { 1: node_type, 2: name, 3: shape, 4: nonce },
+        70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce },
     }
 }
+
+/// What becomes of a group of features.
+#[derive(Clone, Debug, PartialEq)]
+pub enum GroupChange {
+    /// It is added, with this shape.
+    Add(ColumnSet, Dtype),
+    /// It is added, but hidden until it has been backfilled. It replaces any hidden group of its name.
+    Hide(ColumnSet, Dtype),
+    /// The hidden group in this table is shown.
+    Show(TableId),
+    /// It is dropped. If no group that is shown has the name, a hidden one is.
+    Drop,
+}
+shoal_wire::oneof! { GroupChange { 1: Add(1: a, 2: b), 2: Hide(1: a, 2: b), 3: Show(1: it), 4: Drop } }
 
 impl Command {
     /// The write that this command commits, if any.
@@ -376,8 +390,9 @@ pub struct Commit {
     pub bookmark: Option<BookmarkMove>,
     /// Its times, if the writer gave any.
     pub times: Option<WriteTimes>,
-    /// The groups of features that it writes. It is refused if one of them has been dropped.
-    pub groups: Vec<TableId>,
+    /// The groups of features that it writes, each with whether it is being [backfilled](shoal_types::Group::shown).
+    /// The write is refused if that has changed, or the group has been dropped.
+    pub groups: Vec<(TableId, bool)>,
 }
 shoal_wire::message! {
     Commit {
@@ -447,13 +462,13 @@ pub enum Outcome {
     Bookmarks(Epoch, BTreeMap<String, Vec<u8>>),
     /// The graph's clock and its feeds.
     ClockStatus(ClockStatus),
-    /// The epoch that has a change.
-    Epoch(Epoch),
+    /// The group of features that was changed, and the epoch that has the change.
+    Group(TableId, Epoch),
 }
 shoal_wire::oneof! {
     Outcome {
         1: Done, 2: Added(1: it), 3: Started { 1: incarnation, 2: epoch }, 4: Placed(1: it),
         5: Committed(1: it), 6: Clock(1: it), 7: Bookmark(1: it), 8: Homes(1: it),
-        9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it), 30: Epoch(1: it),
+        9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it), 30: Group(1: a, 2: b),
     }
 }

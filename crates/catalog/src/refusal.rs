@@ -67,15 +67,17 @@ pub enum Refusal {
          up or is idle: send it again, and see `shoal clock`"
     )]
     Ahead(String),
-    /// The write has rows for a group of features that has been dropped since its gateway checked it.
-    #[error("nothing was written: the features named {0:?} have just been dropped")]
-    Dropped(String),
+    /// The write has rows for a group of features that has been dropped or shown since its gateway checked it.
+    #[error(
+        "nothing was written: the features named {0:?} have just been changed: send the write again"
+    )]
+    GroupChanged(String),
 }
 shoal_wire::oneof! {
     Refusal {
         1: NotDurable(1: it), 2: Fenced, 3: NodesChanged, 4: NoMoreRows(1: it), 5: KeyReused,
         6: Bookmark(1: it), 7: Time(1: it), 8: NoGraph, 9: AlreadyImported, 10: Expired(1: it),
         11: Superseded(1: it), 12: Invalid(1: it), 13: Withdrawn, 25: SwappedOut, 20: Ahead(1: it),
-        30: Dropped(1: it),
+        30: GroupChanged(1: it),
     }
 }

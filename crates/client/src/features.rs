@@ -2,9 +2,9 @@
 
 use shoal_protocol::proto::graph_client::GraphClient;
 use shoal_protocol::{Channel, Error, proto};
-use shoal_types::{Column, ColumnSet, Dtype, Epoch, Schema};
+use shoal_types::{Column, ColumnSet, Dtype, Epoch, Schema, Time};
 
-use crate::{Call, Client};
+use crate::{Call, Client, Write, WriteNodes};
 
 const REMEDY: &str = "Look at the graph's features to see whether the change was made";
 
@@ -19,6 +19,36 @@ impl Client {
         dtype: Dtype,
         call: &Call,
     ) -> Result<Epoch, Error> {
+        let reply = self.add_group((node_type, name), (columns, dtype), false, call)?;
+        self.newest_schema(call).map(|_| Epoch(reply.epoch))
+    }
+
+    /// Begins a new group that has a past. Nobody can read it until [`FeatureImport::finish`]. It replaces any
+    /// unfinished import of the same name, which [`Client::drop_features`] also removes.
+    pub fn import_features(
+        &self,
+        node_type: &str,
+        name: &str,
+        columns: ColumnSet,
+        dtype: Dtype,
+        call: &Call,
+    ) -> Result<FeatureImport, Error> {
+        let table = self.add_group((node_type, name), (columns, dtype), true, call)?.table;
+        Ok(FeatureImport {
+            client: self.clone(),
+            node_type: node_type.into(),
+            name: name.into(),
+            table,
+        })
+    }
+
+    fn add_group(
+        &self,
+        (node_type, name): (&str, &str),
+        (columns, dtype): (ColumnSet, Dtype),
+        hidden: bool,
+        call: &Call,
+    ) -> Result<proto::ChangeFeaturesReply, Error> {
         let column = |it: &Column| proto::Column { name: it.name.clone(), width: it.width };
         let request = proto::AddFeaturesRequest {
             node_type: node_type.into(),
@@ -27,11 +57,11 @@ impl Client {
             dtype: dtype.to_string(),
             columns: columns.named().iter().map(column).collect(),
             nonce: getrandom::u64().ok(),
+            hidden,
         };
         let send =
             async |mut graph: GraphClient<Channel>, request| graph.add_features(request).await;
-        let reply = self.cluster.change(self.deadline(call), request, REMEDY, send)?;
-        self.newest_schema(call).map(|_| Epoch(reply.epoch))
+        self.cluster.change(self.deadline(call), request, REMEDY, send)
     }
 
     /// Drops a group. Earlier epochs keep it. Returns the first epoch that does not have it.
@@ -56,5 +86,51 @@ impl Client {
     /// The whole schema, with the changes to its groups that this connection has heard of. Reads bring those.
     pub fn known_schema(&self) -> Schema {
         Schema::clone(&self.cluster.newest_schema.load())
+    }
+}
+
+/// A group of features that is being given its past.
+pub struct FeatureImport {
+    client: Client,
+    node_type: String,
+    name: String,
+    table: u32,
+}
+
+impl FeatureImport {
+    /// Adds a row for each of `ids`, which must exist. Each holds from its time, or for all time if `times` is empty.
+    /// A node's rows may be in any order within a call, but none may be older than one of an earlier call.
+    pub fn write(
+        &self,
+        ids: &[i64],
+        rows: &[u8],
+        times: &[Time],
+        call: &Call,
+    ) -> Result<(), Error> {
+        let (node_type, features) = (&*self.node_type, vec![(&*self.name, rows)]);
+        let nodes =
+            &[WriteNodes { node_type, ids, features, row_time: times, ..WriteNodes::default() }];
+        match self
+            .client
+            .send(&Write { nodes, ..Write::default() }, (None, Some(self.table)), call)?
+            .superseded
+        {
+            0 => Ok(()),
+            late => Err(Error::InvalidArgument(format!(
+                "{late} rows came after later ones of their nodes, and were left out: sort them by time"
+            ))),
+        }
+    }
+
+    /// Shows the group, with all that has been written. Returns the first epoch that has it.
+    pub fn finish(&self, call: &Call) -> Result<Epoch, Error> {
+        let (node_type, name, table) = (self.node_type.clone(), self.name.clone(), self.table);
+        let request =
+            proto::ShowFeaturesRequest { node_type, name, table, nonce: getrandom::u64().ok() };
+        let send =
+            async |mut graph: GraphClient<Channel>, request| graph.show_features(request).await;
+        let reply =
+            self.client.cluster.change(self.client.deadline(call), request, REMEDY, send)?;
+        self.client.newest_schema(call).map(|_| Epoch(reply.epoch))
     }
 }

@@ -61,6 +61,7 @@ mod write_router;
 pub use batch::{Batch, EdgeValues, Rows, Sample, Stats, Subgraphs, TimeRules};
 pub use buffer::Buffer;
 pub use client::Client;
+pub use features::FeatureImport;
 pub use freshness::Lag;
 pub use loader::{Loader, Recipe, TypedRecipe};
 pub use names::{Found, Names};

@@ -114,7 +114,7 @@ pub struct Ack {
 impl Client {
     /// Writes edges and rows. Every later read through this client holds them.
     pub fn write(&self, write: &Write, call: &Call) -> Result<Ack, Error> {
-        self.send(write, None, call)
+        self.send(write, (None, None), call)
     }
 
     /// Writes and moves a bookmark atomically. If the bookmark does not hold what is expected, the
@@ -126,7 +126,7 @@ impl Client {
         call: &Call,
     ) -> Result<Ack, Error> {
         let (name, from, to) = (name.to_owned(), from.to_vec().into(), to.to_vec().into());
-        self.send(write, Some(proto::BookmarkMove { name, from, to }), call)
+        self.send(write, (Some(proto::BookmarkMove { name, from, to }), None), call)
     }
 
     /// What a bookmark holds, as of every write acknowledged before this call.
@@ -225,10 +225,11 @@ impl Client {
         self.cluster.ask(deadline.within(WITHDRAWAL), request, withdraw).is_ok()
     }
 
-    fn send(
+    /// Sends a write, which may move a bookmark, or be the `backfill` of the hidden group in a table.
+    pub(crate) fn send(
         &self,
         write: &Write,
-        bookmark: Option<proto::BookmarkMove>,
+        (bookmark, backfill): (Option<proto::BookmarkMove>, Option<u32>),
         call: &Call,
     ) -> Result<Ack, Error> {
         // The time that it takes to copy a large write counts too.
@@ -261,6 +262,7 @@ impl Client {
             edges: write.edges.iter().map(WriteEdges::encoded).collect(),
             sequence: write.edges_before.map(|it| proto::Sequence { edges_before: it.to_vec() }),
             bookmark,
+            backfill,
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };
         let bytes = request.checked_size()?;
@@ -304,13 +306,13 @@ impl Client {
                     let cause = format!("one attempt got no answer, and another failed: {error}");
                     Error::WriteInDoubt { key, cause }
                 }
-                _ if error.may_lack_ids() => {
+                _ if error.may_lack_ids() && backfill.is_none() => {
                     self.all_unknown(write, &error, deadline).unwrap_or(error)
                 }
                 _ => error,
             })
             .inspect_err(|error| {
-                if error.full().is_some_and(|full| !full.clock_follows) {
+                if error.full().is_some_and(|full| !full.clock_follows) && backfill.is_none() {
                     let of_edges = write.edges.iter().flat_map(|it| it.time).chain(write.time);
                     let of_rows =
                         write.nodes.iter().flat_map(|it| it.row_time).chain(write.row_time);

@@ -23,10 +23,13 @@ pub struct Part {
     pub rows: Sections<RowsPart>,
     /// For each relation.
     pub lists: Sections<ListsPart>,
+    /// Whether its rows are the past of a group that [nobody can read yet](Group::shown). They keep their times, and
+    /// do not keep their nodes from being idle.
+    pub is_backfill: bool,
     /// The write's place in the order of all writes, which is known only after its commit.
     pub position: Position,
 }
-shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists; position } }
+shoal_wire::message! { Part { 1: nodes, 2: rows, 3: lists, 4: is_backfill; position } }
 sections!(NodesPart, RowsPart, ListsPart);
 
 /// What a write changes among the nodes of one type.
@@ -195,6 +198,9 @@ impl Part {
     /// Makes every edge and row known no earlier than `clock`, the clock just before this write. Then
     /// sorts the entries by when they became known, with ties in the write's order.
     pub fn stamp(&mut self, clock: Time, schema: &Schema) {
+        if self.is_backfill {
+            return;
+        }
         let delay = |time: &mut Time| *time = clock.max(*time);
         for (_, nodes) in self.nodes.iter_mut() {
             nodes.active_ids.iter_mut().for_each(|(_, time)| delay(time));

@@ -101,6 +101,7 @@ static NO_GROUP: LazyLock<Group> = LazyLock::new(|| Group {
     dtype: Dtype::Float32,
     added: None,
     dropped: None,
+    shown: None,
 });
 static NO_RELATION: LazyLock<Relation> = LazyLock::new(|| Relation {
     table: TableId(u32::MAX),

@@ -39,7 +39,7 @@ impl Schema {
         dtype: Dtype,
     ) -> TableId {
         let (table, name) = (self.next_table(), name.into());
-        let group = Group { table, name, columns, dtype, added: None, dropped: None };
+        let group = Group { table, name, columns, dtype, added: None, dropped: None, shown: None };
         self.type_mut(nodes).groups.push(group);
         table
     }
@@ -143,18 +143,18 @@ impl Schema {
         let mut schema = self.clone();
         for nodes in Arc::make_mut(&mut schema.node_types) {
             nodes.groups.retain(|group| group.added <= Some(epoch));
-            nodes
-                .groups
-                .iter_mut()
-                .for_each(|it| it.dropped = it.dropped.filter(|&it| it <= epoch));
+            for group in &mut nodes.groups {
+                group.dropped = group.dropped.filter(|&it| it <= epoch);
+                group.shown = group.shown.map(|it| if it <= epoch { it } else { Group::NOT_YET });
+            }
         }
         schema
     }
 
-    /// The last epoch that added or dropped a group. It serves as the schema's version.
+    /// The last epoch that added, showed or dropped a group. It serves as the schema's version.
     pub fn changed(&self) -> Epoch {
-        let changes = self.groups().filter_map(|(_, group)| group.dropped.or(group.added));
-        changes.max().unwrap_or(Epoch::IMPORT)
+        let changes = self.groups().flat_map(|(_, it)| [it.added, it.shown, it.dropped]).flatten();
+        changes.filter(|&epoch| epoch != Group::NOT_YET).max().unwrap_or(Epoch::IMPORT)
     }
 
     /// The graph as one table sees it, so that code which deals with one table needs no other.

@@ -59,7 +59,7 @@ pub struct NodeType {
 impl NodeType {
     /// The groups that the newest epoch has.
     pub fn live_groups(&self) -> impl Iterator<Item = &Group> + Clone {
-        self.groups.iter().filter(|group| group.dropped.is_none())
+        self.groups.iter().filter(|group| group.dropped.is_none() && !group.is_hidden())
     }
 
     /// The group of this name that the newest epoch has, or an error that names it.
@@ -119,12 +119,29 @@ pub struct Group {
     /// The first epoch that no longer has it.
     #[serde(default)]
     pub dropped: Option<Epoch>,
+    /// Set if it was added to be *backfilled*: to get its past, with true times, before anybody can read it. This is
+    /// the first epoch that shows it, or [`Group::NOT_YET`].
+    #[serde(default)]
+    pub shown: Option<Epoch>,
 }
 
 impl Group {
-    /// Whether an epoch has it.
+    /// Stands for the epoch that will show a group which is being backfilled.
+    pub const NOT_YET: Epoch = Epoch(u64::MAX);
+
+    /// Whether a reader of an epoch has it.
     pub fn is_in(&self, epoch: Epoch) -> bool {
+        self.is_stored_in(epoch) && self.shown.is_none_or(|it| it <= epoch && it != Self::NOT_YET)
+    }
+
+    /// Whether an epoch may write to it.
+    pub fn is_stored_in(&self, epoch: Epoch) -> bool {
         self.added.is_none_or(|added| added <= epoch) && self.dropped.is_none_or(|it| epoch < it)
+    }
+
+    /// Whether it is being backfilled.
+    pub fn is_hidden(&self) -> bool {
+        self.shown == Some(Self::NOT_YET) && self.dropped.is_none()
     }
 
     /// The group that a read or a write means if it names none.
@@ -261,7 +278,7 @@ shoal_wire::newtype! { TableId(u32) }
 shoal_wire::oneof! { Repeats { 1: Keep, 2: Merge } }
 shoal_wire::message! {
     NodeType { 1: table, 2: name, 3: names, 4: imported_nodes, 5: groups }
-    Group { 1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped }
+    Group { 1: table, 2: name, 3: columns, 4: dtype, 5: added, 6: dropped, 7: shown }
     Relation {
         1: table, 2: source, 3: name, 4: target, 5: directed, 6: repeats, 7: attributes, 8: edge_ids,
         9: window, 10: reverse_of, 11: is_untimed,

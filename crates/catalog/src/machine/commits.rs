@@ -2,7 +2,7 @@
 //! adds it to the epoch.
 
 use shoal_protocol::ServerId;
-use shoal_types::{Epoch, Schema, Settlement, Time, is_alive};
+use shoal_types::{Epoch, Group, Schema, Settlement, Time, is_alive};
 
 use super::{Catalog, invalid};
 use crate::keys::Remembered;
@@ -43,9 +43,11 @@ impl Catalog {
         for (&nodes, births) in &ruling.types {
             self.register.check_room(nodes, &births.counts, &schema)?;
         }
-        let mut groups = commit.groups.iter().filter_map(|&table| schema.group_of(table));
-        if let Some(group) = groups.find(|group| group.dropped.is_some()) {
-            return Err(Refusal::Dropped(group.name.clone()));
+        for &(table, is_backfill) in &commit.groups {
+            let has_changed = |it: &&Group| it.dropped.is_some() || it.is_hidden() != is_backfill;
+            if let Some(group) = schema.group_of(table).filter(has_changed) {
+                return Err(Refusal::GroupChanged(group.name.clone()));
+            }
         }
         let feed = commit.bookmark.as_ref().map(|bookmark| bookmark.name.as_str());
         if let (Some(times), Some(clock), Some(rules)) =

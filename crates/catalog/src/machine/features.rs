@@ -1,16 +1,16 @@
 //! Adds and drops groups of features. Each change is an epoch, which the schema records.
 
-use shoal_types::{ColumnSet, Dtype, Epoch};
+use shoal_types::{Epoch, Group};
 
 use super::{Catalog, invalid};
-use crate::{Outcome, Refusal, Verdict};
+use crate::{GroupChange, Outcome, Refusal, Verdict};
 
 impl Catalog {
-    /// Adds a group of this `shape` in `epoch`, or without one drops it.
+    /// Changes a group in `epoch`.
     pub(super) fn change_features(
         &mut self,
         (node_type, name): (&str, &str),
-        shape: Option<(ColumnSet, Dtype)>,
+        change: &GroupChange,
         epoch: Epoch,
     ) -> Verdict {
         self.require_graph()?;
@@ -19,19 +19,46 @@ impl Catalog {
         }
         let mut schema = self.state.schema().ok_or(Refusal::NoGraph)?.clone();
         let nodes = schema.type_named(node_type).map_err(Refusal::Invalid)?;
-        let (old, nodes) = (nodes.group_named(name).map(|it| it.table), nodes.table);
-        let (table, is_new) = match shape {
-            Some((columns, _)) if columns.dim() == 0 => {
+        let shown = nodes.group_named(name).map(|it| it.table);
+        let hidden =
+            nodes.groups.iter().find(|it| it.is_hidden() && it.name == name).map(|it| it.table);
+        let (who, nodes) = (nodes.description(), nodes.table);
+        let table = match change {
+            GroupChange::Drop => {
+                shown.or_else(|why| hidden.ok_or(why)).map_err(Refusal::Invalid)?
+            }
+            _ if shown.is_ok() => {
+                return invalid(format!("{who} has features named {name:?} already"));
+            }
+            GroupChange::Show(table) if hidden == Some(*table) => *table,
+            GroupChange::Show(_) => {
+                return invalid(format!(
+                    "the import of {name:?} was dropped, or replaced by another"
+                ));
+            }
+            GroupChange::Add(columns, _) | GroupChange::Hide(columns, _) if columns.dim() == 0 => {
                 return invalid("a group needs at least one feature");
             }
-            Some((columns, dtype)) => (schema.add_group(nodes, name, columns, dtype), true),
-            None => (old.map_err(Refusal::Invalid)?, false),
+            GroupChange::Add(columns, dtype) | GroupChange::Hide(columns, dtype) => {
+                schema.add_group(nodes, name, columns.clone(), *dtype)
+            }
         };
-        for group in schema.type_mut(nodes).groups.iter_mut().filter(|it| it.table == table) {
-            *(if is_new { &mut group.added } else { &mut group.dropped }) = Some(epoch);
+        for group in &mut schema.type_mut(nodes).groups {
+            match change {
+                GroupChange::Add(..) | GroupChange::Hide(..) if Some(group.table) == hidden => {
+                    group.dropped = Some(epoch);
+                }
+                _ if group.table != table => {}
+                GroupChange::Add(..) => group.added = Some(epoch),
+                GroupChange::Hide(..) => {
+                    (group.added, group.shown) = (Some(epoch), Some(Group::NOT_YET))
+                }
+                GroupChange::Show(_) => group.shown = Some(epoch),
+                GroupChange::Drop => group.dropped = Some(epoch),
+            }
         }
         schema.check().map_err(Refusal::Invalid)?;
         self.edit().graph.iter_mut().for_each(|graph| graph.schema = schema.clone());
-        Ok(Outcome::Epoch(epoch))
+        Ok(Outcome::Group(table, epoch))
     }
 }

@@ -116,11 +116,10 @@ impl Catalog {
                     *verdict = self.commit(commit, listing, &mut record).map(Outcome::Committed);
                 }
                 Command::MoveClock(to) => *verdict = self.move_clock(*to),
-                Command::ChangeFeatures { node_type, name, shape, nonce } => {
+                Command::ChangeFeatures { node_type, name, change, nonce } => {
                     let group = (node_type.as_str(), name.as_str());
-                    *verdict = self.once(*nonce, |this| {
-                        this.change_features(group, shape.clone(), record.epoch)
-                    });
+                    *verdict =
+                        self.once(*nonce, |this| this.change_features(group, change, record.epoch));
                 }
                 _ => {}
             }

@@ -7,7 +7,7 @@ use shoal_client::{
     At, Client, Options, Source, Subgraphs, TableId, TypedBatch, TypedSample, Write, WriteEdges,
     WriteNodes,
 };
-use shoal_import::source::{Input, Memory};
+use shoal_import::source::{EdgeColumns, Input, Memory, MemoryWithData};
 use shoal_local::{Cluster, Plan};
 use shoal_protocol::Error;
 use shoal_types::{ColumnSet, Dtype};
@@ -213,4 +213,54 @@ fn a_group_is_zeros_until_written_evicts_no_other_and_stays_in_the_epochs_that_h
         vec![0.0; ids.len()]
     );
     assert_eq!(floats(&read(Source::Snapshot(pinned), risk).unwrap().x), written);
+}
+
+#[test]
+fn an_imported_group_appears_in_one_epoch_with_its_true_times() {
+    let dir = TempDir::new().unwrap();
+    let cluster = Cluster::start(Plan::new(SHOAL, dir.path(), 3)).unwrap();
+    let graph = Memory {
+        ids: vec![1, 2],
+        x: vec![0; 8],
+        dim: 1,
+        dtype: Dtype::Float32,
+        src: vec![1, 1],
+        dst: vec![2, 2],
+    };
+    let columns = EdgeColumns { time: true, ..EdgeColumns::default() };
+    let mut source =
+        MemoryWithData { graph, columns, edges: Default::default(), row_times: Vec::new() };
+    source.edges.times = vec![0, 100];
+    shoal_import::import(cluster.address(), &source, &Default::default()).unwrap();
+    let client = connect(&cluster);
+    let live = Source::Live(client.clone());
+
+    let begin = || {
+        client
+            .import_features("", "velocity", ColumnSet::unnamed(1), Dtype::Float32, &CALL)
+            .unwrap()
+    };
+    let (abandoned, import) = (begin(), begin());
+    assert!(
+        abandoned.write(&[1], [9.0_f32].as_bytes(), &[5], &CALL).is_err()
+            && abandoned.finish(&CALL).is_err()
+    );
+    import.write(&[1, 1], [2.0_f32, 1.0].as_bytes(), &[20, 10], &CALL).unwrap();
+    import.write(&[1, 2], [3.0_f32, 4.0].as_bytes(), &[30, 150], &CALL).unwrap();
+    assert!(import.write(&[1], [9.0_f32].as_bytes(), &[25], &CALL).is_err());
+    assert!(matches!(import.write(&[3], &[0; 4], &[40], &CALL), Err(Error::UnknownNode { .. })));
+    assert!(client.newest_schema(&CALL).unwrap().node_type().group_named("velocity").is_err());
+    let before = Source::Snapshot(client.snapshot(At::Newest, &CALL).unwrap());
+    import.finish(&CALL).unwrap();
+
+    let velocity = group(&client, "", "velocity");
+    let rows = live.table(velocity).unwrap().features_as_of(
+        &[1, 1, 1, 1, 2, 2],
+        &[9, 10, 29, 99, 99, 150],
+        &CALL,
+    );
+    assert_eq!(floats(&rows.unwrap().x), [0.0, 1.0, 2.0, 3.0, 0.0, 4.0]);
+    assert_eq!(live.clock(&CALL), Ok(100));
+    assert!(before.table(velocity).unwrap().features(&[1], &CALL).is_err());
+    assert!(import.write(&[2], &[0; 4], &[160], &CALL).is_err());
 }

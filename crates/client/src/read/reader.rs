@@ -7,7 +7,7 @@ use foldhash::fast::FixedState;
 use shoal_protocol::Error;
 use shoal_protocol::reads::Work;
 use shoal_scheduler::{Next, Wanted};
-use shoal_types::{Epoch, Handle, PartitionId, TableId, Time};
+use shoal_types::{Epoch, Group, Handle, PartitionId, TableId, Time};
 
 use super::plan::Plan;
 use super::session::{Session, Stop};
@@ -108,7 +108,11 @@ impl<'a> Reader<'a> {
     /// The epochs to read from, so that a group which was added a moment ago is not missing.
     fn having(&self, groups: &[TableId], wanted: Wanted) -> Wanted {
         let schema = self.cluster.newest_schema.load();
-        let added = groups.iter().filter_map(|&table| schema.group_of(table)?.added);
+        let added = groups
+            .iter()
+            .filter_map(|&table| schema.group_of(table))
+            .filter_map(|it| it.shown.or(it.added));
+        let added = added.filter(|&epoch| epoch != Group::NOT_YET);
         match wanted {
             Wanted::Newest(least) => Wanted::Newest(added.fold(least, Epoch::max)),
             exactly => exactly,

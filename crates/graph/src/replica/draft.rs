@@ -77,11 +77,13 @@ impl<'a, 'f> Draft<'a, 'f> {
         }
         let mut slots = Vec::new();
         for (table, rows) in part.rows.iter() {
-            slots.push((table, self.note_rows(self.type_index(table), rows)?));
+            slots.push((table, self.note_rows(self.type_index(table), rows, !part.is_backfill)?));
         }
         (0..self.nodes.len()).try_for_each(|at| self.note_creation(at))?;
         let epoch = self.record.epoch;
-        for (at, group) in rows.iter().enumerate().filter(|it| it.1.schema.group().is_in(epoch)) {
+        for (at, group) in
+            rows.iter().enumerate().filter(|it| it.1.schema.group().is_stored_in(epoch))
+        {
             let slots = slots.iter().find(|it| it.0 == group.table()).map_or(&[][..], |it| &it.1);
             self.add_rows(at, (&part.rows[group.table()], slots), part.position);
         }
@@ -119,9 +121,14 @@ impl<'a, 'f> Draft<'a, 'f> {
         Ok(())
     }
 
-    /// Notes what some rows mean for their nodes: when the new ones are created, and that all are active.
+    /// Notes what some rows mean for their nodes: when the new ones are created, and that all `are_active`.
     /// Returns the nodes' slots.
-    fn note_rows(&mut self, of_type: usize, part: &RowsPart) -> Result<Vec<u32>, BrokenInvariant> {
+    fn note_rows(
+        &mut self,
+        of_type: usize,
+        part: &RowsPart,
+        are_active: bool,
+    ) -> Result<Vec<u32>, BrokenInvariant> {
         let (slots, owners) = (self.slots_of(of_type, &part.nodes)?, self.state.schema.owners());
         let NodesDraft { held, first_new, created_at, .. } = &mut self.nodes[of_type];
         slots.iter().for_each(|&slot| held.slots.prefetch_id(slot));
@@ -135,7 +142,7 @@ impl<'a, 'f> Draft<'a, 'f> {
                 *created = Some(created.map_or(time, |other| other.min(time)));
             }
         }
-        if held.drops_idle {
+        if held.drops_idle && are_active {
             let active = slots.iter().copied().zip(part.row_times.iter().copied());
             self.record.nodes[held.of_type].active_slots.extend(active);
         }

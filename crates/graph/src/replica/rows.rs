@@ -171,8 +171,9 @@ impl Replica {
     pub(super) fn due_sealing(&self) -> Option<Work> {
         let clock = self.state.load().timeline().last().clock;
         self.find_work(|rows, own| {
-            rows.store
-                .due_sealing(own, clock)
+            // A sealed step takes no more rows, and a group's past may still be coming.
+            let is_complete = rows.schema.group().is_in(own.epoch);
+            (is_complete.then(|| rows.store.due_sealing(own, clock))?)
                 .map(|through| Work::Seal { table: rows.table(), through })
         })
     }

@@ -18,5 +18,6 @@ mod reclaiming;
 mod row_memory;
 mod row_times;
 mod sealed;
+mod tables;
 mod upkeep;
 mod window;

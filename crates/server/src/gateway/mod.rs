@@ -258,6 +258,9 @@ impl Gateway {
         mut write: Write,
     ) -> Result<Ack, Error> {
         self.check_times(job).await?;
+        if let Some(times) = write.is_backfill.then(|| write.times.summary()).flatten() {
+            refuse_future(&self.replicas, &job.schema, times.latest).await?;
+        }
         let (given, deadline) = (Counts::of(&write, job.bytes, &job.schema), job.call.deadline);
         loop {
             let began = Instant::now();

@@ -39,6 +39,8 @@ pub(crate) struct Write {
     /// nodes.
     pub keeps_rows: bool,
     pub ids_have_names: bool,
+    /// Whether its rows are the past of a hidden group. They create no node, keep none alive, and move no clock.
+    pub is_backfill: bool,
     /// The digest of what the writer sent, once it has been computed.
     contents: OnceLock<Digest>,
 }
@@ -98,10 +100,11 @@ impl Write {
             edge_runs,
             row_runs,
             times,
-            creates_missing: request.create_missing,
+            creates_missing: request.create_missing && request.backfill.is_none(),
             hints: of_rows.chain(of_edges).collect(),
             keeps_rows: request.keep_rows,
             ids_have_names: request.ids_have_names,
+            is_backfill: request.backfill.is_some(),
             contents: OnceLock::new(),
         })
     }
@@ -123,10 +126,10 @@ impl Write {
         2 * self.edges..self.ids.len()
     }
 
-    /// The tables that it gives rows, ascending.
-    pub fn row_tables(&self) -> Vec<TableId> {
+    /// The tables that it gives rows, ascending, each with whether it is a backfill.
+    pub fn row_tables(&self) -> Vec<(TableId, bool)> {
         let tables = self.row_runs.iter().flat_map(|run| &run.tables).map(|it| it.0);
-        BTreeSet::from_iter(tables).into_iter().collect()
+        BTreeSet::from_iter(tables).into_iter().map(|it| (it, self.is_backfill)).collect()
     }
 
     /// Whether it may create a node of this type. One that has string ids must have been given its own.
@@ -142,7 +145,7 @@ impl Write {
 
     /// Whether it has a row that can create this node.
     pub fn has_row(&self, id: Node) -> bool {
-        self.row_order.first_of(id).is_some()
+        !self.is_backfill && self.row_order.first_of(id).is_some()
     }
 
     /// Whether the row at this index in [`Write::ids`] is the one that would create its node.
@@ -177,7 +180,7 @@ impl Write {
             call: self.call,
             contents: *self.contents.get_or_init(|| self.digest()),
             bookmark: self.bookmark.clone(),
-            times: self.times.summary(),
+            times: self.times.summary().filter(|_| !self.is_backfill),
         }
     }
 

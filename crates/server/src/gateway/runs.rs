@@ -48,13 +48,20 @@ impl Runs {
     /// Takes the edges and the nodes out of a request. It fails unless they have exactly the graph's columns.
     pub fn take(request: &mut WriteRequest, schema: &Schema) -> Result<Self, Error> {
         let (edges, nodes) = (all_edges(request), all_nodes(request));
+        let (backfill, has_more) =
+            (request.backfill, request.keep_rows || request.sequence.is_some());
+        if backfill.is_some()
+            && (has_more || !edges.is_empty() || nodes.iter().any(|it| it.features.is_empty()))
+        {
+            return Err(Error::InvalidArgument("a backfill has only rows of its group".into()));
+        }
         let mut runs = Self::default();
         let ends = edges.iter().map(|it| it.src.len() + it.dst.len());
         runs.ids.reserve_exact(ends.chain(nodes.iter().map(|it| it.ids.len())).sum());
         let targets = edges.into_iter().map(|edges| runs.add_edges(edges, schema));
         let targets: Vec<_> = targets.collect::<Result<_, _>>().map_err(Error::InvalidArgument)?;
         targets.into_iter().for_each(|(table, dst)| runs.ids.extend(of_type(table, &dst)));
-        let added = nodes.into_iter().try_for_each(|nodes| runs.add_nodes(nodes, schema));
+        let added = nodes.into_iter().try_for_each(|nodes| runs.add_nodes(nodes, backfill, schema));
         added.map_err(Error::InvalidArgument)?;
         match runs.ids.iter().find(|node| node.id.0 < 0) {
             Some(Node { id, .. }) => Err(Error::InvalidArgument(format!(
@@ -94,13 +101,18 @@ impl Runs {
         Ok((relation.target, dst))
     }
 
-    fn add_nodes(&mut self, nodes: Nodes, schema: &Schema) -> Result<(), String> {
+    fn add_nodes(
+        &mut self,
+        nodes: Nodes,
+        backfill: Option<u32>,
+        schema: &Schema,
+    ) -> Result<(), String> {
         let own = schema.type_named(&nodes.r#type)?;
         check_nodes(&nodes, schema).map_err(|problem| among(own, problem))?;
         let Nodes { ids, features, row_time, row_known_at, near, near_type, .. } = nodes;
         let mut tables = Vec::new();
         for Features { name, rows } in features {
-            let table = group_for(own, &name, ids.len(), &rows)?;
+            let table = group_for(own, (&name, backfill), ids.len(), &rows)?;
             if tables.iter().any(|&(other, _)| other == table) {
                 return Err(among(own, format!("the features named {name:?} are given twice")));
             }
@@ -132,21 +144,36 @@ impl Runs {
 /// Checks only the names and widths of a write's features, which a later schema may have.
 pub(super) fn check_features(request: &WriteRequest, schema: &Schema) -> Result<(), String> {
     if !request.ids.is_empty() && schema.changed() > Epoch::IMPORT {
-        group_for(schema.type_named("")?, Group::DEFAULT, request.ids.len(), &request.x)?;
+        group_for(
+            schema.type_named("")?,
+            (Group::DEFAULT, request.backfill),
+            request.ids.len(),
+            &request.x,
+        )?;
     }
     for nodes in &request.nodes {
         let Ok(own) = schema.type_named(&nodes.r#type) else { continue };
-        nodes
-            .features
-            .iter()
-            .try_for_each(|it| group_for(own, &it.name, nodes.ids.len(), &it.rows).map(drop))?;
+        nodes.features.iter().try_for_each(|it| {
+            group_for(own, (&it.name, request.backfill), nodes.ids.len(), &it.rows).map(drop)
+        })?;
     }
     Ok(())
 }
 
-/// The table of the group of this name, if `rows` are as many of its rows as there are `ids`.
-fn group_for(nodes: &NodeType, name: &str, ids: usize, rows: &[u8]) -> Result<TableId, String> {
-    let group = nodes.group_named(name)?;
+/// The table of the group of this name, which for a `backfill` is that hidden one, if `rows` are as many of its rows as there are `ids`.
+fn group_for(
+    nodes: &NodeType,
+    (name, backfill): (&str, Option<u32>),
+    ids: usize,
+    rows: &[u8],
+) -> Result<TableId, String> {
+    let is_meant = |it: &&Group| it.is_hidden() && Some(it.table.0) == backfill && it.name == name;
+    let group = match backfill {
+        None => nodes.group_named(name)?,
+        Some(_) => (nodes.groups.iter().find(is_meant)).ok_or_else(|| {
+            format!("the import of {name:?} has ended, or was dropped or replaced")
+        })?,
+    };
     if ids.checked_mul(group.row_bytes()) == Some(rows.len()) {
         return Ok(group.table);
     }

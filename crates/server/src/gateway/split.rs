@@ -31,7 +31,7 @@ pub(super) struct Split {
     /// The partitions whose parts have rows.
     pub with_rows: BTreeSet<PartitionId>,
     /// The tables for which the writer gave rows.
-    pub row_tables: Vec<TableId>,
+    pub row_tables: Vec<(TableId, bool)>,
     pub edges: u64,
     /// The rows that the writer gave.
     pub rows: u64,
@@ -63,7 +63,10 @@ impl Split {
     fn new(schema: &Schema, write: &Write, resolved: Resolved, homes: &[PartitionId]) -> Self {
         let Resolved { found, created, zero_rows, fading, looked, active_since, .. } = resolved;
         let owners = schema.owners();
-        let mut parts = vec![Part::default(); schema.partitions as usize];
+        let mut parts = vec![
+            Part { is_backfill: write.is_backfill, ..Part::default() };
+            schema.partitions as usize
+        ];
         let mut unborn = HashMap::with_capacity(created.len());
         for (&node, &home) in created.iter().zip(homes) {
             let own = &mut parts[home.index()].nodes[node.table].created;
@@ -107,8 +110,8 @@ impl Split {
             is_touched[owners.of(node).index()] = true;
         }
         let partitions = || (0..schema.partitions).map(PartitionId);
-        let refreshed: Option<HashSet<_>> =
-            write.keeps_rows.then(|| write.ids()[..write.rows().start].iter().collect());
+        let refreshed: Option<HashSet<_>> = (write.keeps_rows || write.is_backfill)
+            .then(|| write.ids()[..write.rows().start].iter().collect());
         let only_fading = fading.keys().filter(|id| !unborn.contains_key(id));
         let mut unsettled = Vec::from_iter(created.iter().chain(only_fading).map(|id| Unsettled {
             table: id.table,
@@ -200,7 +203,9 @@ fn add_rows(schema: &Schema, write: &Write, handles: &[Handle], parts: &mut [Par
             owner.if_existing.extend(is_contingent.then_some((node, if_existing)));
         }
 
-        let Some(time) = time.filter(|_| schema.drops_idle()) else { continue };
+        let Some(time) = time.filter(|_| schema.drops_idle() && !write.is_backfill) else {
+            continue;
+        };
         let Node { table, id } = id;
         let shard = &mut parts[owners.shard_of(id).index()].nodes[table];
         if is_contingent {

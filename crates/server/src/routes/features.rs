@@ -1,6 +1,6 @@
 //! The calls that add and drop groups of features.
 
-use shoal_catalog::{Command, Outcome};
+use shoal_catalog::{Command, GroupChange, Outcome};
 use shoal_protocol::Error;
 use shoal_protocol::proto::{self, ChangeFeaturesReply};
 use shoal_types::{Column, ColumnSet, Dtype, GraphId};
@@ -10,10 +10,12 @@ use tonic::{Response, Status};
 use crate::catalog::ProposeError;
 use crate::server::Server;
 
-type Shape = (ColumnSet, Dtype);
-
 /// The shape that a request gives to a new group.
-pub(super) fn shape(dim: u32, dtype: &str, columns: Vec<proto::Column>) -> Result<Shape, Error> {
+pub(super) fn shape(
+    dim: u32,
+    dtype: &str,
+    columns: Vec<proto::Column>,
+) -> Result<(ColumnSet, Dtype), Error> {
     let known = Dtype::ALL.into_iter().find(|it| it.to_string() == dtype);
     let dtype = known
         .ok_or_else(|| Error::InvalidArgument(format!("{dtype:?} is not a type of feature")))?;
@@ -31,11 +33,11 @@ pub(super) fn shape(dim: u32, dtype: &str, columns: Vec<proto::Column>) -> Resul
 }
 
 impl Server {
-    /// Has the catalog add a group of this shape, or without one drop it.
+    /// Has the catalog change a group.
     pub(super) async fn change_features(
         &self,
         graph: GraphId,
-        (node_type, name, shape, nonce): (String, String, Option<Shape>, Option<u64>),
+        (node_type, name, change, nonce): (String, String, GroupChange, Option<u64>),
         deadline: Instant,
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let hosted = self.started()?.graphs.wait_for(graph, deadline).await?;
@@ -45,10 +47,12 @@ impl Server {
             );
         }
         let nonce = nonce.unwrap_or_else(rand::random);
-        let command = Command::ChangeFeatures { node_type, name, shape, nonce };
+        let command = Command::ChangeFeatures { node_type, name, change, nonce };
         let outcome = self.proposer.for_graph(graph).propose(command, deadline).await;
         match outcome.map_err(ProposeError::of_change)? {
-            Outcome::Epoch(epoch) => Ok(Response::new(ChangeFeaturesReply { epoch: epoch.0 })),
+            Outcome::Group(table, epoch) => {
+                Ok(Response::new(ChangeFeaturesReply { epoch: epoch.0, table: table.0 }))
+            }
             other => unreachable!("a change of features was answered with {other:?}"),
         }
     }

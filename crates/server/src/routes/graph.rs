@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use shoal_catalog::{Command, Digest, Outcome, Refusal, State};
+use shoal_catalog::{Command, Digest, GroupChange, Outcome, Refusal, State};
 use shoal_protocol::bookmarks::WRITES_PREFIX;
 use shoal_protocol::history::Mark;
 use shoal_protocol::limits::{
@@ -15,11 +15,11 @@ use shoal_protocol::proto::{
     DescribeRequest, DropFeaturesRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
     MoveClockRequest, NoteRefusalReply, NoteRefusalRequest, PinReply, PinRequest,
     ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, SetFeedsReply,
-    SetFeedsRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest, WriteReply,
-    WriteRequest,
+    SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest,
+    WriteReply, WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
-use shoal_types::{Epoch, GraphId, Relation, Repeats};
+use shoal_types::{Epoch, GraphId, Relation, Repeats, TableId};
 use tokio::time::{Instant, timeout};
 use tonic::metadata::MetadataMap;
 use tonic::{Request, Response, Status};
@@ -189,10 +189,21 @@ impl Graph for Server {
         request: Request<AddFeaturesRequest>,
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let AddFeaturesRequest { node_type, name, dim, dtype, columns, nonce } =
+        let AddFeaturesRequest { node_type, name, dim, dtype, columns, nonce, hidden } =
             request.into_inner();
-        let shape = Some(features::shape(dim, &dtype, columns)?);
-        self.change_features(graph, (node_type, name, shape, nonce), deadline).await
+        let (columns, dtype) = features::shape(dim, &dtype, columns)?;
+        let change = if hidden { GroupChange::Hide } else { GroupChange::Add }(columns, dtype);
+        self.change_features(graph, (node_type, name, change, nonce), deadline).await
+    }
+
+    async fn show_features(
+        &self,
+        request: Request<ShowFeaturesRequest>,
+    ) -> Result<Response<ChangeFeaturesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        let ShowFeaturesRequest { node_type, name, table, nonce } = request.into_inner();
+        let change = GroupChange::Show(TableId(table));
+        self.change_features(graph, (node_type, name, change, nonce), deadline).await
     }
 
     async fn drop_features(
@@ -201,7 +212,7 @@ impl Graph for Server {
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
         let DropFeaturesRequest { node_type, name, nonce } = request.into_inner();
-        self.change_features(graph, (node_type, name, None, nonce), deadline).await
+        self.change_features(graph, (node_type, name, GroupChange::Drop, nonce), deadline).await
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {
