@@ -189,8 +189,9 @@ fn a_group_is_zeros_until_written_evicts_no_other_and_stays_in_the_epochs_that_h
         ..Default::default()
     }];
     assert_eq!(floats(&read(live(), risk).unwrap().x), vec![0.0; ids.len()]);
-    client
-        .advance_to(other.write(&Write { nodes: &rows, ..Write::default() }, &CALL).unwrap().epoch);
+    let keyed = Write { nodes: &rows, key: Some("risks"), ..Write::default() };
+    let ack = other.write(&keyed, &CALL).unwrap();
+    client.advance_to(ack.epoch);
     let written = [&ones[..], &[0.0; 10_000]].concat();
     assert_eq!(floats(&read(live(), risk).unwrap().x), written);
     assert!(
@@ -205,7 +206,9 @@ fn a_group_is_zeros_until_written_evicts_no_other_and_stays_in_the_epochs_that_h
     assert!(matches!(read(live(), risk), Err(Error::InvalidArgument(_))));
     let write = client.write(&Write { nodes: &rows, ..Write::default() }, &CALL);
     assert!(matches!(write, Err(Error::InvalidArgument(_))));
+    assert_eq!(client.write(&keyed, &CALL), Ok(ack));
     add().unwrap();
+    assert_eq!(client.write(&keyed, &CALL), Ok(ack));
     cluster.kill_all();
     cluster.restart_all().unwrap();
     assert_eq!(

@@ -217,11 +217,8 @@ impl Gateway {
         let admission = async {
             let ticket = self.queue.enter(call, bytes, self.free_memory()).await?;
             let mut schema = self.schema(false, deadline).await?;
-            // This server may not have heard yet that they were added. If they were dropped, the write may still
-            // have been committed before.
-            if runs::check_features(&request, &schema).is_err() {
+            if !runs::has_features(&request, &schema) {
                 schema = self.schema(true, deadline).await?;
-                runs::check_features(&request, &schema).map_err(Error::InvalidArgument)?;
             }
             // This asks only for the memory to finish reading the write, so that a full server can still
             // acknowledge one that was committed before.
@@ -257,6 +254,7 @@ impl Gateway {
         ticket: &mut Ticket<'_>,
         mut write: Write,
     ) -> Result<Ack, Error> {
+        write.outdated.take().map_or(Ok(()), |problem| Err(Error::InvalidArgument(problem)))?;
         self.check_times(job).await?;
         if let Some(times) = write.is_backfill.then(|| write.times.summary()).flatten() {
             refuse_future(&self.replicas, &job.schema, times.latest).await?;

@@ -8,7 +8,7 @@ use shoal_catalog::{BookmarkMove, Digest, WriteTimes};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::{self, WriteRequest};
-use shoal_types::{Node, NodeId, Schema, TableId, Time};
+use shoal_types::{Group, Node, NodeId, Schema, TableId, Time};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
@@ -41,6 +41,8 @@ pub(crate) struct Write {
     pub ids_have_names: bool,
     /// Whether its rows are the past of a hidden group. They create no node, keep none alive, and move no clock.
     pub is_backfill: bool,
+    /// Why it must be refused, unless it was committed while the graph had other groups.
+    pub outdated: Option<String>,
     /// The digest of what the writer sent, once it has been computed.
     contents: OnceLock<Digest>,
 }
@@ -73,7 +75,7 @@ impl Write {
         }
         let mut runs = Runs::take(&mut request, schema)?;
         let times = Times::take(&mut runs, schema);
-        let Runs { edges: edge_runs, rows: row_runs, ids, near, .. } = runs;
+        let Runs { edges: edge_runs, rows: row_runs, ids, near, outdated, .. } = runs;
         let WriteRequest { key, bookmark, src_near, dst_near, sequence, .. } = request;
         if let Some(sequence) = sequence.as_ref().filter(|_| schema.timed.is_some()) {
             times.check_sequence(&sequence.edges_before).map_err(Error::InvalidArgument)?;
@@ -105,6 +107,7 @@ impl Write {
             keeps_rows: request.keep_rows,
             ids_have_names: request.ids_have_names,
             is_backfill: request.backfill.is_some(),
+            outdated,
             contents: OnceLock::new(),
         })
     }
@@ -206,11 +209,16 @@ impl Write {
         // The runs of a graph's plain tables add nothing, so a write that is sent again after an upgrade is
         // still recognized.
         let of_edges = self.edge_runs.iter().map(|it| (it.schema.relation().table, it.places.end));
-        let of_rows =
-            self.row_runs.iter().flat_map(|run| run.tables.iter().map(|it| (it.0, run.places.end)));
-        let plain = [(TableId::LISTS, self.edges), (TableId::ROWS, self.rows().len())];
-        for (table, end) in of_edges.chain(of_rows).filter(|run| !plain.contains(run)) {
+        for (table, end) in of_edges.filter(|&run| run != (TableId::LISTS, self.edges)) {
             hasher.update([table.0.into(), end as u64].as_bytes());
+        }
+        for RowRun { places, names, .. } in &self.row_runs {
+            if self.is_backfill
+                || places.len() < self.rows().len()
+                || *names != ["", Group::DEFAULT]
+            {
+                hasher.update(format!("{names:?} {places:?} {}", self.is_backfill).as_bytes());
+            }
         }
         if let Some(edges_before) = &self.row_order.edges_before {
             hasher.update(b"sequence");

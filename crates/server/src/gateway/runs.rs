@@ -27,6 +27,8 @@ pub(crate) struct RowRun {
     pub places: Range<usize>,
     /// Each group that is written, with a row for each place. If none is, the type itself is here, with empty rows.
     pub tables: Vec<(TableId, Bytes)>,
+    /// The names of its type and its groups, by which a write is recognized whichever tables have them by then.
+    pub names: Vec<String>,
 }
 
 /// A write's columns, through all its runs.
@@ -42,6 +44,8 @@ pub(super) struct Runs {
     /// are empty if no row has one.
     pub row_time: Vec<Time>,
     pub row_known: Vec<Time>,
+    /// Why the write must be refused, unless it was committed while the graph had other groups.
+    pub outdated: Option<String>,
 }
 
 impl Runs {
@@ -110,13 +114,19 @@ impl Runs {
         let own = schema.type_named(&nodes.r#type)?;
         check_nodes(&nodes, schema).map_err(|problem| among(own, problem))?;
         let Nodes { ids, features, row_time, row_known_at, near, near_type, .. } = nodes;
-        let mut tables = Vec::new();
+        let (mut tables, mut names) = (Vec::new(), vec![own.name.clone()]);
         for Features { name, rows } in features {
-            let table = group_for(own, (&name, backfill), ids.len(), &rows)?;
+            let table = group_for(own, (&name, backfill), ids.len(), &rows).or_else(|problem| {
+                let fits = |it: &&Group| it.name == name && has_width(it, ids.len(), &rows);
+                let earlier = own.groups.iter().find(fits).ok_or_else(|| problem.clone())?;
+                self.outdated.get_or_insert(problem);
+                Ok::<_, String>(earlier.table)
+            })?;
             if tables.iter().any(|&(other, _)| other == table) {
                 return Err(among(own, format!("the features named {name:?} are given twice")));
             }
             tables.push((table, rows));
+            names.push(name);
         }
         if tables.is_empty() {
             tables.push((own.table, Bytes::new()));
@@ -136,28 +146,23 @@ impl Runs {
             }
         }
         self.ids.extend(of_type(own.table, &ids));
-        self.rows.push(RowRun { places, tables });
+        self.rows.push(RowRun { places, tables, names });
         Ok(())
     }
 }
 
-/// Checks only the names and widths of a write's features, which a later schema may have.
-pub(super) fn check_features(request: &WriteRequest, schema: &Schema) -> Result<(), String> {
-    if !request.ids.is_empty() && schema.changed() > Epoch::IMPORT {
-        group_for(
-            schema.type_named("")?,
-            (Group::DEFAULT, request.backfill),
-            request.ids.len(),
-            &request.x,
-        )?;
-    }
-    for nodes in &request.nodes {
-        let Ok(own) = schema.type_named(&nodes.r#type) else { continue };
-        nodes.features.iter().try_for_each(|it| {
-            group_for(own, (&it.name, request.backfill), nodes.ids.len(), &it.rows).map(drop)
-        })?;
-    }
-    Ok(())
+/// Whether a schema has all of a write's groups, with their widths. If not, a later one may.
+pub(super) fn has_features(request: &WriteRequest, schema: &Schema) -> bool {
+    let has = |nodes, name, ids: &[i64], rows: &[u8]| {
+        let nodes = schema.type_named(nodes).ok();
+        nodes.is_none_or(|it| group_for(it, (name, request.backfill), ids.len(), rows).is_ok())
+    };
+    (request.ids.is_empty()
+        || schema.changed() == Epoch::IMPORT
+        || has("", Group::DEFAULT, &request.ids, &request.x))
+        && request.nodes.iter().all(|nodes| {
+            nodes.features.iter().all(|it| has(&nodes.r#type, &it.name, &nodes.ids, &it.rows))
+        })
 }
 
 /// The table of the group of this name, which for a `backfill` is that hidden one, if `rows` are as many of its rows as there are `ids`.
@@ -174,7 +179,7 @@ fn group_for(
             format!("the import of {name:?} has ended, or was dropped or replaced")
         })?,
     };
-    if ids.checked_mul(group.row_bytes()) == Some(rows.len()) {
+    if has_width(group, ids, rows) {
         return Ok(group.table);
     }
     let (bytes, dim, dtype) = (rows.len(), group.columns.dim(), group.dtype);
@@ -184,6 +189,10 @@ fn group_for(
             "{name} has {bytes} bytes for {ids} ids: give each a row of {dim} {dtype:?} features"
         ),
     ))
+}
+
+fn has_width(group: &Group, ids: usize, rows: &[u8]) -> bool {
+    ids.checked_mul(group.row_bytes()) == Some(rows.len())
 }
 
 /// Says which type a problem is about.
