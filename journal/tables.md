@@ -11,7 +11,7 @@ A node's creation is in the table of nodes, and no longer read from its first ro
 `graph/tests/prices.rs` compares the price with the process's resident memory: they agree within 5% and 1 MiB, and a write's price is between one and three times what it takes.
 That test found at once that the price left out each node's activity under `--drop-idle`.
 
-A replica still holds one table of each kind, and a new node still needs a row. The formats no longer require either.
+[Types](types.md) and [groups of features](feature-groups.md) then needed no other format.
 
 | option | why not |
 | --- | --- |

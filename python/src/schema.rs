@@ -6,7 +6,9 @@ use shoal_types::{Group, Repeats, Schema};
 
 pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDict>> {
     let node_types = schema.node_types.iter().map(|it| {
-        let groups = Vec::from_iter(it.groups.iter().map(group));
+        let groups = Vec::from_iter(
+            it.groups.iter().filter(|it| it.shown != Some(Group::NOT_YET)).map(group),
+        );
         (it.table.0, &it.name, it.names.is_some(), it.imported_nodes, groups)
     });
     let relations = schema.relations.iter().map(|it| {
@@ -37,7 +39,7 @@ pub fn fields<'py>(py: Python<'py>, schema: &Schema) -> PyResult<Bound<'py, PyDi
 
 type GroupFields<'a> = (u32, &'a str, u32, String, Vec<&'a str>, Option<u64>, Option<u64>);
 
-fn group(Group { table, name, columns, dtype, added, dropped }: &Group) -> GroupFields<'_> {
-    let [added, dropped] = [added, dropped].map(|epoch| epoch.map(|it| it.0));
+fn group(Group { table, name, columns, dtype, added, dropped, shown }: &Group) -> GroupFields<'_> {
+    let [added, dropped] = [shown.or(*added), *dropped].map(|epoch| epoch.map(|it| it.0));
     (table.0, name, columns.dim(), dtype.to_string(), columns.names().collect(), added, dropped)
 }
