@@ -13,7 +13,9 @@
 
 Greeting only the members was measured first, and is as cheap. But a founder with an empty folder would then miss a cluster whose first servers have all been replaced, and found a second.
 
-**The result.** On 256 servers the busiest second of 42 had 1.6 times the usual packets, and a server held 62 descriptors.
+**The result.** On 256 servers the busiest second of 42 had 1.6 times the usual packets, and a server held 62 descriptors. From 32 servers to 128, the leader's idle traffic went from 35 to 47 KB a second,
+where it had gone from 67 to 326, and a follower's from 31 to 62. Those include the tree of mirrors. The mean of the other servers went from 0.2 to 1.7, because some of them now feed up to eight mirrors.
+A run of 512 did not finish on the busy machine.
 
 ## A paused catalog
 

@@ -60,7 +60,8 @@ Filling all spare memory was not built. Every replica applies its partition's wr
 - A partition without a majority waited five minutes. A move is safe at any time, since it ends only when its target has every committed write. So it now begins after a hundredth of `--replace-after`, and a reader, which has nothing to copy, is preferred.
 - Growing from 64 servers to 96 with 256 partitions raised the pairs that stop every batch from 192 to 620. Preferring a move that adds no pair gave 394. The rest came from old servers that took
   replicas from each other while the new ones were busy copying. Without that it is at most 288. With fewer partitions than servers, growth moves no voter at all.
-- With two voters of a partition killed among 96 servers, reads and writes stopped for 6.6 to 8.5 s in three runs. Three of those go to noticing the silence, and three to waiting for a restart.
+- With two voters of a partition killed among 96 servers, reads and writes stopped for 6.6 to 8.5 s in four runs. Three of those go to noticing the silence, and three to waiting for a restart.
 - With one of four zones paused, on a machine loaded sevenfold, reads failed in two runs of three. A round calls few servers, so each of the five found another paused one, and waited for it.
   Now a read that has met a silent server keeps to those that have answered it. In the simulator (`readers-zone-paused`, three seeds) failed reads went from 21 to none, and p99 from 3.3 to 1.9 s.
+  In the one run of real servers since, no read failed, and the slowest took 1.1 s.
 - Spreading a dead server's replicas over more servers was not built. It has three, and each is either replaced by a reader or copied to a server of its own.
