@@ -47,6 +47,8 @@ in the history, at the commit that its entry names.
 | [races](races.md) | The commit settles whether a write's nodes exist, so that a large write need not win a race. |
 | [storage-layout](storage-layout.md), [compaction](compaction.md) | The first design: one base and one delta, read without locks and folded whole. |
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
+| [sealed-rows](sealed-rows.md) | Old versions of rows lie in files for the step in which they ended, and are found by bitmaps. |
+| [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |
 | [applying](applying.md) | A committed write cannot be refused, a replica that meets a bug halts, and a model draws every option together. |
@@ -70,6 +72,7 @@ in the history, at the commit that its entry names.
 | [ranks](ranks.md) | Each rank has the same seeds in every pass. What needs one pass on all ranks takes it from `set_epoch` or `in_step`. |
 | [balance](balance.md) | Slow ranks leave some of each step's seeds to the others, by how long their batches take to fetch. |
 | [time](time.md) | A late edge counts from its arrival, so the past never changes, and each version of a row is fetched once. |
+| [hot-rows](hot-rows.md), [time-search](time-search.md) | As of a time, only popular rows are deduplicated, and a search guesses before it reads. |
 | [late-edges](late-edges.md) | A late edge keeps its own time in a sparse column beside its list. |
 | [feeds](feeds.md) | The clock follows the slowest feed, and edges that are ahead of it wait beside their lists, where reads find them. |
 | [superseded-rows](superseded-rows.md) | Replicas leave out a row that is older than its node's, and the gateway asks them for the count. |
