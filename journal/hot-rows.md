@@ -16,6 +16,10 @@ A prototype of this change alone took 0.81 of the CPU.
 
 We expected more bytes. Probably the cache, which is no longer offered every cold row, makes up for the repeats that are missed.
 
+On the same host, where this change does nothing, three such pairs gave 296, 257 and 309 ms for the old build and 336, 286 and 302 for the new, at 5 to 20 batches a second. **So no gain was shown there.**
+At such rates the servers' upkeep is much of each batch. In a profile of the last pair, the searches for rows and times fell from 5.9 to under 4.5 times the cost of the batch's digest, and scrubbing had grown.
+The scrub of sealed rows has prefetched since. It must be timed again on a quiet machine.
+
 | option | why not |
 | --- | --- |
 | No deduplication or cache | A prototype took 0.79 of the CPU, and moved 11% more bytes. |

@@ -32,12 +32,14 @@ fn edges(schema: &Schema, times: impl Iterator<Item = Time>) -> EdgeData {
     EdgeData { times: times.filter(|_| schema.timed.is_some()).collect(), ..EdgeData::default() }
 }
 
-fn import(dir: &Path, schema: &Schema, versions: u64) -> Manifest {
+/// Versions are sealed if all nodes have them at the same times.
+fn import(dir: &Path, schema: &Schema, versions: u64, is_sealed: bool) -> Manifest {
     let mut writer = SegmentWriter::create(dir, schema, PartitionId(0)).unwrap();
     // Times that lie this far apart take all their eight bytes.
     let edges = edges(schema, [0, 1, CLOCK].into_iter());
     for node in 0..NODES {
-        let rows = (0..versions as Time).map(|time| (time, &[0; 4][..]));
+        let time = |at: u64| (at + if is_sealed || at == 0 { 0 } else { node }) as Time;
+        let rows = (0..versions).map(|at| (time(at), &[0; 4][..]));
         writer.push_node_versions(NodeId(node as i64), rows).unwrap();
         writer.push_list_with(&[Handle(0); DEGREE as usize], &edges).unwrap();
     }
@@ -88,7 +90,7 @@ fn prices_agree_with_real_memory() {
     {
         let schema = Schema { timed, ..Schema::plain(GraphId(1), 1, 1, Dtype::Float32) };
         let dir = tempfile::tempdir().unwrap();
-        let (manifest, writes) = (import(dir.path(), &schema, versions), writes(&schema));
+        let (manifest, writes) = (import(dir.path(), &schema, versions, false), writes(&schema));
         let counts = Counts {
             imported_nodes: NODES,
             written_nodes: 0,
@@ -132,4 +134,21 @@ fn prices_agree_with_real_memory() {
             assert!(priced <= 3 * peak, "{seen}");
         }
     }
+
+    let schema =
+        Schema { timed: timed(None, false), ..Schema::plain(GraphId(1), 1, 1, Dtype::Float32) };
+    let dir = tempfile::tempdir().unwrap();
+    let (manifest, [empty, _]) = (import(dir.path(), &schema, 8, true), resident());
+    let replica = Replica::open(dir.path()).unwrap();
+    assert_eq!(replica.sealed_versions(), 7 * NODES);
+    let agrees = |what: &str, said: u64| {
+        let taken = resident()[0] - empty - replica.row_memory().used_bytes;
+        assert!(
+            said.abs_diff(taken) <= SLACK_BYTES + taken / 20,
+            "{what}, sealed: {said} for {taken}"
+        );
+    };
+    agrees("the footprint", manifest.footprint(dir.path()).unwrap());
+    replica.warm(u64::MAX).unwrap();
+    agrees("the count", replica.fixed_bytes());
 }

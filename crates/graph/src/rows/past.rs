@@ -17,7 +17,7 @@ use super::ledger::GROUP;
 use super::sealed::{Focus, NewSteps, Sealed, Work};
 use super::store::RowStore;
 use super::version::Stamp;
-use crate::machine::{Frame, HUGE_PAGE_BYTES, Vacant};
+use crate::machine::{Frame, HUGE_PAGE_BYTES, LINE_BYTES, Vacant, prefetch};
 use crate::{Damage, Epoch, Time};
 
 /// A read that has fetched rows waits no longer than this to keep them.
@@ -295,23 +295,33 @@ impl RowStore {
             check(&|lease| plane >= lease.sealed().planes() || lease.sealed().is_intact(plane))?;
             pace(index_bytes / planes as u64);
         }
+        let checked = std::cell::Cell::new(0);
         for step in 0..self.sealed().len() {
             let turns = self.sealed().tables.get(step).map_or(0, |table| table.turns());
             for first in (0..turns).step_by(TURNS) {
                 check(&|lease| {
                     let tables = lease.sealed().tables.get(step).into_iter();
-                    tables.flat_map(|table| table.rows(first..first + TURNS)).all(
-                        |(slot, frame)| {
+                    let rows = Vec::from_iter(tables.flat_map(|it| it.rows(first..first + TURNS)));
+                    checked.set(rows.len());
+                    rows.chunks(16).all(|rows| {
+                        for &(slot, frame) in rows {
+                            self.index.prefetch_head(slot);
+                            self.past.arena.prefetch_checksum(frame);
+                            lease
+                                .past_row(frame)
+                                .iter()
+                                .step_by(LINE_BYTES)
+                                .take(8)
+                                .for_each(|it| prefetch(it));
+                        }
+                        rows.iter().all(|&(slot, frame)| {
                             let cell = Cell::new(self.index.id(slot), lease.past_row(frame));
-                            self.past.arena.has_checksum(
-                                frame,
-                                name(lease.sealed().end(step), slot),
-                                cell.digest,
-                            )
-                        },
-                    )
+                            let name = name(lease.sealed().end(step), slot);
+                            self.past.arena.has_checksum(frame, name, cell.digest)
+                        })
+                    })
                 })?;
-                pace((4 * TURNS.min(turns) * self.shape.cell_bytes) as u64);
+                pace((checked.get() * self.shape.cell_bytes) as u64);
             }
         }
         Ok(())
