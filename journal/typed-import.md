@@ -39,8 +39,8 @@ Each group has its own versions, so a node's history is not one list of rows.
 | one table for each type, with a row whenever any group changes | *Reasoned about.* The scans of two groups do not come in one order, so a partition would have to be joined in memory. A counter that changes every second would copy a wide embedding every second. |
 | **a table for each group, and an import that takes several for a type** | About 90 lines in the importer. A further table is checked against the type's nodes, and a node has zeros before its first row in it. |
 
-That is also the only way, so far, to give a new group its past. `import_features` would have to attach files to live replicas in one epoch, which the servers cannot do. Writing the rows instead
-would move them up to the clock, and a model that trains on the past would silently see zeros. So it is refused.
+`import_features` was at first refused, since writing its rows would move them up to the clock, and a model that trains on the past would silently see zeros. It now fills a hidden group, which takes true times.
+The command checks and sorts the whole table first, since a node's rows must arrive oldest first, and a repeated row would otherwise replace the other without a word.
 
 ## Options by type
 

@@ -7,7 +7,7 @@ import pandas as pd
 
 FEATURES = ["paid", "received", "mean_amount", "reports"]
 # An integer code, such as a merchant's category or a card's bank, is less than this.
-CODES = 10_000
+CODES = 12
 
 
 def simulate(seed, cards=5000, merchants=500, days=120):
@@ -53,7 +53,7 @@ def node_rows(payments, relation, report_after):
         {payer: pd.concat([paid, received])} if payer == payee else {payer: paid, payee: received}
     )
     tables = {name: daily_rows(own, report_after) for name, own in ends.items()}
-    return {name: rows.assign(code=5000 + rows["id"] % 12) for name, rows in tables.items()}
+    return {name: rows.assign(code=rows["id"] % CODES) for name, rows in tables.items()}
 
 
 def daily_rows(own, report_after):

@@ -8,10 +8,10 @@ import subprocess
 import tempfile
 from collections.abc import Iterable, Mapping, Sequence
 from pathlib import Path
-from typing import Any, NoReturn, TypeAlias, TypeVar
+from typing import Any, TypeAlias, TypeVar
 
 from . import _checks, _command, _schema_file
-from ._schema_file import word
+from ._schema_file import Options, word
 from ._tables import is_among, write
 from .errors import Error, InvalidArgument, Unauthorized, Unavailable, warn
 from .graph import Graph, connect
@@ -91,9 +91,6 @@ def import_graph(
     if None not in (name, graph) and name != graph:
         raise InvalidArgument(f"name is {name!r} and graph is {graph!r}: pass only one of them")
     name = next(it for it in (name, graph, "default") if it is not None)
-    if isinstance(addresses, list | tuple):
-        addresses = ",".join(addresses)
-    options |= {"cluster": _checks.text("addresses", addresses), "json": True}
     options |= {"graph": _checks.text("name", name)}
     options |= {"id": id, "features": features, "src": src, "dst": dst}
     options |= {"round": round, "fill_nulls": fill_nulls, "directed": directed}
@@ -105,58 +102,118 @@ def import_graph(
         own, tables = {"nodes": {}, "edges": {}}, {"nodes": nodes, "edges": edges}
     if options.get("directed") is False:
         options["undirected"] = True
-    access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
-    environment = os.environ | {name: os.fspath(it) for name, it in access.items() if it}
     if (scratch := options.get("scratch")) is not None:
         _checks.local_path("scratch", scratch).mkdir(parents=True, exist_ok=True)
     with tempfile.TemporaryDirectory(prefix="shoal-", dir=scratch) as folder:
-        are_seconds = []
-        for number, (key, table) in enumerate(tables.items()):
-            if table is None or isinstance(table, str | os.PathLike):
-                is_local = is_typed and table is not None and "://" not in os.fspath(table)
-                own[key] |= (
-                    {} if table is None else {"path": Path(table).absolute() if is_local else table}
-                )
-                continue
-            chosen, label = options | own[key], f"table-{number}" if is_typed else key
-            wanted = [it for option in COLUMNS for it in _names(chosen.get(option))]
-            wanted += KEYS if is_typed else []
-            own[key]["path"] = Path(folder, label)
+        _write_tables(tables, own, options, Path(folder), is_typed)
+        _run("import", addresses, options, folder, token, tls_ca)
+    return connect(addresses, graph=name, token=token, tls_ca=tls_ca)
+
+
+def import_features(
+    addresses: str | Sequence[str],
+    table: Any,
+    *,
+    name: str,
+    time: str | None = None,
+    node_type: str | None = None,
+    id: str = "id",
+    features: str | Sequence[str] | None = None,
+    graph: str = "default",
+    token: str | None = None,
+    tls_ca: str | os.PathLike[str] | None = None,
+    **options: Any,
+) -> Graph:
+    """Gives a live graph a new group of features, with its past, and connects to the graph.
+
+    The group appears in one epoch, or not at all. A node has zeros before its first row.
+
+    Args:
+        addresses, token, tls_ca: As for `connect`.
+        table: The rows, in any form that `import_graph` takes. Their nodes must exist.
+        name: The name of the new group.
+        time: The column of the time from which each row holds. Without it, each node has one row,
+            which holds for all time.
+        node_type: On a graph with types, the type that gets the group.
+        id: The column of the nodes' ids.
+        features: The columns of the features. By default, all the others.
+        graph: The graph's name in the cluster.
+        **options: `dtype`, `round`, `fill_nulls` and `patience`, as for `import_graph`.
+    """
+    options |= {"name": _checks.text("name", name), "graph": _checks.text("graph", graph)}
+    options |= {"time": time, "node_type": node_type, "id": id, "features": features}
+    with tempfile.TemporaryDirectory(prefix="shoal-") as folder:
+        options["table"] = table if isinstance(table, str | os.PathLike) else Path(folder, "table")
+        if options["table"] is not table:
+            write(
+                "table",
+                table,
+                _names([id, time, "*" if features is None else features]),
+                options["table"],
+            )
+        epoch = _run("import-features", addresses, options, folder, token, tls_ca)["epoch"]
+    return connect(addresses, graph=graph, min_epoch=epoch, token=token, tls_ca=tls_ca)
+
+
+def _write_tables(
+    tables: Mapping[Any, Any],
+    own: dict[Any, Options],
+    options: Options,
+    folder: Path,
+    is_typed: bool,
+) -> None:
+    """Writes the tables that are in memory into `folder`, and makes `options` name all of them."""
+    are_seconds = []
+    for number, (key, table) in enumerate(tables.items()):
+        if isinstance(table, str | os.PathLike):
+            is_local = is_typed and "://" not in os.fspath(table)
+            own[key]["path"] = Path(table).absolute() if is_local else table
+        elif table is not None:
+            chosen = options | own[key]
+            wanted = _names([chosen.get(option) for option in COLUMNS]) + (KEYS if is_typed else [])
+            own[key]["path"] = folder / (f"table-{number}" if is_typed else key)
             units = write(str(key), table, wanted, own[key]["path"])
             if key == "edges" or isinstance(key, tuple):
                 time = [str(chosen.get("time"))]
                 are_seconds += [unit == "s" for name, unit in units.items() if is_among(name, time)]
-        if any(are_seconds) and all(are_seconds):
-            options.setdefault("time_unit", "s")
-        if is_typed:
-            options["schema"] = Path(folder, "graph.toml")
-            options["schema"].write_text(_schema_file.text(own), encoding="utf-8")
-        else:
-            options |= {key: it.get("path") for key, it in own.items() if isinstance(key, str)}
-        command = [_command.program(), "import", *_flags(options)]
-        done = subprocess.run(command, capture_output=True, text=True, env=environment)
+    if are_seconds and all(are_seconds):
+        options.setdefault("time_unit", "s")
+    if is_typed:
+        options["schema"] = folder / "graph.toml"
+        options["schema"].write_text(_schema_file.text(own), encoding="utf-8")
+    else:
+        options |= {key: it.get("path") for key, it in own.items()}
+
+
+def _run(
+    subcommand: str,
+    addresses: str | Sequence[str],
+    options: Options,
+    folder: str,
+    token: str | None,
+    tls_ca: str | os.PathLike[str] | None,
+) -> Any:
+    """Runs the `shoal` command, and returns its report. Its messages do not name `folder`."""
+    if isinstance(addresses, list | tuple):
+        addresses = ",".join(addresses)
+    options = options | {"cluster": _checks.text("addresses", addresses), "json": True}
+    access = {"SHOAL_TOKEN": token, "SHOAL_TLS_CA": tls_ca}
+    environment = os.environ | {name: os.fspath(it) for name, it in access.items() if it}
+    command = [_command.program(), subcommand, *_flags(options)]
+    done = subprocess.run(command, capture_output=True, text=True, env=environment)
     said = re.sub(re.escape(folder + os.sep) + r"(table-\d+(, |(?=:)))?", "", done.stderr)
     said = _in_python_terms(said.replace(", :", ":"))
     if done.returncode not in (0, 1, 2):
-        raise Error(f"`shoal import` ended with status {done.returncode}: {said}")
+        raise Error(f"`shoal {subcommand}` ended with status {done.returncode}: {said}")
+    report = json.loads(done.stdout or "{}")
     if done.returncode != 0:
-        kind = json.loads(done.stdout or "{}").get("error")
-        raise ERRORS.get(kind, InvalidArgument)(_command.error_message(said))
+        raise ERRORS.get(report.get("error"), InvalidArgument)(_command.error_message(said))
     for line in said.splitlines():
         if line.startswith("note: "):
             log.warning(line.removeprefix("note: "))
         elif line.startswith("warning: "):
             warn(UserWarning(line.removeprefix("warning: ")))
-    return connect(addresses, graph=name, token=token, tls_ca=tls_ca)
-
-
-def import_features(addresses: str | Sequence[str], table: Any, **options: Any) -> NoReturn:
-    """Would add a group of features with its past to a live graph, which servers cannot do yet."""
-    raise InvalidArgument(
-        "a live graph cannot take a group of features with its past. To add one that counts from"
-        " now on, call graph.add_features, and then graph.write or `shoal ingest --group`. To give"
-        " it its past, export the graph, and import that with the table: see docs/types.md"
-    )
+    return report
 
 
 def _names(option: Any) -> list[str]:

@@ -1,5 +1,7 @@
 """The PyTorch loaders and PyG's remote backend, on graphs with types."""
 
+import sys
+
 import numpy as np
 import pytest
 import torch
@@ -9,7 +11,7 @@ from torch_geometric.nn import GraphSAGE, to_hetero
 
 import shoal
 import typed_graph
-from cluster import Cluster
+from cluster import Cluster, free_ports, run
 from shoal.torch import (
     FeatureStore,
     GraphStore,
@@ -152,3 +154,33 @@ def test_the_remote_backend(typed, num_workers):
         [7, 1],
         [9, 2],
     )
+
+
+RANK = """
+import sys, torch, torch.distributed as dist, shoal
+from shoal.torch import NeighborLoader, in_step
+
+dist.init_process_group("gloo")
+graph = shoal.connect(sys.argv[1], timeout=60)
+options = {"batch_size": 4, "shuffle": True, "locality": True, "balance": True}
+loader = NeighborLoader(graph, [2], "account", **options)
+counts = torch.zeros(60)
+for data in in_step(loader):
+    counts[data["account"].n_id[: data["account"].batch_size - data.padding]] += data.loss_scale > 0
+dist.all_reduce(counts)
+assert counts.tolist() == [1] * 60, counts
+dist.destroy_process_group()
+"""
+
+
+def test_ranks_share_the_seeds_of_a_type(address, typed, tmp_path):
+    (tmp_path / "rank.py").write_text(RANK)
+    torchrun = [
+        "-m",
+        "torch.distributed.run",
+        "--nproc-per-node",
+        2,
+        "--master-port",
+        free_ports(1),
+    ]
+    run(sys.executable, *torchrun, tmp_path / "rank.py", address)

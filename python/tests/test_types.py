@@ -286,6 +286,41 @@ def test_groups_come_and_go_on_a_live_graph(address):
     assert pinned.features([1], features="embedding").features["embedding"].tolist() == [[1, 2]]
 
 
+def test_a_group_is_imported_with_its_past(address, own, tmp_path):
+    options = {
+        "graph": own._settings["graph"],
+        "node_type": "device",
+        "name": "velocity",
+        "time": "at",
+    }
+    rows = {"id": ["phone-1", "phone-2", "phone-1"], "at": [1200, None, 1100], "v": [LARGE, 7, 1]}
+    for message, wrong in [("laptop", {"id": ["laptop"] * 3}), ("twice", {"at": [1100] * 3})]:
+        with pytest.raises(shoal.InvalidArgument, match=message):
+            shoal.import_features(address, rows | wrong, dtype="int64", **options)
+    with pytest.raises(shoal.InvalidArgument, match="99"):
+        shoal.import_features(
+            address,
+            {"id": [1, 99], "at": [1, 1], "v": [1, 2]},
+            **options | {"node_type": "account"},
+        )
+    assert "velocity" not in str(own.feature_names)
+
+    before = own.snapshot()
+    graph = shoal.import_features(address, rows, dtype="int64", **options)
+    assert (graph.feature_names["device"], graph.clock) == ({"velocity": ["v"]}, before.clock)
+    nodes, times = (
+        ("device", ["phone-1"] * 3 + ["phone-2", "phone-3"]),
+        [1099, 1100, 1200, 1000, 1299],
+    )
+    for reader in (graph, own, exported_and_imported(address, graph, tmp_path)):
+        found = reader.features(nodes, features=["velocity"], input_time=times).features["velocity"]
+        assert found[:, 0].tolist() == [0, 1, LARGE, 7, 0]
+    with pytest.raises(shoal.InvalidArgument, match="velocity"):
+        before.features(nodes, features=["velocity"])
+    with pytest.raises(shoal.InvalidArgument, match="already"):
+        shoal.import_features(address, rows, dtype="int64", **options)
+
+
 def exported_and_imported(address, graph, folder):
     printed, name = command(address, graph, "export", "--out", folder), next(NAMES)
     command(address, name, "import", *printed.split("ADDRS")[1].split())
@@ -327,6 +362,21 @@ def test_an_export_keeps_what_was_written_with_each_groups_own_times(address, ow
         assert np.array_equal(*past)
         assert len(np.unique(past[0], axis=0)) == 3
     assert copy.created(("device", ["watch"])) == own.created(("device", ["watch"]))
+
+
+def test_idle_nodes_of_each_type_leave_and_an_export_keeps_the_rest(address, tmp_path):
+    payments = {"src": [1, 2, 3], "dst": ["old", "old", "new"], "ts": [10, 10, 100]}
+    edges = {PAYS: payments, USES: {"src": [2], "dst": [7]}}
+    options = {"time": "ts", "window": 50, "drop_idle": True, "name": next(NAMES)}
+    graph = shoal.import_graph(address, None, edges, **options)
+    graph.write(edges={PAYS: {"src": [3], "dst": ["new"], "time": 110}})
+    copy = exported_and_imported(address, graph, tmp_path)
+    for reader in (graph, copy):
+        ids = {name: np.concatenate(list(reader.ids(name))) for name in reader.node_types}
+        assert reader.names(("merchant", ids["merchant"])) == ["new"]
+        # An edge without a time keeps its ends.
+        assert (sorted(ids["account"]), ids["device"].tolist()) == ([2, 3], [7])
+    assert everything(copy) == everything(graph)
 
 
 def test_a_graph_without_types_exports_its_groups(address, tmp_path):

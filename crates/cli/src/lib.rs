@@ -19,6 +19,7 @@ mod generate;
 mod generator;
 mod graphs;
 mod import;
+mod import_features;
 mod ingest;
 mod keys;
 pub mod logging;
@@ -60,6 +61,8 @@ enum Command {
     Down(down::Args),
     /// Load a graph into a cluster.
     Import(import::Args),
+    /// Give a live graph a new group of features, with its past.
+    ImportFeatures(import_features::Args),
     /// Stream files or standard input into a live graph, each record exactly once.
     Ingest(ingest::Args),
     /// Write one epoch as Parquet: a backup, or the input of another import.
@@ -102,6 +105,7 @@ impl Command {
             Self::Up(args) => up::run(args),
             Self::Down(args) => down::run(args),
             Self::Import(args) => import::run(args),
+            Self::ImportFeatures(args) => import_features::run(args),
             Self::Ingest(args) => ingest::run(args),
             Self::Export(args) => export::run(args),
             Self::Clock(args) => clock::run(args),

@@ -43,6 +43,7 @@ mod wave;
 mod workers;
 
 pub use error::{Error, Result};
+pub use nodes::check_rows;
 pub use options::{Balanced, Options, Partitioner};
 pub use plan::Plan;
 pub use progress::{Progress, Silent, Step};

@@ -70,7 +70,7 @@ impl MoreRows {
             })
         })?;
         let (own, all, mut ranks) =
-            (Nodes::of_source(source, budget)?, nodes.of_type(node_type), Vec::new());
+            (Nodes::of_source(source, budget.threads)?, nodes.of_type(node_type), Vec::new());
         known.find(&own.ids, &mut ranks).map_err(|_| Error::changed())?;
         let mut versions = vec![0; all.len()];
         for (at, rank) in (0..).zip(ranks) {

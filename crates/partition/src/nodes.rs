@@ -41,16 +41,16 @@ impl Nodes {
         let mut nodes = Self::empty();
         for of_type in &input.node_types {
             nodes
-                .add_type(of_type.nodes, budget, progress)
+                .add_type(of_type.nodes, budget.threads, progress)
                 .map_err(|error| of_type.blame(error))?;
         }
         Ok(nodes)
     }
 
     /// The nodes that have rows in one source, as a type of their own.
-    pub fn of_source(source: &dyn Source, budget: Budget) -> Result<Self> {
+    pub fn of_source(source: &dyn Source, threads: usize) -> Result<Self> {
         let mut nodes = Self::empty();
-        nodes.add_type(source, budget, &Silent).map(|()| nodes)
+        nodes.add_type(source, threads, &Silent).map(|()| nodes)
     }
 
     fn empty() -> Self {
@@ -61,7 +61,7 @@ impl Nodes {
     fn add_type(
         &mut self,
         source: &dyn Source,
-        budget: Budget,
+        threads: usize,
         progress: &dyn Progress,
     ) -> Result<()> {
         let (shape, row_bytes, first) = (source.shape(), source.row_bytes(), self.ids.len());
@@ -83,7 +83,7 @@ impl Nodes {
                 Ok(())
             })
         };
-        let sums = workers::run(budget.threads, shape.node_chunks, || 0, read_chunk)?;
+        let sums = workers::run(threads, shape.node_chunks, || 0, read_chunk)?;
         let (ids, mut timed_ids) = read.into_inner();
         ids[first..].par_sort_unstable();
         timed_ids.par_sort_unstable();
@@ -176,6 +176,11 @@ impl Nodes {
             latest_time: *scratch.load("latest-row")?.first()?,
         })
     }
+}
+
+/// Reads all of a source's nodes, and fails if a row is wrong or is there twice. It takes 16 bytes for each.
+pub fn check_rows(source: &dyn Source) -> Result<()> {
+    Nodes::of_source(source, rayon::current_num_threads()).map(drop)
 }
 
 /// The key that identifies a row of the input and sorts it: its node's id, its time and its

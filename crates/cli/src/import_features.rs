@@ -1,0 +1,200 @@
+//! `shoal import-features`: gives a live graph a new group of features, with its past.
+//!
+//! The table is checked and sorted by time before the cluster hears of it. The group is hidden while it is
+//! filled, and then appears in one epoch. A run that fails shows nothing, and the next one begins again.
+
+use anyhow::{Context, Result, anyhow, ensure};
+use shoal_client::{Call, Client, Error, FeatureImport, Names, Options, Time};
+use shoal_import::partition::check_rows;
+use shoal_import::source::{Casts, Columns, Features, Source, Tables};
+use shoal_types::Dtype;
+
+use crate::cluster::{Cluster, GraphName};
+use crate::sort::{BUFFER_BYTES, Sorted, Sorter};
+
+/// A record is a time, an id and a row.
+const HEAD_BYTES: usize = 2 * size_of::<i64>();
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    cluster: Cluster,
+    #[command(flatten)]
+    graph: GraphName,
+    /// The name of the new group.
+    #[arg(long)]
+    name: String,
+    /// Its rows, in Parquet or CSV: a file, a folder, or a URL. A node without a row has zeros.
+    #[arg(long, value_name = "PATH")]
+    table: String,
+    /// In a graph with types, the type that gets the group.
+    #[arg(long, value_name = "TYPE", default_value = "", hide_default_value = true)]
+    node_type: String,
+    /// The column of the nodes' ids.
+    #[arg(long, value_name = "COLUMN", default_value = "id")]
+    id: String,
+    /// The column of the time from which each row holds [default: each node has one row, for all time].
+    #[arg(long, value_name = "COLUMN")]
+    time: Option<String>,
+    /// The columns of the features [default: all the others].
+    #[arg(
+        long,
+        value_name = "COLUMNS",
+        value_delimiter = ',',
+        default_value = "*",
+        hide_default_value = true
+    )]
+    features: Vec<String>,
+    /// The type to store them in: float32, float16, bfloat16, int32 or int64 [default: as for an import].
+    #[arg(long, value_name = "TYPE")]
+    dtype: Option<Dtype>,
+    // This and the next option are off for the same reasons as the import's. See journal/inputs.md.
+    /// Round values that the type cannot hold exactly.
+    #[arg(long)]
+    round: bool,
+    /// Replace null features with this number [default: refuse nulls].
+    #[arg(long, value_name = "NUMBER", allow_hyphen_values = true)]
+    fill_nulls: Option<f64>,
+    /// How long to wait for a cluster that does not answer.
+    #[arg(long, value_name = "TIME", default_value = "60s")]
+    patience: humantime::Duration,
+    // JSON is for scripts, and no gain was measured. It is off because people read text more
+    // easily. Turn it on when a program reads the output. It has no journal entry.
+    /// Print the result as JSON.
+    #[arg(long)]
+    json: bool,
+}
+
+pub fn run(args: Args) -> Result<()> {
+    let imported = import(&args).inspect_err(|error| {
+        let kind = match error.downcast_ref() {
+            Some(
+                Error::Unavailable { .. } | Error::WriteInDoubt { .. } | Error::ChangeInDoubt(_),
+            ) => "unavailable",
+            Some(Error::Unauthorized(_)) => "unauthorized",
+            _ => "invalid",
+        };
+        if args.json {
+            println!("{}", serde_json::json!({"error": kind}));
+        }
+    });
+    match imported? {
+        (rows, epoch) if args.json => {
+            println!("{}", serde_json::json!({"rows": rows, "epoch": epoch}))
+        }
+        (rows, epoch) => {
+            println!("Epoch {epoch} has the features {:?}, with {rows} rows.", args.name)
+        }
+    }
+    Ok(())
+}
+
+/// Returns the number of rows, and the first epoch that has them.
+fn import(args: &Args) -> Result<(u64, u64)> {
+    let options =
+        Options { graph: args.graph.name(), timeout: *args.patience, ..Options::default() };
+    let (client, call) = (Client::connect(&args.cluster.addresses, options)?, Call::default());
+    let nodes = client.schema().type_named(&args.node_type).map_err(|why| anyhow!(why))?;
+    let names =
+        nodes.names.map(|_| client.table(nodes.table)?.connect_to_names(&call)).transpose()?;
+    let source = open(args, &client, names.clone())?;
+    check_rows(&source)?;
+    let sorted = sort(&source)?;
+
+    let Features { columns, dtype, .. } = source.groups().remove(0);
+    let job = client.import_features(&args.node_type, &args.name, columns, dtype, &call)?;
+    if let Err(error) = send(&sorted, source.row_bytes(), &job) {
+        // If this fails too, the group stays hidden until the next run replaces it.
+        let _ = client.drop_features(&args.node_type, &args.name, &call);
+        return Err(match (error.downcast_ref(), names) {
+            (Some(Error::UnknownNode { .. }), Some(names)) => {
+                anyhow!(names.put_names_in(&error.to_string(), &call))
+            }
+            _ => error,
+        });
+    }
+    Ok((source.shape().nodes, job.finish(&call)?.0))
+}
+
+fn open(args: &Args, client: &Client, names: Option<Names>) -> Result<Tables> {
+    let timed = client.schema().timed;
+    ensure!(
+        args.time.is_none() || timed.is_some(),
+        "this graph was imported without --time, so it cannot keep times"
+    );
+    ensure!(
+        args.dtype.is_none_or(Dtype::can_be_stored),
+        "rows can be read as that --dtype, but not stored so"
+    );
+    let columns = Columns {
+        id: args.id.clone(),
+        time: args.time.clone(),
+        time_unit: timed.and_then(|it| it.unit),
+        features: args.features.clone(),
+        dtype: args.dtype,
+        casts: Casts { round: args.round, fill_nulls: args.fill_nulls, rounds_twice: false },
+        ..Columns::default()
+    };
+    let mut source = Tables::open_any(Some(&args.table), None, columns)?;
+    if let Some(time) = args.time.as_ref().filter(|_| !source.rows_have_times()) {
+        anyhow::bail!("the table has no column {time}: check the name given to --time");
+    }
+    if let Some(names) = names {
+        let look_up = move |strings: &[&str]| {
+            let ids = names.ids(strings, &Call::default()).map_err(|error| error.to_string())?;
+            let unknown = |string| format!("the graph has no node {string:?}: create it first");
+            ids.into_iter()
+                .zip(strings)
+                .map(|(id, string)| id.ok_or_else(|| unknown(string)))
+                .collect()
+        };
+        source.look_up_with([true, false, false], Box::new(look_up));
+    }
+    Ok(source)
+}
+
+fn sort(source: &Tables) -> Result<Sorted> {
+    let (folder, row_bytes) = (std::env::temp_dir(), source.row_bytes());
+    let failed = || {
+        format!("cannot sort the rows in {}: set TMPDIR to a folder with room", folder.display())
+    };
+    let sorter = Sorter::new(&folder, HEAD_BYTES + row_bytes, BUFFER_BYTES)
+        .with_context(failed)?
+        .for_one_share();
+    let (mut records, mut added) = (Vec::new(), Ok(()));
+    for chunk in 0..source.shape().node_chunks {
+        source.read_nodes(chunk, &mut |run| {
+            for (at, id) in run.ids.iter().enumerate() {
+                records.extend([run.time_of(at), *id].iter().flat_map(|it| it.to_le_bytes()));
+                records.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
+            }
+            if records.len() >= BUFFER_BYTES {
+                added = std::mem::replace(&mut added, Ok(()))
+                    .and_then(|()| sorter.add_run(0, &records));
+                records.clear();
+            }
+            Ok(())
+        })?;
+    }
+    added.and_then(|()| sorter.add_run(0, &records)).with_context(failed)?;
+    Ok(sorter.finish(1))
+}
+
+fn send(sorted: &Sorted, row_bytes: usize, job: &FeatureImport) -> Result<()> {
+    let number = |record: &[u8], at: usize| i64::from_le_bytes(record.as_chunks().0[at]);
+    for page in sorted.share(0)? {
+        let page = page?;
+        let records = Vec::from_iter(page.chunks_exact(HEAD_BYTES + row_bytes));
+        // The rows without a time come first, and need a write of their own.
+        for alike in
+            records.chunk_by(|a, b| (number(a, 0) == Time::MIN) == (number(b, 0) == Time::MIN))
+        {
+            let times =
+                Vec::from_iter(alike.iter().map(|it| number(it, 0)).filter(|&it| it != Time::MIN));
+            let ids = Vec::from_iter(alike.iter().map(|it| number(it, 1)));
+            let rows = Vec::from_iter(alike.iter().map(|it| &it[HEAD_BYTES..])).concat();
+            job.write(&ids, &rows, &times, &Call::default())?;
+        }
+    }
+    Ok(())
+}
