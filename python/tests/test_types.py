@@ -339,6 +339,21 @@ def test_an_export_imports_to_the_same_batches(address, typed, tmp_path):
     assert np.array_equal(payments[["src", "dst"]].T, [PAYMENTS["src"], PAYMENTS["dst"]])
 
 
+def test_only_all_of_an_export_can_replace_its_graph(address, own, tmp_path):
+    own.write(edges={USES: {"src": [1], "dst": ["phone-2"]}})
+    whole = exported_and_imported(address, own, tmp_path)._settings["graph"]
+    without_the_last = (tmp_path / "graph.toml").read_text().rpartition("[[edges]]")[0]
+    (tmp_path / "less.toml").write_text(without_the_last)
+    command(address, "less", "import", "--schema", tmp_path / "less.toml")
+    swap = [BIN / "shoal", "swap", "--cluster", address, own._settings["graph"]]
+    with pytest.raises(AssertionError, match="--force"):
+        run(*swap, "less")
+    run(*swap, whole)
+    tables = ["--nodes", tmp_path / "nodes", "--edges", tmp_path / "edges"]
+    with pytest.raises(AssertionError, match="with --schema"):
+        command(address, "mixed", "import", *tables)
+
+
 def test_an_export_keeps_what_was_written_with_each_groups_own_times(address, own, tmp_path):
     own.add_features("risk", columns=["high", "low"], node_type="device")
     for time, value in [(1350, 1), (1360, 2)]:

@@ -46,10 +46,13 @@ impl Export {
         Self::named_or(beside, is_whole, named)
     }
 
-    /// The export of a graph with types that is in `folder`, or else the one with the `named` description.
-    pub fn of_typed(folder: &str, named: Option<&str>) -> Result<Option<Self>> {
+    /// The export in `folder`, if any of the tables at these `paths` within it are its own. Otherwise it is the one
+    /// with the `named` description.
+    pub fn of_typed(folder: &str, paths: &[&str], named: Option<&str>) -> Result<Option<Self>> {
+        let is_read = |path: &String| paths.contains(&path.as_str());
         let beside = Origin::read(&format!("{folder}{DESCRIPTION}"))?;
-        let is_whole = beside.is_some();
+        let beside = beside.filter(|it| it.tables.keys().any(is_read));
+        let is_whole = beside.as_ref().is_some_and(|it| it.tables.keys().all(is_read));
         Self::named_or(beside, is_whole, named)
     }
 

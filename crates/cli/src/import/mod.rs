@@ -283,7 +283,9 @@ impl Args {
 pub fn run(args: Args) -> anyhow::Result<()> {
     let file = args.schema.as_deref().map(SchemaFile::read).transpose()?;
     let export = match (&file, args.generate) {
-        (Some(file), _) => Export::of_typed(file.folder(), args.bookmarks.as_deref())?,
+        (Some(file), _) => {
+            Export::of_typed(file.folder(), &file.paths(), args.bookmarks.as_deref())?
+        }
         (None, Some(_)) => None,
         (None, None) => Export::of(args.nodes.as_deref(), args.edges(), args.bookmarks.as_deref())?,
     };

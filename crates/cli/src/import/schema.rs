@@ -84,6 +84,17 @@ impl SchemaFile {
         &self.location[..self.location.rfind('/').map_or(0, |slash| slash + 1)]
     }
 
+    /// The path of each table, as the file has it.
+    pub fn paths(&self) -> Vec<&str> {
+        let nodes = self.contents.nodes.values().map(Spanned::get_ref);
+        let nodes = nodes.flat_map(|it| [it].into_iter().chain(&it.more)).map(|it| &it.path);
+        nodes
+            .chain(self.contents.edges.iter().map(|it| &it.path))
+            .flatten()
+            .map(String::as_str)
+            .collect()
+    }
+
     /// The options at the top of the file, as they would be typed.
     pub fn flags(&self) -> Vec<String> {
         let mut flags = Vec::new();

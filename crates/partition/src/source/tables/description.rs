@@ -77,6 +77,11 @@ impl Description {
             return Ok(None);
         };
         let Some(description) = Self::read(folder)? else { return Ok(None) };
+        if !description.tables.is_empty() {
+            let problem = "it holds a table for each type or group of an export";
+            let remedy = "Import the export's graph.toml with --schema, or name one of the tables";
+            return Err(Error::input(format!("{folder}{name}"), problem, remedy));
+        }
         let written = if name == "nodes" { description.nodes } else { description.edges };
         check_rows(&format!("{folder}{name}"), table, written)?;
         Ok(Some(description))
@@ -87,13 +92,13 @@ impl Description {
     pub fn of_typed(export: Option<&str>, location: Option<&str>, table: &Table) -> Result<Self> {
         let mut description = export.map(Self::read).transpose()?.flatten().unwrap_or_default();
         let path = export.zip(location).and_then(|(export, at)| at.strip_prefix(export));
-        if let Some(mut own) = path.and_then(|path| description.tables.remove(path)) {
-            check_rows(location.unwrap_or_default(), table, own.rows)?;
-            description.feature_columns = own.columns.remove(Group::DEFAULT).unwrap_or_default();
-            description.edge_attr_columns =
-                own.columns.get("edge_attr").cloned().unwrap_or_default();
-            description.group_columns = own.columns;
-        }
+        let Some(mut own) = path.and_then(|path| description.tables.remove(path)) else {
+            return Ok(Self::default());
+        };
+        check_rows(location.unwrap_or_default(), table, own.rows)?;
+        description.feature_columns = own.columns.remove(Group::DEFAULT).unwrap_or_default();
+        description.edge_attr_columns = own.columns.get("edge_attr").cloned().unwrap_or_default();
+        description.group_columns = own.columns;
         Ok(description)
     }
 
@@ -149,6 +154,9 @@ pub struct Origin {
     pub writes: Option<BTreeMap<String, String>>,
     /// How many rows its table of nodes has.
     pub nodes: Option<u64>,
+    /// The folder of each table, if the graph had types or groups.
+    #[serde(default)]
+    pub tables: BTreeMap<String, Value>,
     /// Whether the graph was directed.
     pub directed: Option<bool>,
 }
