@@ -17,6 +17,9 @@ That adjacency does not say which relation an entry has, so it cannot give the l
 | an adjacency for each relation | *Reasoned about.* The partitioner would have to merge them in each of its ten passes. |
 | **read the edges again** | Graphs with times or attributes already did, and most typed graphs have those. It costs a count for each list, which is four bytes. A plain graph without edge data still takes its lists from the sort. |
 
+A plain graph of 300,000 nodes and 6 million edges got the same cut, the same nodes in each partition and the same sizes before and after. Its import took 5.3 to 6.2 CPU seconds before and 4.4 to 5.9 after,
+and with times 7.0 to 8.7 and 8.7 to 8.9. Those are three runs each of release builds on an overloaded machine, so they cannot rule out a loss of a tenth with times.
+
 A wrong guess: that a node's *mentions*, from which its reads are estimated, stay its degree less its list. That holds only if all relations are directed. With a mixture, an edge that has a reverse is in both,
 so the entries of directed relations are counted apart.
 
@@ -61,3 +64,8 @@ PyG drops the attributes of edges when it makes a `HeteroData` bidirectional, th
 Its two files have 78 cases that make a loader, of which 70 need no data set. 68 of those 70 pass, and 74 of the 78. The switches that say which samplers are installed were all set, since without them the cases
 of induced subgraphs return at once, and pass without a loader. Types and induced subgraphs alone would have given 64 of 70. Four more give the loader a `FeatureStore` and a `GraphStore`, so `import_data` and the loaders now read those into a `Data`.
 The rest need weights, or `time_attr` without `input_time`.
+
+## The payments example
+
+With cards and merchants as two types, the model that respects time scores 0.24 and 0.20 in service, where it scored 0.33 and 0.32 with one type. On AMLSim, which still has one type, nothing changed.
+The typed model has weights for each relation and a code that carries no signal, and so more to overfit with. Which of the two costs the score was not measured. The model that sees the future stays at 0.05.

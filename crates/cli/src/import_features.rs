@@ -3,6 +3,8 @@
 //! The table is checked and sorted by time before the cluster hears of it. The group is hidden while it is
 //! filled, and then appears in one epoch. A run that fails shows nothing, and the next one begins again.
 
+use std::sync::Arc;
+
 use anyhow::{Context, Result, anyhow, ensure};
 use shoal_client::{Call, Client, Error, FeatureImport, Names, Options, Time};
 use shoal_import::partition::check_rows;
@@ -97,6 +99,7 @@ fn import(args: &Args) -> Result<(u64, u64)> {
     let nodes = client.schema().type_named(&args.node_type).map_err(|why| anyhow!(why))?;
     let names =
         nodes.names.map(|_| client.table(nodes.table)?.connect_to_names(&call)).transpose()?;
+    let names = names.map(Arc::new);
     let source = open(args, &client, names.clone())?;
     check_rows(&source)?;
     let sorted = sort(&source)?;
@@ -116,7 +119,7 @@ fn import(args: &Args) -> Result<(u64, u64)> {
     Ok((source.shape().nodes, job.finish(&call)?.0))
 }
 
-fn open(args: &Args, client: &Client, names: Option<Names>) -> Result<Tables> {
+fn open(args: &Args, client: &Client, names: Option<Arc<Names>>) -> Result<Tables> {
     let timed = client.schema().timed;
     ensure!(
         args.time.is_none() || timed.is_some(),
