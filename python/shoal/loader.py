@@ -5,6 +5,7 @@ A loader checks its arguments and joins two parts: `_plan` says what each step h
 """
 
 from collections.abc import Iterable, Mapping
+from contextlib import suppress
 from typing import Any, Literal
 
 from numpy.typing import ArrayLike
@@ -14,9 +15,9 @@ from ._fetching import Fetcher, Loop
 from ._inputs import Nodes
 from ._links import Links, Pairs
 from ._plan import Job, Plan, Step
-from .errors import InvalidArgument, OtherHistory
+from .errors import InvalidArgument, OtherHistory, Unavailable
 from .graph import Graph, Snapshot, live_graph
-from .reader import Fanouts, Features
+from .reader import REFRESH_SECONDS, Fanouts, Features
 from .results import Loaded
 
 # In version 1, the ranks' shares changed from pass to pass.
@@ -130,8 +131,10 @@ class Loader:
         dtype, timeout = _checks.dtype(dtype), _checks.seconds("timeout", timeout)
         retry_for = _checks.seconds("retry_for", retry_for, zero=True) or 0.0
         if not isinstance(features, bool):
-            graph._refresh(timeout)  # Another client may have replaced a group of that name.
-        groups = graph._schema.choose(features, graph._epoch)
+            # Another client may have replaced a group of that name.
+            with suppress(Unavailable):
+                graph._refresh(REFRESH_SECONDS)
+        groups = graph._with_groups(features, None, list, graph._names.deadline(timeout))
         sampling = {
             "fanouts": by_relation,
             "groups": [group.table for group in groups if group.dim > 0],

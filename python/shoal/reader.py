@@ -10,7 +10,7 @@ from numpy.typing import ArrayLike, NDArray
 from . import _checks, _native, _times
 from ._names import Deadline, Names
 from ._schema import EdgeType, Group, Relation, Schema, UnknownGroup
-from .errors import Error, InvalidArgument, Unavailable
+from .errors import Error, InvalidArgument
 from .history import History
 from .results import Batch, Rows, TypedBatch, batch_of
 
@@ -75,12 +75,10 @@ class Reader:
     def feature_names(self) -> Any:
         """The columns of each group, as in `{"x": ["age", "spend"]}`.
 
-        It asks the cluster, and gives what it last heard if that does not answer. A column of lists
-        has one name for all its values. A group whose values have no names is one column, with the
-        group's name.
+        It asks the cluster. A column of lists has one name for all its values. A group whose values
+        have no names is one column, with the group's name.
         """
-        with suppress(Unavailable):
-            self._refresh(REFRESH_SECONDS)
+        self._refresh(None)
         groups = {name: it.groups_at(self._epoch) for name, it in self._schema.node_types.items()}
         return self._schema.by_type(
             {

@@ -45,6 +45,7 @@ READS = {
     "sample": lambda graph: graph.sample([1], [1]),
     "features": lambda graph: graph.features([1]),
     "features as of a time": lambda graph: graph.features([1], input_time=5),
+    "no group of features": lambda graph: graph.features([1], features=[]),
     "features of an unknown id": unknown(lambda graph: graph.features([7])),
     "degree": lambda graph: graph.degree([1]),
     "owner": lambda graph: graph.owner([1]),
@@ -58,9 +59,11 @@ READS = {
 }
 # These ask the catalog, and so are never stale.
 ASK_THE_CATALOG = {"write", "bookmark", "num_nodes", "num_edges", "pins", "unpin", "set_feeds"}
+ASK_THE_CATALOG |= {"add_features", "drop_features", "feature_names"}
 # A string and its integer never change. If one is not found, these ask the catalog too.
 NEVER_CHANGE = {"names", "ids_of"}
-READ_NOTHING = {"history", "local_partitions"}
+READ_NOTHING = {"history", "local_partitions", "node_types", "edge_types", "dim", "dtype"}
+READ_NOTHING |= {"edge_dim", "edge_attr_names", "window"}
 
 
 def test_no_call_is_left_out():
