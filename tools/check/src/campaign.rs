@@ -11,7 +11,7 @@ use anyhow::{Context, ensure};
 use parking_lot::Mutex;
 
 use crate::trial::Trial;
-use crate::{Fault, Run};
+use crate::{Fault, Run, Variant};
 
 /// A trial for each of some seeds.
 #[derive(Clone, Debug)]
@@ -30,8 +30,8 @@ pub struct Campaign {
     pub kinds: Vec<Fault>,
     /// How many faults a trial has.
     pub faults: usize,
-    /// Whether the graphs have times.
-    pub timed: bool,
+    /// What the graphs have.
+    pub variant: Variant,
     /// Whether they have so few partitions that the servers hold readers.
     pub readers: bool,
     /// Extra time that is added to every time limit, for a machine too busy to meet them.
@@ -75,7 +75,7 @@ impl Campaign {
             servers,
             kinds: &self.kinds,
             faults: self.faults,
-            timed: self.timed,
+            variant: self.variant,
             readers: self.readers,
         };
         let records = trial.run()?;

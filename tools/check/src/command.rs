@@ -7,7 +7,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 
-use crate::{Campaign, Fault, Record, Report, Run};
+use crate::{Campaign, Fault, Record, Report, Run, Variant};
 
 /// Inject faults under load, and check each promise against what clients saw.
 #[derive(clap::Args)]
@@ -21,6 +21,11 @@ pub struct Args {
     /// has a window.
     #[arg(long)]
     time: bool,
+    // This also checks types and groups, and has no measured gain. It is off so that a seed keeps playing
+    // the same plain graph. Turn it on after a change to either. See journal/typed-check.md.
+    /// Give the graph types of node and edge, and groups of features, one of which is added and dropped.
+    #[arg(long)]
+    typed: bool,
     /// Extra time added to every time limit, for a machine too small or too busy to meet them.
     #[arg(long, default_value = "0s")]
     slack: humantime::Duration,
@@ -85,6 +90,12 @@ struct Running {
     record: Option<PathBuf>,
 }
 
+impl Args {
+    fn variant(&self) -> Variant {
+        Variant { timed: self.time, typed: self.typed }
+    }
+}
+
 fn fault_names() -> impl TypedValueParser<Value = Fault> {
     PossibleValuesParser::new(Fault::ALL.iter().map(<&str>::from))
         .try_map(|name| name.parse::<Fault>())
@@ -115,7 +126,8 @@ fn observe(
     slack: Duration,
 ) -> anyhow::Result<Run> {
     let Running { duration, single_faults, .. } = args.running;
-    let record = crate::observe(address, args.seed, duration.into(), single_faults, args.time)?;
+    let record =
+        crate::observe(address, args.seed, duration.into(), single_faults, args.variant())?;
     keep.map(|path| record.save(path)).transpose()?;
     Run::of(&record, slack)
 }
@@ -133,7 +145,7 @@ fn campaign(args: &Args, program: PathBuf, slack: Duration) -> anyhow::Result<Ve
         servers: local.servers.iter().copied().map(usize::from).collect(),
         kinds: if local.only.is_empty() { Fault::ALL.to_vec() } else { local.only.clone() },
         faults: local.faults,
-        timed: args.time,
+        variant: args.variant(),
         readers: local.readers,
         slack,
     };

@@ -19,6 +19,8 @@ pub mod record;
 mod report;
 mod timed;
 mod trial;
+mod typed;
+mod typed_ids;
 
 pub use campaign::Campaign;
 pub use faults::Fault;
@@ -26,4 +28,4 @@ pub use judge::{Figures, Promise, Verdict, Violation, judge};
 pub use record::Record;
 pub use report::{Report, Run};
 pub use shoal_injector::{Host, Link, Machine, MemoryLimit, Network, Switches};
-pub use trial::observe;
+pub use trial::{Variant, observe};

@@ -7,16 +7,18 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{BufReader, BufWriter, Write as _};
+use std::ops::Range;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use serde::{Deserialize, Serialize};
-use shoal_types::{Epoch, NodeId, Owners, PartitionId, Position};
+use shoal_types::{Epoch, NodeId, Owners, PartitionId, Position, TableId};
 use shoal_workload::{Graph, Spec, Version, fill_row};
 
 use crate::timed::Columns;
 pub use crate::timed::{Past, TimeRules};
+use crate::typed_ids::{TYPES, id_of, node, renumbered, type_of};
 
 /// The version of the file format.
 pub const VERSION: u32 = 2;
@@ -44,6 +46,12 @@ pub struct Record {
     pub overwritten: Vec<Call>,
     /// Every write.
     pub writes: Vec<Write>,
+    /// In a graph with types, each time that a group of features was added or dropped, in order.
+    #[serde(default)]
+    pub changes: Vec<Change>,
+    /// When that group was there, as the cluster said at the end. Only this can settle a change that failed.
+    #[serde(default)]
+    pub lives: Vec<Life>,
     /// The names of the histories that clients were given when they connected. There should be only
     /// one.
     pub histories: BTreeSet<String>,
@@ -73,6 +81,9 @@ pub struct Import {
     pub merge: bool,
     /// Set if it has times, edge data and versions of rows.
     pub time: Option<TimeRules>,
+    /// Whether it has types. Each of the record's ids then holds a node's type too.
+    #[serde(default)]
+    pub typed: bool,
     /// How many partitions it has.
     pub partitions: u32,
     /// The partition of each imported node and, once the load has ended, of each written one.
@@ -199,6 +210,9 @@ pub struct Question {
     pub features: bool,
     /// Set if it was asked as of a time.
     pub past: Option<Past>,
+    /// Set if it also asks for the group that is added and dropped, in the [life](Life) that has this table.
+    #[serde(default)]
+    pub added: Option<TableId>,
 }
 
 /// A summary of the batch that a read returned.
@@ -247,6 +261,35 @@ pub struct Attempt {
     pub altered: bool,
     /// What came back.
     pub outcome: Result<Ack, Failure>,
+}
+
+/// One call that adds or drops a group of features.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Change {
+    /// Who and when.
+    pub call: Call,
+    /// Whether it adds the group.
+    pub adds: bool,
+    /// The epoch of the change.
+    pub outcome: Result<Epoch, Failure>,
+}
+
+/// The time from when a group is added until it is dropped.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Life {
+    /// The table by which reads name it.
+    pub table: TableId,
+    /// The first epoch that has it.
+    pub added: Epoch,
+    /// The first that no longer does.
+    pub dropped: Option<Epoch>,
+}
+
+impl Life {
+    /// The epochs that have the group.
+    pub fn epochs(&self) -> Range<u64> {
+        self.added.0..self.dropped.map_or(u64::MAX, |it| it.0)
+    }
 }
 
 /// A write's acknowledgement.
@@ -315,14 +358,25 @@ impl Import {
     /// All its nodes and edges.
     pub fn contents(&self) -> anyhow::Result<Contents> {
         let graph = Graph::new(self.graph)?;
-        let (src, dst) = graph.edge_ids(0..self.graph.edges).unzip();
-        let ids = graph.node_ids(0..self.graph.nodes).collect();
+        let node = |id| if self.typed { renumbered(&graph, id) } else { id };
+        let (src, dst) =
+            graph.edge_ids(0..self.graph.edges).map(|(src, dst)| (node(src), node(dst))).unzip();
+        let ids = graph.node_ids(0..self.graph.nodes).map(node).collect();
         Ok(Contents { src, dst, ids, version: Version::IMPORTED.0 })
+    }
+
+    /// Whether a node has the graph's widest rows, as every node of a graph without types does.
+    pub fn has_x(&self, id: i64) -> bool {
+        !self.typed || type_of(id) == 0
     }
 
     /// The partition that holds the directory's entry for a node.
     pub fn shard_of(&self, id: i64) -> PartitionId {
-        Owners::new(self.partitions.max(1)).shard_of(NodeId(id))
+        Owners::new(self.partitions.max(1)).shard_of(NodeId(if self.typed {
+            id_of(id)
+        } else {
+            id
+        }))
     }
 
     /// The partition that owns a node. For a node that was never created, this returns the partition of
@@ -366,7 +420,7 @@ impl Write {
     }
 
     /// Whether it is unknown if the write was committed. After an attempt has ended in `WriteInDoubt`,
-    /// only an acknowledgement or `UnknownNode` settles that. A later `Unavailable` says nothing about
+    /// only an acknowledgement or a refusal of its contents settles that. A later `Unavailable` says nothing about
     /// the earlier attempt.
     pub fn in_doubt(&self) -> bool {
         let failed = |wanted: fn(&Kind) -> bool| {
@@ -375,7 +429,7 @@ impl Write {
                 .any(|attempt| attempt.outcome.as_ref().is_err_and(|e| wanted(&e.kind)))
         };
         failed(|kind| *kind == Kind::WriteInDoubt)
-            && !failed(|kind| matches!(kind, Kind::UnknownNode(_)))
+            && !failed(|kind| matches!(kind, Kind::UnknownNode(_) | Kind::InvalidArgument))
             && self.ack().is_none()
     }
 }
@@ -387,7 +441,12 @@ impl From<shoal_protocol::Error> for Failure {
         let kind = match error {
             Error::Unavailable { partitions, .. } => Kind::Unavailable(partitions),
             Error::WriteInDoubt { .. } | Error::ChangeInDoubt(_) => Kind::WriteInDoubt,
-            Error::UnknownNode { ids, .. } => Kind::UnknownNode(ids),
+            Error::UnknownNode { ids, node_type, .. } => {
+                let place = TYPES.iter().position(|&name| *name == *node_type);
+                Kind::UnknownNode(
+                    ids.into_iter().map(|id| place.map_or(id, |it| node(it, id))).collect(),
+                )
+            }
             Error::EpochExpired(_) => Kind::EpochExpired,
             Error::InvalidArgument(_) | Error::TooLarge(_) => Kind::InvalidArgument,
             Error::TimeExpired(_) => Kind::TimeExpired,

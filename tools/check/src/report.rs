@@ -19,6 +19,7 @@ pub struct Run {
     seed: u64,
     pub(crate) servers: Option<usize>,
     timed: bool,
+    typed: bool,
     faults: Vec<String>,
     figures: Figures,
     broken: BTreeMap<Promise, usize>,
@@ -50,8 +51,18 @@ impl Run {
             *count <= EXAMPLES
         });
         let (seed, faults) = (record.import.graph.seed, record.faults.clone());
-        let timed = record.import.time.is_some();
-        Ok(Self { seed, servers: None, timed, faults, figures, broken, violations, kept: None })
+        let (timed, typed) = (record.import.time.is_some(), record.import.typed);
+        Ok(Self {
+            seed,
+            servers: None,
+            timed,
+            typed,
+            faults,
+            figures,
+            broken,
+            violations,
+            kept: None,
+        })
     }
 
     /// Adds the verdict on a later record of the same run. A run has a new record after each restore.

@@ -8,6 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
+use shoal_bridge::Tables;
 use shoal_client::{Call, Client, Error, Options};
 use shoal_generated::GeneratedWithTimes;
 use shoal_import::partition::Span;
@@ -19,9 +20,9 @@ use shoal_workload::{Graph, Shape, Spec};
 
 use crate::faults::{self, PendingRestore, PlannedFault, Rig};
 use crate::load::{self, Earlier, Recorder};
-use crate::record::{Contents, Import, Service};
+use crate::record::{Contents, Failure, Import, Kind, Service};
 use crate::timed::{FEEDS, TIMELINE, TimeRules};
-use crate::{Fault, Record};
+use crate::{Fault, Record, typed};
 
 /// The servers' retention time. It is short, so that epochs expire and logs are truncated many times in
 /// a run.
@@ -31,6 +32,15 @@ const RETENTION: Duration = Duration::from_secs(5);
 const WIDE_DIM: u32 = 256;
 /// The load runs undisturbed for this long before the first fault, and after each.
 const CALM: Duration = Duration::from_millis(500);
+
+/// What a graph has besides edges and rows.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Variant {
+    /// Times and edge data.
+    pub timed: bool,
+    /// Types of node and edge, and groups of features.
+    pub typed: bool,
+}
 
 /// One run on a local cluster.
 pub struct Trial<'a> {
@@ -46,8 +56,8 @@ pub struct Trial<'a> {
     pub kinds: &'a [Fault],
     /// How many faults, one after another.
     pub faults: usize,
-    /// Whether the graph has times.
-    pub timed: bool,
+    /// What the graph has.
+    pub variant: Variant,
     /// Whether it has so few partitions that the servers hold readers.
     pub readers: bool,
 }
@@ -66,7 +76,7 @@ impl Trial<'_> {
         let mut rig = Rig::start(plan, &recorder, random)?;
         let address = rig.address().to_owned();
         let least_partitions = if self.readers { self.servers / 4 + 1 } else { self.servers };
-        let import = import(&address, self.seed, least_partitions, self.timed)?;
+        let import = import(&address, self.seed, least_partitions, self.variant)?;
         rig.prepare()?;
         let (mut planned_faults, mut records, mut earlier) =
             (planned_faults.into_iter(), Vec::new(), Earlier::default());
@@ -130,9 +140,9 @@ pub fn observe(
     seed: u64,
     duration: Duration,
     single_faults: bool,
-    timed: bool,
+    variant: Variant,
 ) -> anyhow::Result<Record> {
-    let import = import(address, seed, address.split(',').count(), timed)?;
+    let import = import(address, seed, address.split(',').count(), variant)?;
     let recorder = Recorder::new();
     recorder
         .phase("faults from outside", if single_faults { Service::Full } else { Service::Unknown });
@@ -150,23 +160,41 @@ fn written_owners(
 ) -> BTreeMap<i64, PartitionId> {
     let (mut owners, mut ids) = (import.owners.clone(), recorder.written_ids());
     ids.retain(|id| !owners.contains_key(id));
-    let found = Client::connect(address, Options::default()).and_then(|client| {
-        loop {
-            match client.owner(&ids, &Call::default()) {
-                Err(Error::UnknownNode { ids: unknown, .. }) => {
-                    ids.retain(|id| !unknown.contains(id))
+    let found =
+        Client::connect(address, Options::default()).map_err(Failure::from).and_then(|client| {
+            loop {
+                match owners_of(&client, import, &ids).map_err(Failure::from) {
+                    Err(Failure { kind: Kind::UnknownNode(unknown), .. }) => {
+                        ids.retain(|id| !unknown.contains(id))
+                    }
+                    found => break found,
                 }
-                found => break found,
             }
-        }
-    });
+        });
     match found {
-        Ok(found) => owners.extend(ids.into_iter().zip(found)),
-        Err(error) => {
-            recorder.incident(format!("cannot find where the written nodes live: {error}"))
-        }
+        Ok(found) => owners.extend(found),
+        Err(error) => recorder
+            .incident(format!("cannot find where the written nodes live: {}", error.message)),
     }
     owners
+}
+
+fn owners_of(
+    client: &Client,
+    import: &Import,
+    ids: &[i64],
+) -> Result<BTreeMap<i64, PartitionId>, Error> {
+    if !import.typed {
+        return Ok(ids.iter().copied().zip(client.owner(ids, &Call::default())?).collect());
+    }
+    let mut owners = BTreeMap::new();
+    for (place, name) in typed::TYPES.into_iter().enumerate() {
+        let table = client.schema().type_named(name).map_err(Error::InvalidArgument)?.table;
+        let nodes = ids.iter().copied().filter(|&node| typed::type_of(node) == place);
+        let ids = Vec::from_iter(nodes.clone().map(typed::id_of));
+        owners.extend(nodes.zip(client.table(table)?.owner(&ids, &Call::default())?));
+    }
+    Ok(owners)
 }
 
 /// Generates and imports a small graph. The seed also chooses whether it is directed, whether repeated
@@ -175,7 +203,7 @@ fn import(
     address: &str,
     seed: u64,
     least_partitions: usize,
-    timed: bool,
+    Variant { timed, typed }: Variant,
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let mut import = Import {
@@ -183,6 +211,7 @@ fn import(
         directed: seed % 4 == 3,
         merge: seed % 7 >= 5 && !timed,
         time: timed.then(|| TimeRules::of(seed)),
+        typed,
         partitions: least_partitions as u32 + (seed % 3) as u32,
         owners: Default::default(),
     };
@@ -195,18 +224,25 @@ fn import(
         dialer: shoal_protocol::Dialer::from_environment()?,
         ..Default::default()
     };
-    options.build.directed = import.directed;
-    options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
-    let imported = match import.time {
-        Some(TimeRules { window, row_step, .. }) => {
-            options.build.time.window = window.map(Span::Ticks);
-            options.build.time.row_step = Some(Span::Ticks(row_step));
-            // The load's time goes on while its writes fail.
-            options.build.time.max_jump = Some(Span::Ticks(i64::MAX));
-            let source = GeneratedWithTimes::new(Graph::new(import.graph)?, TIMELINE);
-            shoal_import::import(address, &source, &options)
-        }
-        None => shoal_import::import(address, &source, &options),
+    if let Some(TimeRules { row_step, .. }) = import.time {
+        options.build.time.row_step = Some(Span::Ticks(row_step));
+        // The load's time goes on while its writes fail.
+        options.build.time.max_jump = Some(Span::Ticks(i64::MAX));
+    }
+    if !typed {
+        options.build.directed = import.directed;
+        options.build.repeats = if import.merge { Repeats::Merge } else { Repeats::Keep };
+        options.build.time.window = import.time.and_then(|it| it.window).map(Span::Ticks);
+    }
+    let imported = if typed {
+        let tables =
+            Tables::new(&typed::rules(&import, &[]), &typed::imported(&import)?, typed::dtype_of);
+        shoal_import::import(address, tables.input(), &options)
+    } else if timed {
+        let source = GeneratedWithTimes::new(Graph::new(import.graph)?, TIMELINE);
+        shoal_import::import(address, &source, &options)
+    } else {
+        shoal_import::import(address, &source, &options)
     };
     imported.context("cannot import the graph")?;
     let ids = source.ids;
@@ -215,7 +251,6 @@ fn import(
         // No feed may go idle, since the oracle could not know when it did.
         client.set_feeds(&FEEDS, Duration::MAX, &Call::default())?;
     }
-    let owners = client.owner(&ids, &Call::default())?;
-    import.owners = ids.into_iter().zip(owners).collect();
+    import.owners = owners_of(&client, &import, &ids)?;
     Ok(import)
 }

@@ -37,6 +37,7 @@ fn honest() -> Record {
         directed: false,
         merge: false,
         time: None,
+        typed: false,
         partitions: 1,
         owners: [].into(),
     };
@@ -61,10 +62,17 @@ fn honest() -> Record {
         own_delay: Duration::ZERO,
         reads: Vec::new(),
         overwritten: Vec::new(),
+        changes: Vec::new(),
+        lives: Vec::new(),
         writes: vec![write(1), write(2)],
     };
-    let question =
-        Question { seeds: vec![node], fanouts: vec![3], seed: 1, features: true, past: None };
+    let question = Question {
+        seeds: vec![node],
+        fanouts: vec![3],
+        seed: 1,
+        features: true,
+        ..Question::default()
+    };
     for (call, epoch) in [(call(0, 15), 2), (call(1, 25), 3)] {
         let outcome = Ok(answer(&record, &question, epoch));
         record.reads.push(Read {

@@ -29,3 +29,39 @@ pub fn subgraph_seed(seed: u64, node: i64, time: Option<i64>) -> u64 {
     let of_node = mix(mix(Wrapping(seed) + GOLDEN) ^ Wrapping(node as u64));
     mix((of_node + GOLDEN) ^ Wrapping(time.unwrap_or(i64::MAX) as u64)).0
 }
+
+/// What the names of a type, or of a relation, mix into a random seed.
+pub fn salt(names: &[&str]) -> u64 {
+    let bytes = names.iter().flat_map(|name| name.bytes().chain([0]));
+    bytes.fold(0xCBF2_9CE4_8422_2325, |hash, byte| {
+        (hash ^ u64::from(byte)).wrapping_mul(0x100_0000_01B3)
+    })
+}
+
+/// As [`positions`], when only the positions that `exist` may be taken.
+pub(crate) fn existing_positions(
+    seed: u64,
+    node: i64,
+    degree: u64,
+    fanout: i32,
+    exist: impl Fn(u64) -> bool,
+    drawn: &mut Vec<u64>,
+) {
+    let wanted = usize::try_from(fanout).unwrap_or(usize::MAX);
+    let (mut seed, mut asked) = (seed, fanout);
+    loop {
+        positions(seed, node, degree, asked, drawn);
+        let is_short = asked < 0 || drawn.len() < asked as usize;
+        drawn.retain(|&position| exist(position));
+        if is_short || drawn.len() >= wanted {
+            break;
+        }
+        (seed, asked) = (seed.wrapping_add(1), asked.saturating_mul(8));
+    }
+    if drawn.len() > wanted {
+        let key = mix(Wrapping(!seed) ^ mix(Wrapping(node as u64)));
+        let mut numbered = Vec::from_iter(drawn.drain(..).zip(0..));
+        numbered.sort_by_key(|&(_, number)| mix(key ^ Wrapping(number)));
+        drawn.extend(numbered[..wanted].iter().map(|it| it.0));
+    }
+}

@@ -7,7 +7,7 @@
 //! Give a [`History`] the import and then each acknowledged write, in the order of their positions.
 //! The [`Oracle`] made from it answers at any epoch, from any number of threads. It remembers a
 //! hash of each row rather than its bytes, which is all that a [`digest`] needs. [`timed`] does the
-//! same for graphs with times or edge data.
+//! same for graphs with times or edge data, and [`typed`] for graphs with types and named features.
 
 mod draw;
 mod history;
@@ -16,8 +16,9 @@ mod lists;
 mod rounding;
 mod sample;
 pub mod timed;
+pub mod typed;
 
-pub use draw::{positions, subgraph_seed};
+pub use draw::{positions, salt, subgraph_seed};
 pub use history::{History, Rules, UnknownNode, Write};
 pub use rounding::rounded;
 pub use sample::{Batch, Oracle};

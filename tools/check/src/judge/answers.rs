@@ -6,9 +6,10 @@ use std::time::Duration;
 use shoal_oracle::timed::Refused;
 use shoal_types::Epoch;
 
+use super::groups::life_throughout;
 use super::model::Model;
 use super::{Case, Promise};
-use crate::record::{Answer, At, Failure, Kind, Question, Read};
+use crate::record::{Answer, At, Failure, Kind, Life, Question, Read};
 
 /// A wrong batch is compared with the oracle's batches for this many epochs on either side, so that the
 /// report can say if it belongs to another epoch.
@@ -115,6 +116,20 @@ fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Op
             (age < case.record.retention).then_some(Promise::Replayable)
         }
         (Kind::EpochExpired, At::Pin(_)) => Some(Promise::Replayable),
+        (Kind::InvalidArgument, at) if read.question.added.is_some() => {
+            let is_asked = |life: &&Life| Some(life.table) == read.question.added;
+            let (life, epoch) = match at {
+                At::Epoch(epoch) | At::Pin(epoch) => {
+                    (case.record.lives.iter().find(is_asked), epoch)
+                }
+                _ => (
+                    life_throughout(case.record, read.call).filter(is_asked),
+                    case.timeline.min_epoch(read.call),
+                ),
+            };
+            life.is_some_and(|life| life.epochs().contains(&epoch.0))
+                .then_some(Promise::WholeOrError)
+        }
         _ => Some(Promise::WholeOrError),
     }
 }
@@ -132,7 +147,13 @@ fn replaced_no_sooner(case: &Case, epoch: Epoch) -> Duration {
     let writes = case.record.writes.iter();
     let later =
         writes.filter(|w| w.in_doubt() || w.ack().is_some_and(|(_, ack)| ack.epoch > epoch));
-    later.map(|write| write.attempts[0].call.began).min().unwrap_or(Duration::MAX)
+    let changes = case
+        .record
+        .changes
+        .iter()
+        .filter(|it| !it.outcome.as_ref().is_ok_and(|&made| made <= epoch));
+    let sent = later.map(|write| write.attempts[0].call).chain(changes.map(|it| it.call));
+    sent.map(|call| call.began).min().unwrap_or(Duration::MAX)
 }
 
 /// Names a read in a message.

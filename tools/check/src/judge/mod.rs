@@ -7,11 +7,13 @@
 //! began, and which faults were active meanwhile.
 
 mod answers;
+mod groups;
 mod history;
 mod model;
 mod order;
 mod service;
 mod timeline;
+mod typed_model;
 
 use std::time::Duration;
 
@@ -92,6 +94,8 @@ pub struct Figures {
     pub writes_acknowledged: u64,
     /// Writes that were sent more than once.
     pub writes_sent_again: u64,
+    /// Times that a group of features was added or dropped.
+    pub groups_changed: u64,
     /// With at most one server faulty, the longest that a read took.
     pub longest_read_s: f64,
     /// With at most one server faulty, the longest that a writer went without an answer.
@@ -136,6 +140,7 @@ pub fn judge(record: &Record, slack: Duration) -> anyhow::Result<Verdict> {
     }
     case.verdict.figures.own_delay_s = record.own_delay.as_secs_f64();
     history::check(&mut case);
+    groups::check(&mut case);
     order::check(&mut case);
     let oracle = model::build(&mut case)?;
     answers::check(&mut case, &oracle);
@@ -154,6 +159,7 @@ impl Figures {
         self.old_calls_refused += other.old_calls_refused;
         self.writes_acknowledged += other.writes_acknowledged;
         self.writes_sent_again += other.writes_sent_again;
+        self.groups_changed += other.groups_changed;
         raise(&mut self.longest_read_s, other.longest_read_s);
         raise(&mut self.longest_write_stall_s, other.longest_write_stall_s);
         raise(&mut self.greatest_lag_s, other.greatest_lag_s);

@@ -5,30 +5,25 @@ use shoal_oracle::{History, Oracle, Rules};
 use shoal_types::Epoch;
 use shoal_workload::Graph;
 
-use super::{Case, Promise};
-use crate::record::{Ack, Call, Contents, Question, Record, TimeRules, Write};
+use super::timeline::in_commit_order;
+use super::{Case, Promise, typed_model};
+use crate::record::{Contents, Question, TimeRules, Write};
 use crate::timed::{Columns, FEEDS, TIMELINE};
+use crate::typed::lone_group;
 
-/// The oracle for a graph without times, or the one for a graph with them.
+/// The oracle for a graph without times, for one with them, or for one with types.
 pub enum Model {
     Plain(Box<Oracle>),
     Timed(Box<timed::Oracle>),
+    Typed(Box<typed_model::Model>),
 }
 
 pub fn build(case: &mut Case) -> anyhow::Result<Model> {
     Ok(match case.record.import.time {
+        _ if case.record.import.typed => Model::Typed(typed_model::build(case)?.into()),
         None => Model::Plain(plain(case)?.into()),
         Some(rules) => Model::Timed(with_times(case, rules)?.into()),
     })
-}
-
-/// The acknowledged writes, in the order in which they were committed, each with its first
-/// acknowledgement.
-fn acknowledged(record: &Record) -> Vec<((Call, Ack), &Write)> {
-    let mut acks: Vec<_> =
-        record.writes.iter().filter_map(|write| Some((write.ack()?, write))).collect();
-    acks.sort_by_key(|((_, ack), _)| (ack.epoch, ack.position));
-    acks
 }
 
 fn plain(case: &mut Case) -> anyhow::Result<Oracle> {
@@ -40,7 +35,7 @@ fn plain(case: &mut Case) -> anyhow::Result<Oracle> {
     let rules = Rules { directed: import.directed, merge: import.merge };
     let mut history = History::imported(&borrow(&imported, &imported.rows(row_bytes)), rules)?;
 
-    for ((call, ack), write) in acknowledged(case.record) {
+    for ((call, ack), write) in in_commit_order(case.record) {
         let x = write.contents.rows(row_bytes);
         let epoch = ack.epoch.max(Epoch::IMPORT);
         if let Err(unknown) = history.apply(epoch.0, &borrow(&write.contents, &x)) {
@@ -60,7 +55,7 @@ fn with_times(
     let mut history = timed::History::generated(&Graph::new(import.graph)?, TIMELINE, rules);
     history.set_feeds(if has_feeds { FEEDS.len() } else { 0 });
     let all_settled = !case.record.writes.iter().any(Write::in_doubt);
-    for ((call, ack), write) in acknowledged(case.record) {
+    for ((call, ack), write) in in_commit_order(case.record) {
         if all_settled && ack.clock != Some(history.clock()) {
             let (key, told, right) = (&write.key, ack.clock, history.clock());
             let what = format!("write {key} was told of the clock {told:?}, which was {right}");
@@ -89,6 +84,16 @@ impl Model {
     pub fn sample(&self, question: &Question, epoch: u64) -> Result<timed::Batch, Refused> {
         let Question { seeds, fanouts, seed, past, .. } = question;
         match self {
+            Self::Typed(model) => {
+                let (batch, time, attr, e_id) = Default::default();
+                Ok(timed::Batch {
+                    plain: model.sample(question, epoch)?.0,
+                    batch,
+                    time,
+                    attr,
+                    e_id,
+                })
+            }
             Self::Plain(oracle) => {
                 let plain = oracle.sample(epoch, seeds, fanouts, *seed);
                 let plain = plain.map_err(|unknown| Refused::UnknownNode(unknown.0))?;
@@ -117,6 +122,9 @@ impl Model {
     /// Two digests of the batch that a read should get at an epoch: one without its rows, and one of
     /// all that was asked for.
     pub fn digests(&self, question: &Question, epoch: u64) -> Result<(u64, u64), Refused> {
+        if let (Self::Typed(model), None) = (self, lone_group(question)) {
+            return model.sample(question, epoch).map(|(_, it)| (it.structure, it.whole));
+        }
         let digest = |batch: &timed::Batch| match self {
             Self::Timed(_) if !question.fanouts.is_empty() => batch.digest().0,
             _ => batch.plain.digest().0,
@@ -133,6 +141,9 @@ impl Model {
     pub fn lacks(&self, question: &Question, id: i64, epoch: u64) -> bool {
         let mut places = (0..question.seeds.len()).filter(|&at| question.seeds[at] == id);
         places.any(|at| match self {
+            Self::Typed(model) => {
+                !model.has(id, epoch, question.past.as_ref().map(|it| it.input_time[at]))
+            }
             Self::Plain(oracle) => oracle.rows(epoch, &[id]).is_err(),
             Self::Timed(oracle) => {
                 let time = question.past.as_ref().map_or(&[][..], |past| &past.input_time[at..=at]);

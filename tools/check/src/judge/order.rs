@@ -1,9 +1,11 @@
 //! The checks that need no oracle, only each call's times and the epoch and position that it returned:
 //! that reads go forward and are fresh (promise 3), and that writes have one order (promise 6).
 
+use super::groups::life_throughout;
 use super::timeline::{HighWater, acknowledged};
 use super::{Case, Promise};
 use crate::record::{At, Kind, Write};
+use crate::typed::names_added_group;
 
 pub fn check(case: &mut Case) {
     for write in &case.record.writes {
@@ -22,6 +24,12 @@ fn one_outcome(case: &mut Case, write: &Write) {
     let is_new = write.ack().is_some_and(|(call, _)| call.ended >= began);
     case.verdict.figures.writes_acknowledged += u64::from(is_new);
     case.verdict.figures.writes_sent_again += u64::from(write.attempts.len() > 1);
+    let record = case.record;
+    let may_lack_group = |call| {
+        record.import.typed
+            && names_added_group(&record.import, &write.contents)
+            && life_throughout(record, call).is_none()
+    };
     for attempt in &write.attempts {
         let what = match &attempt.outcome {
             Ok(_) if write.dangling => "was acknowledged, though an edge leads to no node".into(),
@@ -32,6 +40,9 @@ fn one_outcome(case: &mut Case, write: &Write) {
                 Kind::Unavailable(_) | Kind::WriteInDoubt => continue,
                 Kind::UnknownNode(_) if write.dangling => continue,
                 Kind::InvalidArgument if attempt.altered => continue,
+                Kind::InvalidArgument if first.is_none() && may_lack_group(attempt.call) => {
+                    continue;
+                }
                 _ => format!("was wrongly refused: {}", failure.message),
             },
         };

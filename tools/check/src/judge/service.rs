@@ -12,6 +12,7 @@ use super::{Case, Promise, raise};
 use crate::record::{
     Answer, At, Attempt, Call, Failure, Import, Kind, Phase, Read, Service, Write,
 };
+use crate::typed::stored_at;
 
 /// With at most one server faulty, a writer may go this long without an answer.
 const WRITE_STALL: Duration = Duration::from_secs(3);
@@ -140,6 +141,11 @@ fn refused(
 /// Whether a write has something to store in one of these partitions.
 fn stores(import: &Import, write: &Write, partitions: &[PartitionId]) -> bool {
     let contents = &write.contents;
+    if import.typed {
+        return stored_at(import, contents)
+            .iter()
+            .any(|&id| partitions.contains(&import.owner_of(id)));
+    }
     let src = contents.src.iter().filter(|_| !import.directed);
     src.chain(&contents.dst)
         .chain(&contents.ids)
@@ -160,6 +166,8 @@ fn written(case: &mut Case, write: &Write, attempt: &Attempt) {
                 format!("write {key} was acknowledged, when no majority could have saved it");
             case.report(Promise::Durable, attempt.call.ended, what);
         }
+        // The checks of order say whether such a refusal was right.
+        (Err(failure), _) if failure.kind == Kind::InvalidArgument => {}
         (Err(failure), Service::Without { lost, .. }) => {
             let mut nodes = contents.src.iter().chain(&contents.dst).chain(&contents.ids);
             if nodes.all(|&id| import.spares(id, lost)) {

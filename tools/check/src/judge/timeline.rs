@@ -6,7 +6,7 @@ use std::time::Duration;
 use shoal_types::Epoch;
 
 use crate::Record;
-use crate::record::{At, Call, Phase, Service, Write};
+use crate::record::{Ack, At, Call, Phase, Service, Write};
 
 /// A running maximum of timed values, which gives the greatest value before any moment.
 pub struct HighWater<T>(Vec<(Duration, T)>);
@@ -38,6 +38,15 @@ pub fn acknowledged<'a>(writes: impl IntoIterator<Item = &'a Write>) -> HighWate
     HighWater::new(
         writes.into_iter().filter_map(Write::ack).map(|(call, ack)| (call.ended, ack.epoch)),
     )
+}
+
+/// The acknowledged writes, in the order in which they were committed, each with its first
+/// acknowledgement.
+pub fn in_commit_order(record: &Record) -> Vec<((Call, Ack), &Write)> {
+    let mut acks: Vec<_> =
+        record.writes.iter().filter_map(|write| Some((write.ack()?, write))).collect();
+    acks.sort_by_key(|((_, ack), _)| (ack.epoch, ack.position));
+    acks
 }
 
 impl<'a> Timeline<'a> {

@@ -9,9 +9,10 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rand::Rng;
-use shoal_client::{Buffer, Call};
+use shoal_client::{Buffer, Call, Source};
 
 use super::reader::summary_of_rows;
+use super::typed_reads::focus;
 use super::{Load, Numbered, READ_TIMEOUT};
 use crate::record::{At, Question, Read};
 
@@ -33,12 +34,17 @@ pub fn run(load: &Load, thread: usize, Numbered { number, client }: &Numbered) {
     };
     while load.is_running() {
         load.recorder.sleep(PAUSE);
-        let seeds = load.nodes.several(16, &mut random);
-        let copy_bytes = seeds.len() * load.nodes.import.graph.row_bytes();
-        let ids = seeds.repeat(ANSWER_BYTES.div_ceil(copy_bytes));
-        let (call, rows) =
-            load.recorder.time(*number, READ_TIMEOUT, || client.features(&ids, &Call::default()));
-        let question = Question { seeds, fanouts: Vec::new(), seed: 0, features: true, past: None };
+        let (import, mut seeds) = (load.nodes.import, load.nodes.several(16, &mut random));
+        seeds.retain(|&id| import.has_x(id));
+        if seeds.is_empty() {
+            continue;
+        }
+        let copy_bytes = seeds.len() * import.graph.row_bytes();
+        let question = Question { seeds, features: true, ..Question::default() };
+        let (call, rows) = load.recorder.time(*number, READ_TIMEOUT, || {
+            let (source, ids) = focus(import, Source::Live(client.clone()), &question)?;
+            source.features(&ids.repeat(ANSWER_BYTES.div_ceil(copy_bytes)), &Call::default())
+        });
         let outcome = rows.map_err(Into::into).map(|mut rows| {
             // The answer should be many copies of the same rows, and only the first copy is digested.
             // If the copies differ, the whole answer is digested, so that the oracle reports it as

@@ -6,12 +6,14 @@
 //! epoch yet, so it would accept an old one from a replica that has lost writes. A few hot rows are
 //! read and rewritten all the time.
 
+mod groups;
 mod late_writes;
 mod nodes;
 mod old_clients;
 mod prober;
 mod reader;
 mod recorder;
+mod typed_reads;
 mod writer;
 
 use std::sync::atomic::{AtomicBool, AtomicI64, Ordering};
@@ -122,6 +124,10 @@ pub fn run(
     let read_only = [load.connect(LARGE_CACHE, false)?, load.connect(NO_CACHE, false)?];
     let mut writers: Vec<_> =
         (0..=shared.len()).map(|number| Writer::new(load, number, shared)).collect();
+    if import.typed {
+        // The pinned epoch should have the group, to show that it outlasts the drop.
+        groups::change(load, &shared[0]);
+    }
     writers.iter_mut().for_each(Writer::step);
     let pinned = pin(&shared[0].client).context("cannot pin an epoch")?;
 
@@ -139,9 +145,15 @@ pub fn run(
         threads.spawn(|| prober::run(load));
         threads.spawn(move || late_writes::run(load, last, &shared[2]));
         threads.spawn(|| old_clients::run(load, &earlier.clients));
+        if import.typed {
+            threads.spawn(move || groups::run(load, last + 1, &shared[0]));
+        }
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);
     });
+    if import.typed {
+        shared.iter().for_each(|it| groups::settle(load, &it.client));
+    }
     // Every write was acknowledged to one of these clients, and a client never reads an older epoch
     // than it has seen. So one of these reads sees the final epoch, with every write.
     shared.iter().for_each(|client| Reader::new(load, 0, Some(client.clone()), pinned).sweep());

@@ -7,9 +7,10 @@
 
 use std::time::Duration;
 
-use shoal_client::{Call, Client, Options};
+use shoal_client::{Call, Client, Options, Source};
 
 use super::reader::summary_of_rows;
+use super::typed_reads::focus;
 use super::{Load, NO_CACHE};
 use crate::record::{At, Question, Read, Service};
 
@@ -24,7 +25,10 @@ pub fn run(load: &Load) {
         turn += 1;
         let partition = at_risk.get(turn % at_risk.len().max(1));
         let within = |id: &&i64| {
-            [import.owner_of(**id), import.shard_of(**id)].iter().all(|p| Some(p) == partition)
+            import.has_x(**id)
+                && [import.owner_of(**id), import.shard_of(**id)]
+                    .iter()
+                    .all(|p| Some(p) == partition)
         };
         if let Some(&id) = import.owners.keys().find(within) {
             probe(load, id);
@@ -33,8 +37,7 @@ pub fn run(load: &Load) {
 }
 
 fn probe(load: &Load, id: i64) {
-    let question =
-        Question { seeds: vec![id], fanouts: Vec::new(), seed: 0, features: true, past: None };
+    let question = Question { seeds: vec![id], features: true, ..Question::default() };
     let options = Options {
         timeout: TIMEOUT,
         cache_bytes: Some(NO_CACHE),
@@ -42,7 +45,9 @@ fn probe(load: &Load, id: i64) {
         ..Options::default()
     };
     let (call, rows) = load.recorder.time(load.recorder.next_client(), 2 * TIMEOUT, || {
-        Client::connect(load.address, options)?.features(&[id], &Call::default())
+        let source = Source::Live(Client::connect(load.address, options)?);
+        let (source, ids) = focus(load.nodes.import, source, &question)?;
+        source.features(&ids, &Call::default())
     });
     let outcome = rows.map(|rows| summary_of_rows(&question, &rows, &rows.x)).map_err(Into::into);
     load.recorder.read(Read { call, same_host: false, at: At::Newest, question, outcome });

@@ -8,14 +8,15 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::StdRng;
 use shoal_client::{
-    Batch, Call, Client, EdgeValues, Rows, Sample, Source, Stats, Subgraphs, TimeRules,
+    Batch, Call, Client, EdgeValues, Rows, Sample, Source, Stats, Subgraphs, TimeRules, TypedBatch,
 };
 use shoal_oracle::{Digest, Parts, digest};
 use shoal_protocol::Error;
-use shoal_types::Epoch;
+use shoal_types::{Epoch, Schema};
 
-use super::{Load, Numbered, PIN, READ_TIMEOUT, SMALL_CACHE, is_careful};
-use crate::record::{Answer, At, Past, Question, Read};
+use super::{Load, Numbered, PIN, READ_TIMEOUT, SMALL_CACHE, groups, is_careful, typed_reads};
+use crate::record::{Answer, At, Import, Life, Past, Question, Read};
+use crate::typed;
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
 /// This many reads are remembered, to be repeated at the epoch that they got. The number is large
@@ -40,6 +41,7 @@ pub struct Reader<'a> {
 enum Reply {
     Batch(Box<Batch>),
     Rows(Rows),
+    Typed(Box<TypedBatch>, Schema),
 }
 
 impl<'a> Reader<'a> {
@@ -53,6 +55,7 @@ impl<'a> Reader<'a> {
         while self.load.is_running() {
             let (at, question) = self.next();
             let (at, question) = self.about_the_past(at, question);
+            let question = self.with_added_group(at, question);
             if self.newcomer && self.random.random_ratio(1, NEWCOMER_READS) {
                 self.client = None;
             }
@@ -73,11 +76,31 @@ impl<'a> Reader<'a> {
                 seed: 0,
                 features: true,
                 past: None,
+                added: self.lives().last().filter(|it| it.dropped.is_none()).map(|it| it.table),
             };
             if self.read(At::End, &question).is_none() {
                 return;
             }
         }
+    }
+
+    /// The lives of the group that is added and dropped, as far as this reader's client knows them.
+    fn lives(&self) -> Vec<Life> {
+        self.client.as_ref().map(|it| groups::lives(&it.client.known_schema())).unwrap_or_default()
+    }
+
+    /// In a graph with types, has a third of the new reads ask for that group too. A few of those ask for a life
+    /// that is over.
+    fn with_added_group(&mut self, at: At, question: Question) -> Question {
+        let lives = self.lives();
+        if lives.is_empty() || matches!(at, At::Epoch(_)) || !self.random.random_ratio(1, 3) {
+            return question;
+        }
+        let life = match at {
+            At::Pin(pinned) => lives.iter().find(|life| life.epochs().contains(&pinned.0)),
+            _ => lives.iter().nth_back(self.random.random_ratio(1, 10).into()),
+        };
+        Question { added: life.map(|life| life.table), ..question }
     }
 
     fn next(&mut self) -> (At, Question) {
@@ -89,6 +112,7 @@ impl<'a> Reader<'a> {
             seed,
             features,
             past: None,
+            added: None,
         };
         if self.careful
             && let Some(id) = nodes.spared(&self.load.recorder.avoided(), random)
@@ -147,7 +171,7 @@ impl<'a> Reader<'a> {
                 Some(client) => client,
                 None => load.connect(SMALL_CACHE, false)?,
             };
-            ask(&self.client.insert(client).client, at, question)
+            ask(load.nodes.import, &self.client.insert(client).client, at, question)
         });
         call.client = self.client.as_ref().map_or(call.client, |client| client.number);
         let outcome = reply.map(|reply| reply.summary(question)).map_err(Into::into);
@@ -158,7 +182,7 @@ impl<'a> Reader<'a> {
     }
 }
 
-fn ask(client: &Client, at: At, question: &Question) -> Result<Reply, Error> {
+fn ask(import: &Import, client: &Client, at: At, question: &Question) -> Result<Reply, Error> {
     let call = &Call::default();
     let source = match at {
         At::Newest | At::End => Source::Live(client.clone()),
@@ -167,7 +191,12 @@ fn ask(client: &Client, at: At, question: &Question) -> Result<Reply, Error> {
         }
         At::Pin(_) => Source::Snapshot(client.snapshot(shoal_client::At::Pin(PIN), call)?),
     };
-    let Question { seeds, fanouts, seed, features, past } = question;
+    if import.typed && typed::lone_group(question).is_none() {
+        let batch = typed_reads::sample(import, &source, question)?;
+        return Ok(Reply::Typed(batch.into(), client.known_schema()));
+    }
+    let (source, seeds) = &typed_reads::focus(import, source, question)?;
+    let Question { fanouts, seed, features, past, .. } = question;
     let subgraphs = past.as_ref().map_or(Subgraphs::Shared, |past| {
         let &Past { time_window: window, last, just_before, .. } = past;
         Subgraphs::AsOf(&past.input_time, TimeRules { window, last, just_before })
@@ -184,6 +213,9 @@ impl Reply {
     fn summary(&self, question: &Question) -> Answer {
         match self {
             Self::Rows(rows) => summary_of_rows(question, rows, &rows.x),
+            Self::Typed(batch, schema) => {
+                typed_reads::summary(batch, schema, question.past.as_ref())
+            }
             Self::Batch(batch) => {
                 let parts = Parts {
                     n_id: &batch.n_id,

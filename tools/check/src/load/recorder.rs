@@ -10,7 +10,8 @@ use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use shoal_types::{Epoch, PartitionId};
 
 use crate::record::{
-    self, Attempt, Call, Import, Incident, Phase, Read, Record, Restore, Service, Write,
+    self, Attempt, Call, Change, Import, Incident, Life, Phase, Read, Record, Restore, Service,
+    Write,
 };
 
 pub struct Recorder {
@@ -20,6 +21,8 @@ pub struct Recorder {
     incidents: Mutex<Vec<Incident>>,
     reads: Mutex<Vec<Read>>,
     writes: Mutex<Vec<Write>>,
+    changes: Mutex<Vec<Change>>,
+    lives: Mutex<Vec<Life>>,
     own_delay: Mutex<Duration>,
     overwritten: Mutex<Vec<Call>>,
     histories: Mutex<BTreeSet<String>>,
@@ -41,6 +44,8 @@ impl Recorder {
             incidents: Mutex::default(),
             reads: Mutex::default(),
             writes: Mutex::default(),
+            changes: Mutex::default(),
+            lives: Mutex::default(),
             own_delay: Mutex::default(),
             overwritten: Mutex::default(),
             histories: Mutex::default(),
@@ -72,6 +77,8 @@ impl Recorder {
             reads: take(&mut self.reads.lock()),
             overwritten: take(&mut self.overwritten.lock()),
             writes: take(&mut self.writes.lock()),
+            changes: take(&mut self.changes.lock()),
+            lives: take(&mut self.lives.lock()),
             histories: take(&mut self.histories.lock()),
             restore: take(&mut self.restore.lock()),
         }
@@ -97,6 +104,8 @@ impl Recorder {
             Write { attempts: Vec::from_iter(first.map(stretch)), ..write.clone() }
         };
         *self.writes.lock() = kept.map(acknowledged_only).collect();
+        let is_lost = |change: &&Change| change.outcome.as_ref().is_ok_and(|&made| made > epoch);
+        *self.changes.lock() = before.changes.iter().filter(|it| !is_lost(it)).cloned().collect();
         let old_history = before.histories.first().filter(|_| is_known).cloned();
         *self.restore.lock() = Some(Restore { old_history, old_calls: Vec::new() });
     }
@@ -181,6 +190,14 @@ impl Recorder {
 
     pub(super) fn read(&self, read: Read) {
         self.reads.lock().push(read);
+    }
+
+    pub(super) fn change(&self, change: Change) {
+        self.changes.lock().push(change);
+    }
+
+    pub(super) fn lives(&self, lives: Vec<Life>) {
+        *self.lives.lock() = lives;
     }
 
     pub(super) fn overwritten(&self, call: Call) {

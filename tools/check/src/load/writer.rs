@@ -16,6 +16,7 @@ use shoal_workload::random::derive;
 use super::{Load, Numbered, WRITE_TIMEOUT, is_careful};
 use crate::record::{Ack, Attempt, Contents, Write};
 use crate::timed::{Columns, FEEDS};
+use crate::typed;
 
 const MAX_PAUSE: Duration = Duration::from_millis(30);
 /// How long is spent at the end on writes that are still in doubt.
@@ -87,7 +88,10 @@ impl<'a> Writer<'a> {
     }
 
     fn compose(&mut self, dangling: bool) -> Contents {
-        let newcomer = (derive(self.load.seed, self.serial()) >> 1) as i64;
+        let newcomer = match self.load.nodes.import.typed {
+            true => typed::newcomer(self.serial()),
+            false => (derive(self.load.seed, self.serial()) >> 1) as i64,
+        };
         let (nodes, random) = (&self.load.nodes, &mut self.random);
         if !dangling && random.random_ratio(1, 30) {
             return Contents { ids: nodes.cold().to_vec(), ..Contents::default() };
@@ -139,7 +143,19 @@ impl<'a> Writer<'a> {
             let call = Call { timeout: Some(WRITE_TIMEOUT), ..Call::default() };
             let key = Some(&*write.key);
             let feed = load.nodes.import.time.and_then(|rules| rules.feed_of(self.number));
-            let write = &shoal_client::Write {
+            let send = |write: &shoal_client::Write| match feed.map(|feed| Bookmark {
+                name: FEEDS[feed],
+                from: &[],
+                to: &[],
+            }) {
+                Some(bookmark) => client.write_and_move(write, &bookmark, &call),
+                None => client.write(write, &call),
+            };
+            if load.nodes.import.typed {
+                let write = typed::written(load.nodes.import, &contents, write.time);
+                return shoal_bridge::with_write(&write, key, send);
+            }
+            send(&shoal_client::Write {
                 near: &[],
                 src_near: &[],
                 dst_near: &[],
@@ -154,11 +170,7 @@ impl<'a> Writer<'a> {
                 key,
                 create_missing: false,
                 ..Default::default()
-            };
-            match feed.map(|feed| Bookmark { name: FEEDS[feed], from: &[], to: &[] }) {
-                Some(bookmark) => client.write_and_move(write, &bookmark, &call),
-                None => client.write(write, &call),
-            }
+            })
         });
         if outcome.is_ok() && write.ack().is_none() {
             load.recorder.count_acknowledgement();

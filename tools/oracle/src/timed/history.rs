@@ -50,6 +50,9 @@ pub enum Refused {
     /// The request needs edges or rows that have left the window.
     #[error("the request reaches below the horizon")]
     TimeExpired,
+    /// The epoch does not have one of the groups of features.
+    #[error("the epoch does not have the group")]
+    NoSuchGroup,
 }
 
 /// How many nodes, edges and row versions there were at an epoch.
