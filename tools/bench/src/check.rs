@@ -56,13 +56,13 @@ pub fn check(runs: &mut [Run], share: Share, logs: &Path) -> Result<()> {
             runs.iter_mut().filter(|run| run.conductor.graph == import).collect();
         let graph = Graph::new(runs[0].plan().spec)?;
         eprintln!("check: building the oracle");
-        let (writes, timed) = (acknowledged(&runs)?, runs[0].plan().timed);
+        let (writes, plan) = (acknowledged(&runs)?, runs[0].plan().clone());
         runs.retain(|run| wanted(run) && run.plan().dtype == dtype);
         let mut cases = Vec::new();
         for (index, run) in runs.iter().enumerate() {
             cases.extend(cases_of(run, index, share, &graph)?);
         }
-        let wrong = recompute(&graph, timed, dtype, &writes, &mut cases)?;
+        let wrong = recompute(&graph, &plan, dtype, &writes, &mut cases)?;
         for (index, run) in runs.into_iter().enumerate() {
             let mut own = wrong.iter().filter(|(run, _)| *run == index).map(|(_, what)| what);
             let checked = cases.iter().filter(|case| case.run == index).count() as u64;

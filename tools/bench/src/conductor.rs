@@ -19,7 +19,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use shoal_client::admin::{Admin, ClusterStatus};
 use shoal_client::{Call, Client, Error, Options};
 use shoal_protocol::Dialer;
-use shoal_workload::Graph;
+use shoal_workload::{Graph, Node};
 
 use crate::dealer::Dealer;
 use crate::link::{self, Instruction, Join, Part, Progress, Role};
@@ -75,8 +75,15 @@ fn survey(plan: &Plan) -> Result<ConductorLog> {
     let (schema, graph) = (client.schema(), Graph::new(plan.spec)?);
     let remedy =
         "the cluster holds another graph: give the --graph, --size, --dim and --seed of its import";
-    let some_ids: Vec<i64> = graph.node_ids(0..100).collect();
-    match client.owner(&some_ids, &Call::default()) {
+    ensure!(
+        schema.is_typed() == plan.typed,
+        "--typed needs a graph imported --with-types, and only such a run can use one"
+    );
+    let accounts = plan.at_accounts(&client)?;
+    let schema = accounts.schema();
+    let some_ids =
+        Vec::from_iter((0..graph.accounts()).rev().take(100).map(|it| graph.id(Node(it))));
+    match accounts.owner(&some_ids, &Call::default()) {
         Err(Error::UnknownNode { .. }) => bail!(remedy),
         found => found?,
     };

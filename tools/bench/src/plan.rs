@@ -5,9 +5,10 @@ use std::time::Duration;
 
 use clap::ValueEnum;
 use serde::{Deserialize, Serialize};
+use shoal_client::{Client, Error};
 use shoal_types::Dtype;
 use shoal_workload::random::derive;
-use shoal_workload::{Spec, Stream, WriteMix};
+use shoal_workload::{Spec, Stream, Typed, WriteMix};
 
 use crate::Moment;
 use crate::timed::Timed;
@@ -161,6 +162,8 @@ pub struct Plan {
     pub spec: Spec,
     /// How the run uses the graph's times, if the graph has any.
     pub timed: Option<Timed>,
+    /// Whether the graph is the typed variant.
+    pub typed: bool,
     /// Trainer processes.
     pub trainers: u32,
     /// If set, trainers take their batches from a `shoal.Loader` that runs in this Python interpreter.
@@ -204,6 +207,12 @@ impl Plan {
         let mut unmeasured =
             self.phases.iter().take_while(|(kind, _)| *kind != PhaseKind::Throughput);
         self.throughput.is_some() || unmeasured.all(|(kind, _)| kind.load().is_none())
+    }
+
+    /// The client, looking at the type of node that has the seeds.
+    pub(crate) fn at_accounts(&self, client: &Client) -> Result<Client, Error> {
+        let name = if self.typed { Typed::TYPES[0] } else { "" };
+        client.table(client.schema().type_named(name).map_err(Error::InvalidArgument)?.table)
     }
 
     pub(crate) fn writers(&self) -> u32 {

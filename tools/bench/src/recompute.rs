@@ -6,12 +6,12 @@ use std::sync::Arc;
 use anyhow::{Context, Result};
 use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
-use shoal_oracle::{Batch, Digest, History, Oracle, Write, rounded, timed};
+use shoal_oracle::{Digest, History, Oracle, Write, rounded, timed, typed};
 use shoal_types::Dtype;
-use shoal_workload::{Graph, Seeds, Stream};
+use shoal_workload::{Graph, Seeds, Stream, Typed};
 
 use crate::logs::{Ack, Held};
-use crate::plan::FANOUTS;
+use crate::plan::{FANOUTS, Plan};
 use crate::timed::{Columns, Timed};
 
 /// How many writes are regenerated in parallel before they are applied in order.
@@ -43,7 +43,7 @@ type Wrong = Vec<(usize, String)>;
 /// Recomputes every case.
 pub(crate) fn recompute(
     graph: &Graph,
-    timed: Option<Timed>,
+    plan: &Plan,
     dtype: Dtype,
     writes: &[Written],
     cases: &mut [Case],
@@ -51,8 +51,9 @@ pub(crate) fn recompute(
     eprintln!("check: recomputing {} batches", cases.len());
     let style = ProgressStyle::with_template("{bar:40} {pos}/{len}, {eta} left")?;
     let bar = ProgressBar::new(cases.len() as u64).with_style(style);
-    let wrong = match timed {
+    let wrong = match plan.timed {
         Some(timed) => recompute_timed(graph, timed, writes, cases, &bar),
+        None if plan.typed => recompute_typed(graph, writes, cases, &bar),
         None => recompute_plain(graph, dtype, writes, cases, &bar),
     };
     bar.finish_and_clear();
@@ -74,7 +75,28 @@ fn recompute_plain(
     let oracle = Oracle::new(history);
     Ok(compare(graph, cases, bar, |seeds, held| {
         let right = oracle.sample(held.epoch, seeds, &FANOUTS, held.seed)?;
-        Ok((right.digest(), right))
+        Ok((right.digest(), right.n_id.len(), right.edge_index.len() / 2))
+    }))
+}
+
+fn recompute_typed(
+    graph: &Graph,
+    writes: &[Written],
+    cases: &[Case],
+    bar: &ProgressBar,
+) -> Result<Wrong> {
+    let with_types = &Typed(graph.clone());
+    let mut history = typed::History::generated(with_types);
+    replay(graph, writes, |written, write, _| {
+        Ok(history
+            .apply(None, written.ack.epoch, &typed::Write::generated(with_types, write))
+            .map(drop)?)
+    })?;
+    let oracle = typed::Oracle::new(history);
+    Ok(compare(graph, cases, bar, |seeds, held| {
+        let right =
+            oracle.sample(held.epoch, &typed::Request::generated(seeds, &FANOUTS, held.seed))?;
+        Ok((Digest(right.digests.whole), right.n_id.iter().map(Vec::len).sum(), right.edges))
     }))
 }
 
@@ -132,7 +154,7 @@ fn recompute_timed(
                 ..timed::Request::default()
             };
             let right = oracle.sample(held.epoch, &request)?;
-            Ok((right.digest(), right.plain))
+            Ok((right.digest(), right.plain.n_id.len(), right.plain.edge_index.len() / 2))
         }));
         history = oracle.into_history();
         history.forget_before(last_epoch);
@@ -160,11 +182,12 @@ fn replay(
     Ok(())
 }
 
+/// Compares each case with what `right` gives: the digest of its batch, and the numbers of nodes and of edges.
 fn compare(
     graph: &Graph,
     cases: &[Case],
     bar: &ProgressBar,
-    right: impl Fn(&[i64], &Held) -> Result<(Digest, Batch)> + Sync,
+    right: impl Fn(&[i64], &Held) -> Result<(Digest, usize, usize)> + Sync,
 ) -> Wrong {
     let wrong = cases.par_iter().filter_map(|Case { run, rank, number, pieces, held }| {
         let ids = pieces.iter().flat_map(|(seeds, places)| {
@@ -178,13 +201,10 @@ fn compare(
         let right = right(&ids, held);
         bar.inc(1);
         let difference = match right {
-            Ok((digest, _)) if digest.0 == held.digest => return None,
-            Ok((_, right)) => format!(
-                "it has {} nodes and {} edges, and should have {} and {}",
-                held.nodes,
-                held.edges,
-                right.n_id.len(),
-                right.edge_index.len() / 2
+            Ok((digest, ..)) if digest.0 == held.digest => return None,
+            Ok((_, nodes, edges)) => format!(
+                "it has {} nodes and {} edges, and should have {nodes} and {edges}",
+                held.nodes, held.edges
             ),
             Err(refused) => refused.to_string(),
         };

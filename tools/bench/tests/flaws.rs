@@ -21,6 +21,7 @@ fn sound() -> Run {
         cluster: String::new(),
         spec: Spec { shape: Shape::Flat, nodes: 100, edges: 100, dim: 1, seed: 0 },
         timed: None,
+        typed: false,
         trainers: 1,
         watchers: 0,
         writes: Some(Writes { writers: 1, per_second: 10, mix: WriteMix::with_edges(7) }),

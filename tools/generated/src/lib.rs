@@ -3,6 +3,8 @@
 //! The graph is made as the importer reads it, so it needs no room for files. This is a crate of its own
 //! so that the partitioner does not depend on the generators, nor the generators on the service.
 
+mod typed;
+
 use std::ops::Range;
 
 use rayon::prelude::*;
@@ -14,6 +16,8 @@ use shoal_partition::source::{
 use shoal_types::Dtype;
 use shoal_workload::{Graph, Node, Timeline};
 use xxhash_rust::xxh3::xxh3_64;
+
+pub use typed::GeneratedWithTypes;
 
 const CHUNK_EDGES: u64 = 1 << 14;
 const CHUNK_BYTES: u64 = 1 << 20;

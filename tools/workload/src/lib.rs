@@ -15,6 +15,7 @@ mod rmat;
 mod rows;
 mod seeds;
 mod timeline;
+mod typed;
 mod writes;
 
 pub use graph::{Graph, Shape, Spec, SpecError};
@@ -22,4 +23,5 @@ pub use node::Node;
 pub use rows::{Version, fill_row};
 pub use seeds::{Pool, Seeds};
 pub use timeline::{EdgeData, RowVersions, Timeline};
+pub use typed::{Typed, TypedEdges};
 pub use writes::{Stream, Write, WriteMix};

@@ -12,12 +12,12 @@ use std::path::PathBuf;
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use shoal_generated::{Generated, GeneratedWithTimes};
+use shoal_generated::{Generated, GeneratedWithTimes, GeneratedWithTypes};
 use shoal_import::partition::{self, Balanced, Partitioner};
 use shoal_import::source::{Columns, Input, Origin, Source, Tables, TypedTables};
 use shoal_import::{Options, Share};
 use shoal_types::{Repeats, TimeUnit};
-use shoal_workload::{Graph, Shape, Spec};
+use shoal_workload::{Graph, Shape, Spec, Typed};
 
 use self::dtypes::Dtypes;
 use self::schema::SchemaFile;
@@ -146,6 +146,9 @@ pub struct Args {
     /// Give the graph times.
     #[arg(long, value_name = "WHICH", requires = "generate", help_heading = "Generator")]
     with_times: Option<WithTimes>,
+    /// Give the graph types: accounts, merchants and devices.
+    #[arg(long, requires = "generate", conflicts_with = "with_times", help_heading = "Generator")]
+    with_types: bool,
 }
 
 #[derive(Clone, Copy, ValueEnum)]
@@ -175,6 +178,7 @@ enum BalanceArg {
 enum Opened {
     Plain(Box<dyn Source>),
     Typed(TypedTables),
+    Generated(Box<GeneratedWithTypes>),
 }
 
 impl Args {
@@ -185,6 +189,11 @@ impl Args {
     }
 
     fn open(&self, file: Option<&SchemaFile>, origin: Option<&Origin>) -> anyhow::Result<Opened> {
+        if let Some(shape) = self.generate.filter(|_| self.with_types) {
+            return Ok(Opened::Generated(
+                GeneratedWithTypes::new(&Typed(self.generated(shape)?)).into(),
+            ));
+        }
         let Some(file) = file else { return self.source(origin).map(Opened::Plain) };
         anyhow::ensure!(
             !self.empty || origin.is_none_or(|it| it.nodes == Some(0)) || self.bookmarks.is_none(),
@@ -212,17 +221,20 @@ impl Args {
             origin.filter(|_| self.empty).into_iter().for_each(|it| tables.await_export(it));
             return Ok(Box::new(tables));
         };
+        Ok(match self.with_times {
+            Some(which) => Box::new(GeneratedWithTimes::new(self.generated(shape)?, which.into())),
+            None => Box::new(Generated(self.generated(shape)?)),
+        })
+    }
+
+    fn generated(&self, shape: Shape) -> anyhow::Result<Graph> {
         let nodes = self
             .nodes
             .as_ref()
             .and_then(|nodes| nodes.parse().ok())
             .context("with --generate, --nodes must be a number")?;
         let edges = self.edges().parse().context("with --generate, --edges must be a number")?;
-        let spec = Spec { shape, nodes, edges, dim: self.dim, seed: self.seed };
-        Ok(match self.with_times {
-            Some(which) => Box::new(GeneratedWithTimes::new(Graph::new(spec)?, which.into())),
-            None => Box::new(Generated(Graph::new(spec)?)),
-        })
+        Ok(Graph::new(Spec { shape, nodes, edges, dim: self.dim, seed: self.seed })?)
     }
 
     fn tables(&self) -> anyhow::Result<Tables> {
@@ -295,6 +307,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let input = match &opened {
         Opened::Plain(source) => Input::from(&**source),
         Opened::Typed(tables) => tables.input(),
+        Opened::Generated(tables) => tables.input(),
     };
     if !args.directed && !args.undirected {
         export.iter().try_for_each(|it| it.check_direction(false))?;

@@ -70,6 +70,11 @@ fn servers_fail_while_a_window_moves_and_clients_read_the_past() {
 }
 
 #[test]
+fn servers_fail_under_types_and_groups_that_come_and_go() {
+    check_with(&["--typed", "--time", "--servers", "3"], "1", &["kill", "wipe", "power-loss-all"]);
+}
+
+#[test]
 fn servers_with_readers_fail() {
     let kinds = ["kill", "pause", "wipe", "rollback", "replace", "two-replicas-gone", "trap"];
     check_with(&["--readers", "--servers", "6"], "3", &kinds);

@@ -16,6 +16,7 @@ mod readers;
 mod tables;
 mod traffic;
 mod uniform;
+mod uniform_types;
 mod whole;
 mod window;
 mod writes;

@@ -52,7 +52,7 @@ static DRAWN: LazyLock<Vec<[Vec<i64>; 4]>> = LazyLock::new(|| {
 });
 
 /// Asserts by Pearson's chi-square that `outcomes` fall evenly on `cells` values.
-fn assert_even<T: Ord>(what: &str, cells: usize, outcomes: impl Iterator<Item = T>) {
+pub fn assert_even<T: Ord>(what: &str, cells: usize, outcomes: impl Iterator<Item = T>) {
     let mut counts = BTreeMap::new();
     outcomes.for_each(|outcome| *counts.entry(outcome).or_insert(0.0) += 1.0);
     assert_eq!(counts.len(), cells, "{what}: the wrong outcomes occur");

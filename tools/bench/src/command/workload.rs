@@ -42,6 +42,11 @@ pub struct Workload {
     /// The timed variant: edges have times and attributes, and seeds are sampled as of a time.
     #[arg(long, conflicts_with_all = ["python", "dtype"])]
     timed: bool,
+    // This measures types, and has no gain of its own. It is off so that runs compare with the main job.
+    // Turn it on to measure a change to typed reads. See journal/typed-check.md.
+    /// The typed variant: accounts, merchants and devices, sampled along three relations and their reverses.
+    #[arg(long, conflicts_with_all = ["timed", "window", "python", "dtype"])]
+    typed: bool,
     /// On H, the days of edges before its time that each seed samples from [default: 30].
     #[arg(long, value_name = "DAYS", value_parser = value_parser!(u32).range(1..=180))]
     time_window: Option<u32>,
@@ -160,6 +165,10 @@ impl Workload {
                     && self.dtype == shoal_types::Dtype::Float32),
             "--size H cannot be run with --window, --python or --dtype"
         );
+        ensure!(
+            !self.typed || (!is_history && self.seeds != SeedKind::Hub),
+            "--typed cannot be run with --size H or --seeds hub"
+        );
         let history = Timed::History {
             window_days: self.time_window.unwrap_or(30),
             slice_ms: self.time_slice.map(|it| it.as_millis().max(1) as u64),
@@ -211,6 +220,7 @@ impl Workload {
                 .map(if self.drop_idle { Timed::WindowDroppingIdle } else { Timed::WindowEdges })
                 .or(is_history.then_some(history))
                 .or(self.timed.then_some(Timed::AsOf)),
+            typed: self.typed,
             trainers: self.trainers.unwrap_or(self.size.processes().1),
             python: self.python.clone(),
             watchers: 0,

@@ -30,6 +30,7 @@ pub struct Report {
     dim: u32,
     seed: u64,
     timed: Option<crate::Timed>,
+    typed: bool,
     servers: u32,
     partitions: u32,
     trainers: u32,
@@ -42,9 +43,11 @@ pub struct Report {
     cache_pool: u32,
     machines: Vec<Machine>,
 
-    /// The headline throughput, and the two figures reported with it. Each is `None` if the run has
+    /// The headline throughput, and the figures reported with it. Each is `None` if the run has
     /// flaws.
     batches_per_s: Option<f64>,
+    /// The nodes in those batches, by which variants whose batches differ in size can be compared.
+    nodes_per_s: Option<f64>,
     steps_per_s: Option<f64>,
     wait_ms: Option<Spread>,
     /// The reasons for which the run is invalid.
@@ -86,6 +89,7 @@ impl Report {
             dim: plan.spec.dim,
             seed: plan.spec.seed,
             timed: plan.timed,
+            typed: plan.typed,
             servers: conductor.servers,
             partitions: conductor.partitions,
             trainers: plan.trainers,
@@ -98,6 +102,8 @@ impl Report {
             cache_pool: plan.cache_pool,
             machines: conductor.machines.clone(),
             batches_per_s: first(PhaseKind::Throughput).map(|phase| phase.delivered_per_s),
+            nodes_per_s: first(PhaseKind::Throughput)
+                .and_then(|it| Some(it.delivered_per_s * it.per_batch.as_ref()?.nodes)),
             steps_per_s: first(PhaseKind::Barrier)
                 .or(first(PhaseKind::Balanced))
                 .and_then(|phase| phase.steps_per_s),

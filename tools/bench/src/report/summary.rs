@@ -9,7 +9,11 @@ use super::trainers::Trainers;
 impl Display for Report {
     fn fmt(&self, f: &mut Formatter<'_>) -> fmt::Result {
         let Self { label, graph, nodes, edges, dim, seed, servers, trainers, .. } = self;
-        writeln!(f, "{label}: {graph}, {nodes} nodes, {edges} edges, {dim} floats, seed {seed}")?;
+        let types = if self.typed { " with types" } else { "" };
+        writeln!(
+            f,
+            "{label}: {graph}{types}, {nodes} nodes, {edges} edges, {dim} floats, seed {seed}"
+        )?;
         let python = if self.python { " in Python" } else { "" };
         write!(f, "{servers} servers, {trainers} trainers{python}, ")?;
         serde::Serialize::serialize(&self.seeds, &mut *f)?;
@@ -21,6 +25,9 @@ impl Display for Report {
         writeln!(f, "{read_errors} reads failed, {write_errors} writes were sent again")?;
         self.read_error_messages.0.iter().try_for_each(|message| writeln!(f, "  {message}"))?;
         self.flaws.iter().try_for_each(|flaw| writeln!(f, "NO NUMBER: {flaw}"))?;
+        self.nodes_per_s
+            .iter()
+            .try_for_each(|rate| writeln!(f, "{:.2} million nodes/s", rate / 1e6))?;
         match (self.batches_per_s, self.wait_ms) {
             (Some(rate), Some(wait)) => {
                 writeln!(f, "{rate:.1} checked batches/s; at half load, {wait}")

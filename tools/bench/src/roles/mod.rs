@@ -1,5 +1,6 @@
 //! The processes that join a conductor. Each runs until the run is over, and leaves its log.
 
+mod got;
 mod machine;
 mod pool;
 mod python;

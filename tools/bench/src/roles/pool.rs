@@ -56,7 +56,7 @@ pub(super) fn find(part: &Part, graph: &Graph, client: &Client) -> Result<Pool> 
     for first in share.clone().step_by(IDS_A_CALL) {
         let asked = first..share.end.min(first + IDS_A_CALL as u64);
         let ids: Vec<i64> = asked.clone().map(|place| graph.id(Node(order.at(place)))).collect();
-        let found = asked.zip(client.community(&ids, &call)?);
+        let found = asked.zip(part.plan.at_accounts(client)?.community(&ids, &call)?);
         let at_home = found.filter(|(_, (owner, _))| owner.0 == home);
         places.extend(at_home.map(|(place, (_, community))| (community, place as u32)));
         if places.len() >= limit {

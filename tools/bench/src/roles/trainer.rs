@@ -12,15 +12,17 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use parking_lot::Mutex;
 use shoal_balance::Report;
-use shoal_client::{Batch, Call, Client, EdgeValues, Sample, Subgraphs, TimeRules};
-use shoal_oracle::{Parts, digest};
+use shoal_client::Source::Live;
+use shoal_client::{Call, Client, Sample, Subgraphs, TimeRules};
+use shoal_oracle::typed::Request;
 use shoal_workload::{Graph, Seeds};
 
+use super::got::Got;
 use super::python::Python;
 use super::session::Session;
 use super::{pool, usage};
 use crate::link::{Fetched, Hand, Progress, Role};
-use crate::logs::{Attempt, Held, Log, Outcome, TrainerLog, TrainerPhase};
+use crate::logs::{Attempt, Log, Outcome, TrainerLog, TrainerPhase};
 use crate::plan::{BATCH_SIZE, FANOUTS, IN_FLIGHT, Phase};
 use crate::{Moment, PhaseKind};
 
@@ -171,10 +173,19 @@ impl Trainer<'_> {
         let deadline =
             if phase.kind == PhaseKind::Overload { due } else { asked } + part.plan.timeout;
         let call = Call { timeout: Some(deadline - asked), ..Call::default() };
-        let answer = (asked < deadline).then(|| match phase.kind {
-            PhaseKind::Overload => client.sample(&sample, &call),
-            _ => client.sample_patiently(&sample, &call),
-        });
+        let ask = || match part.plan.typed {
+            true => {
+                let groups = client.schema().groups().map(|(_, group)| group.table).collect();
+                let (source, request) =
+                    (Live(client.clone()), Request::generated(&seeds, &FANOUTS, seed));
+                shoal_bridge::sample(&source, &request, groups, &call).map(Got::Typed)
+            }
+            false if phase.kind == PhaseKind::Overload => {
+                client.sample(&sample, &call).map(Got::Plain)
+            }
+            false => client.sample_patiently(&sample, &call).map(Got::Plain),
+        };
+        let answer = (asked < deadline).then(ask);
         let done = clock.now();
         let fetched = is_balanced.then(|| Fetched {
             report: Report {
@@ -191,11 +202,11 @@ impl Trainer<'_> {
             Some(Ok(batch)) => {
                 if phase.covers(done) {
                     let mut log = log.lock();
-                    for (server, bytes) in &batch.stats.bytes_by_server {
+                    for (server, bytes) in &batch.stats().bytes_by_server {
                         *log.bytes_by_server.entry(server.0).or_default() += bytes;
                     }
                 }
-                Outcome::Held(summarize(&batch, graph_clock))
+                Outcome::Held(batch.summary(client.schema(), graph_clock))
             }
             Some(Err(error)) => failed(&error, log),
             None => Outcome::Skipped,
@@ -239,36 +250,4 @@ impl Trainer<'_> {
 fn failed(error: &impl ToString, log: &Mutex<TrainerPhase>) -> Outcome {
     log.lock().errors.note(&error.to_string());
     Outcome::Failed
-}
-
-fn summarize(batch: &Batch, clock: i64) -> Held {
-    let lag = batch.lag();
-    let parts = Parts {
-        n_id: &batch.n_id,
-        edge_index: &batch.edge_index,
-        x: batch.x.as_deref().unwrap_or_default(),
-        num_sampled_nodes: &batch.num_sampled_nodes,
-        num_sampled_edges: &batch.num_sampled_edges,
-    };
-    let mut digest = digest(&parts);
-    if let EdgeValues { time: Some(time), edge_attr, e_id } = &batch.edges {
-        let [subgraphs, e_id] = [&batch.batch, e_id].map(|it| it.as_deref().unwrap_or_default());
-        digest =
-            digest.with_edge_data(subgraphs, time, edge_attr.as_deref().unwrap_or_default(), e_id);
-    }
-    Held {
-        epoch: batch.epoch.0,
-        seed: batch.seed,
-        clock,
-        digest: digest.0,
-        lag,
-        nodes: batch.n_id.len() as u64,
-        edges: batch.edge_index.len() as u64 / 2,
-        calls: batch.stats.calls,
-        bytes_received: batch.stats.bytes_received,
-        bytes_sent: batch.stats.bytes_sent,
-        rows_from_cache: batch.stats.rows_from_cache,
-        disk_reads: batch.stats.disk_reads,
-        hedges: batch.stats.hedges,
-    }
 }

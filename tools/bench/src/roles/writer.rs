@@ -11,7 +11,8 @@ use std::time::Duration;
 
 use anyhow::Result;
 use shoal_client::{Call, Client, Error, Write};
-use shoal_workload::{Graph, Stream};
+use shoal_oracle::typed;
+use shoal_workload::{Graph, Stream, Typed};
 
 use super::session::Session;
 use super::usage;
@@ -30,7 +31,7 @@ pub fn write(conductor: &str, logs: &Path) -> Result<()> {
     let writer = Writer {
         session: &session,
         client: session.connect(0)?,
-        graph: Graph::new(plan.spec)?,
+        graph: Typed(Graph::new(plan.spec)?),
         streams: plan.streams(),
     };
     let own = (rank as usize..writer.streams.len()).step_by(plan.writers() as usize);
@@ -52,7 +53,8 @@ pub fn write(conductor: &str, logs: &Path) -> Result<()> {
 struct Writer<'a> {
     session: &'a Session,
     client: Client,
-    graph: Graph,
+    /// The graph, and its typed variant.
+    graph: Typed,
     streams: Vec<Stream>,
 }
 
@@ -63,12 +65,14 @@ impl Writer<'_> {
             return;
         };
         for number in 0.. {
-            let made = self.streams[log.stream].write(&self.graph, number);
-            let x = made.rows(&self.graph);
+            let made = self.streams[log.stream].write(&self.graph.0, number);
+            let typed =
+                self.session.part.plan.typed.then(|| typed::Write::generated(&self.graph, &made));
+            let x = if typed.is_some() { Vec::new() } else { made.rows(&self.graph.0) };
             let place = number * self.streams.len() as u64 + log.stream as u64;
             let timed = self.session.part.plan.timed;
             let columns =
-                timed.map(|it| it.columns(&self.graph, &self.streams[log.stream], &made, place));
+                timed.map(|it| it.columns(&self.graph.0, &self.streams[log.stream], &made, place));
             let (src, dst, ids, key) = (&made.src, &made.dst, &made.ids, Some(&*made.key));
             let create_missing = timed.is_some_and(|timed| timed.drops_idle());
             let mut write = Write { src, dst, ids, x: &x, key, create_missing, ..Write::default() };
@@ -79,7 +83,12 @@ impl Writer<'_> {
             if !self.session.wait_until(due) {
                 return;
             }
-            match self.settle(&write, &mut log.errors) {
+            let mut settle = |write: &Write| self.settle(write, &mut log.errors);
+            let settled = match &typed {
+                Some(typed) => shoal_bridge::with_write(typed, key, settle),
+                None => settle(&write),
+            };
+            match settled {
                 Ok(ack) => {
                     let done = self.session.clock.now();
                     log.acks.push(Ack { due, done, epoch: ack.epoch.0, position: ack.position.0 });

@@ -4,6 +4,7 @@
 //! names it, and nothing depends on the order in which [`Rules`] lists it.
 
 mod digest;
+mod generated;
 mod history;
 mod rules;
 mod sample;

@@ -39,6 +39,8 @@ pub struct Batch {
     pub n_id: Vec<Vec<i64>>,
     /// For each group that was asked for, the hashes of those nodes' rows.
     pub rows: Vec<Vec<RowHash>>,
+    /// How many edges it has, in all relations.
+    pub edges: usize,
     /// The digests of the whole batch.
     pub digests: Digests,
 }
@@ -198,11 +200,10 @@ impl Oracle {
                     sources.created[ends[direction.neighbor] as usize] <= time
                 })
             };
-            if request.last {
-                drawn = (0..degree).filter(|&position| exists(position)).collect();
-                drawn.drain(..drawn.len().saturating_sub(fanout.try_into().unwrap_or(usize::MAX)));
-            } else if created_by.is_some() {
+            if created_by.is_some() {
                 existing_positions(seed, id, degree, fanout, exists, &mut drawn);
+            } else if request.last {
+                drawn = (degree.saturating_sub(fanout as u64)..degree).collect();
             } else {
                 positions(seed, id, degree, fanout, &mut drawn);
             }
@@ -268,7 +269,12 @@ impl Oracle {
             digests.add_hashes([node_type, name], &all_ids[place], &rows);
             all_rows.push(rows);
         }
-        Batch { n_id: all_ids, rows: all_rows, digests }
+        Batch {
+            n_id: all_ids,
+            rows: all_rows,
+            edges: taken.iter().map(|it| it.edges.len()).sum(),
+            digests,
+        }
     }
 
     /// A node's edges at an epoch that became known between two times, or else that are in the window.
