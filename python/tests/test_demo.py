@@ -70,3 +70,11 @@ def test_a_trainer_whose_orders_are_cut_off_ends_quietly(cluster):
     orders = json.dumps({"connect": {"addresses": cluster.address, "timeout": PATIENCE}})
     for sent, said in [("", ""), (orders + '\n{"batches": [[1, ', "connected\n")]:
         assert run(sys.executable, "-m", "shoal._bench", input=sent) == said
+
+
+def test_every_batch_of_the_typed_variant_is_checked(tmp_path):
+    argv = demo(tmp_path)
+    at = argv.index("--python")
+    right = report([*argv[:at], "--typed", *argv[at + 2 :]])
+    assert right["batches_checked"] == right["batches"] > 0
+    assert (right["typed"], right["batches_wrong"], right["read_errors"]) == (True, 0, 0)
