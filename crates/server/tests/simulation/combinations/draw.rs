@@ -30,7 +30,7 @@ impl Dice {
         self.0.random_range(0..limit)
     }
 
-    fn bytes(&mut self, count: usize) -> Vec<u8> {
+    pub fn bytes(&mut self, count: usize) -> Vec<u8> {
         (0..count).map(|_| self.0.random()).collect()
     }
 

@@ -9,6 +9,8 @@ mod draw;
 mod lost_partition;
 mod model;
 mod read;
+mod subject;
+mod typed;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -26,6 +28,7 @@ use tokio::time::sleep;
 
 use self::draw::Dice;
 use self::model::Graph;
+use self::subject::Subject;
 use crate::catalog::RETENTION;
 use crate::seeds::for_each_seed;
 use crate::world::{World, simulate};
@@ -94,9 +97,9 @@ fn a_sequence_does_not_keep_a_node_that_is_created_meanwhile_and_goes_idle_befor
     });
 }
 
-type DrawWrite = fn(&mut Dice, &Graph, String) -> WriteRequest;
+type DrawWrite<G> = fn(&mut Dice, &G, String) -> WriteRequest;
 
-fn check_writes(draw_write: DrawWrite, feeds: &[&str]) {
+fn check_writes(draw_write: DrawWrite<Graph>, feeds: &[&str]) {
     for_each_seed(|seed| {
         let mut dice = Dice(StdRng::seed_from_u64(seed));
         let (graph, servers) = (dice.import(), dice.pick(&[1, 3, 3, 4]));
@@ -112,28 +115,15 @@ fn check_writes(draw_write: DrawWrite, feeds: &[&str]) {
     });
 }
 
-struct Run {
+struct Run<G = Graph> {
     world: Arc<World>,
     dice: Dice,
-    draw_write: DrawWrite,
-    epochs: BTreeMap<Epoch, Graph>,
+    draw_write: DrawWrite<G>,
+    epochs: BTreeMap<Epoch, G>,
     acknowledged: Vec<(WriteRequest, Ack)>,
 }
 
 impl Run {
-    async fn import(
-        world: &Arc<World>,
-        mut graph: Graph,
-        dice: Dice,
-        draw_write: DrawWrite,
-    ) -> Self {
-        world.note(format_args!("{:?}", graph.schema.clone()));
-        world.import_with(None, |at, writer| read::write_partition(&graph, at, writer)).await;
-        graph.move_clock(graph.schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
-        let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
-        Self { world: world.clone(), dice, draw_write, epochs, acknowledged: Vec::new() }
-    }
-
     async fn set_feeds(&mut self, names: &[&str]) {
         let graph = self.epochs.get_mut(&Epoch::IMPORT).unwrap();
         if graph.schema.timed.is_some() && !names.is_empty() {
@@ -146,6 +136,21 @@ impl Run {
             };
             self.world.decide(command).await.unwrap();
         }
+    }
+}
+
+impl<G: Subject> Run<G> {
+    async fn import(
+        world: &Arc<World>,
+        mut graph: G,
+        dice: Dice,
+        draw_write: DrawWrite<G>,
+    ) -> Self {
+        world.note(format_args!("{:?}", graph.base().schema));
+        world.import_with(None, |at, writer| graph.write_partition(at, writer)).await;
+        graph.move_clock(graph.base().schema.timed.map_or(Time::MIN, |timed| timed.first_clock));
+        let epochs = BTreeMap::from([(Epoch::IMPORT, graph)]);
+        Self { world: world.clone(), dice, draw_write, epochs, acknowledged: Vec::new() }
     }
 
     async fn step(&mut self) {
@@ -163,7 +168,7 @@ impl Run {
         }
     }
 
-    fn graph(&self) -> &Graph {
+    fn graph(&self) -> &G {
         self.epochs.values().next_back().unwrap()
     }
 
@@ -190,13 +195,13 @@ impl Run {
         let mut accepted = accepted.into_iter().peekable();
         while let Some((write, ack)) = accepted.next() {
             let before = self.graph();
-            assert_eq!(ack.clock, before.schema.timed.map(|_| before.clock));
+            assert_eq!(ack.clock, before.base().schema.timed.map(|_| before.base().clock));
             let after = before.after(&write);
             let mut after =
                 after.unwrap_or_else(|why| panic!("{} was taken, but {why}", write.key));
             assert_eq!(
                 self.world.model.lock().superseded[&ack.position],
-                after.superseded,
+                after.base().superseded,
                 "{}",
                 write.key
             );
@@ -210,7 +215,7 @@ impl Run {
         for (write, error) in refused {
             let is_to_split = error.to_string().contains("split it");
             let had_a_reason = passed.iter().any(|graph| {
-                graph.after(&write).is_err() || (is_to_split && graph.may_split(&write))
+                graph.after(&write).is_err() || (is_to_split && graph.base().may_split(&write))
             });
             assert!(had_a_reason, "{} is valid, but was refused: {error}", write.key);
             self.world.give_up(&write);
@@ -228,7 +233,7 @@ impl Run {
 
     async fn move_clock(&mut self) {
         let mut graph = self.graph().clone();
-        let to = self.dice.time(&graph) + self.dice.pick(&[0, 3, 10]);
+        let to = self.dice.time(graph.base()) + self.dice.pick(&[0, 3, 10]);
         self.world.note(format_args!("move the clock to {to}"));
         if self.world.decide(Command::MoveClock(to)).await.is_ok() {
             graph.move_clock(to);
@@ -283,7 +288,7 @@ impl Run {
             let replicas: Vec<Arc<Replica>> = world.partitions().filter_map(nth_of).collect();
             for epoch in epochs.into_iter().chain(state.pinned()) {
                 let views = Vec::from_iter(replicas.iter().map(|it| it.view(epoch).unwrap()));
-                read::assert_holds(&views, &self.epochs[&epoch]);
+                self.epochs[&epoch].assert_held_by(&views);
             }
         }
     }

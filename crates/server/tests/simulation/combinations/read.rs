@@ -36,6 +36,18 @@ pub fn write_partition(graph: &Graph, partition: PartitionId, writer: &mut Segme
 /// Asserts that one view of each partition, in order, together hold exactly `graph`.
 pub fn assert_holds(views: &[View], graph: &Graph) {
     let (owners, epoch) = (graph.schema.owners(), views[0].epoch());
+    let owned = read_nodes(views, graph, IDS);
+    let mut expected = graph.visible();
+    for (&node, id) in &owned {
+        let visible = read_node(&views[owners.of(node).index()], node, graph, &owned);
+        assert_eq!(Some(visible), expected.remove(&id.0), "node {id} at epoch {epoch}");
+    }
+    assert!(expected.is_empty(), "epoch {epoch} lacks the nodes {:?}", expected.keys());
+}
+
+/// The nodes of the views' type, whose ids are below `limit`.
+pub fn read_nodes(views: &[View], graph: &Graph, limit: i64) -> BTreeMap<Handle, NodeId> {
+    let (owners, epoch) = (graph.schema.owners(), views[0].epoch());
     let mut owned = BTreeMap::new();
     for view in views {
         assert_eq!(view.clock(), graph.clock, "the clock at epoch {epoch}");
@@ -49,21 +61,19 @@ pub fn assert_holds(views: &[View], graph: &Graph) {
         views[owners.shard_of(id).index()].locate(&[id], &mut found).unwrap();
         Some((found[0]?, id))
     };
-    let listed = BTreeMap::from_iter((0..IDS).map(NodeId).filter_map(locate));
+    let listed = BTreeMap::from_iter((0..limit).map(NodeId).filter_map(locate));
     assert_eq!(listed, owned, "the directory and the owners disagree at epoch {epoch}");
-
-    let mut expected = graph.visible();
-    for (&node, id) in &owned {
-        let visible = read_node(&views[owners.of(node).index()], node, graph, &owned);
-        assert_eq!(Some(visible), expected.remove(&id.0), "node {id} at epoch {epoch}");
-    }
-    assert!(expected.is_empty(), "epoch {epoch} lacks the nodes {:?}", expected.keys());
+    owned
 }
 
-fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, NodeId>) -> Visible {
+pub fn read_list(
+    view: &View,
+    node: Handle,
+    attr_bytes: usize,
+    ids: &BTreeMap<Handle, NodeId>,
+) -> Vec<Entry> {
     let (mut neighbors, mut edges) = (Vec::new(), EdgeData::default());
     view.list_with(node, 0, usize::MAX, &mut neighbors, Some(&mut edges)).unwrap();
-    let attr_bytes = graph.schema.attr_bytes();
     let entry = |(at, neighbor): (usize, &Handle)| Entry {
         neighbor: ids[neighbor].0,
         time: edges.times.get(at).copied(),
@@ -71,7 +81,10 @@ fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, No
         attrs: edges.attrs[at * attr_bytes..][..attr_bytes].to_vec(),
         e_id: edges.ids.get(at).copied(),
     };
+    neighbors.iter().enumerate().map(entry).collect()
+}
 
+fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, NodeId>) -> Visible {
     let (times, mut rows) = (graph.readable_times(), Vec::new());
     let mut keep = |id: NodeId, row: &[u8]| {
         assert_eq!(id, ids[&node]);
@@ -92,7 +105,7 @@ fn read_node(view: &View, node: Handle, graph: &Graph, ids: &BTreeMap<Handle, No
     view.row_versions(node, Time::MIN, check_own).unwrap();
     Visible {
         row: rows.pop().unwrap(),
-        list: neighbors.iter().enumerate().map(entry).collect(),
+        list: read_list(view, node, graph.schema.attr_bytes(), ids),
         as_of: rows,
         created: created[0].max(view.horizon()),
         versions,
