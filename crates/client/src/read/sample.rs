@@ -288,7 +288,13 @@ impl Steps<'_> {
             let batch = subgraph_of.map(widen).transpose()?;
             all.push(BatchNodes { table: own.table, n_id, features, batch, num_sampled_nodes });
         }
-        Ok(all)
+        // No server was asked for the groups of a type without nodes. The replies have brought word of any drop.
+        let newest = session.cluster.newest_schema.load();
+        let mut groups = sample.groups.iter().filter_map(|&it| newest.group_of(it));
+        match groups.find(|it| !it.is_in(session.epoch)) {
+            Some(group) => Err(Error::no_features(&group.name, session.epoch).into()),
+            None => Ok(all),
+        }
     }
 
     /// Each relation's edges, in the schema's order. `counts` has their `num_sampled_edges`, in the plan's.

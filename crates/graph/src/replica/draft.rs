@@ -179,7 +179,13 @@ impl<'a, 'f> Draft<'a, 'f> {
             let bytes = &part.rows[at * width..][..width];
             let first_at = match &has_rows {
                 Some(has) => {
-                    ((new.is_some() || !has[at]) && begun.insert(slot)).then_some(Time::MIN)
+                    // The row that creates its node is that node's first, as in any other group.
+                    let created = row
+                        .checked_sub(*first_new)
+                        .and_then(|new| *created_at.get(new as usize)?);
+                    let created = created.filter(|&time| time == part.time_of_first(at, *clock));
+                    ((new.is_some() || !has[at]) && begun.insert(slot))
+                        .then_some(created.unwrap_or(Time::MIN))
                 }
                 None => {
                     row.checked_sub(*first_new).and_then(|new| owed.get_mut(new as usize)?.take())
