@@ -110,6 +110,7 @@ in the history, at the commit that its entry names.
 | --- | --- |
 | [oracle](oracle.md) | How every batch of a benchmark is checked. |
 | [checker](checker.md) | How faults are inflicted and judged, and the bugs that this found. |
+| [typed-check](typed-check.md) | Types and groups are checked by the same load and judge, and the three bugs that this found. |
 | [audit](audit.md) | What independent audits of the promises found. |
 | [promises](promises.md) | How each place was settled where the documents promised less than the brief, or disagreed. |
 | [bugs](bugs.md) | Every known bug, as fixed, open or shown impossible, with a file for each that has been worked on. |
