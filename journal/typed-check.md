@@ -13,6 +13,10 @@
 | A node that was created with a row of an added group read as zeros in its first row step, and as that row in an imported group. | Seed 4 with times, whose row step is 100: "a row that is not the one at its time". | The row that creates a node is its first in every group. |
 | A dropped group was answered, with no rows, if the batch had no node of its type. No server had been asked about it. | "Is the batch of epoch 96", at the epoch of the drop, on three of six seeds. | The client checks the schema that the replies have brought. |
 
+After those fixes the same six seeds, with 24 faults, gave 22,684 reads and 10,505 writes, and no wrong answer or lost write. They did break "service goes on": 14 reads of three hops missed their 3 s deadline.
+The machine's load was about 300 on 32 cores, and those that the reports list fell within the same eight seconds on four separate clusters. So overload is the likely cause, and it is not proved.
+A typed read has more rounds than a plain one: one for each group, and at least two in each hop for a relation without times that is read as of a time.
+
 ## Options
 
 | option | |
