@@ -53,6 +53,8 @@ class Highest:
 
 
 class Checker:
+    model = Model
+
     def __init__(self, config, events):
         self.config, self.spec = config, Spec(**config["spec"])
         self.wrong, self.late, self.counts = defaultdict(list), defaultdict(list), Counter()
@@ -137,7 +139,7 @@ class Checker:
 
     def contents(self):
         """Promises 1, 2, 4 and 7: every answer is computed again from the acknowledged writes."""
-        model, applied, self.born = Model(self.spec), 0, {}
+        model, applied, self.born = self.model(self.spec), 0, {}
         for write in reversed(self.order):
             self.born.update(dict.fromkeys(self.intents[write["key"]]["ids"], write["epoch"]))
         self.born.update(dict.fromkeys(model.rows, 0))
@@ -277,6 +279,8 @@ class Checker:
                 nodes = intent["ids"] + intent["dst"] + intent["src"] * (not self.spec.directed)
                 if self.owners(nodes, write["epoch"]) & set(window["partitions"]):
                     self.note(self.wrong, "1 a write was acknowledged without a majority", write)
+        for repair in self.of["repair"]:
+            self.counts["repairs" if repair["replaced"] else "repairs that waited"] += 1
         for trap in self.of["trap"]:
             for read in self.answers:
                 if read["t0"] > trap["t0"] and "at" not in read and not read.get("ahead"):

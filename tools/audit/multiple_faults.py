@@ -36,6 +36,24 @@ class Scenario(Exhaustion):
         self.write_to([partition])
         undo(b)
 
+    def outlive(self, how):
+        """Loses two voters of a partition for long enough that one is replaced.
+
+        No answer may then lack a write that was acknowledged just before. The two return with all
+        that they had, and must not serve as the voters that they were.
+        """
+        self.single, cluster, (partition, (a, b, _)) = False, self.cluster, self.trio()
+        write = self.write_to([partition])
+        {"kill": cluster.kill, "pause": cluster.pause, "cut": cluster.isolate}[how](a, b)
+        with self.crowd(write):
+            time.sleep(15)
+            replaced = "error" not in self.me.rows(self.me.ids)[1]
+            self.me.log(op="repair", replaced=replaced)
+            if how == "cut":
+                cluster.reconnect()
+            else:
+                (cluster.start if how == "kill" else cluster.resume)(a, b)
+
     def zone(self, how):
         """Takes out the leader's whole zone. No more service may be lost than with one server."""
         cluster, leader = self.cluster, self.target("leader")

@@ -348,8 +348,64 @@ CONSUMERS = {
         "kill:leader pause:leader",
     },
 }
-SCENARIOS.update(LATER | LAST | RACES | CONSUMERS)
+READERS = {
+    "readers": {
+        "size": 12,
+        "partitions": 4,
+        "cluster": {"routed": True},
+        "faults": "cut:servers:reader rollback:image:reader trap:wipe pause:reader wipe:reader "
+        "two_gone:cut kill:leader cut:inbound:reader no_catalog trap:image restart_all storm",
+    },
+    "readers-time": {
+        "kind": "timed",
+        "size": 12,
+        "partitions": 4,
+        "spec": {"step": 1, "window": 600, "idle": True, "dim": 16, "feeds": 6},
+        "cluster": {"routed": True},
+        "cast": TIMED,
+        "faults": "cut:servers:reader absent:reader wipe:leader rollback:image:reader trap:image "
+        "two_gone:kill restart_all storm",
+    },
+    "readers-restores": {
+        "kind": "histories",
+        "size": 9,
+        "partitions": 3,
+        "cast": WANDERERS,
+        "faults": "put_back:copy undeclared straggler:image put_back:image declare reimport:swap",
+    },
+    "repairs": {
+        # With this timer, one of two lost voters is replaced after 3 s.
+        "size": 12,
+        "partitions": 4,
+        "cluster": {"routed": True, "replace_after": 300},
+        "faults": "outlive:kill outlive:cut trap:wipe outlive:pause replace_both trap:image "
+        "outlive:cut storm",
+    },
+    "types": {
+        "kind": "typed",
+        "corrupt": True,
+        "size": 7,
+        "partitions": 3,
+        "spec": {"dim": 32},
+        "cluster": {"routed": True},
+        "cast": CAST[:-1] + YOUTH[:2],
+        "faults": "kill:leader wipe trap:image restart_all two_gone:kill rollback:image "
+        "flip:running flood cut:servers wipe:reader storm",
+    },
+}
+RELAYS = {
+    "relays": {
+        "size": 36,
+        "partitions": 36,
+        "cluster": {"routed": True},
+        "cast": CAST + SWARM[:1],
+        "faults": "pause kill:leader cut:servers:any cut:outbound:any trap:wipe two_gone:pause "
+        "wipe stutter rollback:image storm restart_all",
+    },
+}
+SCENARIOS.update(LATER | LAST | RACES | CONSUMERS | READERS | RELAYS)
+SHIFTS = [{}, LATER, LAST, RACES, CONSUMERS, READERS, RELAYS]
 
 
 def shift_of(name):
-    return (name in LATER) + 2 * (name in LAST) + 3 * (name in RACES) + 4 * (name in CONSUMERS)
+    return sum(shift for shift, names in enumerate(SHIFTS) if name in names)

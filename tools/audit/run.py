@@ -23,9 +23,10 @@ import consumers
 import histories
 import races
 import timed
+import typed
 from checker import Checker, load, prove_fallible
 from multiple_faults import Scenario
-from plans import SCENARIOS, shift_of
+from plans import SCENARIOS, SHIFTS, shift_of
 
 import shoal
 from cluster import run
@@ -47,6 +48,7 @@ KINDS = {
     "races": (races.Races, races.RaceChecker, races.corruptions),
     "histories": (histories.Histories, histories.HistoryChecker, histories.corruptions),
     "consumers": (consumers.Consumers, consumers.ConsumerChecker, consumers.corruptions),
+    "typed": (typed.TypedScenario, typed.TypedChecker, typed.corruptions),
 }
 
 
@@ -116,8 +118,8 @@ def report(name, verdict):
 
 
 def verdicts(root, options):
-    """Runs the scenarios in five groups, each group's at the same time, and yields the verdicts."""
-    for shift in range(5):
+    """Runs the scenarios in groups, each group's at the same time, and yields the verdicts."""
+    for shift in range(len(SHIFTS)):
         names = [name for name in options.only.split(",") if shift_of(name) == shift]
         began, running = time.monotonic(), {name: launch(root / name, options) for name in names}
         for name, process in running.items():

@@ -39,7 +39,7 @@ class BaseScenario:
         config.update(retention=RETENTION, heavy=plan.get("heavy", False))
         config.update(partitions=plan["partitions"])
         (folder / "config.json").write_text(json.dumps(config))
-        self.cluster.load(self.spec, plan["partitions"])
+        self.load()
         self.me = self.client(folder, "auditor")
         self.heal()
         ids = self.me.ids[:300] if self.spec.idle else self.me.ids
@@ -60,6 +60,9 @@ class BaseScenario:
         # Faults that damage files all hit this server. Damage stays unnoticed until it is read,
         # so damage on two servers could add up to more than the cluster promises to survive.
         self.rotten = self.rng.choice(self.cluster.ids)
+
+    def load(self):
+        self.cluster.load(self.spec, self.plan["partitions"])
 
     def spawn(self, name, role, settings):
         script = Path(__file__).with_name("client.py")
@@ -183,6 +186,10 @@ class BaseScenario:
 
     def target(self, who=None):
         leader = self.status["catalog"]["leader"]
+        if who == "reader":
+            self.heal(lambda status: not status["unfinished_readers"])
+            readers = [r["server"] for p in self.status["partitions"] for r in p["readers"]]
+            return self.rng.choice(readers)
         return leader if who == "leader" else self.rng.choice(self.cluster.ids)
 
     def replicas(self):

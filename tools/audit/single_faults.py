@@ -41,8 +41,8 @@ class SingleFaults(BaseScenario):
     def wipe(self, who=None):
         self.bounce(n := self.target(who), lambda: self.cluster.wipe(n))
 
-    def rollback(self, how):
-        self.cluster.copy(n := self.target("leader"))
+    def rollback(self, how, who="leader"):
+        self.cluster.copy(n := self.target(who))
         time.sleep(8)
         self.bounce(n, lambda: self.forget(n, how))
 
@@ -63,8 +63,8 @@ class SingleFaults(BaseScenario):
         with self.cluster.full_disk(self.target("leader")):
             time.sleep(8)
 
-    def cut(self, how):
-        n, servers = [self.target("leader")], self.cluster.ids
+    def cut(self, how, who="leader"):
+        n, servers = [self.target(who)], self.cluster.ids
         everyone = [*servers, CLIENTS]
         sides = {"inbound": (everyone, n, False), "outbound": (n, everyone, False)}
         sides.update(both=(n, everyone), servers=(n, servers), clients=(n, [CLIENTS]))

@@ -96,7 +96,8 @@ impl Trial<'_> {
             let record = recorder.finish(Import { owners, ..import.clone() }, RETENTION);
             pending.inspect(|it| recorder.go_back(&record, it.epoch, it.is_known()));
             records.push(record);
-            match pending.map(|pending| rig.restore(pending)) {
+            let node = import.owners.keys().next().copied().unwrap_or_default();
+            match pending.map(|pending| rig.restore(pending, node)) {
                 Some(Ok(())) => {}
                 Some(Err(error)) => {
                     give_up(&recorder, &error);

@@ -9,6 +9,8 @@ use shoal_types::PartitionId;
 pub struct Status {
     pub leader: Option<usize>,
     pub members: Vec<usize>,
+    /// Where the others reach each server.
+    pub addresses: Vec<String>,
     /// The servers of each partition.
     pub placement: Vec<Vec<usize>>,
 }
@@ -44,6 +46,7 @@ impl Status {
         Ok(Self {
             leader: catalog.leader.map(|server| server.0 as usize),
             members: catalog.members.iter().map(|server| server.0 as usize).collect(),
+            addresses: servers.iter().map(|server| server.address.clone()).collect(),
             placement: placement.collect(),
         })
     }
