@@ -159,8 +159,8 @@ class Cluster:
         self.inject("copy_image", source=self.image(n), target=self.data(n))
         self.discard_image(n)
 
-    def damage(self, n, rng, share, truncate=False):
-        for path in sorted(path for path in self.data(n).rglob("*") if path.is_file()):
+    def damage(self, n, rng, share, truncate=False, files=None):
+        for path in sorted(path for path in files or self.data(n).rglob("*") if path.is_file()):
             try:
                 size = path.stat().st_size
             except FileNotFoundError:

@@ -392,6 +392,14 @@ READERS = {
         "faults": "kill:leader wipe trap:image restart_all two_gone:kill rollback:image "
         "flip:running flood cut:servers wipe:reader storm",
     },
+    "sealed": {
+        "kind": "timed",
+        "partitions": 2,
+        "spec": {"step": 200, "window": 6000, "dim": 512},
+        "cast": [*TIMED, ("sealer", "sealer", "bare")],
+        "faults": "rest sealed:running wipe restart_all sealed:stopped rollback:image broken_copy "
+        "kill:leader sealed:running rolling",
+    },
 }
 RELAYS = {
     "relays": {

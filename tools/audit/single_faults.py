@@ -174,6 +174,23 @@ class SingleFaults(BaseScenario):
         """The files of neighbor lists. A new one shows a compaction, here called a fold."""
         return set(self.folder.glob("disk*/data/graphs/*/replicas/*/*/neighbors.*"))
 
+    def sealed(self, when):
+        """Waits for sealed rows, and flips bits in one server's files of them."""
+        deadline, data = time.monotonic() + 60, self.cluster.data(self.rotten)
+        while not (files := list(data.glob("graphs/*/replicas/*/*/sealed*"))):
+            if time.monotonic() > deadline:
+                return self.problem("a fault was left out", "no sealed rows were seen")
+            time.sleep(0.5)
+
+        def damage():
+            self.cluster.damage(self.rotten, self.rng, 0.5, files=files)
+
+        if when == "running":
+            damage()
+        else:
+            self.bounce(self.rotten, damage)
+        return time.sleep(6)
+
     def flood(self):
         """Writes edges until a compaction has written a new file, and then restarts a server."""
         me, rng, before = self.me, self.rng, self.stripes()

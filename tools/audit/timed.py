@@ -165,6 +165,15 @@ class TimedClient(Client):
         options.update(time_window=width, temporal_strategy=rng.choice(["uniform"] * 2 + ["last"]))
         return self.sample(ids, rng.choice([[6, 4], [3, 2, 2], [-1]]), source, options, **tags)
 
+    def sealer(self):
+        """Rewrites so many rows in each step that the steps are sealed."""
+
+        def step():
+            ids = self.ids[:300] + self.rng.sample(self.ids[300:], 900)
+            self.send(self.compose(self.rng.sample(ids, 1000)))
+
+        self.repeat(step, 0.5)
+
     def founder(self):
         """Creates so many nodes that compaction reuses the slots of idle ones for new ones."""
         pool = range(2**37, 2**37 + 30_000)
