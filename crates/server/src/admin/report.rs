@@ -102,6 +102,9 @@ impl Server {
     /// Why this server is not ready yet, if it is not. A rolling restart waits for this to be
     /// `None`.
     pub(crate) fn unreadiness(&self) -> Option<String> {
+        if self.member.hold().stopped_for().is_some() {
+            return self.trouble_with_histories();
+        }
         let (state, report) = (self.mirror.state(), self.report());
         // A writer whose writes are too large must not be able to take the server out of service.
         let trouble = report.vitals.disk_trouble().filter(|it| it.cause != Cause::LargeWrite);
