@@ -6,6 +6,7 @@ halves of its row are two groups. The model follows docs/types.md and docs/draw.
 
 from collections import defaultdict
 from contextlib import contextmanager
+from functools import cache
 from types import SimpleNamespace
 
 import numpy as np
@@ -19,9 +20,10 @@ import shoal
 TYPES, GROUPS = ("account", "device"), ("x", "y")
 
 
+@cache
 def relation(src, dst, reverse=False):
-    """The relation of an edge between two of the audit's nodes, or its reverse."""
-    names = TYPES[src % 2], f"link{src % 2}{dst % 2}", TYPES[dst % 2]
+    """The relation from one type to another, each given as 0 or 1, or its reverse."""
+    names = TYPES[src], f"link{src}{dst}", TYPES[dst]
     return (names[2], f"rev_{names[1]}", names[0]) if reverse else names
 
 
@@ -53,8 +55,8 @@ def node_tables(nodes, rows):
 def edge_tables(src, dst):
     tables = defaultdict(lambda: {"src": [], "dst": []})
     for a, b in zip(src, dst, strict=True):
-        tables[relation(a, b)]["src"].append(a // 2)
-        tables[relation(a, b)]["dst"].append(b // 2)
+        tables[relation(a % 2, b % 2)]["src"].append(a // 2)
+        tables[relation(a % 2, b % 2)]["dst"].append(b // 2)
     return dict(tables)
 
 
@@ -149,8 +151,8 @@ class TypedModel(Model):
     def apply(self, write):
         super().apply({**write, "src": [], "dst": []})
         for src, dst in zip(write["src"], write["dst"], strict=True):
-            self.list((relation(src, dst), dst), src)
-            self.list((relation(src, dst, reverse=True), src), dst)
+            self.list((relation(src % 2, dst % 2), dst), src)
+            self.list((relation(src % 2, dst % 2, True), src), dst)
 
     def sample(self, seeds, fanouts, seed, features=True):
         places = {name: {} for name in TYPES}
