@@ -44,12 +44,15 @@ class Scenario(Exhaustion):
         """
         self.single, cluster, (partition, (a, b, _)) = False, self.cluster, self.trio()
         write = self.write_to([partition])
-        {"kill": cluster.kill, "pause": cluster.pause, "cut": cluster.isolate}[how](a, b)
+        if how == "servers":
+            cluster.cut([a, b], [n for n in cluster.ids if n not in (a, b)])
+        else:
+            {"kill": cluster.kill, "pause": cluster.pause, "cut": cluster.isolate}[how](a, b)
         with self.crowd(write):
             time.sleep(15)
             replaced = "error" not in self.me.rows(self.me.ids)[1]
             self.me.log(op="repair", replaced=replaced)
-            if how == "cut":
+            if how in ("cut", "servers"):
                 cluster.reconnect()
             else:
                 (cluster.start if how == "kill" else cluster.resume)(a, b)
@@ -163,6 +166,28 @@ class Scenario(Exhaustion):
     def trap(self, how):
         partition, (a, b, c) = self.trio()
         self.spring([c], [a], b, how, [partition])
+
+    def readers_trap(self, how):
+        """The trap, in which the partition's readers miss the write as well.
+
+        None of them may take a voter's place until the holder of the write is back.
+        """
+        self.heal(lambda status: not status["unfinished_readers"])
+        self.single, cluster, (partition, (a, b, c)) = False, self.cluster, self.trio()
+        readers = [r["server"] for r in self.status["partitions"][partition]["readers"]]
+        if how in ("image", "copy"):
+            cluster.copy(b)
+        cluster.cut([a, b], [c, *readers])
+        time.sleep(1)
+        write = self.write_to([partition])
+        cluster.kill(a, b)
+        if how != "kill":
+            self.forget(b, how)
+            cluster.start(b)
+        with self.crowd(write):
+            cluster.reconnect()
+            time.sleep(12)
+            cluster.start(*{a, b} - set(cluster.running))
 
     def catalog_trap(self, how):
         *cut, a, e, b = self.rng.sample(self.cluster.ids, 5)

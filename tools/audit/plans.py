@@ -381,6 +381,13 @@ READERS = {
         "faults": "outlive:kill outlive:cut trap:wipe outlive:pause replace_both trap:image "
         "outlive:cut storm",
     },
+    "readers-traps": {
+        "size": 10,
+        "partitions": 7,
+        "cluster": {"routed": True, "replace_after": 300},
+        "faults": "readers_trap:kill outlive:servers readers_trap:wipe readers_trap:image "
+        "outlive:servers readers_trap:kill readers_trap:copy",
+    },
     "types": {
         "kind": "typed",
         "corrupt": True,
