@@ -48,7 +48,8 @@ class Scenario(Exhaustion):
             cluster.cut([a, b], [n for n in cluster.ids if n not in (a, b)])
         else:
             {"kill": cluster.kill, "pause": cluster.pause, "cut": cluster.isolate}[how](a, b)
-        with self.crowd(write):
+        # Two voters that clients still reach are a majority, which may lag if it says so.
+        with self.crowd(write, grace=how == "servers"):
             time.sleep(15)
             replaced = "error" not in self.me.rows(self.me.ids)[1]
             self.me.log(op="repair", replaced=replaced)
@@ -102,7 +103,7 @@ class Scenario(Exhaustion):
         self.cluster.reconnect()
 
     @contextmanager
-    def crowd(self, write):
+    def crowd(self, write, grace=0):
         """Keeps new clients reading from the partition of `write`, which the cluster may have lost.
 
         A new client has seen no epoch, so it would accept one from before that write.
@@ -110,7 +111,7 @@ class Scenario(Exhaustion):
         if write is None:
             yield
             return
-        self.me.log(op="trap", t0=time.monotonic(), **write)
+        self.me.log(op="trap", t0=time.monotonic() + grace, **write)
         nodes = [node for node, owner in self.owner.items() if owner == write["partition"]]
         over = threading.Event()
 
