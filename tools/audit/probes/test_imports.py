@@ -109,7 +109,7 @@ def test_t10_timestamps_keep_their_unit_and_offset(servers, tmp_path):
 def test_f14_extreme_writes_are_refused_or_applied(servers, rules):
     cluster, rng = servers(3).up(), np.random.default_rng(4000)
     nodes, edges = {"id": [0, 1], "x": [0.0, 1.0]}, {"src": [0], "dst": [1], "t": [-5]}
-    graph = shoal.import_graph(cluster.address, nodes, edges, time="t", **rules)
+    graph = shoal.import_graph(cluster.address, nodes, edges, time="t", max_jump=2**63 - 1, **rules)
     ids, taken = [0, 1, 2, 2**32, 2**63 - 2, 2**63 - 1], 0
     for clock in -5, 0, 2**31, 2**32, 2**62, 2**63 - 20, 2**63 - 2, 2**63 - 1:
         times = [-(2**63), -(2**63) + 1, -1, clock - 11, clock - 1, clock]

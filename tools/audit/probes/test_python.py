@@ -54,11 +54,15 @@ def test_l14_a_batch_is_the_part_of_the_data_that_pyg_describes(servers):
         assert torch.equal(batch.n_id[batch.edge_index], edge_index[:, batch.e_id])
         into_seeds = torch.isin(edge_index[1], batch.n_id[: batch.batch_size]).nonzero()
         assert Counter(batch.e_id.tolist()) == Counter(into_seeds.ravel().tolist())
+    for options in {"subgraph_type": "induced"}, {"directed": False}:
+        for batch in NeighborLoader(data, [2], graph=graph, batch_size=32, **options):
+            among = torch.isin(edge_index, batch.n_id).all(0).nonzero()
+            assert Counter(batch.e_id.tolist()) == Counter(among.ravel().tolist())
+            assert torch.equal(batch.n_id[batch.edge_index], edge_index[:, batch.e_id])
     for options in [
         {"replace": True},
         {"weight_attr": "w"},
-        {"subgraph_type": "induced"},
-        {"directed": False},
+        {"subgraph_type": "induced", "disjoint": True},
         {"temporal_strategy": "last"},
         {"time_attr": "t"},
         {"batch_sampler": [[0]]},
