@@ -166,6 +166,7 @@ pub fn named(name: &str, seed: u64) -> Option<Scenario> {
         "one-core-248" => one_core(248, false),
         "readers-64" => one_core(64, true),
         "readers-zone-paused" => Scenario { faults: Faults::ZonePaused, ..one_core(96, true) },
+        "readers-248-zone-paused" => Scenario { faults: Faults::ZonePaused, ..one_core(248, true) },
         "readers-248" => one_core(248, true),
         "readers-1000" => one_core(1000, true),
         _ => {
