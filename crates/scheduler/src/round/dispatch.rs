@@ -26,12 +26,9 @@ const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
 /// Of a partition with more replicas, a client keeps to this many, and so needs few connections. With
 /// more, what it knows of how busy each is would be too old to choose by.
 const FAVORITES: usize = 4;
-/// Once this many readers have failed, refused or been late with a piece, or a sixth of them if that is more,
-/// it goes to the voters. Only those can show that the read cannot succeed.
+/// Once this many readers have failed, refused or been late with a piece, it goes to the voters. Only those can show that
+/// the read cannot succeed.
 const READERS_TRIED: usize = 2;
-/// Voters confirm the batches of the whole cluster and store its writes, and nobody can do that for them. So
-/// they get no other work from a distance while a partition has this many replicas to choose from.
-const SPARING_VOTERS: usize = 12;
 /// A round is taken to be limited by CPU if it has been busy for this much longer than it has waited.
 const SENDING_TIME: Duration = Duration::from_millis(5);
 
@@ -183,24 +180,19 @@ impl Round {
             self.setbacks.contains_key(&(partition, server))
                 || self.call(server).is_some_and(|call| call.late)
         };
-        let most = READERS_TRIED.max(cx.map.answerers(partition).count() / 6);
-        if self.was_sent[partition.index()] && readers.filter(has_failed).count() >= most {
+        if self.was_sent[partition.index()] && readers.filter(has_failed).count() >= READERS_TRIED {
             return self.candidates(partition, cx, |_| true);
         }
-        // A voter that takes a small piece confirms the epoch for free. But the epoch is chosen in the first
-        // round, and must be one that the readers have.
-        let seeks_witness = !self.explores && cost < SMALL_COST;
         let mut takers = self.among(cx.map.answerers(partition), partition, cx);
-        if !seeks_witness && takers.len() >= SPARING_VOTERS {
-            let is_local = |it: &Candidate| cx.health.location(it.server) == Location::Local;
-            takers.retain(|it| !voters.contains(&it.server) || is_local(it));
-        }
         // A whole zone may have gone silent. Finding another of its servers in every round would use up the
         // read's time, so the read keeps to those that have answered it.
         let is_wary = self.terms.has_met_silence && takers.len() > voters.len();
         if is_wary && takers.iter().any(|it| it.heard) {
             takers.retain(|it| it.heard);
         }
+        // A voter that takes a small piece confirms the epoch for free. But the epoch is chosen in the first
+        // round, and must be one that the readers have.
+        let seeks_witness = !self.explores && cost < SMALL_COST;
         for it in takers.iter_mut().filter(|it| !voters.contains(&it.server)) {
             it.heard |= !self.explores;
         }
