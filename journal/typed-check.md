@@ -29,6 +29,8 @@ A typed read has more rounds than a plain one: one for each group, and at least 
 ## Wrong guesses
 
 - The oracle first took the final entries of a relation without times for `temporal_strategy="last"`: 26 violations in 1,006 reads. The service draws uniformly there, and no document said so. docs/draw.md now does.
+- The simulation first demanded a final answer to every write, and 8 seeds of 100 failed. A gateway that has not yet heard of a change to a group answers `Unavailable`, and asks for the write again.
+  The test now sends it once more, after that error alone. The gateway could instead check the write again by itself, which would spare a gRPC writer the retry.
 - The typed draw was not documented when the oracle was begun. Its author read how the client salts a seed, orders relations and refuses expired times, so in those three the oracle is less independent than elsewhere.
 
 ## Not covered

@@ -296,7 +296,13 @@ impl<G: Subject> Run<G> {
 
 /// Sends a write while every server is up, so that only the write itself can be at fault.
 async fn send(world: &World, write: &WriteRequest) -> Result<Ack, Error> {
-    let answer = world.write(world.roll(world.ids()), write).await;
+    let gateway = world.roll(world.ids());
+    let mut answer = world.write(gateway, write).await;
+    // A gateway that has not yet heard of a change to a group asks for the write again. It may do so once.
+    if answer.as_ref().is_err_and(|error| error.to_string().contains("have just been changed")) {
+        sleep(Duration::from_secs(1)).await;
+        answer = world.write(gateway, write).await;
+    }
     let is_settled =
         matches!(answer, Ok(_) | Err(Error::InvalidArgument(_) | Error::UnknownNode { .. }));
     assert!(is_settled, "{}: {answer:?}", write.key);
