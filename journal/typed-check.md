@@ -15,6 +15,7 @@
 
 After those fixes the same six seeds, with 24 faults, gave 22,684 reads and 10,505 writes, and no wrong answer or lost write. They did break "service goes on": 14 reads of three hops missed their 3 s deadline.
 The machine's load was about 300 on 32 cores, and those that the reports list fell within the same eight seconds on four separate clusters. So overload is the likely cause, and it is not proved.
+Three more runs, with 11 faults that included traps and restores, kept every promise.
 A typed read has more rounds than a plain one: one for each group, and at least two in each hop for a relation without times that is read as of a time.
 
 ## Options
