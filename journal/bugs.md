@@ -212,6 +212,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [negatives_come_from_the_future](bug-negatives_come_from_the_future.md) | Negatives came from the future in a graph without a table of nodes | no |
 | [new_file_reorders_starred_features](bug-new_file_reorders_starred_features.md) | A new file changed what a `*` stood for, and stopped an ingest | yes |
 | [new_rule_for_ranks_repeats_passes](bug-new_rule_for_ranks_repeats_passes.md) | A new rule by which ranks agreed on the pass made ordinary scripts repeat or lose seeds | yes |
+| [new_strings_panic_the_servers](bug-new_strings_panic_the_servers.md) | With `--drop-idle`, a write with a new string id made the servers panic | no |
 | [node_attributes_are_hidden_by_shoals_fields](bug-node_attributes_are_hidden_by_shoals_fields.md) | A batch's fields hid attributes of nodes and edges | no |
 | [nodes_ingested_after_edges_undo_a_feeds_rows](bug-nodes_ingested_after_edges_undo_a_feeds_rows.md) | An export's nodes that were ingested after its edges replaced a feed's rows | yes |
 | [num_edges_counts_expired_edges](bug-num_edges_counts_expired_edges.md) | The count of edges included those that had left the window | yes |
@@ -372,6 +373,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [unseen_memory_limit_aborts_servers](bug-unseen_memory_limit_aborts_servers.md) | Servers aborted under `ulimit -d` | yes |
 | [up_fails_after_a_server_was_removed](bug-up_fails_after_a_server_was_removed.md) | `shoal up` failed once a server had been removed | yes |
 | [up_stops_all_for_one_bad_disk](bug-up_stops_all_for_one_bad_disk.md) | `shoal up` killed every server because one was not ready | yes |
+| [upgrade_forgets_row_times](bug-upgrade_forgets_row_times.md) | After an upgrade, a late row replaced a newer one | no |
 | [waiting_large_writes_pass_memory_limit](bug-waiting_large_writes_pass_memory_limit.md) | Large writes took a server that was cut off past its memory | yes |
 | [warehouse_times_are_refused](input-forms.md) | A warehouse's spelling of times was refused | no |
 | [web_page_drops_the_graph](bug-web_page_drops_the_graph.md) | A web page could drop the graph of a local cluster | yes |

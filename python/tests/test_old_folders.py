@@ -103,6 +103,21 @@ def test_all_that_a_release_stored_survives(answers: dict[str, Any], tmp_path: P
             check_export(cluster, tmp_path, kind, answered)
 
 
+@pytest.mark.parametrize("answers", [10], indirect=True)
+@pytest.mark.filterwarnings("ignore::shoal.LateWarning")
+def test_a_late_row_replaces_none_that_a_release_had_not_yet_saved(
+    answers: dict[str, Any], tmp_path: Path
+) -> None:
+    with serving(tmp_path, answers["first_port"]) as cluster:
+        graph = shoal.connect(cluster, timeout=PATIENCE, graph="window")
+        # The last round gave these nodes new rows, at the time of its last edge.
+        ids = [(15 * record.ROUNDS + it) * 1_000_003 for it in range(10, 30)]
+        rows = graph.features(ids).x
+        assert graph.write(ids=ids, x=rows + 1, row_time=graph.clock - 1).superseded == len(ids)
+        assert (graph.features(ids).x == rows).all()
+        assert graph.write(ids=ids, x=rows + 1, row_time=graph.clock).superseded == 0
+
+
 def replicas(folder: Path, server: int) -> list[Path]:
     return sorted(folder.glob(f"data-{server}/graphs/*/replicas/*/[0-9]*"))
 

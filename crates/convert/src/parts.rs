@@ -93,7 +93,7 @@ fn recode(part: &[u8]) -> Option<Part> {
         nodes: handles(old.nodes)?,
         rows: old.rows.to_vec(),
         row_times: numbers(old.row_times).collect(),
-        given_row_times: Vec::new(),
+        given_row_times: vec![Time::MAX; old.row_times.len() / size_of::<Time>()],
         if_existing: contingent.rows,
     });
     // A late edge got the clock's time. So does one that has only a `known_at` now.

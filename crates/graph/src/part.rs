@@ -71,7 +71,8 @@ pub struct RowsPart {
     /// When each row became known, if the graph has times.
     pub row_times: Vec<Time>,
     /// The `row_time` that the writer gave each row, or [`Time::MIN`] if it gave none. It may be empty if
-    /// no row was given one.
+    /// no row was given one. A converted part has [`Time::MAX`]: such a row replaces any other, and counts as
+    /// given the time that it is stored with, just as it does in a converted checkpoint.
     pub given_row_times: Vec<Time>,
     /// For each new node that may turn out to exist, the time that its row then gets instead, or `None` if
     /// the row is then left out. They are in the order of `nodes`, and each concerns its node's first row.

@@ -25,7 +25,7 @@ pub(crate) struct Claim {
     pub creates: bool,
     /// When it became known.
     pub known_at: Time,
-    /// Its `row_time`, if it was given one.
+    /// Its `row_time`, if it was given one. See [`RowsPart::given_row_times`](crate::RowsPart::given_row_times).
     pub given: Option<Time>,
     pub write: Position,
 }
@@ -84,7 +84,8 @@ impl RowTimes {
                 }
                 return false;
             }
-            (*bar, *newest) = (row.given.unwrap_or(*bar), row.known_at.max(*newest));
+            *newest = row.known_at.max(*newest);
+            *bar = if row.given == Some(Time::MAX) { *newest } else { row.given.unwrap_or(*bar) };
             true
         }));
         let bars =

@@ -42,12 +42,19 @@ impl View {
         let (places, others): (Vec<usize>, Vec<Handle>) =
             nodes.iter().copied().enumerate().filter(|&(_, node)| name_of(node).is_none()).unzip();
         let (mut others, mut row) = (self.rows(&others), Vec::new());
-        for &node in nodes {
+        for (place, &node) in nodes.iter().enumerate() {
             match name_of(node) {
                 Some((id, name)) => {
                     row.clone_from(name);
                     row.resize(schema.row_bytes(), PADDING);
                     each(*id, &row);
+                }
+                None if self.group.is_none() => {
+                    let found = self.with_slots(&[node], |slots| {
+                        each(self.nodes().slots.id(slots[0]), &[]);
+                        Ok(())
+                    });
+                    found.map_err(|error| error.after(place))?
                 }
                 None => others.for_each_in_slots(1, &mut *each).map_err(|error| match error {
                     ReadError::Unknown(at) => ReadError::Unknown(places[at]),

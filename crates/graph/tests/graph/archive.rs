@@ -90,9 +90,13 @@ impl Table {
         }
         nodes.sort_unstable();
         assert_eq!(scanned, nodes);
+        let (without_rows, mut ids) = (view.of(TableId::NODES).unwrap().unwrap(), Vec::new());
+        without_rows.ids(&nodes, &mut ids)?;
+        assert_eq!(ids, Vec::from_iter(nodes.iter().map(|node| self.names[node.0 as usize].1)));
         nodes.push(Handle(nodes.len() as u64));
         let unknown = Err(ReadError::Unknown(nodes.len() - 1));
         assert_eq!(view.ids(&nodes, &mut Vec::new()), unknown);
+        assert_eq!(without_rows.ids(&nodes, &mut Vec::new()), unknown);
         Ok(())
     }
 
