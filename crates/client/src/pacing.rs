@@ -14,8 +14,9 @@ const FAIR_SHARE: f32 = 0.2;
 const MOST_SHARE: f32 = 0.6;
 /// No batch that took less than this is slow. A client with a tiny timeout must not throttle the others.
 const ALWAYS_FAIR: Duration = Duration::from_millis(250);
-/// What a batch has shown of the load holds for this long.
-const KNOWN_FOR: Duration = Duration::from_secs(10);
+/// What a quick batch, or a turn without a queue, has shown of the load holds for this long. Other batches
+/// do not prolong it, or their process would never learn that others are queued.
+const KNOWN_FOR: Duration = Duration::from_secs(5);
 
 #[derive(Default)]
 pub struct Pacing {
@@ -43,7 +44,11 @@ impl Pacing {
         let fair = timeout.mul_f32(FAIR_SHARE).max(ALWAYS_FAIR);
         // A batch that is slow by its size, or by its trainer's link, gains nothing if others wait.
         let slow = fair.max((2 * fastest).min(timeout.mul_f32(MOST_SHARE)));
-        self.free_until = (took <= slow && !was_queued).then(|| Instant::now() + KNOWN_FOR);
+        if took > slow || was_queued {
+            self.free_until = None;
+        } else if took <= fair / 4 || self.needs_turn() {
+            self.free_until = Some(Instant::now() + KNOWN_FOR);
+        }
         match took {
             _ if took > slow => Verdict::Slow,
             _ if took > fair / 4 => Verdict::Fair,

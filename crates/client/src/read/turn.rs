@@ -11,9 +11,10 @@ use crate::net::Ticket;
 use crate::options::Deadline;
 use crate::process::lock;
 
-/// If no server answers within this share of the batch's timeout, or within this time, it goes without.
+/// If no server answers within this share of an ordinary batch's timeout, or within this time, it goes
+/// without. A patient one does not, since a crowd that did would keep the servers too busy to answer.
 const SILENCE: (u32, Duration) = (4, Duration::from_secs(2));
-/// It also goes without once this many servers in a row have been asked in vain.
+/// Any batch goes without once this many servers in a row have been asked in vain.
 const MOST_DIALS: u32 = 8;
 
 /// Returns the batch's turn, or `None` if it should go without one.
@@ -32,7 +33,7 @@ pub fn wait_for_turn<'a>(
     let silence = (timeout / SILENCE.0).min(SILENCE.1);
     let (mut ticket, began) = (Ticket::new(timeout), Instant::now());
     let (mut dials, mut is_queued, mut has_moved) = (0, false, false);
-    while dials < MOST_DIALS && (is_queued || began.elapsed() < silence) {
+    while dials < MOST_DIALS && (is_queued || is_patient || began.elapsed() < silence) {
         let dial = || {
             dials += 1;
             let (map, health) = (cluster.map.load_full(), lock(&process.health));
