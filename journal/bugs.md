@@ -82,8 +82,10 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [export_ingested_table_by_table_loses_its_bookmarks](bug-export_ingested_table_by_table_loses_its_bookmarks.md) | An export whose tables were ingested by two commands lost its bookmarks | yes |
 | [export_overwrites_a_description](bug-export_overwrites_a_description.md) | An export overwrote an earlier `export.json` | yes |
 | [export_to_s3_writes_local_folder](input-forms.md) | An export to `s3://` went to a local folder | no |
+| [export_with_early_rows_is_refused](bug-export_with_early_rows_is_refused.md) | An export with a row that was older than its node could not be imported | no |
 | [export_without_nodes_loses_its_clock](bug-export_without_nodes_loses_its_clock.md) | The export of a graph without nodes was imported without its clock | yes |
 | [failed_batch_is_skipped](bug-failed_batch_is_skipped.md) | A batch whose transform failed was skipped | yes |
+| [failed_import_drops_another_group](bug-failed_import_drops_another_group.md) | A failed import of features dropped the group of its retry | no |
 | [failed_restore_happens_later](bug-failed_restore_happens_later.md) | A restore that had failed was carried out later | yes |
 | [failed_stat_empties_the_only_copy](bug-failed_stat_empties_the_only_copy.md) | A repair emptied a replica's file through its own hard link | yes |
 | [feature_store_reads_another_graphs_epoch](bug-feature_store_reads_another_graphs_epoch.md) | PyG's `FeatureStore` read its graph at the number of another graph's epoch | yes |
@@ -141,6 +143,8 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [import_shows_string_ids_to_other_users](bug-import_shows_string_ids_to_other_users.md) | An import's scratch folder was open to other users | yes |
 | [import_takes_the_bookmarks_of_another_export](bug-import_takes_the_bookmarks_of_another_export.md) | An import took the bookmarks of another export than its tables | yes |
 | [import_without_bookmarks_doubles_a_feed](swaps.md) | An export that was imported without its bookmarks doubled a feed | no |
+| [imported_features_supersede_silently](bug-imported_features_supersede_silently.md) | Imported features superseded rows without a count | no |
+| [imported_features_take_seconds_for_1970](bug-imported_features_take_seconds_for_1970.md) | Imported features took Unix seconds for 1970 | no |
 | [in_step_hides_its_lag](bug-in_step_hides_its_lag.md) | `in_step` handed over a stale batch with a false lag | yes |
 | [in_step_loses_a_step](bug-in_step_loses_a_step.md) | `in_step` lost a step after an error | yes |
 | [in_step_misses_an_early_error](bug-in_step_misses_an_early_error.md) | `in_step` did not share an early error | yes |
@@ -305,6 +309,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [returning_replica_shares_its_folder](bug-returning_replica_shares_its_folder.md) | A replica that moved away and back shared a folder with its predecessor | yes |
 | [rolling_restart_stops_writes_with_row_versions](bug-rolling_restart_stops_writes_with_row_versions.md) | A rolling restart stopped the writes of a graph with many versions of rows | yes |
 | [round_misses_the_nearest_value](bug-round_misses_the_nearest_value.md) | Rounding to 16 bits missed the nearest value | yes |
+| [rows_are_taken_for_another_type](bug-rows_are_taken_for_another_type.md) | A writer's rows were stored as another type | no |
 | [same_host_read_outlives_its_timeout](bug-same_host_read_outlives_its_timeout.md) | A first large read on a server's host outlasted its timeout | yes |
 | [same_seeds_are_not_shared](bug-same_seeds_are_not_shared.md) | The same seeds at different times were taken for a split | yes |
 | [sampler_resumes_in_another_order](bug-sampler_resumes_in_another_order.md) | A sampler resumed a pass in another order | yes |
@@ -356,6 +361,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [swap_of_an_old_backup_from_frames_drops_writes](bug-swap_of_an_old_backup_from_frames_drops_writes.md) | The swap of an older backup that came as data frames lost writes | yes |
 | [swap_of_an_older_graphs_export_drops_writes](bug-swap_of_an_older_graphs_export_drops_writes.md) | A swap lost writes if the export was of an ancestor or a copy of the graph in service | yes |
 | [swap_of_an_unrelated_import_drops_writes](bug-swap_of_an_unrelated_import_drops_writes.md) | A swap lost writes when the import did not say what it had copied | yes |
+| [swap_undoes_a_change_of_groups](bug-swap_undoes_a_change_of_groups.md) | A swap undid a change of groups | no |
 | [three_damaged_checkpoints_that_differ](bug-three_damaged_checkpoints_that_differ.md) | Three flipped bits lost a partition whose replicas had different files | yes |
 | [three_destroyed_files_that_differ](bug-three_destroyed_files_that_differ.md) | A partition stayed down if each replica had lost much of a file that only it had | no |
 | [three_flipped_bits_lose_a_partition](bug-three_flipped_bits_lose_a_partition.md) | Three flipped bits in different files lost a partition | yes |

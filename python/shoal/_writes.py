@@ -24,6 +24,7 @@ class Sections:
         self._graph, self._deadline = graph, deadline
         self._nodes = list(_sections("nodes", nodes, NODE_COLUMNS))
         self._edges = list(_sections("edges", edges, EDGE_COLUMNS))
+        self.encoded_for: list[int] = []
 
     def given_ids(self) -> list[Any]:
         """Every argument that names nodes."""
@@ -70,7 +71,9 @@ class Sections:
         def rows(name: str) -> bytes:
             def convert(groups: list[Group]) -> bytes:
                 title = f"{name} of {node_type}" if node_type else name
-                return _checks.rows(title, features[name], len(ids), groups[0].dim, groups[0].dtype)
+                data = _checks.rows(title, features[name], len(ids), groups[0].dim, groups[0].dtype)
+                self.encoded_for.append(groups[0].table)
+                return data
 
             return graph._with_groups([name], node_type, convert, self._deadline)
 

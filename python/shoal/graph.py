@@ -23,6 +23,8 @@ from .results import Ack
 
 # `repr` leaves the graph's size out if the cluster takes longer than this to tell it.
 REPR_SECONDS = 0.5
+# Part of the refusal of rows that were encoded for a group which has been replaced.
+RESHAPED = "were dropped and added again"
 # Python shows the same warning only once for each line of code. This message holds no numbers, so
 # that it stays the same and is not repeated for every write.
 LATE_MESSAGE = (
@@ -246,13 +248,22 @@ class Graph(Reader):
         options = {
             "key": None if key is None else _checks.text("key", key),
             "create_missing": create_missing,
+            "encoded_for": sections.encoded_for,
             "bookmark": None if bookmark is None else _checks.bookmark(bookmark),
             "edges_before": None if edges_before is None else _edge_counts(edges_before, count),
         }
-        arguments = rows, links, options, deadline.left()
-        fields, is_very_late = self._explaining(
-            lambda: self._client.write(*arguments), sections.given_ids(), deadline
-        )
+
+        def send() -> tuple[Any, bool]:
+            try:
+                return self._client.write(rows, links, options, deadline.left())
+            except InvalidArgument as error:
+                if RESHAPED not in str(error):
+                    raise
+            self._refresh(deadline.left())
+            sections.encoded_for.clear()
+            return self._client.write(sections.nodes(), links, options, deadline.left())
+
+        fields, is_very_late = self._explaining(send, sections.given_ids(), deadline)
         ack = Ack(*fields, history=self.history)
         if is_very_late or (ack.superseded and not sections.dates_rows()):
             warn(LateWarning(SUPERSEDED_MESSAGE if ack.superseded else LATE_MESSAGE))

@@ -53,6 +53,7 @@ from_dictionary! {
         /// The bookmark's name, what it must hold, and what it is to hold.
         pub bookmark: Option<(String, Vec<u8>, Vec<u8>)>,
         edges_before: Option<Vec<u32>>,
+        encoded_for: Vec<u32>,
     }
 }
 
@@ -72,6 +73,7 @@ pub fn with<T>(
     let mut write = Write {
         create_missing: options.create_missing,
         edges_before: options.edges_before.as_deref(),
+        encoded_for: &options.encoded_for,
         // The Python package has already checked this.
         ids_have_names: true,
         key: options.key.as_deref(),

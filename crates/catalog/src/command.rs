@@ -346,8 +346,10 @@ pub enum GroupChange {
     Show(TableId),
     /// It is dropped. If no group that is shown has the name, a hidden one is.
     Drop,
+    /// The hidden group in this table is dropped.
+    Abandon(TableId),
 }
-shoal_wire::oneof! { GroupChange { 1: Add(1: a, 2: b), 2: Hide(1: a, 2: b), 3: Show(1: it), 4: Drop } }
+shoal_wire::oneof! { GroupChange { 1: Add(1: a, 2: b), 2: Hide(1: a, 2: b), 3: Show(1: it), 4: Drop, 5: Abandon(1: it) } }
 
 impl Command {
     /// The write that this command commits, if any.

@@ -4,18 +4,20 @@
 //! filled, and then appears in one epoch. A run that fails shows nothing, and the next one begins again.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, ensure};
 use shoal_client::{Call, Client, Error, FeatureImport, Names, Options, Time};
 use shoal_import::partition::check_rows;
 use shoal_import::source::{Casts, Columns, Features, Source, Tables};
-use shoal_types::Dtype;
+use shoal_types::{Dtype, format_time};
 
 use crate::cluster::{Cluster, GraphName};
 use crate::sort::{BUFFER_BYTES, Sorted, Sorter};
 
 /// A record is a time, an id and a row.
 const HEAD_BYTES: usize = 2 * size_of::<i64>();
+const YEAR: Duration = Duration::from_secs(365 * 24 * 60 * 60);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -102,13 +104,14 @@ fn import(args: &Args) -> Result<(u64, u64)> {
     let names = names.map(Arc::new);
     let source = open(args, &client, names.clone())?;
     check_rows(&source)?;
-    let sorted = sort(&source)?;
+    let (sorted, latest) = sort(&source)?;
+    check_unit(&client, latest)?;
 
     let Features { columns, dtype, .. } = source.groups().remove(0);
     let job = client.import_features(&args.node_type, &args.name, columns, dtype, &call)?;
     if let Err(error) = send(&sorted, source.row_bytes(), &job) {
         // If this fails too, the group stays hidden until the next run replaces it.
-        let _ = client.drop_features(&args.node_type, &args.name, &call);
+        let _ = job.abandon(&call);
         return Err(match (error.downcast_ref(), names) {
             (Some(Error::UnknownNode { .. }), Some(names)) => {
                 anyhow!(names.put_names_in(&error.to_string(), &call))
@@ -156,7 +159,24 @@ fn open(args: &Args, client: &Client, names: Option<Arc<Names>>) -> Result<Table
     Ok(source)
 }
 
-fn sort(source: &Tables) -> Result<Sorted> {
+/// Refuses times that all fall in 1970 if the graph is much later. They are integers in a coarser unit than the
+/// graph's, and every read of the past would see the newest rows.
+fn check_unit(client: &Client, latest: Time) -> Result<()> {
+    let Some(unit) = client.schema().timed.and_then(|it| it.unit) else { return Ok(()) };
+    let year = unit.count(YEAR).unwrap_or_default();
+    if (0..year).contains(&latest) {
+        let clock = shoal_client::Source::Live(client.clone()).clock(&Call::default())?;
+        ensure!(
+            clock < 10 * year,
+            "the latest time is {latest}, which in this graph's unit ({unit} since 1970) is {}: write the times as timestamps",
+            format_time(latest, Some(unit))
+        );
+    }
+    Ok(())
+}
+
+/// Also returns the latest time.
+fn sort(source: &Tables) -> Result<(Sorted, Time)> {
     let (folder, row_bytes) = (std::env::temp_dir(), source.row_bytes());
     let failed = || {
         format!("cannot sort the rows in {}: set TMPDIR to a folder with room", folder.display())
@@ -164,10 +184,11 @@ fn sort(source: &Tables) -> Result<Sorted> {
     let sorter = Sorter::new(&folder, HEAD_BYTES + row_bytes, BUFFER_BYTES)
         .with_context(failed)?
         .for_one_share();
-    let (mut records, mut added) = (Vec::new(), Ok(()));
+    let (mut records, mut added, mut latest) = (Vec::new(), Ok(()), Time::MIN);
     for chunk in 0..source.shape().node_chunks {
         source.read_nodes(chunk, &mut |run| {
             for (at, id) in run.ids.iter().enumerate() {
+                latest = latest.max(run.time_of(at));
                 records.extend([run.time_of(at), *id].iter().flat_map(|it| it.to_le_bytes()));
                 records.extend_from_slice(&run.x[at * row_bytes..][..row_bytes]);
             }
@@ -180,7 +201,7 @@ fn sort(source: &Tables) -> Result<Sorted> {
         })?;
     }
     added.and_then(|()| sorter.add_run(0, &records)).with_context(failed)?;
-    Ok(sorter.finish(1))
+    Ok((sorter.finish(1), latest))
 }
 
 fn send(sorted: &Sorted, row_bytes: usize, job: &FeatureImport) -> Result<()> {

@@ -66,8 +66,17 @@ impl Client {
 
     /// Drops a group. Earlier epochs keep it. Returns the first epoch that does not have it.
     pub fn drop_features(&self, node_type: &str, name: &str, call: &Call) -> Result<Epoch, Error> {
-        let (node_type, name) = (node_type.into(), name.into());
-        let request = proto::DropFeaturesRequest { node_type, name, nonce: getrandom::u64().ok() };
+        self.drop_group((node_type, name), None, call)
+    }
+
+    fn drop_group(
+        &self,
+        (node_type, name): (&str, &str),
+        hidden: Option<u32>,
+        call: &Call,
+    ) -> Result<Epoch, Error> {
+        let (node_type, name, nonce) = (node_type.into(), name.into(), getrandom::u64().ok());
+        let request = proto::DropFeaturesRequest { node_type, name, nonce, hidden };
         let send =
             async |mut graph: GraphClient<Channel>, request| graph.drop_features(request).await;
         let reply = self.cluster.change(self.deadline(call), request, REMEDY, send)?;
@@ -120,6 +129,11 @@ impl FeatureImport {
                 "{late} rows came after later ones of their nodes, and were left out: sort them by time"
             ))),
         }
+    }
+
+    /// Drops what this import has written. It leaves alone any other group that has taken the name.
+    pub fn abandon(&self, call: &Call) -> Result<Epoch, Error> {
+        self.client.drop_group((&self.node_type, &self.name), Some(self.table), call)
     }
 
     /// Shows the group, with all that has been written. Returns the first epoch that has it.

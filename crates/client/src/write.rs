@@ -78,6 +78,9 @@ pub struct Write<'a> {
     /// Edges by relation. They come after those of `src` and `dst`, in this order. A relation may be here
     /// more than once, and so may a type in `nodes`.
     pub edges: &'a [WriteEdges<'a>],
+    /// The tables of the groups that the rows were encoded for. The write is refused if one of them has since been
+    /// replaced by a group with another type or other columns.
+    pub encoded_for: &'a [u32],
     /// The idempotency key, which makes the write safe to send again. One is generated if none is
     /// given.
     pub key: Option<&'a str>,
@@ -263,6 +266,7 @@ impl Client {
             sequence: write.edges_before.map(|it| proto::Sequence { edges_before: it.to_vec() }),
             bookmark,
             backfill,
+            encoded_for: write.encoded_for.to_vec(),
             urgent: BUSY_UNTIL.get().is_some_and(|until| Instant::now() < until),
         };
         let bytes = request.checked_size()?;

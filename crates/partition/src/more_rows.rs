@@ -1,7 +1,7 @@
 //! Checks the further tables of a type's features, which have rows for only some of its nodes, and times of
 //! their own.
 
-use shoal_types::{Time, format_time};
+use shoal_types::Time;
 
 use crate::budget::Budget;
 use crate::nodes::{Nodes, Ranks};
@@ -53,19 +53,6 @@ impl MoreRows {
                         problem,
                         "Give it a row in the type's first table",
                     )
-                })?;
-                let is_early = |&at: &usize| {
-                    (Time::MIN + 1..nodes.first_time(ranks[at])).contains(&run.time[at])
-                };
-                (0..run.time.len()).find(is_early).map_or(Ok(()), |at| {
-                    let first = format_time(nodes.first_time(ranks[at]), shape.edge_data.time_unit);
-                    let problem =
-                        format!("the row is earlier than {}, which exists from {first}", node(at));
-                    Err(Error::input(
-                        run.place.after(at),
-                        problem,
-                        "Give the node an earlier first row",
-                    ))
                 })
             })
         })?;

@@ -30,8 +30,10 @@ impl Catalog {
             _ if shown.is_ok() => {
                 return invalid(format!("{who} has features named {name:?} already"));
             }
-            GroupChange::Show(table) if hidden == Some(*table) => *table,
-            GroupChange::Show(_) => {
+            GroupChange::Show(table) | GroupChange::Abandon(table) if hidden == Some(*table) => {
+                *table
+            }
+            GroupChange::Show(_) | GroupChange::Abandon(_) => {
                 return invalid(format!(
                     "the import of {name:?} was dropped, or replaced by another"
                 ));
@@ -54,7 +56,7 @@ impl Catalog {
                     (group.added, group.shown) = (Some(epoch), Some(Group::NOT_YET))
                 }
                 GroupChange::Show(_) => group.shown = Some(epoch),
-                GroupChange::Drop => group.dropped = Some(epoch),
+                GroupChange::Drop | GroupChange::Abandon(_) => group.dropped = Some(epoch),
             }
         }
         schema.check().map_err(Refusal::Invalid)?;

@@ -210,9 +210,12 @@ impl Catalogs {
             if graph.position != position || entry.commands.iter().zip(&answers).any(is_change) {
                 self.root.note_change();
             }
-            let is_untraced = |(command, verdict): (&Command, &Verdict)| {
-                matches!(verdict, Ok(Outcome::Committed(ack)) if ack.epoch > before)
-                    && command.commit().is_some_and(Commit::leaves_no_trace)
+            let is_untraced = |(command, verdict): (&Command, &Verdict)| match verdict {
+                Ok(Outcome::Committed(ack)) => {
+                    ack.epoch > before && command.commit().is_some_and(Commit::leaves_no_trace)
+                }
+                Ok(Outcome::Group(_, epoch)) => *epoch > before,
+                _ => false,
             };
             if entry.commands.iter().zip(&answers).any(is_untraced) {
                 graph.bookmarks.note_write(&graph.state);

@@ -134,7 +134,10 @@ impl Batch {
 
     /// Calls `send` with the write of these records to the `target`'s tables.
     pub fn send<T>(&self, target: &Target, send: impl FnOnce(&Write) -> T) -> T {
-        let whole = self.write();
+        let encoded_for = &Vec::from_iter(
+            target.groups().iter().filter(|_| !self.ids.is_empty()).map(|it| it.table.0),
+        );
+        let whole = Write { encoded_for, ..self.write() };
         if !target.is_typed() && matches!(target.groups(), [only] if only.name == Group::DEFAULT) {
             return send(&whole);
         }
@@ -178,6 +181,7 @@ impl Batch {
             edges_before,
             create_missing,
             ids_have_names,
+            encoded_for,
             ..Write::default()
         })
     }

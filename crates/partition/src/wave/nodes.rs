@@ -147,6 +147,7 @@ impl<'a> NodeFiles<'a> {
     ) -> Result<()> {
         let (nodes, of_type) = (&self.plan.nodes, self.node_type());
         let zeros = vec![0; self.row_bytes];
+        let step = self.plan.outline.schema.timed.map_or(1, |it| it.row_step);
         self.rows.drain(partition, buffer, |rank, records| {
             let (id, created) = (NodeId(nodes.ids[rank as usize]), nodes.first_time(rank));
             let (only, mut sorted) =
@@ -155,6 +156,11 @@ impl<'a> NodeFiles<'a> {
                 let records = records.chunks_exact(VERSION_BYTES + self.row_bytes);
                 sorted.extend(records.flat_map(Time::read_from_prefix));
                 sorted.sort_unstable_by_key(|&(time, rest)| (time, rest[0]));
+                // Of the rows from before the node's first step, a read can see only the last.
+                let early = |row: &(Time, _)| {
+                    row.0 < created && row.0 <= created.saturating_sub(created.rem_euclid(step))
+                };
+                sorted.drain(..sorted.partition_point(early).saturating_sub(1));
                 sorted
                     .iter_mut()
                     .for_each(|(time, rest)| (*time, *rest) = (created.max(*time), &rest[1..]));

@@ -236,7 +236,7 @@ impl Gateway {
         if !only_adds_nodes && self.ports().catalog.named_graph().is_some() {
             return Err(Error::InvalidArgument(HOLDS_NAMES.into()));
         }
-        let (rows, own) = (WrittenRows::of(&request), schema.clone());
+        let (rows, own) = (WrittenRows::of(&request, &schema), schema.clone());
         let check = move || Write::check(request, &own).map(|write| (write.name(), write));
         let (name, write) = self.compute(&room, bytes, deadline, check).await??;
         let losses = Losses::default();

@@ -67,6 +67,7 @@ impl Runs {
         targets.into_iter().for_each(|(table, dst)| runs.ids.extend(of_type(table, &dst)));
         let added = nodes.into_iter().try_for_each(|nodes| runs.add_nodes(nodes, backfill, schema));
         added.map_err(Error::InvalidArgument)?;
+        runs.outdated = runs.outdated.take().or_else(|| reshaped(&request.encoded_for, schema));
         match runs.ids.iter().find(|node| node.id.0 < 0) {
             Some(Node { id, .. }) => Err(Error::InvalidArgument(format!(
                 "{id} is not a node's id: ids are never negative"
@@ -151,6 +152,19 @@ impl Runs {
     }
 }
 
+/// Says which of the groups in these tables has been replaced by one of another shape, if any.
+fn reshaped(tables: &[u32], schema: &Schema) -> Option<String> {
+    schema.groups().filter(|it| tables.contains(&it.1.table.0)).find_map(|(nodes, old)| {
+        let Group { name, dtype, columns, .. } = nodes.group_named(&old.name).ok()?;
+        ((dtype, columns) != (&old.dtype, &old.columns)).then(|| {
+            among(nodes, format!(
+                "the features named {name:?} were dropped and added again with another type or other columns: \
+                 connect again, and give rows of {} {dtype}", columns.dim()
+            ))
+        })
+    })
+}
+
 /// Whether a schema has all of a write's groups, with their widths. If not, a later one may.
 pub(super) fn has_features(request: &WriteRequest, schema: &Schema) -> bool {
     let has = |nodes, name, ids: &[i64], rows: &[u8]| {
@@ -160,6 +174,7 @@ pub(super) fn has_features(request: &WriteRequest, schema: &Schema) -> bool {
     (request.ids.is_empty()
         || schema.changed() == Epoch::IMPORT
         || has("", Group::DEFAULT, &request.ids, &request.x))
+        && request.encoded_for.iter().all(|&it| schema.group_of(TableId(it)).is_some())
         && request.nodes.iter().all(|nodes| {
             nodes.features.iter().all(|it| has(&nodes.r#type, &it.name, &nodes.ids, &it.rows))
         })

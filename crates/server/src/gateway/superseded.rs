@@ -11,7 +11,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_catalog::{Ack, WriteId};
 use shoal_protocol::proto::WriteRequest;
-use shoal_types::{PartitionId, Schema, Time};
+use shoal_types::{Group, PartitionId, Schema, Time};
 use tokio::time::{sleep, timeout};
 
 use super::rounds::Rounds;
@@ -25,15 +25,24 @@ pub(super) struct WrittenRows {
     is_empty: bool,
     /// The earliest `row_time`.
     earliest: Option<Time>,
+    /// Whether it writes a group that was backfilled, which may have rows that are later than the clock.
+    has_backfilled: bool,
     /// The name of the last attempt to commit it, and the partitions to which that gave rows.
     pub attempt: Option<(WriteId, BTreeSet<PartitionId>)>,
 }
 
 impl WrittenRows {
-    pub fn of(request: &WriteRequest) -> Self {
+    pub fn of(request: &WriteRequest, schema: &Schema) -> Self {
+        let is_written = |name: &str| {
+            (name == Group::DEFAULT && !request.ids.is_empty())
+                || request.nodes.iter().flat_map(|it| &it.features).any(|it| it.name == name)
+        };
+        let has_backfilled = schema
+            .groups()
+            .any(|(_, it)| it.shown.is_some() && it.dropped.is_none() && is_written(&it.name));
         let times = request.nodes.iter().flat_map(|it| &it.row_time).chain(&request.row_time);
         let earliest = times.copied().filter(|&time| time != Time::MIN).min();
-        Self { is_empty: request.counts().1 == 0, earliest, attempt: None }
+        Self { is_empty: request.counts().1 == 0, earliest, has_backfilled, attempt: None }
     }
 
     /// How many were superseded. It goes on asking until a replica of each partition has answered.
@@ -45,7 +54,10 @@ impl WrittenRows {
         ack: Ack,
     ) -> u64 {
         let Some(rules) = schema.timed.filter(|_| !self.is_empty) else { return 0 };
-        if !ack.has_feeds && self.earliest.or(ack.clock) >= ack.clock.max(rules.last_time) {
+        if !ack.has_feeds
+            && !self.has_backfilled
+            && self.earliest.or(ack.clock) >= ack.clock.max(rules.last_time)
+        {
             return 0;
         }
         // If another attempt was committed, the nodes may have lived elsewhere then.

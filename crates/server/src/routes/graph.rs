@@ -211,8 +211,9 @@ impl Graph for Server {
         request: Request<DropFeaturesRequest>,
     ) -> Result<Response<ChangeFeaturesReply>, Status> {
         let (graph, deadline) = self.target(&request).await?;
-        let DropFeaturesRequest { node_type, name, nonce } = request.into_inner();
-        self.change_features(graph, (node_type, name, GroupChange::Drop, nonce), deadline).await
+        let DropFeaturesRequest { node_type, name, nonce, hidden } = request.into_inner();
+        let change = hidden.map(TableId).map_or(GroupChange::Drop, GroupChange::Abandon);
+        self.change_features(graph, (node_type, name, change, nonce), deadline).await
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {

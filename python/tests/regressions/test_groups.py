@@ -1,0 +1,136 @@
+"""Groups of features that are replaced, or are given a past, beside writers, exports and swaps."""
+
+import itertools
+import signal
+import subprocess
+
+import numpy as np
+import pandas as pd
+import pytest
+
+import shoal
+from cluster import BIN, PATIENCE, Cluster, eventually, run
+
+NAMES = (f"graph-{number}" for number in itertools.count())
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory):
+    with Cluster(tmp_path_factory.mktemp("groups"), 1) as cluster:
+        yield cluster
+
+
+def load(cluster, **options):
+    """The name of a graph whose clock is at 100, and whose node 3 was created at 50."""
+    nodes = {"id": [1, 2, 3], "ts": [0, 0, 50], "x": np.float32([[1], [2], [3]])}
+    edges, name = {"src": [1, 2], "dst": [2, 3], "ts": [10, 100]}, next(NAMES)
+    shoal.import_graph(cluster.address, nodes, edges, time="ts", name=name, **options)
+    return name
+
+
+def command(cluster, name, *arguments):
+    return [BIN / "shoal", *arguments, "--cluster", cluster.address, "--graph", name]
+
+
+def backfill(cluster, name, **table):
+    shoal.import_features(cluster.address, table, name="v", time="ts", graph=name)
+    return cluster.connect(graph=name)
+
+
+def copy_of(cluster, name, folder):
+    printed, copy = run(*command(cluster, name, "export", "--out", folder)), next(NAMES)
+    run(*command(cluster, copy, "import", *printed.split("ADDRS")[1].split()))
+    return copy
+
+
+def read(graph, ids, **options):
+    return graph.features(ids, features=["v"], **options).features["v"][:, 0].tolist()
+
+
+def test_an_overtaken_import_leaves_the_other_group_alone(cluster, tmp_path):
+    name, count = load(cluster), 400_000
+    graph, table = cluster.connect(graph=name), tmp_path / "table.parquet"
+    pd.DataFrame({"id": 1, "ts": range(-count, 0), "v": 1}).to_parquet(table)
+    options = ["--name", "v", "--time", "ts", "--table", table]
+    with subprocess.Popen(command(cluster, name, "import-features", *options)) as first:
+        while graph.snapshot().epoch == 1:
+            assert first.poll() is None
+        first.send_signal(signal.SIGSTOP)
+        try:
+            backfill(cluster, name, id=[1], ts=[1], v=[5])
+            graph.write(ids=[2], features={"v": [[9.0]]})
+        finally:
+            first.send_signal(signal.SIGCONT)
+    assert first.returncode == 1
+    assert read(cluster.connect(graph=name), [1, 2]) == [5, 9]
+
+
+@pytest.mark.parametrize("group", ["x", "v"])
+def test_rows_are_never_taken_for_another_type(cluster, group):
+    name = load(cluster, dtype="float16")
+    graph, rows = cluster.connect(graph=name), {group: np.float16([[1]])}
+    graph.add_features("v", 1, "float16")
+    writer = cluster.connect(graph=name)
+    graph.drop_features(group)
+    graph.add_features(group, 1, "float16")
+    ack = writer.write(ids=[1], features=rows, key="before")
+    graph.drop_features(group)
+    graph.add_features(group, 1, "bfloat16")
+    assert writer.write(ids=[1], features=rows, key="before") == ack
+    with pytest.raises(shoal.InvalidArgument, match="bfloat16"):
+        writer.write(ids=[1], features=rows)
+    graph.drop_features(group)
+    graph.add_features(group, 1, "float32")
+    writer.write(ids=[1], features={group: [[3.0]]})
+    assert writer.features([1], features=group).features[group].tolist() == [[3]]
+
+
+def test_an_ingest_stops_when_its_group_gets_other_columns(cluster):
+    name = load(cluster)
+    graph = cluster.connect(graph=name)
+    graph.add_features("v", columns=["a", "b"])
+    ingest = command(cluster, name, "ingest", "--name", "feed", "--group", "v=a,b")
+    line = '{"id": 1, "a": 1, "b": 2, "time": 100}\n'
+    with subprocess.Popen(ingest, stdin=subprocess.PIPE, stderr=subprocess.PIPE, text=True) as feed:
+        print(line, end="", file=feed.stdin, flush=True)
+        eventually(lambda: graph.bookmark("feed"))
+        graph.drop_features("v")
+        graph.add_features("v", columns=["b", "a"])
+        assert "added again" in feed.communicate(line, timeout=PATIENCE)[1]
+    assert read(cluster.connect(graph=name), [1]) == [0]
+
+
+def test_a_row_that_an_imported_one_supersedes_is_counted(cluster):
+    graph = backfill(cluster, load(cluster), id=[1], ts=[120], v=[2])
+    assert graph.write(ids=[1, 2], features={"v": [[7.0], [7.0]]}, row_time=110).superseded == 1
+    assert read(graph, [1, 2]) == [2, 7]
+
+
+@pytest.mark.parametrize("row_step", [1, 20])
+def test_rows_that_are_older_than_their_node_survive_an_export(cluster, tmp_path, row_step):
+    name = load(cluster, row_step=row_step)
+    graph = backfill(cluster, name, id=[3] * 5, ts=[10, 30, 42, 45, 70], v=[1, 2, 3, 4, 5])
+    for it in (graph, cluster.connect(graph=copy_of(cluster, name, tmp_path))):
+        assert read(it, [3] * 3, input_time=[50, 60, 80]) == [4 if row_step == 1 else 2, 4, 5]
+        assert it.created([3]).tolist() == [50]
+
+
+@pytest.mark.parametrize("change", ["add", "drop"])
+def test_a_swap_does_not_undo_a_change_of_groups(cluster, tmp_path, change):
+    name = load(cluster)
+    graph, early = cluster.connect(graph=name), copy_of(cluster, name, tmp_path / "early")
+    graph.add_features("v", 1) if change == "add" else graph.drop_features("x")
+    swap = [BIN / "shoal", "swap", "--cluster", cluster.address, name]
+    with pytest.raises(AssertionError, match="--force"):
+        run(*swap, early)
+    run(*swap, copy_of(cluster, name, tmp_path / "late"))
+
+
+def test_seconds_are_not_taken_for_microseconds(cluster):
+    name, time = next(NAMES), np.datetime64("2025-03-01", "us")
+    edges = {"src": [1], "dst": [2], "ts": np.array([time])}
+    shoal.import_graph(cluster.address, edges=edges, time="ts", name=name)
+    with pytest.raises(shoal.InvalidArgument, match="1970"):
+        backfill(cluster, name, id=[1], ts=[time.astype(int) // 10**6], v=[2])
+    graph = backfill(cluster, name, id=[1, 1], ts=[0, time.astype(int) + 1], v=[1, 2])
+    assert read(graph, [1], input_time=time) == [1]
