@@ -35,8 +35,10 @@ impl Status {
         if unfinished_readers > 0 || readers().any(|it| it.state != ReplicaState::Serving) {
             return Err("some readers do not serve yet".to_owned());
         }
-        // A large cluster with readers keeps its voters on few servers.
-        let is_gathered = servers.len() > 8 && readers().next().is_some();
+        // A large cluster with readers keeps its voters on few servers. So does one whose servers have
+        // given their readers up for lack of room, and take none for five minutes.
+        let awaits_readers = partitions.len() < servers.len() && held().max() <= Some(3);
+        let is_gathered = servers.len() > 8 && (readers().next().is_some() || awaits_readers);
         if !is_gathered && held().max() > held().min().map(|least| least + 1) {
             return Err(format!("servers hold {:?} replicas", held().collect::<Vec<_>>()));
         }
