@@ -1,8 +1,10 @@
-# Six independent audits
+# Seven independent audits
 
 Each was made by someone who wrote none of Shoal, from the documents and the public interface alone: the `shoal` command,
 the Python package and the gRPC call. The first wrote a recorder, a model of the graph and a checker, in [tools/audit](../tools/audit).
 Each later one reviewed and extended them. Since the fifth, the faults are caused by [the same injector](checker.md#one-injector) as those of `shoal check`.
+
+[The seventh](#the-seventh-audit) checked 612,914 answers through 593 faults, up to `b5fca72b`. None was wrong, and it found one bug, in `/ready`.
 
 The sixth checked 542,252 answers through 437 faults at `fbdaf6d`. **No answer was wrong, and no acknowledged write was lost. In the fault `squeeze`, ten reads failed at their deadline
 and two had a lag of over 5 s, which is finding 16.** That finding has since been [fixed](bug-short_of_memory_reads_fail.md). Finding 15 of the fifth audit was not seen again, but no change was aimed at it.
@@ -13,6 +15,48 @@ make audit                                                              # everyt
 ```
 
 Everything takes about twenty minutes and wants 16 free cores. It needs Linux with iproute2, util-linux and strace, and was run as root.
+
+## The seventh audit
+
+It followed format 11, feeds, the new rules for histories, relays, readers, fast repair, sealed rows and types. Its 34 runs checked 612,914 answers and 257,258 acknowledged writes through 593 faults.
+**No answer differed from what its epoch held, and no acknowledged write was lost,** except those that a restore or a forced swap gives up. Eleven runs failed. [Every run](../benchmarks/faults/audit-b5fca72b.json) is kept, with its seed, build and load.
+
+**The machine was never quiet.** It has 32 cores, and the load was between 87 and 1,235. Most folders were in memory. Main moved meanwhile, so there were four builds:
+`f426fe81` with one more commit to the client, `06b306f1`, `f674483a` with the fix below, and `b5fca72b`. Two starts with a Python package of the wrong commit were ended without a verdict.
+
+### What is new in the tool
+
+| scenario | what it adds |
+| --- | --- |
+| `readers`, `readers-time`, `readers-restores` | 9 or 12 servers with 3 or 4 partitions. Readers are cut off, paused, wiped and rolled back, also with feeds, a window and restores |
+| `repairs`, `readers-traps` | Two voters are lost for long enough that one is replaced. In the trap, the third voter and every reader lack the last write |
+| `relays` | 36 servers and 36 partitions |
+| `types` | Two types that share ids, four relations with their reverses, and two groups. Its model is from the documents, and shares nothing with the oracle |
+| `sealed` | Reads as of past times while steps are sealed, and their files are damaged and copied |
+
+### The runs that failed
+
+| runs | what failed | whose fault | what was done |
+| --- | --- | --- | --- |
+| `shoal check --servers 12 --faults 8 --seed 1` | The cluster did not heal after images were put back | The checker's. It left one server with later writes, and expected it to give them up by itself, which [the rules](../docs/restoring.md#two-histories) forbid | It now demands the stop, runs `shoal restore --keep`, and demands all the rest and a new history |
+| the same with that checker, and seeds 8211 and 8212 | Stopped servers said that they were ready | **Shoal's** | [Fixed](bug-stopped_server_says_it_is_ready.md). All three seeds then passed |
+| `shoal check`, seed 8242 | A healthy cluster had unevenly spread voters after `disk-limit` | The checker's. Readers are given up for five minutes, and voters stay three to a server | It now demands at most three there. The seed then passed |
+| `shoal check --servers 36`, seed 8231 | `crowd` could not open 21,600 sockets | The machine's limit is 20,000 | Not judged. Seed 8232 played twelve other faults |
+| the second recorder, seed 8251 | 57 right batches were answered while two of three replicas were gone | The recorder's. The logs show one being replaced within its 12 s outage, as [faults.md](../docs/faults.md#two-replicas-of-a-partition) now says | With `--replace-after 8h`, the same two faults gave no batch |
+| `readers-traps`, seed 816 | 11 answers lacked a write | The new test's. All began within 0.17 s of the acknowledgement and had a true `lag`, while clients still reached two voters | In that fault the rule begins a second later |
+| five scenarios, seed 815 | **41 limits on time were missed,** and one of those was a failed read | Not known. The load was 200 to 350 | At a load of 100, the same seed missed none. That does not cancel them |
+| `races`, seed 811 | 2,132 gRPC writes were never sent | The auditor's, who ran a copy of the tool without the protocol's file | Its other clients got nothing wrong, and seed 813 passed |
+| `stragglers`, seed 811 | One fault was left out for lack of time | The load | |
+| the probes | Three expected the old default of `--max-jump`, or no induced subgraphs. **A batch of 2²⁵ edges took over 60 s** | The three were out of date. The fourth is not explained, and the load was over 200 | The three follow the new rules. That batch took 4.5 and 6.6 s alone, and its probe passed later |
+
+While the servers are stopped for another history, the status also says to wait for an election, and to start the rival server, which is running. Its first line is right. That was not changed.
+
+### What the seventh did not check
+
+- Any change after `b5fca72b`, and limits on time on a quiet machine. All runs of `shoal check` but the last three had 3 s of slack.
+- The scenarios `swarm`, `waves-cuts`, `churn-three`, `churn-cuts`, `news`, `idle-directed`, `races-kept`, `large-directed` and `undeclared-again`. Seven probes were skipped, so no upgrade or conversion was tried.
+- Separate machines, more than 36 servers, and old rows that do not fit in memory.
+- Of [the new promises](../tools/audit/PROMISES.md#feeds-and-times): C3 to C5, H4, R4, Y7 and N1 to N3, `time_slice`, and `import_features`. Only `shoal check --typed` checked Y4 to Y6.
 
 ## The sixth audit
 

@@ -343,6 +343,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [start_hides_the_folder_that_fails](bug-start_hides_the_folder_that_fails.md) | A server that could not list a folder said that it waited for the catalog | yes |
 | [status_page_sends_token_in_the_clear](bug-status_page_sends_token_in_the_clear.md) | The status page sent its token in the clear | yes |
 | [status_takes_a_newcomer_for_a_forgotten_server](bug-status_takes_a_newcomer_for_a_forgotten_server.md) | The status spoke of old disks after a new server had failed to join | yes |
+| [stopped_server_says_it_is_ready](bug-stopped_server_says_it_is_ready.md) | A server that had stopped for another history said that it was ready | no |
 | [stored_parts_outstay_their_time](bug-stored_parts_outstay_their_time.md) | Stored parts stayed for longer than the promised 90 s | yes |
 | [straggler_of_a_restore_takes_over_a_backup](bug-straggler_of_a_restore_takes_over_a_backup.md) | One server that missed the return to a backup made the cluster discard its catalog | yes |
 | [strangers_depose_the_leader](bug-strangers_depose_the_leader.md) | Requests for /ready stopped all writes | yes |
