@@ -67,6 +67,8 @@ in the history, at the commit that its entry names.
 | [cache](cache.md) | Which rows are cached, and how they stay exact. |
 | [communities](communities.md) | Each rank takes seeds from its own host, and on request each batch from one community. |
 | [gpu](gpu.md) | Batches arrive in pinned memory, and go to a GPU on a side stream. |
+| [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
+| [separate-machines](separate-machines.md) | What 248 machines gave, and why their voters are the limit. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |
 | [slowest-trainer](slowest-trainer.md) | The oldest batch gets most of each link, and a host whose trainers are behind serves less. |
 | [ranks](ranks.md) | Each rank has the same seeds in every pass. What needs one pass on all ranks takes it from `set_epoch` or `in_step`. |

@@ -1,0 +1,33 @@
+# Whole batches take turns
+
+**The problem.** Eight servers on one core gave 35 batches a second to four trainers, and none to 160. Servers share their time among all calls, and admission was for each process, so
+every batch was late, and its work was thrown away.
+
+**The decision.** A large batch takes a *turn* from any server before its first round, and holds it to its end. A server learns how many turns to give from the batches' verdicts, as TCP learns its window.
+A process takes turns only while it knows nothing of the load, or has met a slow batch or a queue. A loader's timeout does not run while its queue moves. Priorities belong in that queue, which is now in order of arrival.
+
+**The result** is a miss at 40 times the capacity. Eight servers shared one core, with a debug build and a machine that was busy otherwise. Each trainer was a process with a loader of two batches. These are single runs.
+
+| trainers | batches/s | of what four got | each trainer's batches: least, median, most | errors |
+| --- | --- | --- | --- | --- |
+| 4, before and after | 17.4, 19.5 | | | 0 |
+| 40, for 15 s | 16.7 | 91% | 4, 6, 9 | 0 |
+| 160, for 30 s | 13.8 | **75%**, with a target of 90% | **0**, 2, 6 | **163** |
+
+An earlier run of 160 gave 82% and 23 errors, most of them in the first seconds. Those came from the look-up by which a queued loader tells a slow queue from a cluster that is down.
+What takes the rest of the core was not profiled. Each of 320 waiting batches holds two connections, and hears from both twice a second.
+
+## Options
+
+| option | why not |
+| --- | --- |
+| Servers serve the oldest call first. | Reasoned about. A batch's later rounds are younger than the first rounds of 300 others. |
+| The catalog's leader gives the turns. | Reasoned about. Reads would wait for the catalog, and one machine would see every batch. |
+| A fixed number of turns. | A server cannot know what a batch costs the other servers. |
+
+## Wrong guesses
+
+- **A batch went without a turn if no server answered within 1.25 s.** That was meant for dead servers. But when 160 trainers started at once, the servers were that slow, all went without, and kept the servers that slow:
+  1.1 and 2.0 batches a second. A loader's batch now keeps waiting. That alone, with the next change, gave the table above.
+- **Every batch that was not slow kept its process free of turns.** The lucky few then never queued: with 40 trainers, they got 16 batches where others got 2.
+- **A process's second batch waited two seconds for the first, and then ran beside it.** On cold one-core machines the first takes up to 4.5 s, and the second failed. It now waits for as long as the first gets answers.
