@@ -152,6 +152,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [ingest_has_no_patience_at_its_start](bug-ingest_has_no_patience_at_its_start.md) | An ingest had no patience at its start | yes |
 | [ingest_ignores_a_missing_time_column](bug-ingest_ignores_a_missing_time_column.md) | Rows whose column of times was missing got the clock's time | yes |
 | [ingest_ignores_column_options_on_stdin](bug-ingest_ignores_column_options_on_stdin.md) | An ingest of standard input ignored the names of its fields | yes |
+| [ingest_skips_another_relation](bug-ingest_skips_another_relation.md) | An ingest skipped equal records of another relation | no |
 | [ingest_rounds_integers_silently](input-forms.md) | An ingest of JSON rounded large integers | no |
 | [ingest_spark_parts_rewrites_times](sorted-ingest.md) | Eight sorted files of one day kept 107 of their 800 times | no |
 | [ingest_stops_before_the_bad_record](bug-ingest_stops_before_the_bad_record.md) | An ingest left out good records before a bad one | yes |

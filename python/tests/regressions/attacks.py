@@ -15,6 +15,8 @@ from cluster import PATIENCE
 from servers import command
 
 RIGHTS = ("read", "write", "admin", "server")
+# The table of a plain graph's features.
+ROWS = 1
 # The kinds of `Reply` in the read protocol.
 MAP, DONE, UNAUTHORIZED = 1, 4, 5
 

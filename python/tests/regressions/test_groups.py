@@ -134,3 +134,15 @@ def test_seconds_are_not_taken_for_microseconds(cluster):
         backfill(cluster, name, id=[1], ts=[time.astype(int) // 10**6], v=[2])
     graph = backfill(cluster, name, id=[1, 1], ts=[0, time.astype(int) + 1], v=[1, 2])
     assert read(graph, [1], input_time=time) == [1]
+
+
+def test_an_ingests_name_does_not_cover_the_same_records_of_another_relation(servers: Any) -> None:
+    cluster, edge = servers(1).up(), {"src": [1], "dst": [1]}
+    shoal.import_graph(cluster.address, edges={("u", it, "i"): edge for it in ("views", "buys")})
+
+    def ingest(relation: str) -> Any:
+        options = ["--name", "feed", "--edge-type", f"u,{relation},i"]
+        return cluster.command("ingest", *options, input='{"src": 1, "dst": 1}\n')
+
+    assert ingest("views").returncode == ingest("views").returncode == 0
+    assert "differ from those already ingested" in ingest("buys").stderr

@@ -26,6 +26,12 @@ def pin_and_unpin(graph, _):
     graph.unpin(name)
 
 
+def add_and_drop_features(graph, _):
+    name = f"group_{next(NUMBERS)}"
+    graph.add_features(name, dim=1)
+    graph.drop_features(name)
+
+
 # Every call that asks a server, given a graph and one of its nodes.
 CALLS = {
     "sample": lambda graph, node: graph.sample([node], [2, 2]),
@@ -45,6 +51,8 @@ CALLS = {
     "num_edges": lambda graph, _: graph.num_edges,
     "pins": lambda graph, _: graph.pins,
     "unpin": pin_and_unpin,
+    "drop_features": add_and_drop_features,
+    "feature_names": lambda graph, _: graph.feature_names,
     "set_feeds": lambda graph, _: graph.set_feeds([]),
 }
 CALLS_OF_STRING_IDS = {
@@ -55,7 +63,9 @@ CALLS_OF_STRING_IDS = {
 
 def test_no_call_is_left_out():
     public = {name for name in dir(shoal.Graph) if not name.startswith("_")}
-    assert public <= {*CALLS, *CALLS_OF_STRING_IDS, "history", "local_partitions"}
+    ask_nobody = {"history", "local_partitions", "node_types", "edge_types", "dim", "dtype"}
+    ask_nobody |= {"edge_dim", "edge_attr_names", "window"}
+    assert public <= {*CALLS, *CALLS_OF_STRING_IDS, "add_features", *ask_nobody}
 
 
 def load(cluster):

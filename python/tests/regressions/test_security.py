@@ -24,6 +24,7 @@ import shoal
 from attacks import (
     DONE,
     RIGHTS,
+    ROWS,
     UNAUTHORIZED,
     Keys,
     Reader,
@@ -434,9 +435,9 @@ def test_a_small_read_cannot_ask_for_the_same_changes_again_and_again(locked, ke
     epoch = cluster.connect().write(ids=np.arange(260_000), x=np.zeros((260_000, 2), "f4")).epoch
     trainer(cluster, keys).snapshot(epoch).sample([1], [1])
     reader = Reader(cluster.address, keys).map()
-    reader.send(reader.read([(0, 0)], [(0, 1)], epoch))
+    reader.send(reader.read([(0, 0)], [(0, ROWS, 1)], epoch))
     assert kind_of(reader.last_reply()) == DONE
-    reader.send(reader.read([(0, 0)] * 500, [(0, 1)], epoch))
+    reader.send(reader.read([(0, 0)] * 500, [(0, ROWS, 1)], epoch))
     assert reader.reply() == b""
 
 
@@ -486,7 +487,9 @@ ROUTES = {
     **dict.fromkeys(["Graph/Withdraw", "Graph/Pin", "Graph/Unpin"], ("write", SMALL)),
     **dict.fromkeys(["Graph/ReadBookmark", "Graph/ListBookmarks"], ("write", SMALL)),
     **dict.fromkeys(["Graph/NoteRefusal", "Graph/Backlog"], ("write", SMALL)),
-    "Graph/SetFeeds": ("write", 64 << 10),
+    **dict.fromkeys(["Graph/SetFeeds", "Graph/AddFeatures"], ("write", 64 << 10)),
+    "Graph/ShowFeatures": ("write", SMALL),
+    "Graph/DropFeatures": ("admin", SMALL),
     "Graph/Write": ("write", 256 * MIB),
     **dict.fromkeys(["Graph/MoveClock", "Admin/Change", "Admin/Upgrade"], ("admin", SMALL)),
     **dict.fromkeys(["Admin/DropGraph", "Admin/SwapGraphs"], ("admin", SMALL)),
@@ -571,7 +574,7 @@ def test_a_trainer_and_a_writer_never_fail_under_all_attacks_at_once(locked, key
 
     def read_again_and_again(address, _):
         reader = Reader(address, keys).map()
-        reader.send(reader.read([(0, 0)] * 4096, [(0, 1)]))
+        reader.send(reader.read([(0, 0)] * 4096, [(0, ROWS, 1)]))
         reader.last_reply()
 
     def call(method, right, message, count):

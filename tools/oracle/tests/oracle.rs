@@ -7,8 +7,9 @@ use shoal_workload::{Graph, Shape, Spec, Stream, WriteMix};
 
 #[test]
 fn the_draw_gives_the_documented_vectors() {
-    let table =
-        include_str!("../../../docs/draw.md").lines().filter(|line| line.starts_with("| ")).skip(2);
+    let is_row = |line: &&str| line.starts_with("| ");
+    let page = include_str!("../../../docs/draw.md").lines();
+    let table = page.skip_while(|line| !is_row(line)).take_while(is_row).skip(2);
     let (mut drawn, mut checked) = (Vec::new(), 0);
     for line in table {
         let numbers: Vec<u64> =

@@ -203,7 +203,7 @@ pub fn run(args: Args) -> Result<()> {
     let start =
         files.as_ref().map_or(Start { records: after, digest: None, latest: None }, Files::start);
 
-    let schema = target.clone();
+    let (schema, salt) = (target.clone(), target.salt());
     let rules =
         Rules { timed: schema.timed, create_missing, clock: None, most_records: usize::MAX };
     let (records, arrivals) = sync_channel(AHEAD_BYTES.div_ceil(schema.row_bytes() + 64));
@@ -215,7 +215,7 @@ pub fn run(args: Args) -> Result<()> {
             Some(files) => files.read(each),
         }
     });
-    let mut backlog = Backlog::new(arrivals, start, ingest.registrar.clone());
+    let mut backlog = Backlog::new(arrivals, start, ingest.registrar.clone(), salt);
     let written = ingest.write_all(&mut backlog, &target, (before, saved), order.as_deref(), rules);
     // If reading the input failed, report that error rather than its consequences.
     if written.is_ok() || reader.is_finished() {

@@ -53,8 +53,8 @@ impl Progress {
         }
     }
 
-    fn add(&mut self, record: &Record) {
-        (self.records, self.digest) = (self.records + 1, record.chain(self.digest));
+    fn add(&mut self, record: &Record, salt: u64) {
+        (self.records, self.digest) = (self.records + 1, record.chain(self.digest ^ salt));
     }
 }
 
@@ -83,6 +83,8 @@ pub struct Backlog {
     held: VecDeque<Record>,
     /// Set if the graph has string ids.
     registrar: Option<Arc<Registrar>>,
+    /// Sets the digest apart from that of the same records in other tables.
+    salt: u64,
     /// The progress just before the first of these records.
     passed: Progress,
     /// Whether the digest in `passed` can be compared with the bookmark's. It cannot at
@@ -98,10 +100,11 @@ impl Backlog {
         arrivals: Receiver<Record>,
         Start { records, digest, latest }: Start,
         registrar: Option<Arc<Registrar>>,
+        salt: u64,
     ) -> Self {
         let passed = Progress { records, digest: digest.unwrap_or(0), ..Progress::default() };
         let (held, is_checked) = (VecDeque::new(), records == 0 || digest.is_some());
-        Self { arrivals, held, registrar, passed, is_checked, latest }
+        Self { arrivals, held, registrar, salt, passed, is_checked, latest }
     }
 
     /// Waits until the next record is held, unless the input has ended. If it has stand-ins, they are
@@ -135,7 +138,7 @@ impl Backlog {
             let short =
                 || format!("the input ends before the {count} records that are in the graph");
             let record = self.held.pop_front().with_context(short)?;
-            self.passed.add(&record);
+            self.passed.add(&record, self.salt);
             self.latest = self.latest.max(record.time());
         }
         ensure!(!self.is_checked || self.passed.digest == written.digest, differs(count));
@@ -162,7 +165,7 @@ impl Backlog {
                 break;
             }
             batch.push(record);
-            progress.add(record);
+            progress.add(record, self.salt);
         }
         Ok(Some((batch, progress)))
     }

@@ -43,6 +43,15 @@ impl Deref for Target {
 }
 
 impl Target {
+    /// A hash of the names of these tables. It is 0 for the first group of a graph without types.
+    pub fn salt(&self) -> u64 {
+        let types = self.node_type.iter().chain(self.edge_type.iter().flatten());
+        let groups = self.schema.node_type().groups.iter().map(|group| &group.name);
+        let names = types.chain(groups.filter(|name| *name != Group::DEFAULT));
+        let names = names.filter(|name| !name.is_empty());
+        names.fold(0, |salt, name| xxhash_rust::xxh3::xxh3_64_with_seed(name.as_bytes(), salt))
+    }
+
     /// The tables of the `graph` that the user's options mean.
     pub fn new(graph: &Schema, args: &Args, columns: &Columns) -> Result<Self> {
         let is_plain = !graph.is_typed();

@@ -126,7 +126,7 @@ fn check_rows(any: &View, schema: &Schema, written: &Written) {
         view.created(&nodes, &mut created).unwrap();
         for (node, created) in nodes.into_iter().zip(created) {
             for time in created.max(view.horizon())..=view.clock() {
-                let is_first = |at| at == created && group.added.is_none();
+                let is_first = |at| at == created;
                 let rows = written.get(&(group.table, node)).into_iter().flatten();
                 let mut shown =
                     rows.filter(|&&(at, _)| at <= time - time.rem_euclid(STEP) || is_first(at));
