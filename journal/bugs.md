@@ -113,6 +113,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [going_back_two_renewals_drops_writes](bug-going_back_two_renewals_drops_writes.md) | Going back to the graph of two renewals ago lost writes | yes |
 | [greatest_index_in_a_snapshot_stops_a_member](bug-greatest_index_in_a_snapshot_stops_a_member.md) | A snapshot that ended at the greatest index made a starting member panic | yes |
 | [greetings_keep_the_catalog_down](bug-greetings_keep_the_catalog_down.md) | Greetings kept a large cluster from electing a leader | yes |
+| [hanging_save_holds_up_other_replicas](bug-hanging_save_holds_up_other_replicas.md) | One small save that hung held up those of other replicas | no |
 | [header_only_csv_fails_an_import](bug-header_only_csv_fails_an_import.md) | A file with only a header failed an import | yes |
 | [headerless_csv_loses_its_first_edge](input-forms.md) | A CSV file without a header lost its first edge | no |
 | [healthy_while_images_have_forgotten_servers](bug-healthy_while_images_have_forgotten_servers.md) | The status was healthy while half of the members waited with later writes | yes |

@@ -3,6 +3,7 @@
 import itertools
 import signal
 import subprocess
+from typing import Any
 
 import numpy as np
 import pandas as pd

@@ -39,7 +39,8 @@ impl Wakers {
 impl Replicas {
     pub(super) fn start_saving(self: &Arc<Self>, tasks: &mut JoinSet<()>) {
         tasks.spawn(self.clone().propose_saves());
-        for lane in [Lane::Small, Lane::Checkpoints, Lane::Work] {
+        tasks.spawn(self.clone().take_small_steps());
+        for lane in [Lane::Checkpoints, Lane::Work] {
             tasks.spawn(self.clone().take_steps(lane));
         }
         tasks.spawn(self.clone().reclaim());

@@ -3,10 +3,13 @@
 //! All replicas of a partition get an order at the same moment. They take turns at large work, so that a client
 //! which finds one of them slow can ask another that is idle.
 
+use std::collections::{BTreeSet, VecDeque};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::{StreamExt, stream};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use shoal_graph::{NextStep, Replica, StoreError};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -48,25 +51,60 @@ impl Lane {
             _ => Self::Work,
         }
     }
+
+    /// A replica's next step, if it is for this lane.
+    fn due(self, slot: &Slot) -> Option<NextStep> {
+        slot.compactable()?.next_step().filter(|&step| Self::of(step) == self)
+    }
 }
 
 impl Replicas {
+    /// Takes the steps of a lane that has one at a time.
     pub(super) async fn take_steps(self: Arc<Self>, lane: Lane) {
-        let at_once = if lane == Lane::Small { SMALL_JOBS } else { 1 };
-        let (news, this) = (&self.wakers.lanes[lane as usize], &self);
         loop {
-            sleep(REST).await;
-            let turns = self.slots().into_iter().filter_map(|slot| slot.saving.lock().turn);
-            let until =
-                turns.filter(|_| lane == Lane::Work).fold(Instant::now() + TICK, Instant::min);
-            let _ = timeout_at(until, news.notified()).await;
-            let visit = |slot: Arc<Slot>| async move { this.visit(&slot, lane).await };
-            stream::iter(self.slots()).for_each_concurrent(at_once, visit).await;
+            self.await_news(lane).await;
+            for slot in self.slots() {
+                self.visit(&slot, lane).await;
+            }
         }
     }
 
+    /// Takes small steps as they become due, so that one which hangs holds up no other replica.
+    pub(super) async fn take_small_steps(self: Arc<Self>) {
+        let (mut waiting, mut running) = (VecDeque::<Arc<Slot>>::new(), FuturesUnordered::new());
+        let (mut begun, this) = (BTreeSet::new(), &self);
+        let mut news = pin!(self.await_news(Lane::Small));
+        loop {
+            while running.len() < SMALL_JOBS
+                && let Some(slot) = waiting.pop_front()
+            {
+                running.push(async move {
+                    this.visit(&slot, Lane::Small).await;
+                    slot.partition
+                });
+            }
+            tokio::select! {
+                biased;
+                Some(partition) = running.next() => drop(begun.remove(&partition)),
+                () = &mut news => {
+                    let due = self.slots().into_iter().filter(|it| Lane::Small.due(it).is_some());
+                    waiting.extend(due.filter(|slot| begun.insert(slot.partition)));
+                    news.set(self.await_news(Lane::Small));
+                }
+            }
+        }
+    }
+
+    /// Waits until a replica may have a step for this lane.
+    async fn await_news(&self, lane: Lane) {
+        sleep(REST).await;
+        let turns = self.slots().into_iter().filter_map(|slot| slot.saving.lock().turn);
+        let until = turns.filter(|_| lane == Lane::Work).fold(Instant::now() + TICK, Instant::min);
+        let _ = timeout_at(until, self.wakers.lanes[lane as usize].notified()).await;
+    }
+
     async fn visit(&self, slot: &Slot, lane: Lane) {
-        let due = || slot.compactable()?.next_step().filter(|&step| Lane::of(step) == lane);
+        let due = || lane.due(slot);
         let place = match (lane, due()) {
             (Lane::Small, None) => return,
             (Lane::Small, Some(_)) => Some(self.budget.small_checkpoints.place().await),
