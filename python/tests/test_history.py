@@ -173,6 +173,9 @@ def test_a_server_that_was_not_put_back_cannot_undo_the_writes_since(
         kill(cluster, *range(4))
     for server in cluster.servers[0 if with_an_election else 4 :]:
         start(server)
+    # The command fails until one of the servers listens.
+    status = [BIN / "shoal", "status", "--cluster", cluster.address, "--json"]
+    eventually(lambda: subprocess.run(status, capture_output=True).returncode == 0)
     eventually(lambda: "restore --keep" in " ".join(cluster.status()["problems"]))
     with pytest.raises(shoal.Error):
         new.write(ids=IDS, x=rows(9), timeout=1)
