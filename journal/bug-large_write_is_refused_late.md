@@ -51,4 +51,4 @@ A gateway had also begun to refuse an unread write for good by its counts alone,
 **Since then.** [A write has one reservation](write-overload.md), and a full gateway asks four others about their room. So a write is looked up by one gateway, and the header `shoal-new-nodes` is gone.
 On a machine with a load of about 100, ten of twelve refusals in the first script took 1.6 to 2.0 s, and the others 5.8 and 7.9 s. Those of the second took 1.1 to 3.2 s, against its limit of 3. Both still say `BUG`.
 
-The second script then said `ok` in a run of CI. An expected failure that comes and goes with the machine's load cannot be kept, so it was removed, and the first stands for the bug (`git log --diff-filter=D` finds it).
+The second script then said `ok` in one run of CI. Whether these two meet their limit depends on the machine's load, so a pass of either does not fail CI, as that of any other open bug does.

@@ -18,3 +18,13 @@ They landed together, so only their sum was timed.
 | Each long test is followed by a short one (`python/tests/pool.py`). | A worker of xdist holds its next test too, so two long ones in a row would wait for each other. |
 | A test that waits for a condition asks less often as time passes. | Many conditions start `shoal status`, and did so up to 50 times a second. |
 | A script of a known bug fails CI if it passes or has no verdict. | A crash used to count as the expected failure. |
+
+## The result
+
+From a clean clone on 32 cores, with some other work beside it, the builds took 481 s and the tests 444 s, before the last fault run. That was 325 minutes of CPU, so two cores would need far more than 90. It was not run on two.
+
+## Tests whose load changed with the product
+
+- `a_second_graph_whose_nodes_do_not_fit…` imports 3.6 million nodes and not 2.4, since 2.4 million now fit in its 256 MiB.
+- Two tests in `test_row_versions.py` give each version a time of its own. With shared times they are sealed, and fit.
+- `test_the_strings_of_dropped_nodes_take_little_disk` also waits for the save that releases freed slots. Its limit is the same.

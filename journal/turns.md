@@ -31,3 +31,5 @@ What takes the rest of the core was not profiled. Each of 320 waiting batches ho
   1.1 and 2.0 batches a second. A loader's batch now keeps waiting. That alone, with the next change, gave the table above.
 - **Every batch that was not slow kept its process free of turns.** The lucky few then never queued: with 40 trainers, they got 16 batches where others got 2.
 - **A process's second batch waited two seconds for the first, and then ran beside it.** On cold one-core machines the first takes up to 4.5 s, and the second failed. It now waits for as long as the first gets answers.
+
+From `d8250fa9` on, the benchmark's trainers have a loader's timeout. So its failed reads are not comparable with earlier builds', in which time in a queue counted. Its waits are.

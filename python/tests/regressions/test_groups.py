@@ -147,3 +147,8 @@ def test_an_ingests_name_does_not_cover_the_same_records_of_another_relation(ser
 
     assert ingest("views").returncode == ingest("views").returncode == 0
     assert "differ from those already ingested" in ingest("buys").stderr
+
+    (file := cluster.folder / "edges.csv").write_text("src,dst\n1,1\n")
+    from_file = ["ingest", "--name", "files", "--edges", file, "--edge-type"]
+    assert cluster.command(*from_file, "u,views,i").returncode == 0
+    assert cluster.command(*from_file, "u,buys,i").returncode == 1

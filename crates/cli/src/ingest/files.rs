@@ -150,9 +150,9 @@ fn take_digests(source: &Tables, schema: &Target, groups: &mut [Placed]) -> bool
             gone.entry((piece.records, piece.digest)).or_default().push(piece.clone());
             continue;
         }
-        let (mut records, mut digest) = (0, 0);
+        let (mut records, mut digest, salt) = (0, 0, schema.salt());
         let read = read_piece(source, from, schema, |record| {
-            (records, digest) = (records + 1, record.chain(digest));
+            (records, digest) = (records + 1, record.chain(digest ^ salt));
             let mut equal = gone.get(&(records, Some(digest))).into_iter().flatten();
             has_returned |=
                 from.saved.is_none() && equal.any(|it| schema.timed.is_some() || it.may_be(piece));

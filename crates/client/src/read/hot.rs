@@ -6,9 +6,11 @@
 //! journal/hot-rows.md has the measurements.
 
 use shoal_memory::fetch_ahead;
+use shoal_protocol::Error;
 use shoal_types::{Handle, Schema, Time};
 
 use super::pieces::Pieces;
+use crate::options::Deadline;
 
 /// In a request with no more rows than this, all are hot.
 const FEW_ROWS: usize = 8192;
@@ -104,7 +106,8 @@ impl Sieve {
         (pieces, times): (&mut Pieces, &mut [Vec<Time>]),
         hot: &mut Hot,
         partition: usize,
-    ) {
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
         let (nodes, places) = (&mut pieces.nodes[partition], &mut pieces.places[partition]);
         let (times, len) = (&mut times[partition], nodes.len());
         // The counters stay within the core's own cache.
@@ -115,6 +118,7 @@ impl Sieve {
         counts.clear();
         counts.resize(1 << bits, 0);
         for (at, &node) in nodes.iter().enumerate() {
+            deadline.check_at(at)?;
             fetch_ahead(nodes, at);
             counts[counter(node)] = counts[counter(node)].saturating_add(1);
         }
@@ -122,6 +126,7 @@ impl Sieve {
         let mut block = [(Handle(0), 0, 0); 256];
         let mut kept = 0;
         for first in (0..len).step_by(block.len()) {
+            deadline.check_at(first)?;
             let mut taken = 0;
             for at in first..len.min(first + block.len()) {
                 let row = (nodes[at], places[at], times[at]);
@@ -136,6 +141,7 @@ impl Sieve {
         nodes.truncate(kept);
         places.truncate(kept);
         times.truncate(kept);
+        Ok(())
     }
 }
 
@@ -153,7 +159,11 @@ mod tests {
         let (mut times, mut hot) = (vec![all().map(|row| row.2).collect()], Hot::default());
         hot.reset(1);
         let rule = Spread { step: None, steps: 15 }.rule(20_000, 800);
-        Sieve::default().take_hot(rule, (&mut pieces, &mut times), &mut hot, 0);
+        let call = crate::Call { timeout: Some(std::time::Duration::MAX), interrupted: None };
+        let deadline = &Deadline::new(&call, &crate::Options::default());
+        let taken =
+            Sieve::default().take_hot(rule, (&mut pieces, &mut times), &mut hot, 0, deadline);
+        assert!(taken.is_ok());
 
         let rows = |nodes: &[Handle], places: &[u32], times: &[Time]| {
             Vec::from_iter((0..nodes.len()).map(|at| (nodes[at], places[at], times[at])))

@@ -82,8 +82,7 @@ impl PastRows {
         let rule = spread.rule(pieces.count(remote), cache.map_or(0, VersionCache::rows));
         hot.reset(pieces.nodes.len());
         for partition in remote.iter().map(|partition| partition.index()) {
-            session.deadline.check()?;
-            sieve.take_hot(rule, (pieces, times), hot, partition);
+            sieve.take_hot(rule, (pieces, times), hot, partition, &session.deadline)?;
         }
         if let Some(step) = spread.naming_step() {
             starts.resize_with(hot.times.len(), Vec::new);

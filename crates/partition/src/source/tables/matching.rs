@@ -58,7 +58,7 @@ impl<'a> Role<'a> {
             return Ok(if has(self.whole) && !has_own { vec![self.whole.into()] } else { own });
         }
         // The numbers of a single column have no names, so a list of others gives their order.
-        if own.len() == 1 && expanded(given) == given {
+        if own.len() == 1 && graph.dim() > 1 && expanded(given) == given {
             return Ok(given.to_vec());
         }
         let given = expanded(given);
