@@ -101,6 +101,11 @@ impl Server {
 }
 
 impl Layout {
+    /// Whether the cluster uses this format version, or a later one.
+    pub fn uses(&self, format: u8) -> bool {
+        self.format >= Some(format)
+    }
+
     /// The random tag of the latest term of leadership.
     pub fn leader(&self) -> u64 {
         self.leaders.last().map_or(0, |&(_, leader)| leader)

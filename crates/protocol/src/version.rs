@@ -8,8 +8,8 @@
 //! variant does, as does a field that changes what the catalog decides or what a replica stores:
 //!
 //! 1. Raise `newest` in [`SUPPORTED`].
-//! 2. Send, propose or write the new thing only when the catalog's version is at least the new one, and
-//!    send it to a client only if its greeting has that version too.
+//! 2. Send, propose or write the new thing only when `Layout::uses` the new version, and send it to a
+//!    client only if its request asks for it.
 //!
 //! A later release may raise `oldest`, and delete what only older versions need.
 
@@ -19,7 +19,7 @@ use std::sync::LazyLock;
 use serde::{Deserialize, Serialize};
 
 /// What this release supports. Data folders of the versions 8 to 10 are converted as a server starts.
-const SUPPORTED: Versions = Versions { oldest: 11, newest: 11 };
+const SUPPORTED: Versions = Versions { oldest: 11, newest: 12 };
 
 // Posing tests an upgrade without a second build, and gains nothing that could be measured. It is
 // off because the program then claims formats that it may not know. Set it only in tests. See
