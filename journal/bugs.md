@@ -7,7 +7,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [edge_before_first_row](bug-edge_before_first_row.md) | An edge to a node whose first row is ahead of the clock shows that row too early | no |
 | [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
 | [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | yes |
 
@@ -70,6 +69,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [durations_lose_their_unit](bug-durations_lose_their_unit.md) | Times that were durations lost their unit | yes |
 | [edge_attributes_of_other_edges](bug-edge_attributes_of_other_edges.md) | A `Data` whose edges had been sorted gave each edge the attributes of another | yes |
 | [edge_attributes_without_edge_index](bug-edge_attributes_without_edge_index.md) | A `Data` that was sorted and lost its `edge_index` gave each edge the attributes of another | yes |
+| [edge_before_first_row](bug-edge_before_first_row.md) | An edge to a node whose first row is ahead of the clock showed that row too early | no |
 | [edges_of_an_export_are_refused_after_its_nodes](bug-edges_of_an_export_are_refused_after_its_nodes.md) | An export's edges were refused with `--create-missing`, even after its nodes | yes |
 | [edited_export_in_an_older_empty_graph_is_not_guarded](bug-edited_export_in_an_older_empty_graph_is_not_guarded.md) | An edited export was not guarded in an empty graph that was older than the export | yes |
 | [empty_import_takes_a_full_graph_for_its_own](bug-empty_import_takes_a_full_graph_for_its_own.md) | An empty import took the graph of another export for its own | yes |

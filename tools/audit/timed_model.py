@@ -177,10 +177,13 @@ class TimedModel:
             times = accumulate([min(first, self.clock), *rest], max)
             self.rows[node] = [(t, row) for t, (_, row) in zip(times, self.rows[node], strict=True)]
 
-    def x(self, ids, times=None, dtype=None):
-        found = []
+    def x(self, ids, times=None, dtype=None, seeds=NEVER):
+        """The rows' digest. Each node after the `seeds` has zeros until its first row."""
+        found, zeros = [], [(0, bytes(self.spec.dim * 4))]
         for at, node in enumerate(ids):
-            versions = self.rows.get(node) or [(0, bytes(self.spec.dim * 4))]
+            versions = self.rows.get(node) or zeros
+            if times and at >= seeds and times[at] < versions[0][0]:
+                versions = zeros
             start = times[at] // self.spec.step * self.spec.step if times else NEVER
             found.append(versions[max(bisect_right(versions, start, key=TIME) - 1, 0)][1])
         x = np.frombuffer(b"".join(found), np.float32)
@@ -217,5 +220,6 @@ class TimedModel:
         arrays = n_id, columns[:2], roots, columns[2], attributes(columns[3]), columns[3]
         want = {name: digest(array) for name, array in zip(FIELDS, arrays, strict=True)}
         n_id, times = n_id.tolist(), times and [times[root] for root in roots]
-        want.update(x=self.x(n_id, times, options.get("dtype")), nodes=nodes, edges=edges)
+        x = self.x(n_id, times, options.get("dtype"), len(seeds))
+        want.update(x=x, nodes=nodes, edges=edges)
         return {**want, "batch": want["batch"] if apart else None}, n_id

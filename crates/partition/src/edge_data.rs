@@ -49,7 +49,8 @@ impl Summary {
             if !Timed::is_valid(time) {
                 return Err(Error::input(run.place.after(at), "the time is missing", "Give one"));
             }
-            let mut ranks = ends.iter().map(|ranks| ranks[at]);
+            // An export, which has `known_at`, may hold an edge that a slow feed wrote before its node's first row.
+            let mut ranks = ends.iter().map(|ranks| ranks[at]).filter(|_| !columns.known_at);
             if let Some(rank) = ranks.find(|&rank| known[at] < nodes.first_time(rank)) {
                 let node = input.format_node(nodes.type_of(rank), nodes.ids[rank as usize]);
                 let [time, first] =

@@ -116,8 +116,10 @@ pub struct PerNode {
     pub window: Option<i64>,
     /// A draw takes the latest entries, and not a uniform sample.
     pub last: bool,
+    /// A node that was created after its time has a row of zeros, and not its first row.
+    pub zeros_before_creation: bool,
 }
-shoal_wire::message! { PerNode { 1: seeds, 2: times, 3: window, 4: last } }
+shoal_wire::message! { PerNode { 1: seeds, 2: times, 3: window, 4: last, 5: zeros_before_creation } }
 
 /// What a call asks for each node, and so what the body of a chunk is.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

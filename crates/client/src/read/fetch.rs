@@ -22,6 +22,7 @@ use super::past_rows::PastRows;
 use super::pieces::Pieces;
 use super::session::{Session, Stop};
 use super::task::{Chunk, Task};
+use crate::batch::TimeRules;
 use crate::buffer::{Buffer, Pool, Writers};
 use crate::process::lock;
 
@@ -75,7 +76,8 @@ impl Fetcher {
         })
     }
 
-    /// The ids of `nodes`, and the row of each as of the time that `time_at` gives for its place.
+    /// The ids of `nodes`, and the row of each as of the time that `time_at` gives for its place. A node that
+    /// did not exist by then has zeros.
     pub fn fetch_as_of(
         &mut self,
         session: &mut Session,
@@ -91,13 +93,30 @@ impl Fetcher {
             let cache = if remote.is_empty() { None } else { open() };
             pieces.fill_beside(&mut past.times, time_at, &session.deadline)?;
             past.reduce(session, pieces, remote, cache.as_deref(), (ids, x))?;
-            filling.ask_servers(Some(&past.times))?;
+            filling.ask_servers(Some((&past.times, TimeRules::default())))?;
             Ok(past.complete(
                 cache.as_deref(),
                 filling.ids,
                 filling.x,
                 &filling.session.deadline,
             )?)
+        })
+    }
+
+    /// The first rows of `nodes`, each of which was created just after the time that `time_at` gives for its place.
+    pub fn fetch_first(
+        &mut self,
+        session: &mut Session,
+        nodes: &[Handle],
+        time_at: impl Fn(usize) -> Time,
+    ) -> Result<Fetched, Stop> {
+        let Self { pieces, past, .. } = self;
+        Filling::run(session, &self.buffers, pieces, nodes, true, |filling| {
+            filling.pieces.fill_beside(&mut past.times, time_at, &filling.session.deadline)?;
+            filling.ask_servers(Some((
+                &past.times,
+                TimeRules { just_before: true, ..TimeRules::default() },
+            )))
         })
     }
 }
@@ -190,10 +209,12 @@ impl Filling<'_, '_> {
     }
 
     /// Fills in all that is still missing. The servers on this host write their rows in place.
-    fn ask_servers(&mut self, times: Option<&[Vec<Time>]>) -> Result<(), Stop> {
+    fn ask_servers(&mut self, as_of: Option<(&[Vec<Time>], TimeRules)>) -> Result<(), Stop> {
+        let (times, time_rules) = (as_of.map(|it| it.0), as_of.unwrap_or_default().1);
         let Pieces { nodes, places } = &*self.pieces;
         let in_place = self.file.map(|file| (file, &places[..]));
-        let task = Task { confirm: true, times, in_place, ..Task::new(self.work, nodes) };
+        let task =
+            Task { confirm: true, times, time_rules, in_place, ..Task::new(self.work, nodes) };
         self.session.round(task, &mut |chunk| {
             let places = &places[chunk.partition.index()][chunk.nodes.clone()];
             scatter(&chunk, places, self.row_bytes, self.ids, self.x)

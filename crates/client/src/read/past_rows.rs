@@ -5,8 +5,8 @@
 //! version starts. Each version is then taken from the cache or fetched once, and copied to its other *places*,
 //! which are the positions in the batch that want it. Other rows seldom repeat, and are simply fetched.
 //!
-//! If the times lie in one or two steps of `--row-step`, the step names the version, and nobody is asked. None
-//! of this is needed for a server on this host, which writes every row in place.
+//! If the times lie in one or two steps of `--row-step`, the step names the version, and the owners are asked only
+//! when each node was created. None of this is needed for a server on this host, which writes every row in place.
 
 use std::collections::hash_map::Entry;
 
@@ -38,9 +38,9 @@ pub struct PastRows {
     /// The hot rows of the remote partitions, and when their versions start.
     hot: Hot,
     starts: Vec<Vec<Time>>,
-    /// One partition's distinct versions, and where each is in `distinct`.
+    /// Each partition's distinct versions, and where those of one are among them.
     seen: HashMap<Version, u32>,
-    distinct: Vec<Distinct>,
+    distinct: Vec<Vec<Distinct>>,
     /// The rows that were fetched, and that may be cached.
     fetched: Vec<Distinct>,
     /// Pairs of positions in the batch that get the same row: a later one, and the first.
@@ -50,15 +50,13 @@ pub struct PastRows {
 #[derive(Clone, Copy)]
 struct Distinct {
     version: Version,
-    /// A time and a place at which it is wanted, and how many places want it.
+    /// The earliest time and the first place at which it is wanted, and how many places want it.
     time: Time,
     place: u32,
     uses: u32,
 }
 
-/// Stands for the start of a node's first row, when that row is read as of a time before the node was
-/// created. That can happen to a seed node of a `LinkNeighborLoader`. The real start would not identify
-/// the row, since the second version may start at the same time as the first.
+/// Stands for the start of the zeros that a node has before it is created.
 const BEFORE_CREATION: Time = Time::MAX;
 
 impl PastRows {
@@ -72,7 +70,7 @@ impl PastRows {
         cache: Option<&VersionCache>,
         (ids, x): (&mut [i64], &Matrix),
     ) -> Result<(), Stop> {
-        let Self { times, clock, sieve, hot, starts, seen, distinct, fetched, repeats } = self;
+        let Self { times, sieve, hot, fetched, repeats, .. } = self;
         fetched.clear();
         repeats.clear();
         if remote.is_empty() {
@@ -84,38 +82,14 @@ impl PastRows {
         for partition in remote.iter().map(|partition| partition.index()) {
             sieve.take_hot(rule, (pieces, times), hot, partition, &session.deadline)?;
         }
-        if let Some(step) = spread.naming_step() {
-            starts.resize_with(hot.times.len(), Vec::new);
-            for (starts, times) in starts.iter_mut().zip(&hot.times) {
-                starts.clear();
-                starts.extend(times.iter().map(|time| time.saturating_sub(time.rem_euclid(step))));
-            }
-        } else {
-            row_starts(session, Task::new(Work::RowStarts, &hot.nodes), &hot.times, starts)?;
+        if !spread.naming_step().map_or(Ok(false), |step| self.group_by_step(session, step))? {
+            let Self { hot, starts, .. } = self;
+            row_starts(session, Task::new(Work::RowStarts, &hot.nodes), Some(&hot.times), starts)?;
+            self.group(&session.deadline)?;
         }
 
-        for partition in remote.iter().map(|partition| partition.index()) {
-            seen.clear();
-            distinct.clear();
-            for (at, (&node, &start)) in
-                hot.nodes[partition].iter().zip(&starts[partition]).enumerate()
-            {
-                session.deadline.check_at(at)?;
-                let (time, place) = (hot.times[partition][at], hot.places[partition][at]);
-                let version =
-                    Version { node, start: if start > time { BEFORE_CREATION } else { start } };
-                match seen.entry(version) {
-                    Entry::Occupied(first) => {
-                        let first = &mut distinct[*first.get() as usize];
-                        first.uses += 1;
-                        repeats.push((place, first.place));
-                    }
-                    Entry::Vacant(entry) => {
-                        entry.insert(distinct.len() as u32);
-                        distinct.push(Distinct { version, time, place, uses: 1 });
-                    }
-                }
-            }
+        let Self { times, clock, distinct, fetched, .. } = self;
+        for (partition, distinct) in distinct.iter().enumerate() {
             let (places, times) = (&mut pieces.places[partition], &mut times[partition]);
             for (at, &row) in distinct.iter().enumerate() {
                 session.deadline.check_at(at)?;
@@ -139,6 +113,58 @@ impl PastRows {
         // A read of the cache that raced with a write to it counts as a miss, but may have left bytes
         // on their way to `x`. Flush them now, so that they cannot overwrite the right row later.
         x.publish();
+        Ok(())
+    }
+
+    /// Groups the hot rows by their steps. Returns false if one is wanted as of a time before its node's creation,
+    /// since a step then has both zeros and the first row.
+    fn group_by_step(&mut self, session: &mut Session, step: i64) -> Result<bool, Stop> {
+        self.starts.resize_with(self.hot.times.len(), Vec::new);
+        for (starts, times) in self.starts.iter_mut().zip(&self.hot.times) {
+            starts.clear();
+            starts.extend(times.iter().map(|time| time.saturating_sub(time.rem_euclid(step))));
+        }
+        self.group(&session.deadline)?;
+        let nodes =
+            self.distinct.iter().map(|rows| rows.iter().map(|it| it.version.node).collect());
+        let (nodes, created) = (Vec::from_iter(nodes), &mut self.starts);
+        row_starts(session, Task::new(Work::Created, &nodes), None, created)?;
+        Ok(self
+            .distinct
+            .iter()
+            .flatten()
+            .zip(created.iter().flatten())
+            .all(|(row, &at)| at <= row.time))
+    }
+
+    /// Finds the distinct versions among the hot rows, and their repeats, by their `starts`.
+    fn group(&mut self, deadline: &Deadline) -> Result<(), Error> {
+        let Self { hot, starts, seen, distinct, repeats, .. } = self;
+        repeats.clear();
+        distinct.resize_with(hot.nodes.len(), Vec::new);
+        for (partition, distinct) in distinct.iter_mut().enumerate() {
+            seen.clear();
+            distinct.clear();
+            for (at, (&node, &start)) in
+                hot.nodes[partition].iter().zip(&starts[partition]).enumerate()
+            {
+                deadline.check_at(at)?;
+                let (time, place) = (hot.times[partition][at], hot.places[partition][at]);
+                let version =
+                    Version { node, start: if start > time { BEFORE_CREATION } else { start } };
+                match seen.entry(version) {
+                    Entry::Occupied(first) => {
+                        let first = &mut distinct[*first.get() as usize];
+                        (first.uses, first.time) = (first.uses + 1, first.time.min(time));
+                        repeats.push((place, first.place));
+                    }
+                    Entry::Vacant(entry) => {
+                        entry.insert(distinct.len() as u32);
+                        distinct.push(Distinct { version, time, place, uses: 1 });
+                    }
+                }
+            }
+        }
         Ok(())
     }
 
@@ -168,26 +194,18 @@ impl PastRows {
     }
 }
 
-/// Asks when the version of each node's row that is valid at its time began. Leaves the answers in
-/// `starts`, and returns the graph's clock at this epoch, or [`Time::MIN`] if there are no nodes to ask
-/// about.
-pub fn row_starts(
+/// Asks when the version of each node's row that is valid at its time began, or when each node was created.
+fn row_starts(
     session: &mut Session,
     task: Task,
-    times: &[Vec<Time>],
+    times: Option<&[Vec<Time>]>,
     starts: &mut Vec<Vec<Time>>,
-) -> Result<Time, Stop> {
-    starts.resize_with(times.len(), Vec::new);
+) -> Result<(), Stop> {
+    starts.resize_with(session.schema.partitions as usize, Vec::new);
     starts.iter_mut().for_each(Vec::clear);
-    let mut clock = Time::MIN;
-    session.round(
-        Task { times: Some(times), ..task },
-        &mut |Chunk { partition, nodes, mut body, .. }| {
-            let numbers = take_array(&mut body, 1 + nodes.len())?;
-            clock = Time::from_le_bytes(numbers[0]);
-            starts[partition.index()].extend(numbers[1..].iter().copied().map(Time::from_le_bytes));
-            Ok(())
-        },
-    )?;
-    Ok(clock)
+    session.round(Task { times, ..task }, &mut |Chunk { partition, nodes, mut body, .. }| {
+        let numbers = take_array(&mut body, 1 + nodes.len())?;
+        starts[partition.index()].extend(numbers[1..].iter().copied().map(Time::from_le_bytes));
+        Ok(())
+    })
 }

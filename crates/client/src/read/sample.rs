@@ -8,10 +8,11 @@ use shoal_protocol::limits::{MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES};
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, NodeId, Time, subgraph_seed};
 
+use super::fetch::Fetcher;
 use super::invalidations::Invalidations;
 use super::labels::Labels;
 use super::plan::{Plan, Sampled};
-use super::session::Stop;
+use super::session::{Session, Stop};
 use super::steps::{Collected, Scratch, Steps};
 use super::subgraphs::Forest;
 use super::task::Task;
@@ -27,6 +28,34 @@ struct Disjoint {
     /// The time as of which each subgraph is read, if the batch is about the past.
     until: Option<Vec<Time>>,
     time_rules: TimeRules,
+    /// With `until`, when each seed node was created.
+    created: Vec<Time>,
+}
+
+impl Disjoint {
+    /// An end of a labelled edge may have been created at the label's time. This puts the first row of each such
+    /// seed in place of its zeros. The seeds come with their subgraphs.
+    fn put_first_rows(
+        &self,
+        fetcher: &mut Fetcher,
+        session: &mut Session,
+        (seeds, subgraphs): (&[Handle], &[u32]),
+        rows: &mut [u8],
+    ) -> Result<(), Stop> {
+        let Some(until) = &self.until else { return Ok(()) };
+        let (subgraph, width) = (|at: usize| subgraphs[at] as usize, session.schema.row_bytes());
+        let is_new = |&at: &usize| self.created[subgraph(at)] > until[subgraph(at)];
+        let places = Vec::from_iter((0..seeds.len()).filter(is_new));
+        if !places.is_empty() && width > 0 {
+            let nodes = Vec::from_iter(places.iter().map(|&at| seeds[at]));
+            let (_, first) =
+                fetcher.fetch_first(session, &nodes, |at| until[subgraph(places[at])])?;
+            for (at, row) in places.iter().zip(first.chunks(width)) {
+                rows[at * width..][..width].copy_from_slice(row);
+            }
+        }
+        Ok(())
+    }
 }
 
 /// One hop of a batch.
@@ -115,11 +144,13 @@ impl Steps<'_> {
 
     /// Starts a batch that has only its seeds. Returns `None` if they share one subgraph.
     fn begin(&mut self, sample: &TypedSample, plan: &Plan) -> Result<Option<Disjoint>, Stop> {
-        let (until, time_rules) = match sample.subgraphs {
+        let (until, time_rules, created) = match sample.subgraphs {
             Subgraphs::AsOf(times, rules) => {
-                (Some(self.check_times(&sample.seeds, times, (rules, plan.reach))?), rules)
+                let [until, created] =
+                    self.check_times(&sample.seeds, times, (rules, plan.reach))?;
+                (Some(until), rules, created)
             }
-            _ => (None, TimeRules::default()),
+            _ => Default::default(),
         };
         let Scratch { given, lists, labels, forests, relations, .. } = &mut *self.scratch;
         relations.resize_with(plan.relations.len(), Collected::default);
@@ -152,7 +183,7 @@ impl Steps<'_> {
         let seed_of =
             |(at, (seed, id)): (usize, _)| subgraph_seed(seed, id, until.as_ref().map(|it| it[at]));
         let seeds = ids.enumerate().map(seed_of).collect();
-        Ok(Some(Disjoint { seeds, until, time_rules }))
+        Ok(Some(Disjoint { seeds, until, time_rules, created }))
     }
 
     /// How many nodes of each type the batch has so far.
@@ -261,7 +292,7 @@ impl Steps<'_> {
             for &group in sample.groups.iter().filter(|&&it| schema.type_index(it) == Some(at)) {
                 session.look_at(group)?;
                 bytes += nodes.len().saturating_mul(session.schema.row_bytes());
-                let (ids, rows) = match until.zip(subgraph_of) {
+                let (ids, mut rows) = match until.zip(subgraph_of) {
                     _ if bytes > MAX_BATCH_ROW_BYTES => Err(Error::too_large().into()),
                     _ if !is_fetched => fetcher.nothing(),
                     Some((until, of)) => {
@@ -269,6 +300,10 @@ impl Steps<'_> {
                     }
                     None => fetcher.fetch(session, nodes, true),
                 }?;
+                if let Some((disjoint, of)) = disjoint.zip(subgraph_of) {
+                    let seeds = &nodes[..num_sampled_nodes[0]];
+                    disjoint.put_first_rows(fetcher, session, (seeds, of), &mut rows)?;
+                }
                 n_id = Some(ids);
                 features.push((group, rows));
             }

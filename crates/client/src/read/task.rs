@@ -79,8 +79,9 @@ impl<'a> Task<'a> {
 
     /// Says which columns [`Task::put_body`] adds to each piece.
     pub fn per_node(&self) -> PerNode {
-        let TimeRules { window, last, .. } = self.time_rules;
-        PerNode { seeds: self.seeds.is_some(), times: self.times.is_some(), window, last }
+        let TimeRules { window, last, just_before } = self.time_rules;
+        let (seeds, times) = (self.seeds.is_some(), self.times.is_some());
+        PerNode { seeds, times, window, last, zeros_before_creation: times && !just_before }
     }
 
     /// Whether the size of the answer was checked before the round, as it is for rows, which go

@@ -59,13 +59,13 @@ pub fn require_times(schema: &Schema) -> Result<Timed, Error> {
 
 impl Steps<'_> {
     /// Makes sure that each of the given nodes existed at its time, and that the graph's window still
-    /// has all the edges that the request needs. Returns the time as of which each is to be read.
+    /// has all the edges that the request needs. Returns the time as of which each is to be read, and when it was created.
     pub fn check_times(
         &mut self,
         given: &Given,
         times: &[Time],
         (rules, reach): (TimeRules, Reach),
-    ) -> Result<Vec<Time>, Stop> {
+    ) -> Result<[Vec<Time>; 2], Stop> {
         let (clock, created) = self.given_creation(false)?;
         self.scratch.fetcher.past.clock = clock;
         let until: Vec<Time> =
@@ -89,7 +89,7 @@ impl Steps<'_> {
         }
         let nodes = given.iter().flat_map(|&(table, ids)| ids.iter().map(move |&id| (table, id)));
         let unborn = nodes.zip(0..).filter(|&(_, at)| created[at] > times[at]);
-        let Some(((table, _), first)) = unborn.clone().min() else { return Ok(until) };
+        let Some(((table, _), first)) = unborn.clone().min() else { return Ok([until, created]) };
         let too_new = TooNew { requested: date(times[first]), created: date(created[first]) };
         let mut ids = Vec::from_iter(unborn.filter(|it| it.0.0 == table).map(|it| it.0.1));
         ids.sort_unstable();

@@ -17,12 +17,21 @@ pub struct Rows<'a> {
     gathered: Gathered<'a>,
     /// How many of the nodes have been looked up.
     found: usize,
+    /// Whether a node has zeros before its creation, and the indices in `gathered` of the nodes that do, last first.
+    zeros_before_creation: bool,
+    unborn: Vec<usize>,
 }
 
 impl Rows<'_> {
     /// The most memory that reading this many rows takes at a time, if they all come from disk.
     pub fn most_bytes(rows: usize, row_bytes: usize) -> usize {
         gathering_bytes(rows, row_bytes)
+    }
+
+    /// Chooses whether a node that was created after its time gives zeros, in place of its first row. A batch can
+    /// hold such a node, since a slow feed may give it an edge that is earlier than that row.
+    pub fn zeros_before_creation(self, zeros_before_creation: bool) -> Self {
+        Self { zeros_before_creation, ..self }
     }
 
     /// How many reads it has asked of the disk since this was last called.
@@ -49,7 +58,10 @@ impl Rows<'_> {
         let (first, nodes) = (wanted.start, &self.nodes[wanted.clone()]);
         self.found = wanted.end;
         let outcome = match view.is_sparse() {
-            true => view.rows_or_zeros(nodes, self.as_of.map(|times| &times[wanted]), &mut each),
+            true => {
+                let as_of = self.as_of.map(|times| &times[wanted]);
+                view.rows_or_zeros(nodes, as_of, self.zeros_before_creation, &mut each)
+            }
             false => view.rows_with_archive(nodes, &mut each),
         };
         outcome.map_err(|error| error.after(first))
@@ -67,13 +79,23 @@ impl Rows<'_> {
             if self.gathered.left() == 0 {
                 self.find_more()?;
             }
-            let count = left.min(self.gathered.left());
-            let first = self.found - self.gathered.len();
-            let lent = self.gathered.for_each(self.view.lease(), count, &mut each);
+            let (first, gathered) = (self.found - self.gathered.len(), self.gathered.len());
+            let next = gathered - self.gathered.left();
+            let count = left.min(self.unborn.last().unwrap_or(&gathered) - next);
+            let lent = match count {
+                0 => self.pass_zeros(&mut each),
+                _ => self.gathered.for_each(self.view.lease(), count, &mut each),
+            };
             lent.map_err(|error| error.after(first))?;
-            left -= count;
+            left -= count.max(1);
         }
         Ok(())
+    }
+
+    #[cold]
+    fn pass_zeros(&mut self, each: &mut dyn FnMut(NodeId, &[u8])) -> Result<(), ReadError> {
+        self.unborn.pop();
+        self.gathered.for_each(self.view.lease(), 1, &mut |id, _| each(id, self.view.zeros()))
     }
 
     /// Appends the next `count` nodes, or all that are left: each one's id, as 8 little-endian bytes,
@@ -89,7 +111,13 @@ impl Rows<'_> {
         let (view, first) = (self.view, self.found);
         let end = self.nodes.len().min(first + view.lease().rows_at_a_time());
         let as_of = self.as_of.map(|times| &times[first..end]);
-        let find = |slots: &[u32]| self.gathered.begin(view.lease(), slots, as_of);
+        let find = |slots: &[u32]| {
+            self.unborn.clear();
+            if let Some(times) = as_of.filter(|_| self.zeros_before_creation) {
+                self.unborn.extend(view.unborn(slots, times).rev());
+            }
+            self.gathered.begin(view.lease(), slots, as_of)
+        };
         view.with_slots(&self.nodes[first..end], find).map_err(|error| error.after(first))?;
         self.found = end;
         Ok(())
@@ -115,11 +143,18 @@ impl View {
         self.group.as_ref().map_or(&[], |&(at, _)| &self.state.rows[at].zeros)
     }
 
+    /// The indices of the slots whose nodes were created after their times.
+    fn unborn(&self, slots: &[u32], times: &[Time]) -> impl DoubleEndedIterator<Item = usize> {
+        let created = &self.nodes().slots.created;
+        (0..slots.len()).filter(|&at| created.get(slots[at]) > times[at])
+    }
+
     /// Calls `each` with the id and the row of every node, in order.
     fn rows_or_zeros(
         &self,
         nodes: &[Handle],
         as_of: Option<&[Time]>,
+        zeros_before_creation: bool,
         each: &mut dyn FnMut(NodeId, &[u8]),
     ) -> Result<(), ReadError> {
         // The ids of the nodes that have no row.
@@ -127,6 +162,11 @@ impl View {
         self.with_slots(nodes, |slots| {
             let blank = |&slot| (!self.has_row(slot)).then(|| self.nodes().slots.id(slot));
             blanks.extend(slots.iter().map(blank));
+            for at in
+                as_of.iter().filter(|_| zeros_before_creation).flat_map(|it| self.unborn(slots, it))
+            {
+                blanks[at] = Some(self.nodes().slots.id(slots[at]));
+            }
             Ok(())
         })?;
         let places = (0..nodes.len()).filter(|&at| blanks[at].is_none());
@@ -144,15 +184,16 @@ impl View {
 
     /// The newest rows of these nodes at this epoch. None is read yet.
     pub fn rows<'a>(&'a self, nodes: &'a [Handle]) -> Rows<'a> {
-        Rows { view: self, nodes, as_of: None, gathered: Gathered::default(), found: 0 }
+        let (as_of, gathered, found, zeros_before_creation, unborn) = Default::default();
+        Rows { view: self, nodes, as_of, gathered, found, zeros_before_creation, unborn }
     }
 
     /// The row of each node as of its time: its last version at or before that time, rounded down to a
     /// multiple of the graph's `--row-step`, or else its first. The caller must refuse times below the
     /// horizon.
     ///
-    /// A node that was created after its time gives its first row too. [`View::row_ranges`] shows which
-    /// nodes those are.
+    /// A node that was created after its time gives its first row too, or [zeros](Rows::zeros_before_creation).
+    /// [`View::row_ranges`] shows which nodes those are.
     ///
     /// # Panics
     /// If there are not as many times as nodes.
@@ -190,6 +231,8 @@ impl View {
             let first = ranges.len();
             ranges.resize(first + slots.len(), Time::MIN..=Time::MAX);
             places.into_iter().zip(found).for_each(|(at, range)| ranges[first + at] = range);
+            self.unborn(slots, times)
+                .for_each(|at| ranges[first + at] = created(slots[at])..=Time::MAX);
             Ok(())
         })
     }

@@ -170,7 +170,9 @@ impl Piece<'_> {
         let chunks = if max_edges.is_some() { 1 } else { (STRETCH_NODES / chunk_nodes).max(1) };
         let stretch = *next..self.nodes.len().min(*next + chunks * chunk_nodes);
         let mut rows = match per_node.times {
-            true => view.rows_as_of(&self.nodes[stretch.clone()], &self.times[stretch.clone()]),
+            true => view
+                .rows_as_of(&self.nodes[stretch.clone()], &self.times[stretch.clone()])
+                .zeros_before_creation(per_node.zeros_before_creation),
             false => view.rows(&self.nodes[stretch.clone()]),
         };
         let flush_bytes =

@@ -90,6 +90,8 @@ pub struct History {
     pub(super) e_id: Vec<i64>,
     /// Each node's versions are in order of time here.
     pub(super) versions: Vec<Version>,
+    /// The width of a row.
+    pub(super) row_bytes: usize,
     /// Ascending. The first is the import's.
     pub(super) extents: Vec<Extent>,
     /// By node: the latest `row_time` that it was given, and the time of its newest version.
@@ -116,6 +118,7 @@ impl History {
             attr,
             e_id,
             versions,
+            row_bytes: 1,
             extents,
             newest,
             feeds,
@@ -216,7 +219,8 @@ impl History {
         let time_at = |times: &[i64], at: usize| times.get(at).map_or(arrival, |&t| t.max(arrival));
 
         let mut superseded = 0;
-        let row_bytes = write.x.len().checked_div(write.ids.len()).unwrap_or(1);
+        let row_bytes = write.x.len().checked_div(write.ids.len()).unwrap_or(self.row_bytes);
+        self.row_bytes = row_bytes;
         for (at, (&id, row)) in write.ids.iter().zip(row_hashes(write.x, row_bytes)).enumerate() {
             let node = self.number(id).unwrap_or_else(|| {
                 self.numbers.insert(id, self.ids.len() as u32);

@@ -206,12 +206,19 @@ impl Oracle {
             self.version(extent, node, time_of(subgraph))
         };
         let versions = Vec::from_iter(nodes.iter().enumerate().map(version));
+        // A neighbor has zeros before its first row.
+        let zeros = crate::row_hashes(&vec![0; history.row_bytes], history.row_bytes)[0];
+        let row = |(at, &version): (usize, &u32)| {
+            let (version, time) = (history.versions[version as usize], time_of(nodes[at].0));
+            let is_early = at >= request.seeds.len() && time.is_some_and(|it| it < version.time);
+            if is_early { zeros } else { version.row }
+        };
         let column = |of: &[i64]| edges.iter().filter_map(|&edge| of.get(edge).copied()).collect();
         Ok(Batch {
             plain: crate::Batch {
                 n_id: nodes.iter().map(|&(_, node)| history.ids[node as usize]).collect(),
                 edge_index: [neighbors, drawers].concat(),
-                rows: versions.iter().map(|&it| history.versions[it as usize].row).collect(),
+                rows: versions.iter().enumerate().map(row).collect(),
                 num_sampled_nodes,
                 num_sampled_edges,
             },

@@ -10,7 +10,7 @@ use super::{Digests, Edges, Group, History, Key, Nodes, Relation, Rules};
 use crate::draw::existing_positions;
 use crate::lists::{Entry, Lists};
 use crate::timed::Refused;
-use crate::{RowHash, positions, salt, subgraph_seed};
+use crate::{RowHash, positions, row_hashes, salt, subgraph_seed};
 
 /// A batch that was asked for. The fields without a comment are as in [`timed::Request`](crate::timed::Request).
 #[derive(Clone, Debug, Default)]
@@ -260,12 +260,21 @@ impl Oracle {
             digests.add_edges(direction.key(), edges);
         }
         for &group in &request.groups {
-            let Group { node_type, name, .. } = rules.groups[group];
+            let Group { node_type, name, row_bytes, .. } = rules.groups[group];
             let place = rules.type_named(node_type);
-            let row = |&(subgraph, node): &(usize, u32)| {
-                self.row(extent, group, node, request.time_of(subgraph))
+            let zeros = row_hashes(&vec![0; row_bytes], row_bytes)[0];
+            let row = |(at, &(subgraph, node)): (usize, &(usize, u32))| {
+                let (time, created) =
+                    (request.time_of(subgraph), &self.history.nodes[place].created);
+                // A neighbor has zeros before it is created.
+                match at >= reached[place].counts[0]
+                    && time.is_some_and(|it| it < created[node as usize])
+                {
+                    true => zeros,
+                    false => self.row(extent, group, node, time),
+                }
             };
-            let rows = Vec::from_iter(reached[place].nodes.iter().map(row));
+            let rows = Vec::from_iter(reached[place].nodes.iter().enumerate().map(row));
             digests.add_hashes([node_type, name], &all_ids[place], &rows);
             all_rows.push(rows);
         }
