@@ -116,4 +116,5 @@ def test_every_group_of_a_typed_graph_has_zeros_until_then(
         assert batch["card"].n_id[order].tolist() == [1, 2, 1, 2]
         assert batch[owns].edge_index.shape[1] == 3
         for group in rows:
-            assert batch["card"].features[group][order, 0].tolist() == [1, 0, 1, 100]
+            old = int(group != "added")
+            assert batch["card"].features[group][order, 0].tolist() == [old, 0, old, 100]
