@@ -40,7 +40,9 @@ NUMPY_DTYPES = {
 }
 # The types that rows can be read as, and those that they can be stored as.
 READ_DTYPES = [name for name in NUMPY_DTYPES if not name.startswith("int")]
-STORED_DTYPES = [name for name in NUMPY_DTYPES if not name.startswith("float8")]
+STORED_DTYPES = list(NUMPY_DTYPES)
+# For each type that NumPy lacks, the type of tensor through which it is viewed as bits.
+TORCH_BITS = {"bfloat16": "int16", "float8_e4m3fn": "uint8"}
 
 
 def array(name: str, value: Any) -> NDArray[Any]:
@@ -138,8 +140,8 @@ def rows(name: str, value: Any, count: int, dim: int, dtype: str) -> bytes:
 
     Integers may be of any type, as long as their values fit.
     """
-    if _is_tensor(value) and str(value.dtype) == "torch.bfloat16":
-        x, given = array(name, value.detach().view(sys.modules["torch"].int16)), "bfloat16"
+    if _is_tensor(value) and (given := str(value.dtype).removeprefix("torch.")) in TORCH_BITS:
+        x = array(name, value.detach().view(getattr(sys.modules["torch"], TORCH_BITS[given])))
     elif dtype.startswith("int"):
         x = array(name, value)
         if x.dtype.kind in "biu" and x.size:
@@ -151,12 +153,13 @@ def rows(name: str, value: Any, count: int, dim: int, dtype: str) -> bytes:
             x = x.astype(dtype, copy=False)
         given = str(x.dtype)
     else:
-        x = floats(name, value, np.float32 if dtype == "bfloat16" else NUMPY_DTYPES[dtype])
-        given = "bfloat16" if x.dtype == np.uint16 and dtype == "bfloat16" else str(x.dtype)
+        x = floats(name, value, np.float32 if dtype in TORCH_BITS else NUMPY_DTYPES[dtype])
+        given = dtype if x.dtype == NUMPY_DTYPES[dtype] else str(x.dtype)
     if count == 0 and x.size == 0:
         return b""
     if given != dtype:
-        how = "a bfloat16 tensor, or its bits as uint16" if dtype == "bfloat16" else dtype
+        bits = np.dtype(NUMPY_DTYPES[dtype])
+        how = f"a {dtype} tensor, or its bits as {bits}" if dtype in TORCH_BITS else dtype
         raise InvalidArgument(
             f"{name} holds {given}, but this graph's rows are {dtype}: pass {how}"
         )

@@ -284,7 +284,8 @@ class Graph(Reader):
         Args:
             name: What reads and writes call it.
             dim: How many values each node has in it.
-            dtype: `"float32"`, `"float16"`, `"bfloat16"`, `"int32"` or `"int64"`.
+            dtype: `"float32"`, `"float16"`, `"bfloat16"`, `"float8_e4m3fn"`, `"int32"` or
+                `"int64"`.
             columns: In place of `dim`, a name for each value. Files are then matched by them.
             node_type: On a graph with types, the type that gets it.
             timeout: Seconds, in place of the connection's.

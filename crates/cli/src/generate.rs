@@ -9,7 +9,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use shoal_client::{EdgePage, NodePage};
 use shoal_types::{ColumnSet, Dtype, GraphId, Schema, Timed};
-use shoal_workload::{Graph, RowVersions, Shape, Spec, Timeline};
+use shoal_workload::{Graph, RowKind, RowVersions, Shape, Spec, Timeline};
 
 use crate::generator::WithTimes;
 use crate::tables;
@@ -36,6 +36,9 @@ pub struct Args {
     /// The number of float32 features for each node.
     #[arg(long, default_value_t = 64)]
     dim: u32,
+    /// What the rows look like: bits (random), normal (like embeddings), or tabular (columns often hold a usual value).
+    #[arg(long, default_value = "bits")]
+    rows: RowKind,
     /// The same seed gives the same graph.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -48,13 +51,13 @@ pub struct Args {
 }
 
 pub fn run(args: Args) -> Result<()> {
-    let Args { graph: shape, nodes, edges, dim, seed, with_times, out } = args;
+    let Args { graph: shape, nodes, edges, dim, rows, seed, with_times, out } = args;
     let timeline = with_times.map(Timeline::from);
     let timed = timeline.map(|it| Timed { row_step: it.day, ..Timed::default() });
     let attr_dim = timeline.map_or(0, |timeline| timeline.attr_dim);
     let schema = Schema { timed, ..Schema::plain(GraphId(0), 1, dim, Dtype::Float32) }
         .with_relation(|it| it.attributes = ColumnSet::unnamed(attr_dim));
-    let graph = Graph::new(Spec { shape, nodes, edges, dim, seed })?;
+    let graph = Graph::new(Spec { shape, nodes, edges, dim, seed, rows })?;
     let folders = [out.join("nodes"), out.join("edges")];
     folders.iter().try_for_each(|folder| tables::create_folder(folder))?;
 

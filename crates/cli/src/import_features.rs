@@ -49,7 +49,7 @@ pub struct Args {
         hide_default_value = true
     )]
     features: Vec<String>,
-    /// The type to store them in: float32, float16, bfloat16, int32 or int64 [default: as for an import].
+    /// The type to store them in: float32, float16, bfloat16, float8_e4m3fn, int32 or int64 [default: as for an import].
     #[arg(long, value_name = "TYPE")]
     dtype: Option<Dtype>,
     // This and the next option are off for the same reasons as the import's. See journal/inputs.md.
@@ -127,10 +127,6 @@ fn open(args: &Args, client: &Client, names: Option<Arc<Names>>) -> Result<Table
     ensure!(
         args.time.is_none() || timed.is_some(),
         "this graph was imported without --time, so it cannot keep times"
-    );
-    ensure!(
-        args.dtype.is_none_or(Dtype::can_be_stored),
-        "rows can be read as that --dtype, but not stored so"
     );
     let columns = Columns {
         id: args.id.clone(),

@@ -131,7 +131,10 @@ fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> 
         Dtype::Int64 => Arc::new(Int64Array::from_iter_values(
             rows.as_chunks().0.iter().copied().map(i64::from_le_bytes),
         )),
-        Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
+        // Parquet has no 8-bit floats either, but float16 holds each of them exactly.
+        Dtype::Float8 => {
+            return lists(&dtype.converted(rows.to_vec(), Dtype::Float16), count, dim, Dtype::Float16);
+        }
     };
     let item = Arc::new(Field::new_list_field(features.data_type().clone(), true));
     Ok(Arc::new(FixedSizeListArray::try_new_with_length(
@@ -186,6 +189,7 @@ pub fn import_flags(schema: &Schema) -> String {
     let flags = [
         schema.directed().then(|| "directed".to_owned()),
         (schema.repeats() == Repeats::Merge).then(|| "repeats merge".to_owned()),
+        (schema.dtype() == Dtype::Float8).then(|| format!("dtype {}", Dtype::Float8)),
         schema.names().map(|table| format!("name-bytes {}", table.width)),
         (schema.attr_dim() > 0).then(|| format!("edge-attr {}", EDGE_ATTR)),
         schema.edge_ids().then(|| format!("edge-id {}", EDGE_ID)),

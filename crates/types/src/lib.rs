@@ -15,7 +15,7 @@ pub mod sizing;
 mod tables;
 mod time;
 
-pub use dtype::Dtype;
+pub use dtype::{Dtype, float8_bits, float8_value};
 pub use ids::{Epoch, GraphId, Handle, NodeId, PartitionId, Position, Time};
 pub use lives::{Settlement, is_alive};
 pub use owners::Owners;

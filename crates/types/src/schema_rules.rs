@@ -90,9 +90,6 @@ impl Schema {
                     Self::MAX_ROW_BYTES
                 ));
             }
-            if !group.dtype.can_be_stored() {
-                return Err(format!("rows can be read as {}, but not stored so", group.dtype));
-            }
         }
         self.node_types.iter().try_for_each(|nodes| {
             repeated(nodes.live_groups().map(|it| &it.name)).map_or(Ok(()), |name| {

@@ -87,7 +87,7 @@ fn survey(plan: &Plan) -> Result<ConductorLog> {
         Err(Error::UnknownNode { .. }) => bail!(remedy),
         found => found?,
     };
-    ensure!(schema.row_bytes() == plan.spec.row_bytes(), remedy);
+    ensure!((schema.dim(), schema.dtype()) == (plan.spec.dim, plan.stored_dtype()), remedy);
     let rules = plan.timed.map(|timed| (timed.rules(&graph).window, timed.timeline().attr_dim));
     ensure!(
         schema.timed.map(|timed| (timed.window, schema.attr_dim())) == rules,

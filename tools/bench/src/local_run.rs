@@ -73,10 +73,10 @@ impl LocalRun {
         (plan.zones, plan.settings) = (zones as usize, settings);
         let address = self.owned.lock().1.insert(Cluster::start(plan)?).address().to_owned();
 
-        let Spec { shape, nodes, edges, dim, seed } = spec;
+        let Spec { shape, nodes, edges, dim, seed, rows } = spec;
         eprintln!("importing {nodes} nodes and {edges} edges");
         let graph =
-            format!("--generate {shape} --nodes {nodes} --edges {edges} --dim {dim} --seed {seed}");
+            format!("--generate {shape} --nodes {nodes} --edges {edges} --dim {dim} --seed {seed} --rows {rows}");
         let arguments = format!("import --cluster {address} {graph}");
         self.spawn(arguments.split(' ').chain(import.iter().map(String::as_str)))?;
         self.wait().context("the import failed")?;

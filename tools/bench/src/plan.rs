@@ -186,6 +186,9 @@ pub struct Plan {
     pub same_host: bool,
     /// The type that trainers ask for their rows in. The graph holds float32.
     pub dtype: Dtype,
+    /// Whether the graph stores its rows in that type, and not as float32.
+    #[serde(default)]
+    pub stores_dtype: bool,
     /// The deadline of each call.
     pub timeout: Duration,
     /// How long the first phase runs before it is measured.
@@ -198,6 +201,11 @@ pub struct Plan {
 }
 
 impl Plan {
+    /// The type in which the graph stores its rows.
+    pub fn stored_dtype(&self) -> Dtype {
+        if self.stores_dtype { self.dtype } else { Dtype::Float32 }
+    }
+
     /// Writes are sent by many *streams*, each a thread with one write in flight. This is the interval
     /// between one stream's writes, so a stream falls behind if a write takes longer.
     const STREAM_PERIOD: Duration = Duration::from_secs(2);

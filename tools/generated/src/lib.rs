@@ -76,6 +76,29 @@ impl Source for Generated {
     }
 }
 
+/// A generated source whose rows are rounded to another type of float.
+pub struct Rounded(pub Box<dyn Source>, pub Dtype);
+
+impl Source for Rounded {
+    fn shape(&self) -> Shape {
+        Shape { dtype: self.1, ..self.0.shape() }
+    }
+
+    fn identity(&self) -> Option<u64> {
+        Some(self.0.identity()? ^ self.1 as u64)
+    }
+
+    fn read_nodes(&self, chunk: usize, each: NodeSink<'_>) -> Result<()> {
+        self.0.read_nodes(chunk, &mut |run| {
+            each(NodeRun { x: &Dtype::Float32.converted(run.x.to_vec(), self.1), ..run })
+        })
+    }
+
+    fn read_edges(&self, chunk: usize, each: EdgeSink<'_>) -> Result<()> {
+        self.0.read_edges(chunk, each)
+    }
+}
+
 /// A generated graph whose edges and rows have times.
 #[derive(Clone, Debug)]
 pub struct GeneratedWithTimes {

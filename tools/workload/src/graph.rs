@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::payments::Payments;
 use crate::random::{Random, Shuffle, derive};
-use crate::{Node, Version, fill_row, rmat};
+use crate::{Node, RowKind, Version, rmat};
 
 /// How edges are distributed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,6 +62,9 @@ pub struct Spec {
     pub dim: u32,
     /// Chooses the ids, the edges and the order of both.
     pub seed: u64,
+    /// What the rows look like.
+    #[serde(default)]
+    pub rows: RowKind,
 }
 
 impl Spec {
@@ -165,7 +168,7 @@ impl Graph {
     pub(crate) fn rows_at(&self, ids: &[i64], version: Version) -> Vec<u8> {
         let mut rows = vec![0; ids.len() * self.spec.row_bytes()];
         for (&id, row) in ids.iter().zip(rows.chunks_exact_mut(self.spec.row_bytes())) {
-            fill_row(id, version, row);
+            self.spec.rows.fill(id, version, row);
         }
         rows
     }

@@ -20,7 +20,7 @@ mod writes;
 
 pub use graph::{Graph, Shape, Spec, SpecError};
 pub use node::Node;
-pub use rows::{Version, fill_row};
+pub use rows::{RowKind, Version, fill_row};
 pub use seeds::{Pool, Seeds};
 pub use timeline::{EdgeData, RowVersions, Timeline};
 pub use typed::{Typed, TypedEdges};

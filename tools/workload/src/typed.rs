@@ -8,7 +8,7 @@ use std::ops::Range;
 
 use crate::graph::Key;
 use crate::random::Random;
-use crate::{Graph, Node, Version, Write, fill_row};
+use crate::{Graph, Node, Version, Write};
 
 /// The nodes of the plain graph for each device, and its edges for each use of one.
 const PER_DEVICE: u64 = 10;
@@ -59,7 +59,7 @@ impl Typed {
         let row_bytes = self.dim(node_type) as usize * size_of::<f32>();
         let mut rows = vec![0; ids.len() * row_bytes];
         for (&id, row) in ids.iter().zip(rows.chunks_exact_mut(row_bytes)) {
-            fill_row(id ^ node_type as i64, version, row);
+            self.0.spec().rows.fill(id ^ node_type as i64, version, row);
         }
         rows
     }

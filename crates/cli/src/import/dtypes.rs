@@ -12,8 +12,7 @@ pub struct Dtypes(pub Vec<Choice>);
 /// Reads `float16` or `codes=int64`.
 pub fn parse(text: &str) -> Result<Choice, String> {
     let (group, name) = text.rsplit_once('=').map_or((None, text), |(group, it)| (Some(group), it));
-    let dtype = name.parse().ok().filter(|it: &Dtype| it.can_be_stored());
-    let dtype = dtype.ok_or("use float32, float16, bfloat16, int32 or int64")?;
+    let dtype = name.parse()?;
     Ok((group.map(str::to_owned), dtype))
 }
 

@@ -12,7 +12,7 @@ use std::path::PathBuf;
 use anyhow::Context;
 use bytesize::ByteSize;
 use clap::ValueEnum;
-use shoal_generated::{Generated, GeneratedWithTimes, GeneratedWithTypes};
+use shoal_generated::{Generated, GeneratedWithTimes, GeneratedWithTypes, Rounded};
 use shoal_import::partition::{self, Balanced, Partitioner};
 use shoal_import::source::{Columns, Input, Origin, Source, Tables, TypedTables};
 use shoal_import::{Options, Share};
@@ -94,8 +94,8 @@ pub struct Args {
 
     #[command(flatten)]
     columns: columns::Args,
-    /// The type to store the features in: float32, float16, bfloat16, int32 or int64. Write codes=int64
-    /// for one group [default: float32, unless the input's features are 16-bit floats].
+    /// The type to store the features in: float32, float16, bfloat16, float8_e4m3fn, int32 or int64. Write
+    /// codes=int64 for one group [default: float32, unless the input's features are 16-bit floats].
     #[arg(long, value_name = "[GROUP=]TYPE", value_parser = dtypes::parse, help_heading = "Columns")]
     dtype: Vec<dtypes::Choice>,
     // This lets later writes use ids that are not numbers. The gain was not measured. It is off
@@ -140,6 +140,9 @@ pub struct Args {
     /// The number of features for each node.
     #[arg(long, default_value = "64", requires = "generate", help_heading = "Generator")]
     dim: u32,
+    /// What the rows look like: bits (random), normal (like embeddings), or tabular (columns often hold a usual value).
+    #[arg(long, default_value = "bits", requires = "generate", help_heading = "Generator")]
+    rows: shoal_workload::RowKind,
     /// The random seed, which determines the ids and the edges.
     #[arg(long, default_value = "0", requires = "generate", help_heading = "Generator")]
     seed: u64,
@@ -147,7 +150,7 @@ pub struct Args {
     #[arg(long, value_name = "WHICH", requires = "generate", help_heading = "Generator")]
     with_times: Option<WithTimes>,
     /// Give the graph types: accounts, merchants and devices.
-    #[arg(long, requires = "generate", conflicts_with = "with_times", help_heading = "Generator")]
+    #[arg(long, requires = "generate", conflicts_with_all = ["with_times", "dtype"], help_heading = "Generator")]
     with_types: bool,
 }
 
@@ -221,10 +224,15 @@ impl Args {
             origin.filter(|_| self.empty).into_iter().for_each(|it| tables.await_export(it));
             return Ok(Box::new(tables));
         };
-        Ok(match self.with_times {
+        let source: Box<dyn Source> = match self.with_times {
             Some(which) => Box::new(GeneratedWithTimes::new(self.generated(shape)?, which.into())),
             None => Box::new(Generated(self.generated(shape)?)),
-        })
+        };
+        match self.dtype[..] {
+            [] => Ok(source),
+            [(None, dtype)] if !dtype.is_integer() => Ok(Box::new(Rounded(source, dtype))),
+            _ => anyhow::bail!("with --generate, --dtype must be one type of float"),
+        }
     }
 
     fn generated(&self, shape: Shape) -> anyhow::Result<Graph> {
@@ -234,7 +242,7 @@ impl Args {
             .and_then(|nodes| nodes.parse().ok())
             .context("with --generate, --nodes must be a number")?;
         let edges = self.edges().parse().context("with --generate, --edges must be a number")?;
-        Ok(Graph::new(Spec { shape, nodes, edges, dim: self.dim, seed: self.seed })?)
+        Ok(Graph::new(Spec { shape, nodes, edges, dim: self.dim, seed: self.seed, rows: self.rows })?)
     }
 
     fn tables(&self) -> anyhow::Result<Tables> {

@@ -287,8 +287,7 @@ fn floats(
         );
         ensure!(
             casts.round || number.as_i128().map_or(stored == value, |it| it == stored as i128),
-            "{name} has {number}, which {} cannot hold exactly: allow rounding with --round",
-            format!("{dtype:?}").to_lowercase()
+            "{name} has {number}, which {dtype} cannot hold exactly: allow rounding with --round"
         );
     }
     Ok(bytes.into())

@@ -124,16 +124,6 @@ fn an_export_keeps_directions_and_narrow_types_and_an_ingest_rounds_to_them() {
 }
 
 #[test]
-fn a_graph_cannot_be_stored_in_8_bits() {
-    let dir = TempDir::new().unwrap();
-    let cluster = Cluster::start(Plan::new(SHOAL, dir.path(), 1)).unwrap();
-    let (ids, x, src, dst) = (vec![1], vec![0], vec![1], vec![1]);
-    let source = Memory { ids, x, dim: 1, dtype: Dtype::Float8, src, dst };
-    let refusal = shoal_import::import(cluster.address(), &source, &Default::default()).err();
-    assert!(refusal.unwrap().to_string().contains("not stored"));
-}
-
-#[test]
 fn an_export_rescues_a_graph_whose_catalog_is_lost_for_good() {
     let (mut service, dir) = (Service::holding(payments(), 5, 1, &[]), TempDir::new().unwrap());
     let written = service.nth_write(0);

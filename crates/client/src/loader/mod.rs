@@ -323,6 +323,7 @@ impl Shared {
         let reaches = |(table, rows): &(_, Buffer<u8>)| {
             schema
                 .group_of(*table)
+                .filter(|it| it.dtype != client.focus.read_as(it.dtype))
                 .is_some_and(|it| client.focus.read_as(it.dtype).reaches_limit(rows))
         };
         let is_known = self.reached_limit.load(Ordering::Relaxed);

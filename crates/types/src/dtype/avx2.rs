@@ -32,7 +32,8 @@ fn convert_from(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
         Dtype::Bfloat16 => convert_to(row, target, out, |block| {
             each(eighths(block), |it| _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(it)))
         }),
-        Dtype::Float8 | Dtype::Int32 | Dtype::Int64 => unreachable!("{stored} is never converted"),
+        Dtype::Float8 => convert_to(row, target, out, |block| from_float8(block)),
+        Dtype::Int32 | Dtype::Int64 => unreachable!("{stored} is never converted"),
     }
 }
 
@@ -103,6 +104,20 @@ fn bfloat16(values: Wide) -> [u8; 2 * BLOCK] {
     });
     let pack = |a, b| _mm256_permute4x64_epi64::<0b11_01_10_00>(_mm256_packus_epi32(a, b));
     transmute!([pack(a, b), pack(c, d)])
+}
+
+/// Widens 8-bit floats by way of float16, as `portable::float8_value` does.
+#[inline]
+#[target_feature(enable = "avx2,f16c")]
+fn from_float8(block: [u8; BLOCK]) -> Wide {
+    let (all, eighths): (_, [i64; 4]) = (|bits: u16| _mm_set1_epi16(bits as i16), transmute!(block));
+    each(eighths, |bytes| {
+        let bits = _mm_slli_epi16::<7>(_mm_cvtepi8_epi16(_mm_cvtsi64_si128(bytes)));
+        let is_nan = _mm_cmpeq_epi16(_mm_and_si128(bits, all(0x3f80)), all(0x3f80));
+        let half =
+            _mm_or_si128(_mm_and_si128(bits, all(0xbf80)), _mm_and_si128(is_nan, all(0x4000)));
+        _mm256_castps_si256(_mm256_mul_ps(_mm256_cvtph_ps(half), _mm256_set1_ps(256.0)))
+    })
 }
 
 /// Converts to 8-bit floats. It rounds each value by adding a power of two so large that the addition

@@ -17,6 +17,7 @@ use serde::{Deserialize, Serialize};
 use self::avx2 as kernel;
 #[cfg(not(all(target_arch = "x86_64", target_feature = "avx2", target_feature = "f16c")))]
 use self::portable as kernel;
+pub use self::portable::{float8_bits, float8_value};
 
 /// The bits of 448, the largest 8-bit float. The only larger magnitude is NaN's.
 const FLOAT8_LIMIT: u8 = 0x7e;
@@ -31,8 +32,7 @@ pub enum Dtype {
     Float16,
     /// The upper half of a float32.
     Bfloat16,
-    /// PyTorch's `float8_e4m3fn`: four bits of exponent, three of fraction, and no infinity. Rows
-    /// can be read as this type, but are never stored in it.
+    /// PyTorch's `float8_e4m3fn`: four bits of exponent, three of fraction, and no infinity.
     #[serde(rename = "float8_e4m3fn")]
     Float8,
     /// A signed integer of 32 bits. Integers are read as they are stored, and never converted.
@@ -69,11 +69,6 @@ impl Dtype {
         }
     }
 
-    /// Whether a graph's rows can be stored as this type.
-    pub fn can_be_stored(self) -> bool {
-        self != Self::Float8
-    }
-
     /// Fills `out` with the values of `row`, which are of this stored type, as `target`.
     ///
     /// Each is rounded to the nearest value, and a tie to the even one. A value that is too large
@@ -102,6 +97,16 @@ impl Dtype {
         let start = out.len();
         out.resize(start + (row.len() >> self.bytes().ilog2()) * target.bytes(), 0);
         self.convert(row, target, &mut out[start..]);
+    }
+
+    /// As [`convert`](Self::convert), but returns the values.
+    pub fn converted(self, values: Vec<u8>, target: Self) -> Vec<u8> {
+        if self == target {
+            return values;
+        }
+        let mut out = Vec::new();
+        self.convert_onto(&values, target, &mut out);
+        out
     }
 
     /// Whether any of these values is at the limit to which [`convert`](Self::convert) clamps.
@@ -143,7 +148,7 @@ mod tests {
     use crate::mix;
 
     fn pairs() -> impl Iterator<Item = (Dtype, Dtype)> {
-        let stored = Dtype::FLOATS.into_iter().filter(|it| it.can_be_stored());
+        let stored = Dtype::FLOATS.into_iter();
         stored.flat_map(|from| Dtype::FLOATS.map(|to| (from, to))).filter(|(from, to)| from != to)
     }
 

@@ -14,7 +14,8 @@ pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
         Dtype::Bfloat16 => {
             put(narrow().map(|[low, high]| f32::from_le_bytes([0, 0, low, high])), target, out)
         }
-        Dtype::Float8 | Dtype::Int32 | Dtype::Int64 => unreachable!("{stored} is never converted"),
+        Dtype::Float8 => put(row.iter().map(|&bits| float8_value(bits)), target, out),
+        Dtype::Int32 | Dtype::Int64 => unreachable!("{stored} is never converted"),
     }
 }
 
@@ -32,12 +33,21 @@ fn fill<const BYTES: usize>(out: &mut [u8], values: impl Iterator<Item = [u8; BY
     out.as_chunks_mut().0.iter_mut().zip(values).for_each(|(out, value)| *out = value);
 }
 
+/// The value of an 8-bit float. In a float16, the same exponent and fraction mean 256 times less.
+pub fn float8_value(bits: u8) -> f32 {
+    let size = match bits & 0x7f {
+        size @ ..=FLOAT8_LIMIT => f16::from_bits(u16::from(size) << 7).to_f32() * 256.0,
+        _ => f32::from_bits(0x7ff0_0000),
+    };
+    f32::from_bits(u32::from(bits >> 7) << 31 | size.to_bits())
+}
+
 /// Converts to an 8-bit float, and lets the processor's own addition do the rounding.
 ///
 /// Take the power of two that is 2^20 times the value's own. Float32s near it are as far apart as 8-bit
 /// floats near the value are. So adding that power rounds the value to an 8-bit float, and the sum's
 /// lowest bits say how many such steps it is: 8 to 16, or fewer for a subnormal result.
-fn float8_bits(value: f32) -> u8 {
+pub fn float8_bits(value: f32) -> u8 {
     const LEAST_EXPONENT: u32 = 127 - 6;
     let size = value.abs().min(448.0);
     let exponent = (size.to_bits() >> 23).max(LEAST_EXPONENT);

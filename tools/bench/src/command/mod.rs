@@ -214,6 +214,7 @@ fn run_here(args: &Args, shoal: PathBuf) -> Result<()> {
         args.partitioner.iter().map(|name| format!("--partitioner={name}")).collect();
     import.extend(args.partitions.map(|count| format!("--partitions={count}")));
     let settings = Vec::from_iter(args.no_readers.then(|| "--no-readers".to_owned()));
+    import.extend(plan.stores_dtype.then(|| format!("--dtype={}", plan.dtype)));
     import.extend(plan.typed.then(|| "--with-types".to_owned()));
     if let Some(timed) = plan.timed {
         import.extend(timed.import_flags(&Graph::new(plan.spec)?));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Result, ensure};
 use clap::value_parser;
-use shoal_workload::{Graph, Shape, Spec, WriteMix};
+use shoal_workload::{Graph, RowKind, Shape, Spec, WriteMix};
 
 use crate::plan::{PhaseKind, Plan, SeedKind, Size, Writes};
 use crate::timed::Timed;
@@ -33,6 +33,10 @@ pub struct Workload {
     /// Floats in a row [default: 64; 256 on H].
     #[arg(long)]
     dim: Option<u32>,
+    /// What the rows look like: bits (random), normal (like embeddings), or tabular (columns often hold a usual value)
+    /// [default: bits; normal with --stored].
+    #[arg(long)]
+    rows: Option<RowKind>,
     /// The random seed from which the graph is generated. Use a new one for each comparison.
     #[arg(long, default_value_t = 0)]
     seed: u64,
@@ -95,6 +99,11 @@ pub struct Workload {
     /// Have trainers ask for their rows as float16, bfloat16 or float8_e4m3fn.
     #[arg(long, default_value = "float32")]
     dtype: shoal_types::Dtype,
+    // Rows that are stored narrow take less memory, and need no conversion. It is off because an import
+    // stores float32 unless it is told otherwise. Turn it on to measure such a graph. See journal/narrow-rows.md.
+    /// Store the rows as --dtype too.
+    #[arg(long, requires = "dtype")]
+    stored: bool,
     // This shows what hedging is worth: with one server paused, the p99 was 1.28 times the usual
     // without it, and 1.05 with it (benchmarks/slowest-trainer/stragglers). It is off because one
     // slow server then holds up batches. Turn it on only for that comparison. See
@@ -173,7 +182,8 @@ impl Workload {
             window_days: self.time_window.unwrap_or(30),
             slice_ms: self.time_slice.map(|it| it.as_millis().max(1) as u64),
         };
-        let spec = Spec { shape: self.graph, nodes, edges, dim, seed: self.seed };
+        let rows = self.rows.unwrap_or(if self.stored { RowKind::Normal } else { RowKind::Bits });
+        let spec = Spec { shape: self.graph, nodes, edges, dim, seed: self.seed, rows };
         Graph::new(spec)?;
         ensure!(
             (0.0..=100.0).contains(&self.cache_percent),
@@ -236,6 +246,7 @@ impl Workload {
             hedging: !self.no_hedging,
             same_host: !self.sockets_only,
             dtype: self.dtype,
+            stores_dtype: self.stored,
             timeout: self.timeout.into(),
             warm_up: self.warm_up.map_or(warm_up, Into::into),
             phases,

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Result;
-use shoal_client::{Call, Client, Error, Write};
+use shoal_client::{Call, Client, Dtype, Error, Write};
 use shoal_oracle::typed;
 use shoal_workload::{Graph, Stream, Typed};
 
@@ -69,6 +69,7 @@ impl Writer<'_> {
             let typed =
                 self.session.part.plan.typed.then(|| typed::Write::generated(&self.graph, &made));
             let x = if typed.is_some() { Vec::new() } else { made.rows(&self.graph.0) };
+            let x = Dtype::Float32.converted(x, self.session.part.plan.stored_dtype());
             let place = number * self.streams.len() as u64 + log.stream as u64;
             let timed = self.session.part.plan.timed;
             let columns =

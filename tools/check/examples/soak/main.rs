@@ -162,7 +162,7 @@ impl Run {
 
     fn spec(&self) -> Spec {
         let (nodes, edges) = (5_000_000 / self.divisor, 100_000_000 / self.divisor);
-        Spec { shape: Shape::Payments, nodes, edges, dim: 64, seed: 0 }
+        Spec { shape: Shape::Payments, nodes, edges, dim: 64, seed: 0, rows: Default::default() }
     }
 
     fn import(&self, address: &str) -> Result<()> {

@@ -1,7 +1,10 @@
 //! The changes to values that a user may ask for, and rounding.
 
 use half::{bf16, f16};
-use shoal_types::Dtype;
+use shoal_types::{Dtype, float8_bits, float8_value};
+
+/// Anything larger would round to more than 448, the largest 8-bit float.
+const FLOAT8_OVERFLOW: f64 = 464.0;
 
 /// The changes to values that the user has asked for.
 #[derive(Clone, Copy, Debug, Default)]
@@ -16,7 +19,8 @@ pub struct Casts {
 }
 
 impl Casts {
-    /// Appends the value of `dtype` that is nearest to `value`, and returns it.
+    /// Appends the value of `dtype` that is nearest to `value`, and returns it. For a value that is too
+    /// large for a type of float, it returns an infinity, even if the type has none.
     pub fn push_rounded(self, value: f64, dtype: Dtype, bytes: &mut Vec<u8>) -> f64 {
         let odd = || (!self.rounds_twice).then(|| round_to_odd(value));
         match dtype {
@@ -42,7 +46,12 @@ impl Casts {
                 bytes.extend((value.round_ties_even() as i64).to_le_bytes());
                 value.round_ties_even() as i64 as f64
             }
-            Dtype::Float8 => unreachable!("no graph stores 8-bit rows"),
+            Dtype::Float8 => {
+                let rounded = float8_bits(round_to_odd(value));
+                bytes.push(rounded);
+                let is_too_large = value.abs() > FLOAT8_OVERFLOW;
+                if is_too_large { f64::INFINITY } else { float8_value(rounded).into() }
+            }
         }
     }
 }

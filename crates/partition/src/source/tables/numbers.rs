@@ -159,13 +159,13 @@ impl Numbers {
                 }
             };
             let stored = self.casts.push_rounded(value, self.dtype, &mut bytes);
-            let dtype = || format!("{:?}", self.dtype).to_lowercase();
+            let (dtype, has_infinity) = (self.dtype, self.dtype != Dtype::Float8);
             let digits = text.filter(|text| text.contains(|it: char| it.is_ascii_digit()));
-            if stored.is_infinite() && (value.is_finite() || digits.is_some()) {
+            if stored.is_infinite() && (value.is_finite() || digits.is_some() || !has_infinity) {
                 let given = digits.filter(|_| value.is_infinite());
                 let given = given.map_or_else(|| format!("{value:e}"), str::to_owned);
                 return refuse(
-                    format!("{given}, which is too large for {}", dtype()),
+                    format!("{given}, which is too large for {dtype}"),
                     "Scale or clip it",
                 );
             }
@@ -175,7 +175,7 @@ impl Numbers {
             if !is_exact && !self.casts.round {
                 let given = digits.map_or_else(|| value.to_string(), str::to_owned);
                 return refuse(
-                    format!("{given}, which {} cannot hold exactly", dtype()),
+                    format!("{given}, which {dtype} cannot hold exactly"),
                     "Allow rounding with --round",
                 );
             }
