@@ -6,9 +6,11 @@ import ml_dtypes
 import numpy as np
 import pytest
 import torch
+from torch_geometric.data import Data
 
 import shoal
 import shoal.torch
+from cluster import BIN, run
 from reference import write_parquet
 
 TYPES = {"float32": np.float32, "float16": np.float16, "bfloat16": ml_dtypes.bfloat16}
@@ -110,3 +112,43 @@ def test_rows_as_of_a_time_are_narrowed_too(start_cluster, same_host):
         batch = graph.sample(ids, [], input_time=times, dtype=FLOAT8)
         np.testing.assert_array_equal(batch.x, in_8_bits(x).numpy(), strict=True)
         assert np.array_equal(graph.features(ids, input_time=times, dtype=FLOAT8).x, batch.x)
+
+
+def test_rows_stored_in_8_bits_are_written_widened_and_exported(start_cluster, tmp_path):
+    address, ids = start_cluster(1).address, np.arange(5)
+    bits = torch.arange(5 * 70).view(5, 70).to(torch.uint8)
+    x, edge_index = bits.view(torch.float8_e4m3fn), torch.tensor([[0], [1]])
+    graph = shoal.torch.import_data(address, Data(x[:3], edge_index))
+    graph.write(ids=[3], x=x[3:4])
+    graph.write(ids=[4], x=bits[4:].numpy())
+    with pytest.raises(shoal.InvalidArgument, match="pass a float8_e4m3fn tensor"):
+        graph.write(ids=[4], x=x[4:].float())
+    for dtype in (torch.float32, torch.float16, torch.bfloat16):
+        [data] = shoal.torch.NeighborLoader(graph, [], ids, batch_size=5, dtype=dtype)
+        torch.testing.assert_close(data.x, x.to(dtype), rtol=0, atol=0, equal_nan=True)
+    printed = run(BIN / "shoal", "export", "--cluster", address, "--out", tmp_path / "out")
+    flags = printed.split("ADDRS")[1].splitlines()[0].split()
+    run(BIN / "shoal", "import", "--cluster", address, "--graph", "copy", *flags)
+    for own in (graph, shoal.connect(address, graph="copy", timeout=60)):
+        with warnings.catch_warnings():
+            warnings.simplefilter("error", shoal.ClampWarning)
+            [batch] = shoal.Loader(own, [], ids, batch_size=5)
+        np.testing.assert_array_equal(batch.x, bits.numpy(), strict=True)
+    graph.add_features("more", 70, FLOAT8)
+    graph.write(ids=ids, features={"more": x})
+    assert np.array_equal(graph.features(ids, features="more").features["more"], bits)
+
+
+def test_an_import_rounds_to_8_bits_only_if_asked_and_never_clamps(start_cluster):
+    def imported(*values, **options):
+        nodes, edges = {"id": [0], "x": np.array([values])}, {"src": [0], "dst": [0]}
+        return shoal.import_graph(address, nodes, edges, dtype=FLOAT8, **options)
+
+    address = start_cluster(1).address
+    for value in (464.1, -np.inf):
+        with pytest.raises(shoal.Error, match="too large for float8_e4m3fn"):
+            imported(value, round=True)
+    with pytest.raises(shoal.Error, match="float8_e4m3fn cannot hold exactly"):
+        imported(17.0)
+    graph = imported(17.0, 17 + 1e-12, -464.0, np.nan, round=True)
+    np.testing.assert_array_equal(graph.features([0], dtype="float32").x, [[16, 18, -448, np.nan]])

@@ -133,7 +133,12 @@ fn lists(rows: &[u8], count: usize, dim: u32, dtype: Dtype) -> Result<ArrayRef> 
         )),
         // Parquet has no 8-bit floats either, but float16 holds each of them exactly.
         Dtype::Float8 => {
-            return lists(&dtype.converted(rows.to_vec(), Dtype::Float16), count, dim, Dtype::Float16);
+            return lists(
+                &dtype.converted(rows.to_vec(), Dtype::Float16),
+                count,
+                dim,
+                Dtype::Float16,
+            );
         }
     };
     let item = Arc::new(Field::new_list_field(features.data_type().clone(), true));

@@ -45,7 +45,14 @@ fn main() -> anyhow::Result<()> {
         }
         [_, shape, nodes, edges, seed] => {
             let (nodes, edges, seed) = (nodes.parse()?, edges.parse()?, seed.parse()?);
-            let graph = Graph::new(Spec { shape: shape.parse()?, nodes, edges, dim: 1, seed, rows: Default::default() })?;
+            let graph = Graph::new(Spec {
+                shape: shape.parse()?,
+                nodes,
+                edges,
+                dim: 1,
+                seed,
+                rows: Default::default(),
+            })?;
             (Box::new(Generated(graph.clone())), Some(graph))
         }
         _ => bail!("usage: cut PARTITIONS (DIR | GRAPH NODES EDGES SEED)"),

@@ -16,6 +16,8 @@ from ._stores import edge_stores, gathered, has_edges, node_stores, title
 
 Table = dict[str, Any]
 
+FLOAT8 = torch.float8_e4m3fn
+
 
 def import_data(
     addresses: str | Sequence[str], data: Any, *, time_attr: str | None = None, **options: Any
@@ -52,6 +54,8 @@ def import_data(
     columns = {name for table in tables.values() for name in table} & {"x", "edge_attr"}
     if left_out := sorted(set(data.keys()) - {"edge_index", "num_nodes", time_attr, *columns}):
         log.warning("these attributes stay in data, and are not imported: %s", ", ".join(left_out))
+    if {own["x"].dtype for name, own in of_nodes.items() if "x" in nodes[name]} == {FLOAT8}:
+        options = {"dtype": FLOAT8, **options}  # Its table has it as float16.
     options = {"directed": True, "edge_id": "e_id" if edges else None, **options}
     given = (nodes[""], edges[PLAIN_EDGES]) if isinstance(data, Data) else (nodes, edges)
     graph = import_graph(addresses, *given, **options)
@@ -106,4 +110,4 @@ def _float_matrix(own: Any, name: str) -> Table:
     value = value.detach().cpu().to_dense()
     if value.dtype == torch.bfloat16:
         return {name: value.view(torch.int16).numpy().view(np.uint16)}
-    return {name: value.numpy()}
+    return {name: (value.half() if value.dtype == FLOAT8 else value).numpy()}

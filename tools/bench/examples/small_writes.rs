@@ -9,8 +9,14 @@ use anyhow::{Context, Result, bail};
 use shoal_client::{Call, Client, Options, Write};
 use shoal_workload::{Graph, Shape, Spec};
 
-const SPEC: Spec =
-    Spec { shape: Shape::Payments, nodes: 200_000, edges: 4_000_000, dim: 64, seed: 0, rows: Default::default() };
+const SPEC: Spec = Spec {
+    shape: Shape::Payments,
+    nodes: 200_000,
+    edges: 4_000_000,
+    dim: 64,
+    seed: 0,
+    rows: Default::default(),
+};
 const EDGES_A_WRITE: u64 = 10;
 const WRITERS_A_CLIENT: usize = 16;
 const WARM_UP: Duration = Duration::from_secs(2);

@@ -174,7 +174,14 @@ fn mb<'a>(counts: impl Iterator<Item = &'a [usize; 3]>, column: usize) -> f64 {
 
 fn main() -> Result<()> {
     let seed = std::env::args().nth(1).context("usage: traffic SEED")?.parse()?;
-    let spec = Spec { shape: Shape::Payments, nodes: NODES, edges: 20 * NODES, dim: 64, seed, rows: Default::default() };
+    let spec = Spec {
+        shape: Shape::Payments,
+        nodes: NODES,
+        edges: 20 * NODES,
+        dim: 64,
+        seed,
+        rows: Default::default(),
+    };
     let (source, options) = (Generated(Graph::new(spec)?), Options::default());
     let plan = Plan::new(&source, PARTITIONS, &options, &Silent)?;
     println!("{}", json!({ "seed": seed, "cut": plan.report().cut() as f32 }));

@@ -75,8 +75,9 @@ impl LocalRun {
 
         let Spec { shape, nodes, edges, dim, seed, rows } = spec;
         eprintln!("importing {nodes} nodes and {edges} edges");
-        let graph =
-            format!("--generate {shape} --nodes {nodes} --edges {edges} --dim {dim} --seed {seed} --rows {rows}");
+        let graph = format!(
+            "--generate {shape} --nodes {nodes} --edges {edges} --dim {dim} --seed {seed} --rows {rows}"
+        );
         let arguments = format!("import --cluster {address} {graph}");
         self.spawn(arguments.split(' ').chain(import.iter().map(String::as_str)))?;
         self.wait().context("the import failed")?;

@@ -56,7 +56,14 @@ fn main() -> Result<()> {
     };
     let number = |at: usize, default: u64| sizes.get(at).map_or(Ok(default), |it| it.parse());
     let (nodes, edges, seed) = (number(0, 200_000)?, number(1, 4_000_000)?, number(2, 0)?);
-    let graph = Graph::new(Spec { shape: Shape::Payments, nodes, edges, dim: 1, seed, rows: Default::default() })?;
+    let graph = Graph::new(Spec {
+        shape: Shape::Payments,
+        nodes,
+        edges,
+        dim: 1,
+        seed,
+        rows: Default::default(),
+    })?;
     let edges: Vec<Edge> = graph.edge_ids(0..edges).collect();
     let mut all =
         Vec::from_iter(HashSet::<i64>::from_iter(edges.iter().flat_map(|&(a, b)| [a, b])));

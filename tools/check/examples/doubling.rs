@@ -278,7 +278,14 @@ fn main() -> Result<()> {
     let [program, data, case, sizes @ ..] = &args[..] else { bail!(USAGE) };
     let number = |at: usize, default: u64| sizes.get(at).map_or(Ok(default), |it| it.parse());
     let (nodes, seed) = (number(0, 500_000)?, number(1, 0)?);
-    let spec = Spec { shape: Shape::Payments, nodes, edges: 20 * nodes, dim: DIM, seed, rows: Default::default() };
+    let spec = Spec {
+        shape: Shape::Payments,
+        nodes,
+        edges: 20 * nodes,
+        dim: DIM,
+        seed,
+        rows: Default::default(),
+    };
     let story = &Story::new(Graph::new(spec)?);
     let program = std::fs::canonicalize(program)?;
     let program = program.to_str().context("the program's path is not Unicode")?;

@@ -208,7 +208,14 @@ fn import(
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let mut import = Import {
-        graph: Spec { shape: Shape::Payments, nodes: 3000, edges: 20_000, dim, seed, rows: Default::default() },
+        graph: Spec {
+            shape: Shape::Payments,
+            nodes: 3000,
+            edges: 20_000,
+            dim,
+            seed,
+            rows: Default::default(),
+        },
         directed: seed % 4 == 3,
         merge: seed % 7 >= 5 && !timed,
         time: timed.then(|| TimeRules::of(seed)),

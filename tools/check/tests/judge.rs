@@ -31,7 +31,14 @@ fn failure(kind: Kind) -> Failure {
 /// Client 0 writes to one node at 10 s and 20 s, in epochs 2 and 3, and reads it at 15 s. Client 1
 /// reads it at 25 s.
 fn honest() -> Record {
-    let graph = Spec { shape: Shape::Flat, nodes: 200, edges: 2000, dim: 2, seed: 1, rows: Default::default() };
+    let graph = Spec {
+        shape: Shape::Flat,
+        nodes: 200,
+        edges: 2000,
+        dim: 2,
+        seed: 1,
+        rows: Default::default(),
+    };
     let import = Import {
         graph,
         directed: false,

@@ -13,8 +13,14 @@ const WRITES: u64 = 10_000;
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let nodes = std::env::args().nth(1).ok_or("give the number of nodes")?.parse()?;
-    let graph =
-        Graph::new(Spec { shape: Shape::Payments, nodes, edges: 20 * nodes, dim: 64, seed: 1, rows: Default::default() })?;
+    let graph = Graph::new(Spec {
+        shape: Shape::Payments,
+        nodes,
+        edges: 20 * nodes,
+        dim: 64,
+        seed: 1,
+        rows: Default::default(),
+    })?;
     let began = Instant::now();
     let mut history = History::generated(&graph);
     for number in 0..WRITES {

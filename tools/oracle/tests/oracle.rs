@@ -66,9 +66,15 @@ fn a_batch_is_as_promised() {
 
 #[test]
 fn a_generated_graph_is_the_same_as_its_arrays() {
-    let graph =
-        Graph::new(Spec { shape: Shape::Payments, nodes: 5000, edges: 100_000, dim: 7, seed: 3, rows: Default::default() })
-            .unwrap();
+    let graph = Graph::new(Spec {
+        shape: Shape::Payments,
+        nodes: 5000,
+        edges: 100_000,
+        dim: 7,
+        seed: 3,
+        rows: Default::default(),
+    })
+    .unwrap();
     let ids: Vec<i64> = graph.node_ids(0..5000).collect();
     let (src, dst): (Vec<i64>, Vec<i64>) = graph.edge_ids(0..100_000).unzip();
     let listed = History::imported(

@@ -63,7 +63,9 @@ impl FromStr for RowKind {
 
     fn from_str(name: &str) -> Result<Self, String> {
         let kind = Self::ALL.into_iter().find(|kind| kind.to_string() == name);
-        kind.ok_or_else(|| format!("no kind of rows is called `{name}`: choose bits, normal or tabular"))
+        kind.ok_or_else(|| {
+            format!("no kind of rows is called `{name}`: choose bits, normal or tabular")
+        })
     }
 }
 

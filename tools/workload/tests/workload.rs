@@ -126,7 +126,14 @@ fn trainers_share_a_pass_without_repeats() {
 
 #[test]
 fn each_batch_is_from_one_group_and_a_pass_has_no_repeats() {
-    let spec = Spec { shape: Shape::Payments, nodes: 2000, edges: 10, dim: 1, seed: 3, rows: Default::default() };
+    let spec = Spec {
+        shape: Shape::Payments,
+        nodes: 2000,
+        edges: 10,
+        dim: 1,
+        seed: 3,
+        rows: Default::default(),
+    };
     let graph = Graph::new(spec).expect("a valid graph");
     let groups = [0..250, 250..290, 290..700].map(Iterator::collect);
     let seeds = Seeds::new(&graph, &Pool::of_groups(groups), 100, 9).expect("a valid pool");

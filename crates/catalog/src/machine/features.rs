@@ -1,11 +1,21 @@
 //! Adds and drops groups of features. Each change is an epoch, which the schema records.
 
-use shoal_types::{Epoch, Group};
+use shoal_types::{Dtype, Epoch, Group, Schema};
 
 use super::{Catalog, invalid};
 use crate::{GroupChange, Outcome, Refusal, Verdict};
 
 impl Catalog {
+    /// Refuses a schema that is unsound, or that the format version in use cannot store.
+    pub(super) fn check_schema(&self, schema: &Schema) -> Result<(), Refusal> {
+        schema.check().map_err(Refusal::Invalid)?;
+        if schema.groups().any(|(_, it)| it.dtype == Dtype::Float8) && !self.state.layout.uses(12) {
+            let problem = "storing rows in 8 bits needs format version 12: run `shoal upgrade`";
+            return Err(Refusal::Invalid(problem.into()));
+        }
+        Ok(())
+    }
+
     /// Changes a group in `epoch`.
     pub(super) fn change_features(
         &mut self,
@@ -59,7 +69,7 @@ impl Catalog {
                 GroupChange::Drop | GroupChange::Abandon(_) => group.dropped = Some(epoch),
             }
         }
-        schema.check().map_err(Refusal::Invalid)?;
+        self.check_schema(&schema)?;
         self.edit().graph.iter_mut().for_each(|graph| graph.schema = schema.clone());
         Ok(Outcome::Group(table, epoch))
     }

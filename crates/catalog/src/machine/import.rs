@@ -19,9 +19,7 @@ impl Catalog {
             Some(graph) if graph.manifests.is_some() => return Err(Refusal::AlreadyImported),
             _ => {}
         }
-        if let Err(problem) = schema.check() {
-            return invalid(problem);
-        }
+        self.check_schema(&schema)?;
         let servers = first_placement::servers(&self.state.layout);
         if servers.is_empty() {
             return invalid("no server is serving; start or add one first");

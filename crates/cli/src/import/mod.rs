@@ -242,7 +242,14 @@ impl Args {
             .and_then(|nodes| nodes.parse().ok())
             .context("with --generate, --nodes must be a number")?;
         let edges = self.edges().parse().context("with --generate, --edges must be a number")?;
-        Ok(Graph::new(Spec { shape, nodes, edges, dim: self.dim, seed: self.seed, rows: self.rows })?)
+        Ok(Graph::new(Spec {
+            shape,
+            nodes,
+            edges,
+            dim: self.dim,
+            seed: self.seed,
+            rows: self.rows,
+        })?)
     }
 
     fn tables(&self) -> anyhow::Result<Tables> {

@@ -27,12 +27,15 @@ pub struct Args {
     /// The number of features for each node.
     #[arg(long, value_parser = value_parser!(u32).range(1..), required_unless_present = "node_type")]
     dim: Option<u32>,
-    // This and the five options below it only describe a graph, so they have no gain of their own
+    // This and the six options below it only describe a graph, so they have no gain of their own
     // to measure. They are off because the import's are. Turn on those that the graph will have.
     // See journal/stripes.md and journal/births.md.
     /// Features are stored as float16 or bfloat16.
     #[arg(long)]
     half: bool,
+    /// Features are stored as float8_e4m3fn.
+    #[arg(long, conflicts_with = "half")]
+    float8: bool,
     /// Edges have times.
     #[arg(long)]
     time: bool,
@@ -148,7 +151,14 @@ impl Args {
             }
             _ => self.types.size()?,
         };
-        let row_bytes = dim * if self.half { 2.0 } else { 4.0 };
+        let row_bytes = dim
+            * if self.float8 {
+                1.0
+            } else if self.half {
+                2.0
+            } else {
+                4.0
+            };
         let machines =
             |count, cores, gbit| Machines { count, cores, link_bytes_per_s: gbit * GBIT_BYTES };
         let timed = self.time || self.window.is_some() || self.row_step.is_some();

@@ -15,7 +15,14 @@ use shoal_workload::{Graph, Shape, Spec};
 use tempfile::TempDir;
 
 const SHOAL: &str = env!("CARGO_BIN_EXE_shoal");
-const SPEC: Spec = Spec { shape: Shape::Payments, nodes: 3000, edges: 30_000, dim: 8, seed: 5, rows: Default::default() };
+const SPEC: Spec = Spec {
+    shape: Shape::Payments,
+    nodes: 3000,
+    edges: 30_000,
+    dim: 8,
+    seed: 5,
+    rows: Default::default(),
+};
 const WORKLOAD: &str = "--nodes 3000 --edges 30000 --dim 8 --seed 5 --trainers 2 --timeout 60s \
                         --warm-up 0s --duration 700ms";
 

@@ -17,7 +17,14 @@ use shoal_workload::{Graph, Shape, Spec};
 use tempfile::TempDir;
 
 const PARTITIONS: u32 = 6;
-const SPEC: Spec = Spec { shape: Shape::Payments, nodes: 5000, edges: 50_000, dim: 64, seed: 1, rows: Default::default() };
+const SPEC: Spec = Spec {
+    shape: Shape::Payments,
+    nodes: 5000,
+    edges: 50_000,
+    dim: 64,
+    seed: 1,
+    rows: Default::default(),
+};
 
 /// Three servers, each of which gets every partition.
 struct Site {

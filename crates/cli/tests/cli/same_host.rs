@@ -6,7 +6,14 @@ use shoal_client::{Options, Sample};
 use shoal_workload::{Graph, Shape, Spec};
 
 fn large_service() -> Service {
-    let spec = Spec { shape: Shape::Flat, nodes: 40_000, edges: 1000, dim: DIM, seed: 1, rows: Default::default() };
+    let spec = Spec {
+        shape: Shape::Flat,
+        nodes: 40_000,
+        edges: 1000,
+        dim: DIM,
+        seed: 1,
+        rows: Default::default(),
+    };
     let graph = Graph::new(spec).expect("a graph");
     let (src, dst) = graph.edge_ids(0..spec.edges).unzip();
     let ids = graph.node_ids(0..spec.nodes).collect();

@@ -48,7 +48,14 @@ pub struct Service {
 
 /// A small payments graph.
 pub fn payments() -> Contents {
-    let spec = Spec { shape: Shape::Payments, nodes: 1000, edges: 10_000, dim: DIM, seed: 1, rows: Default::default() };
+    let spec = Spec {
+        shape: Shape::Payments,
+        nodes: 1000,
+        edges: 10_000,
+        dim: DIM,
+        seed: 1,
+        rows: Default::default(),
+    };
     let graph = Graph::new(spec).unwrap();
     let (src, dst) = graph.edge_ids(0..spec.edges).unzip();
     Contents { src, dst, ids: graph.node_ids(0..spec.nodes).collect(), version: 0 }

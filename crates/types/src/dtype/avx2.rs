@@ -110,7 +110,8 @@ fn bfloat16(values: Wide) -> [u8; 2 * BLOCK] {
 #[inline]
 #[target_feature(enable = "avx2,f16c")]
 fn from_float8(block: [u8; BLOCK]) -> Wide {
-    let (all, eighths): (_, [i64; 4]) = (|bits: u16| _mm_set1_epi16(bits as i16), transmute!(block));
+    let (all, eighths): (_, [i64; 4]) =
+        (|bits: u16| _mm_set1_epi16(bits as i16), transmute!(block));
     each(eighths, |bytes| {
         let bits = _mm_slli_epi16::<7>(_mm_cvtepi8_epi16(_mm_cvtsi64_si128(bytes)));
         let is_nan = _mm_cmpeq_epi16(_mm_and_si128(bits, all(0x3f80)), all(0x3f80));
