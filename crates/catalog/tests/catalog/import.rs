@@ -1,7 +1,8 @@
 //! The graph appears whole or not at all.
 
 use shoal_catalog::{Command, Outcome, Refusal};
-use shoal_types::{Epoch, GraphId};
+use shoal_protocol::version::Versions;
+use shoal_types::{Dtype, Epoch, GraphId};
 
 use crate::rig::{Rig, schema};
 
@@ -49,4 +50,14 @@ fn an_aborted_import_cannot_commit() {
     rig.must(Command::AbortImport(GraphId(1)));
     assert!(rig.send(commit).is_err());
     assert_eq!(rig.state().schema(), None);
+}
+
+#[test]
+fn rows_are_stored_in_8_bits_only_once_every_server_can_read_them() {
+    for newest in [11, 12] {
+        let mut rig = Rig::founded_by(1, Versions { oldest: 11, newest });
+        let schema = schema(1, 1).with_group(|it| it.dtype = Dtype::Float8);
+        let outcome = rig.send(Command::BeginImport { schema, fingerprint: 1, width: 0 });
+        assert_eq!(outcome.is_ok(), newest == 12);
+    }
 }

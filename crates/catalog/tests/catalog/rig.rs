@@ -22,10 +22,15 @@ pub fn schema(graph: u64, partitions: u32) -> Schema {
 impl Rig {
     /// Every server has started once.
     pub fn founded(servers: u32) -> Self {
+        Self::founded_by(servers, Versions::own())
+    }
+
+    /// The same, with a program that supports these `versions`.
+    pub fn founded_by(servers: u32, versions: Versions) -> Self {
         let mut rig = Self { catalog: Catalog::default(), writes: 0 };
         let addresses = (0..servers).map(|id| format!("graph{id}:7400")).collect();
         rig.must(Command::Found { cluster: ClusterId(7), addresses });
-        (0..servers).for_each(|id| rig.restart(id));
+        (0..servers).for_each(|id| rig.start_as(id, None, versions));
         rig
     }
 
@@ -89,12 +94,16 @@ impl Rig {
     }
 
     pub fn start_in(&mut self, server: u32, zone: Option<String>) {
+        self.start_as(server, zone, Versions::own());
+    }
+
+    fn start_as(&mut self, server: u32, zone: Option<String>, versions: Versions) {
         let Receipt { server, incarnation } = self.receipt(server);
         self.must(Command::Start {
             server,
             after: incarnation,
             zone,
-            versions: Versions::own(),
+            versions,
             memory_bytes: 0,
         });
     }
