@@ -15,7 +15,7 @@ const SPEC: Spec = Spec {
     edges: 4_000_000,
     dim: 64,
     seed: 0,
-    rows: Default::default(),
+    rows: shoal_workload::RowKind::Bits,
 };
 const EDGES_A_WRITE: u64 = 10;
 const WRITERS_A_CLIENT: usize = 16;

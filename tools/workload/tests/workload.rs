@@ -6,7 +6,8 @@ use shoal_workload::random::Shuffle;
 use shoal_workload::{Graph, Node, Pool, Seeds, Shape, Spec, Stream, WriteMix};
 
 fn graph(shape: Shape, nodes: u64, edges: u64) -> Graph {
-    Graph::new(Spec { shape, nodes, edges, dim: 5, seed: 1 }).expect("a valid spec")
+    Graph::new(Spec { shape, nodes, edges, dim: 5, seed: 1, rows: Default::default() })
+        .expect("a valid spec")
 }
 
 #[test]
@@ -146,4 +147,20 @@ fn each_batch_is_from_one_group_and_a_pass_has_no_repeats() {
         seen.extend(places);
     }
     assert_eq!(seen.len(), 600);
+}
+
+#[test]
+fn half_the_values_of_tabular_rows_are_usual_and_none_of_normal_ones() {
+    use shoal_workload::{RowKind, Version};
+    for (kind, percent) in [(RowKind::Tabular, 48..52), (RowKind::Normal, 0..1)] {
+        let mut rows = vec![[[0; 4]; 64]; 500];
+        (0..)
+            .zip(&mut rows)
+            .for_each(|(id, row)| kind.fill(id, Version(1), row.as_flattened_mut()));
+        let usual = |column: usize| {
+            rows.sort_unstable_by_key(|row| row[column]);
+            rows.chunk_by(|a, b| a[column] == b[column]).map(<[_]>::len).max().unwrap()
+        };
+        assert!(percent.contains(&((0..64).map(usual).sum::<usize>() / (5 * 64))));
+    }
 }

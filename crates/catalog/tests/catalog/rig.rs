@@ -99,13 +99,7 @@ impl Rig {
 
     fn start_as(&mut self, server: u32, zone: Option<String>, versions: Versions) {
         let Receipt { server, incarnation } = self.receipt(server);
-        self.must(Command::Start {
-            server,
-            after: incarnation,
-            zone,
-            versions,
-            memory_bytes: 0,
-        });
+        self.must(Command::Start { server, after: incarnation, zone, versions, memory_bytes: 0 });
     }
 
     /// A new write to these partitions, which these servers have just stored.

@@ -21,7 +21,7 @@ const SPEC: Spec = Spec {
     edges: 30_000,
     dim: 8,
     seed: 5,
-    rows: Default::default(),
+    rows: shoal_workload::RowKind::Bits,
 };
 const WORKLOAD: &str = "--nodes 3000 --edges 30000 --dim 8 --seed 5 --trainers 2 --timeout 60s \
                         --warm-up 0s --duration 700ms";

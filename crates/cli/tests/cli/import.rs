@@ -23,7 +23,7 @@ const SPEC: Spec = Spec {
     edges: 50_000,
     dim: 64,
     seed: 1,
-    rows: Default::default(),
+    rows: shoal_workload::RowKind::Bits,
 };
 
 /// Three servers, each of which gets every partition.

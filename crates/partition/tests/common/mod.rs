@@ -33,7 +33,10 @@ pub fn skewed(nodes: u64, edges: u64) -> Memory {
 }
 
 pub fn generated(shape: Shape, nodes: u64, edges: u64) -> Generated {
-    Generated(Graph::new(Spec { shape, nodes, edges, dim: 2, seed: 7 }).unwrap())
+    Generated(
+        Graph::new(Spec { shape, nodes, edges, dim: 2, seed: 7, rows: Default::default() })
+            .unwrap(),
+    )
 }
 
 /// Builds every partition, and shows each to `look`.
