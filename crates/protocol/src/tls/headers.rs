@@ -4,6 +4,8 @@
 //! encrypted, and rustls decrypts a record as if they were right. With this check, a change to any byte
 //! of such a record ends the stream.
 
+use std::io::{self, Read};
+
 use crate::frames::Malformed;
 
 /// The type and the version of every encrypted record.
@@ -17,13 +19,28 @@ pub(super) struct Headers {
     header: Vec<u8>,
     /// How much of the present record's body has yet to come.
     body_bytes: usize,
+    record_bytes: usize,
     is_encrypted: bool,
     was_changed: bool,
 }
 
 impl Headers {
-    /// Takes note of the next bytes from the peer.
-    pub fn follow(&mut self, mut bytes: &[u8]) {
+    /// Follows all that is read from `source`.
+    pub fn following(&mut self, source: impl Read) -> impl Read {
+        Following(self, source)
+    }
+
+    /// How much has come of a record that is not yet whole.
+    pub fn bytes_of_record(&self) -> usize {
+        if self.body_bytes > 0 { self.record_bytes - self.body_bytes } else { self.header.len() }
+    }
+
+    /// How much has yet to come before the next record's body.
+    pub fn bytes_to_next_body(&self) -> usize {
+        self.body_bytes + HEADER_BYTES - self.header.len()
+    }
+
+    fn follow(&mut self, mut bytes: &[u8]) {
         loop {
             let skipped = self.body_bytes.min(bytes.len());
             self.body_bytes -= skipped;
@@ -34,6 +51,7 @@ impl Headers {
                 self.is_encrypted |= kind[0] == ENCRYPTED[0];
                 self.was_changed |= self.is_encrypted && kind != ENCRYPTED;
                 self.body_bytes = u16::from_be_bytes([high, low]).into();
+                self.record_bytes = HEADER_BYTES + self.body_bytes;
                 self.header.clear();
             }
         }
@@ -42,5 +60,13 @@ impl Headers {
     /// Fails for good once a header has been wrong.
     pub fn verdict(&self) -> Result<(), Malformed> {
         if self.was_changed { Err(Malformed("a TLS record with a changed header")) } else { Ok(()) }
+    }
+}
+
+struct Following<'a, R>(&'a mut Headers, R);
+
+impl<R: Read> Read for Following<'_, R> {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.1.read(buffer).inspect(|&bytes| self.0.follow(&buffer[..bytes]))
     }
 }

@@ -8,7 +8,6 @@ mod headers;
 mod tests;
 
 use std::io::{self, ErrorKind, Read, Write};
-use std::ops::Range;
 use std::sync::Arc;
 
 use rustls::{ClientConfig, ClientConnection, Connection, ServerConfig, ServerConnection};
@@ -19,8 +18,8 @@ use crate::frames::{Malformed, TLS_PREAMBLE};
 
 /// The most plaintext that one write takes. It is more than a chunk of rows.
 const WRITE_BYTES: usize = 128 << 10;
-/// The receive buffer starts at the first size, and grows to the second while reads keep filling it.
-const RECEIVE_BYTES: (usize, usize) = (2 << 10, 128 << 10);
+/// Rustls takes about this much from a socket at a time. A read that has room for more lends its own buffer.
+const SMALL_READ_BYTES: usize = 4 << 10;
 /// A peer may send this much in a row that holds no data, which is more than a handshake and the
 /// largest record. Without a limit, it could keep one read from ever returning.
 const MAX_BYTES_WITHOUT_DATA: usize = 48 << 10;
@@ -32,13 +31,12 @@ pub struct TlsStream<S> {
     tls: Connection,
     /// What has yet to be sent of the preamble.
     preamble: &'static [u8],
-    /// `received[undecrypted]` has come from the socket and has not been given to rustls.
-    received: Vec<u8>,
-    undecrypted: Range<usize>,
     /// How many decrypted bytes rustls holds.
     unread_bytes: usize,
     bytes_without_data: usize,
     headers: Headers,
+    /// Whether the peer has sent anything wrong.
+    is_broken: bool,
 }
 
 impl<S: Read + Write> TlsStream<S> {
@@ -57,16 +55,14 @@ impl<S: Read + Write> TlsStream<S> {
 
     fn new(socket: S, mut tls: Connection, preamble: &'static [u8]) -> Self {
         tls.set_buffer_limit(Some(WRITE_BYTES));
-        let (received, undecrypted) = (Vec::new(), 0..0);
         Self {
             socket,
             tls,
             preamble,
-            received,
-            undecrypted,
             unread_bytes: 0,
             bytes_without_data: 0,
             headers: Headers::default(),
+            is_broken: false,
         }
     }
 
@@ -83,19 +79,12 @@ impl<S: Read + Write> TlsStream<S> {
     /// Whether a read has bytes to work on that have already been taken from the socket. `poll` would
     /// not report those.
     pub fn has_more(&self) -> bool {
-        self.unread_bytes > 0 || !self.undecrypted.is_empty()
+        self.unread_bytes > 0
     }
 
     /// Whether to wait for the socket to be writable, given whether the caller has bytes to send.
     pub fn wants_write(&self, is_sending: bool) -> bool {
         self.tls.wants_write() || (is_sending && !self.tls.is_handshaking())
-    }
-
-    /// Frees the receive buffer if it holds nothing, for a connection that may now be idle for long.
-    pub fn shrink(&mut self) {
-        if self.undecrypted.is_empty() {
-            (self.received, self.undecrypted) = (Vec::new(), 0..0);
-        }
     }
 
     /// Goes on with the handshake until it is done or the socket would block.
@@ -104,7 +93,7 @@ impl<S: Read + Write> TlsStream<S> {
             // Rustls repeats the error of a handshake that has failed.
             self.tls.process_new_packets().map_err(io::Error::other)?;
             self.flush()?;
-            self.receive().map_err(|error| match error.kind() {
+            self.receive(&mut []).map_err(|error| match error.kind() {
                 ErrorKind::UnexpectedEof | ErrorKind::ConnectionReset => {
                     io::Error::other("it hung up on TLS: was it started with --keys?")
                 }
@@ -114,32 +103,57 @@ impl<S: Read + Write> TlsStream<S> {
         Ok(())
     }
 
-    /// Gives rustls some more bytes, reading the socket once if none are waiting. The end of the stream
-    /// is an error.
-    fn receive(&mut self) -> io::Result<()> {
-        let Self { socket, tls, received, undecrypted, headers, .. } = self;
-        headers.verdict()?;
-        if undecrypted.start == undecrypted.end {
-            if undecrypted.end == received.len() {
-                received.resize((4 * received.len()).clamp(RECEIVE_BYTES.0, RECEIVE_BYTES.1), 0);
-            }
-            *undecrypted = 0..socket.read(received)?;
-            headers.follow(&received[undecrypted.clone()]);
-            headers.verdict()?;
+    /// Reads the socket once, and says how many decrypted bytes that has put at the start of `buffer`.
+    /// Rustls may hold more. The end of the stream is an error.
+    fn receive(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        if self.is_broken {
+            return Err(Malformed("a TLS stream that has failed").into());
         }
-        let bytes = tls.read_tls(&mut &received[undecrypted.clone()])?;
-        if bytes == 0 {
+        // The records arrive where their plaintext will go, so that every copy stays in the core's cache. They
+        // start far enough on that it never overtakes them.
+        let mut next = self.headers.bytes_of_record();
+        if buffer.len() <= next + SMALL_READ_BYTES {
+            let bytes = self.tls.read_tls(&mut self.headers.following(&mut self.socket))?;
+            return self.decrypt(Ok(bytes)).and(Ok(0));
+        }
+        let (end, mut filled) = (next + self.socket.read(&mut buffer[next..])?, 0);
+        loop {
+            // Rustls moves whatever follows a record to the front of its own buffer, so it gets little of that.
+            let record = &buffer[next..end.min(next + self.headers.bytes_to_next_body())];
+            let taken = self.tls.read_tls(&mut self.headers.following(record));
+            next += self.decrypt(taken)?;
+            filled += self.take(&mut buffer[filled..next])?;
+            if next == end {
+                return Ok(filled);
+            }
+        }
+    }
+
+    /// Has rustls work on the bytes that it has just taken, and returns their number.
+    fn decrypt(&mut self, taken: io::Result<usize>) -> io::Result<usize> {
+        if matches!(taken, Ok(0)) {
             return Err(ErrorKind::UnexpectedEof.into());
         }
-        undecrypted.start += bytes;
-        let state = tls.process_new_packets().map_err(io::Error::other)?;
+        self.is_broken = true;
+        let bytes = taken?;
+        self.headers.verdict()?;
+        let state = self.tls.process_new_packets().map_err(io::Error::other)?;
         self.unread_bytes = state.plaintext_bytes_to_read();
         self.bytes_without_data =
             if self.unread_bytes > 0 { 0 } else { self.bytes_without_data + bytes };
         if self.bytes_without_data > MAX_BYTES_WITHOUT_DATA {
             return Err(Malformed("too many TLS records without data").into());
         }
-        Ok(())
+        self.is_broken = false;
+        Ok(bytes)
+    }
+
+    /// Moves decrypted bytes from rustls to `buffer`, and says how many.
+    fn take(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        let bytes = self.unread_bytes.min(buffer.len());
+        self.tls.reader().read_exact(&mut buffer[..bytes])?;
+        self.unread_bytes -= bytes;
+        Ok(bytes)
     }
 
     /// Sends as much as the socket has room for.
@@ -154,23 +168,13 @@ impl<S: Read + Write> TlsStream<S> {
 impl<S: Read + Write> Read for TlsStream<S> {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         self.finish_handshake()?;
-        let mut filled = 0;
-        while filled < buffer.len() && (filled == 0 || self.has_more()) {
-            if self.unread_bytes > 0 {
-                let bytes = self.tls.reader().read(&mut buffer[filled..])?;
-                (filled, self.unread_bytes) = (filled + bytes, self.unread_bytes - bytes);
-                continue;
-            }
-            if !self.has_more() {
-                self.send_what_fits()?;
-            }
-            match self.receive() {
-                // What came before the failure is delivered, and the next read meets the failure again.
-                Err(_) if filled > 0 => break,
-                received => received?,
+        while !self.has_more() && !buffer.is_empty() {
+            self.send_what_fits()?;
+            if let filled @ 1.. = self.receive(buffer)? {
+                return Ok(filled);
             }
         }
-        Ok(filled)
+        self.take(buffer)
     }
 }
 

@@ -90,6 +90,56 @@ fn both_ends_agree_with_rustls_and_each_other() -> Outcome {
     Ok(())
 }
 
+/// A socket that delivers its bytes in pieces of random sizes.
+struct Uneven(UnixStream, fastrand::Rng);
+
+fn any_size(random: &mut fastrand::Rng) -> usize {
+    let bits = random.u32(..18);
+    random.usize(1..=1 << bits)
+}
+
+impl Read for Uneven {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        (&self.0).take(any_size(&mut self.1) as u64).read(buffer)
+    }
+}
+
+impl Write for Uneven {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.write(bytes)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+#[test]
+fn bytes_arrive_whole_however_writes_packets_and_reads_divide_them() -> Outcome {
+    let ((client, server), mut random) = (configs(0)?, fastrand::Rng::with_seed(1));
+    let (mut client, far) = connected(client)?;
+    let mut server = TlsStream::accept(Uneven(far, random.fork()), server)?;
+    let (mut sent, mut got, mut sizes) = (vec![0; 16 << 20], Vec::new(), random.fork());
+    random.fill(&mut sent);
+    let (mut rest, length) = (&sent[..], sent.len());
+    std::thread::scope(|scope| {
+        let got = &mut got;
+        scope.spawn(move || {
+            while got.len() < length {
+                let mut buffer = vec![0; any_size(&mut sizes)];
+                let bytes = server.read(&mut buffer).expect("the stream is sound");
+                got.extend_from_slice(&buffer[..bytes]);
+            }
+        });
+        while !rest.is_empty() {
+            rest = &rest[client.write(&rest[..any_size(&mut random).min(rest.len())])?..];
+        }
+        client.flush()
+    })?;
+    assert!(got == sent);
+    Ok(())
+}
+
 /// A rustls stream that changes its keys, and asks its peer to, after each message.
 struct Rekeying(StreamOwned<ClientConnection, UnixStream>);
 

@@ -96,14 +96,11 @@ impl Stream {
         rustix::event::poll(&mut polled, Some(&Timespec::default())).is_ok_and(|ready| ready > 0)
     }
 
-    /// Waits until the client may have sent something, and holds no buffers meanwhile.
+    /// Waits until the client may have sent something.
     pub async fn idle(&mut self) -> io::Result<()> {
-        let has_more = match &mut self.transport {
+        let has_more = match &self.transport {
             Transport::Plain(socket) => socket.has_more(),
-            Transport::Tls(tls) => {
-                tls.shrink();
-                tls.has_more() || tls.socket().has_more()
-            }
+            Transport::Tls(tls) => tls.has_more() || tls.socket().has_more(),
         };
         if has_more { Ok(()) } else { self.ready(EventFlags::IN).await }
     }
