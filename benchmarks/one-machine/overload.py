@@ -30,7 +30,9 @@ def train(address: str, seeds: np.ndarray, begins: float, ends: float) -> tuple[
     batches, errors = 0, []
     while time.time() < ends:
         try:
-            for _ in shoal.Loader(graph, [15, 10, 5], seeds, batch_size=1024, timeout=5, prefetch=2):
+            for _ in shoal.Loader(
+                graph, [15, 10, 5], seeds, batch_size=1024, timeout=5, prefetch=2
+            ):
                 if time.time() >= ends:
                     break
                 batches += time.time() >= begins

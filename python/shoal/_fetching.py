@@ -15,6 +15,7 @@ from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
 from . import _lag, _native, _prefetch
+from ._checks import Ids
 from ._inputs import Nodes, Request
 from ._plan import Plan, Step, Timing
 from .errors import ClampWarning, RetryWarning, Unavailable, UnknownNode, warn
@@ -27,6 +28,8 @@ RETRY_PAUSE_SECONDS = 0.5
 # With `skip_unknown`, a batch that fails on an unknown node is asked for again without that node.
 # Other nodes may have been dropped by then, so this can repeat, up to this many times.
 MAX_ATTEMPTS_TO_SKIP = 100
+# On a graph of many partitions, the seeds of this many batches are looked up together.
+LOOK_AHEAD = 32
 
 
 @dataclass
@@ -91,6 +94,11 @@ class Fetcher:
         queue = _native.Loader(self._source, self._sampling)
         queue.advance_to(self.min_epoch)
         return queue
+
+    def expect(self, queue: _native.Loader, positions: Ids) -> None:
+        """Announces the inputs of the next steps."""
+        types, seeds = self._inputs.graph._schema.node_types, self._inputs.expected(positions)
+        queue.expect([(types[name].table, ids.tobytes()) for name, ids in seeds.items()])
 
     def ask(self, queue: _native.Loader, step: Step) -> Request:
         """Starts to fetch a step's batch."""
@@ -246,6 +254,8 @@ class Loop(Steps[Loaded]):
     def _fill(self, ahead: _Ahead) -> None:
         end = min(ahead.first + self._fetcher.depth.batches, len(self))
         for number in range(ahead.first + len(ahead.asked), end):
+            if number % LOOK_AHEAD == 0:
+                self._fetcher.expect(ahead.queue, self.planned.positions(number + 1, LOOK_AHEAD))
             step = self.planned.step(number)
             ahead.asked.append((step, self._fetcher.ask(ahead.queue, step), time.monotonic()))
 

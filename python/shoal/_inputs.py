@@ -114,6 +114,10 @@ class Nodes:
         if self._is_named:
             self.graph._names.explain(error, self.graph._names.deadline(self._timeout))
 
+    def expected(self, positions: Ids) -> dict[str, Ids]:
+        """Seeds that the requests for these inputs will have."""
+        return {self.nodes.node_type: self.seeds[positions]}
+
     def request(self, positions: Ids, seed: int) -> Request:
         """The request for the inputs at these positions."""
         times = None if self.times is None else self.times[positions]

@@ -338,6 +338,10 @@ class Pass(Progress):
         seed = _dealing.derive(self.seed, self.start.number, self._rank, number)
         return Step(positions[first:end], seed, padding if end >= len(positions) else 0)
 
+    def positions(self, first: int, steps: int) -> Ids:
+        """The inputs of some steps, if each has a whole batch of this rank's share."""
+        return self._share.positions[first * self._batch_size : (first + steps) * self._batch_size]
+
     def report(self, number: int, step: Step, timing: Timing) -> None:
         """Takes note that a step's batch has been handed over."""
 

@@ -45,6 +45,12 @@ impl Loader {
             .map_err(exception)
     }
 
+    fn expect(&mut self, seeds: Seeds) {
+        for (nodes, ids) in sampling::seeds(&seeds) {
+            self.inner().expect_seeds(nodes, ids.into_iter());
+        }
+    }
+
     fn has_reached_limit(&mut self) -> bool {
         self.inner().has_reached_limit()
     }

@@ -33,6 +33,7 @@ const GAIN: f32 = 0.125;
 /// A batch waits for the process's first batch for at most this share of its timeout, and at most this
 /// long. A patient one waits for as long as the first gets answers.
 const RAMP_WAIT: (f32, Duration) = (0.4, Duration::from_secs(2));
+const COMPANY_LASTS: Duration = Duration::from_secs(2);
 
 /// One process's large batches.
 pub struct Admission {
@@ -45,6 +46,8 @@ pub struct Admission {
 struct State {
     start: Start,
     in_flight: usize,
+    /// When a batch last began beside another.
+    had_company: Option<Instant>,
     /// A hash of the last large batch's number of seeds, fanouts and kind. A batch with another hash
     /// resets the averages.
     shape: Option<u64>,
@@ -121,11 +124,21 @@ impl Admission {
         }
     }
 
-    /// Whether a batch of about `likely_nodes` must also wait for the cluster's turn.
-    pub fn needs_turn(&self, shape: u64, likely_nodes: usize) -> bool {
+    /// Whether a batch of about `likely_nodes` counts as large, going by the last of its shape.
+    pub fn may_be_large(&self, shape: u64, likely_nodes: usize) -> bool {
         let state = lock(&self.state);
-        let may_be_large = likely_nodes >= LARGE_BATCH && state.small_shape != Some(shape);
-        (may_be_large || state.shape == Some(shape)) && state.pacing.needs_turn()
+        (likely_nodes >= LARGE_BATCH && state.small_shape != Some(shape))
+            || state.shape == Some(shape)
+    }
+
+    /// Whether a large batch must also wait for the cluster's turn.
+    pub fn needs_turn(&self) -> bool {
+        lock(&self.state).pacing.needs_turn()
+    }
+
+    /// Whether no two large batches have lately been in flight together.
+    pub fn is_lone(&self) -> bool {
+        lock(&self.state).had_company.is_none_or(|then| then.elapsed() > COMPANY_LASTS)
     }
 
     /// Notes a sign that the cluster works.
@@ -160,6 +173,7 @@ impl Admission {
             if !(counted && full) {
                 state.in_flight += usize::from(counted);
                 let began = Instant::now();
+                state.had_company = (state.in_flight > 1).then_some(began).or(state.had_company);
                 return Ok(Admitted { admission: self, shape, counted, began, was_queued: false });
             }
             let wait = Deadline::TICK.min(deadline.left());

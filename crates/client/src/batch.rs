@@ -129,7 +129,8 @@ impl Answer for Rows {
 /// What a read cost.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Stats {
-    /// Calls to servers, including those that `hedges` counts.
+    /// Calls to servers, including those that `hedges` counts. A call that several batches share counts for
+    /// one of them, with its bytes.
     pub calls: u64,
     /// Bytes sent over sockets.
     pub bytes_sent: u64,
@@ -147,4 +148,18 @@ pub struct Stats {
     pub fetch_time: std::time::Duration,
     /// The bytes that each server supplied.
     pub bytes_by_server: BTreeMap<ServerId, u64>,
+}
+
+impl Stats {
+    /// Adds the cost of calls that another thread has made.
+    pub(crate) fn add(&mut self, other: Self) {
+        self.calls += other.calls;
+        self.bytes_sent += other.bytes_sent;
+        self.bytes_received += other.bytes_received;
+        self.disk_reads += other.disk_reads;
+        self.hedges += other.hedges;
+        for (server, bytes) in other.bytes_by_server {
+            *self.bytes_by_server.entry(server).or_default() += bytes;
+        }
+    }
 }

@@ -159,6 +159,15 @@ impl Client {
         self.read_newest(call, |reader, wanted| reader.sample(sample, wanted))
     }
 
+    /// Says which seeds of a type the next few dozen batches will have. On a graph of many partitions they are
+    /// then looked up together. It makes no call, and no result depends on it.
+    pub fn expect_seeds(&self, nodes: TableId, ids: impl Iterator<Item = i64>) {
+        let is_type = self.cluster.schema.node_types.iter().any(|it| it.table == nodes);
+        if is_type && self.cluster.is_wide() {
+            lock(&self.cluster.process.get().known_seeds).expect(nodes, ids);
+        }
+    }
+
     /// The request for a graph without types, with this client's group.
     pub(crate) fn typed<'a>(&self, sample: &Sample<'a>) -> Result<TypedSample<'a>, Error> {
         let Sample { seeds, fanouts, seed, features, subgraphs } = *sample;

@@ -22,12 +22,16 @@ use crate::history::Seen;
 use crate::net::{self, Connections, Found, Proof};
 use crate::options::{Deadline, Options};
 use crate::process::{PerProcess, lock};
+use crate::read::{Depot, KnownSeeds};
 use crate::write_router::WriteRouter;
 
 /// A call spends at most this long on asking for a newer map, and at most a quarter of its time.
 const MAP_PATIENCE: Duration = Duration::from_secs(2);
 /// Acknowledgements make a process ask for a newer map at most this often.
 const MAP_INTERVAL: Duration = Duration::from_secs(1);
+
+/// With this many partitions on this many servers, a batch's calls cost more than its nodes.
+const WIDE: usize = 96;
 
 /// One graph on one cluster.
 pub struct Cluster {
@@ -51,6 +55,8 @@ pub struct Process {
     pub connections: Connections,
     pub health: Mutex<Health>,
     pub admission: Admission,
+    pub depot: Depot,
+    pub known_seeds: Mutex<KnownSeeds>,
     pub buffers: Arc<Pool>,
     /// One cache for each group of features, and each type that its rows are read in.
     pub caching: Mutex<BTreeMap<(TableId, u8), Arc<Caching>>>,
@@ -134,6 +140,12 @@ impl Cluster {
     /// Asks no more which graph has the name. Returns whether that was still a guess.
     pub fn settle_name(&self) -> bool {
         self.is_guess.swap(false, Ordering::Relaxed)
+    }
+
+    /// Whether a batch reaches so many servers that batches should share their calls.
+    pub fn is_wide(&self) -> bool {
+        let servers = self.map.load().servers.len().min(self.schema.partitions as usize);
+        servers >= WIDE || self.options.always_teamwork
     }
 
     /// The fields that every read call has. The caller adds the pieces.

@@ -1,6 +1,7 @@
 //! What a user can set, for a client and for one call.
 
 use std::path::PathBuf;
+use std::sync::mpsc::{Receiver, RecvTimeoutError};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::Error;
@@ -42,6 +43,10 @@ pub struct Options {
     /// Whether a read asks a second replica when the first is slow. Without it, a silent server
     /// holds up or fails every batch that asks it: turn it off only to measure what it is worth.
     pub hedging: bool,
+    // It gains nothing, and is off because it costs time. Turn it on to test those paths on a small cluster.
+    // See journal/convoys.md.
+    /// Whether batches share calls and threads even where that does not pay.
+    pub always_teamwork: bool,
 }
 
 impl Default for Options {
@@ -60,6 +65,7 @@ impl Default for Options {
             tls_ca: None,
             same_host: true,
             hedging: true,
+            always_teamwork: false,
         }
     }
 }
@@ -141,6 +147,21 @@ impl<'a> Deadline<'a> {
     /// The same, but no more than `span` from now.
     pub fn within(self, span: Duration) -> Self {
         Self { at: self.at.min(Instant::now() + span), ..self }
+    }
+
+    /// The same, with the time that is left divided by this.
+    pub fn share(self, divisor: u32) -> Self {
+        self.within(self.left() / divisor)
+    }
+
+    /// The next message, unless its senders have gone or the time is up. It fails only if the call is interrupted.
+    pub fn receive<T>(&self, messages: &Receiver<T>) -> Result<Option<T>, Error> {
+        loop {
+            match messages.recv_timeout(self.left().min(Self::TICK)) {
+                Err(RecvTimeoutError::Timeout) if !self.passed() => self.check_interrupted()?,
+                outcome => return Ok(outcome.ok()),
+            }
+        }
     }
 
     pub fn check_interrupted(&self) -> Result<(), Error> {

@@ -14,6 +14,7 @@ mod one_epoch;
 mod races;
 mod readers;
 mod tables;
+mod teamwork;
 mod traffic;
 mod uniform;
 mod uniform_types;

@@ -202,6 +202,11 @@ impl Loader {
         self.shared.reached_limit.load(Ordering::Relaxed)
     }
 
+    /// See [`Client::expect_seeds`].
+    pub fn expect_seeds(&self, nodes: TableId, ids: impl Iterator<Item = i64>) {
+        self.origin.expect_seeds(nodes, ids);
+    }
+
     /// Starts to fetch a batch, as of its seeds' times if there are any.
     pub fn ask(
         &mut self,

@@ -15,9 +15,12 @@
 //! when each seed has a subgraph of its own. For a batch as of a time, [`past_rows`] adds a round to the fetch.
 //!
 //! Each step is a [task](task), which the [session](session) sends to the servers in one round of
-//! calls. The calling thread does all of it, so nothing is handed between threads. The
+//! calls. The calling thread does all of it, unless a [`convoy`] or a [`crew`] brings it some answers. The
 //! `shoal-scheduler` crate decides which replicas are asked, and at which epoch.
 
+mod convoy;
+mod crew;
+mod depot;
 mod draws;
 mod edge_values;
 mod edges;
@@ -28,12 +31,15 @@ mod hot;
 mod hubs;
 mod induced;
 mod invalidations;
+mod known_seeds;
 mod labels;
 mod listing;
 mod past_rows;
 mod pieces;
 mod plan;
 mod reader;
+mod relay;
+mod rounds;
 mod sample;
 mod session;
 mod steps;
@@ -44,4 +50,6 @@ mod turn;
 
 pub use shoal_scheduler::Wanted;
 
+pub use self::depot::Depot;
+pub use self::known_seeds::KnownSeeds;
 pub use self::reader::{Reader, Workspaces};

@@ -9,6 +9,7 @@ use shoal_protocol::reads::Work;
 use shoal_scheduler::{Next, Wanted};
 use shoal_types::{Epoch, Group, Handle, PartitionId, TableId, Time};
 
+use super::depot::Role;
 use super::plan::Plan;
 use super::session::{Session, Stop};
 use super::steps::{Given, Scratch, Steps};
@@ -54,6 +55,7 @@ pub struct Reader<'a> {
     deadline: Deadline<'a>,
     /// Given the epoch that the request has chosen, returns the one to try first.
     agree: Option<&'a dyn Fn(Epoch) -> Epoch>,
+    role: Role,
 }
 
 impl<'a> Reader<'a> {
@@ -63,7 +65,8 @@ impl<'a> Reader<'a> {
         focus: &'a Focus,
         deadline: Deadline<'a>,
     ) -> Self {
-        Self { cluster, process: cluster.process.get(), workspaces, focus, deadline, agree: None }
+        let process = cluster.process.get();
+        Self { cluster, process, workspaces, focus, deadline, agree: None, role: Role::Alone }
     }
 
     /// Lets a loader adjust the chosen epoch, though never to one older than the client has seen.
@@ -73,7 +76,7 @@ impl<'a> Reader<'a> {
 
     pub fn sample(mut self, sample: &TypedSample, wanted: Wanted) -> Result<TypedBatch, Error> {
         let plan = Plan::new(sample, &self.cluster.newest_schema.load())?;
-        let (wanted, kind) =
+        let (mut wanted, kind) =
             (self.having(&sample.groups, wanted), std::mem::discriminant(&sample.subgraphs));
         let (process, seeds) = (Arc::clone(&self.process), sample.seed_count());
         let shape = (seeds, &sample.fanouts, &sample.groups, kind, sample.induced);
@@ -82,7 +85,8 @@ impl<'a> Reader<'a> {
         let _first = process.admission.ramp_up(nodes(u32::MAX), &self.deadline)?;
         let mut admitted = process.admission.admit(shape, &self.deadline)?;
         let mut turn = None;
-        if process.admission.needs_turn(shape, nodes(LIKELY_DEGREE)) {
+        let is_large = process.admission.may_be_large(shape, nodes(LIKELY_DEGREE));
+        if is_large && process.admission.needs_turn() {
             let look_up = |deadline| {
                 let reader = Reader::new(self.cluster, self.workspaces, self.focus, deadline);
                 reader.handles_of(&sample.seeds, wanted).map(drop)
@@ -91,6 +95,17 @@ impl<'a> Reader<'a> {
         }
         self.deadline = process.admission.renewed(self.deadline);
         let timeout = self.deadline.timeout;
+        let _trip;
+        // An epoch that nobody has seen may never come, and other batches must not wait for it.
+        let (Wanted::Newest(epoch) | Wanted::Exactly(epoch)) = wanted;
+        let always = self.cluster.options.always_teamwork;
+        if (is_large || always) && self.cluster.is_wide() && epoch <= self.cluster.seen.mark().epoch
+        {
+            let rounds = (!always).then_some((plan.hops, &sample.groups, kind));
+            let shape =
+                FixedState::default().hash_one((rounds, self.focus.dtype.map(|it| it as u8)));
+            (_trip, self.role, wanted) = process.depot.join(shape, wanted, &self.deadline)?;
+        }
         let outcome = self.read(&sample.seeds, wanted, |steps| steps.sample(sample, &plan));
         let verdict = match &outcome {
             Ok(batch) => {
@@ -197,7 +212,9 @@ impl<'a> Reader<'a> {
             Some(own) => own.get(),
             None => Arc::clone(&self.process.buffers),
         };
-        let session = Session::new(self.cluster, &self.process, self.focus, wanted, self.deadline);
+        let mut session =
+            Session::new(self.cluster, &self.process, self.focus, wanted, self.deadline);
+        session.role = self.role;
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);
         let result = loop {

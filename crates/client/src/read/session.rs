@@ -10,6 +10,7 @@ use std::collections::VecDeque;
 use std::io;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::mpsc::Sender;
 use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
@@ -21,7 +22,8 @@ pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
 use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId};
 
-use super::task::{Chunk, Section, Sink, Task};
+use super::depot::Role;
+use super::task::{Chunk, Parcel, Section, Sink, Task};
 use crate::batch::Stats;
 use crate::caching::Caching;
 use crate::cluster::{Cluster, Process};
@@ -68,7 +70,12 @@ pub struct Session<'a> {
     /// The most bytes that any one round has received, apart from rows.
     pub most_drawn_bytes: usize,
     /// The bytes of the present task's answer so far, without the copies that hedges have brought.
-    taken_bytes: usize,
+    pub taken_bytes: usize,
+    pub role: Role,
+    /// Whether it has begun any task.
+    pub has_begun: bool,
+    /// The reads that are to hear the reports of the present round.
+    pub listeners: Vec<Sender<Parcel>>,
     read: Read,
     pub deadline: Deadline<'a>,
     /// The time that the read had when it began.
@@ -80,6 +87,9 @@ pub struct Session<'a> {
     /// How long this machine had been suspended in all when the read began.
     suspended: std::time::Duration,
 }
+
+/// A way to run one round.
+pub type Run = fn(&mut Session, &Task, &mut Sink) -> Result<(), Stop>;
 
 /// The I/O of one call in flight.
 struct Call<'a> {
@@ -121,6 +131,9 @@ impl<'a> Session<'a> {
             stragglers: Vec::new(),
             most_drawn_bytes: 0,
             taken_bytes: 0,
+            role: Role::Alone,
+            has_begun: false,
+            listeners: Vec::new(),
             read,
             deadline,
             allowed: deadline.left(),
@@ -129,6 +142,32 @@ impl<'a> Session<'a> {
             has_new_answers: false,
             suspended: shoal_protocol::suspension::total(),
         }
+    }
+
+    /// Makes sessions for other threads, which read the same table at the same epoch.
+    pub fn branches<'b>(
+        &self,
+        is_stopped: &'b (dyn Fn() -> bool + Sync),
+    ) -> impl Fn() -> Session<'b> + Sync + use<'b>
+    where
+        'a: 'b,
+    {
+        let (cluster, process, focus): (&'b _, &'b _, &'b _) =
+            (self.cluster, self.process, self.focus);
+        let (epoch, table, schema) = (self.epoch, self.table, self.schema.clone());
+        let (tables, timeout) = (self.tables.clone(), Some(self.deadline.left()));
+        move || {
+            let call = crate::Call { timeout, interrupted: Some(is_stopped) };
+            let deadline = Deadline::new(&call, &cluster.options);
+            let new = Session::new(cluster, process, focus, Wanted::Exactly(epoch), deadline);
+            Session { tables: tables.clone(), table, schema: schema.clone(), ..new }
+        }
+    }
+
+    /// Takes the report of a call that another thread has sent for this read.
+    pub fn overhear(&mut self, sent: Instant, report: &Report) {
+        self.map = self.cluster.map.load_full();
+        self.schedule(|read, cx| read.round().overhear(sent, report, cx));
     }
 
     /// Takes the outcome of the last locating or fetching, and says which is to be done next.
@@ -205,23 +244,6 @@ impl<'a> Session<'a> {
         self.map.servers.keys().any(|&server| health.is_short_of_memory(server))
     }
 
-    /// Has the servers do a task, and passes their answers to `sink`. That takes one round, unless they
-    /// lack the memory for so many nodes at a time.
-    pub fn round(&mut self, task: Task, sink: &mut Sink) -> Result<(), Stop> {
-        self.in_slices(task, sink, |session, slice, sink| session.one_round(slice, false, sink))
-    }
-
-    /// As [`Session::round`], with `run` for each round.
-    pub fn in_slices(
-        &mut self,
-        task: Task,
-        sink: &mut Sink,
-        run: impl Fn(&mut Self, &Task, &mut Sink) -> Result<(), Stop>,
-    ) -> Result<(), Stop> {
-        self.taken_bytes = 0;
-        task.in_slices(sink, |slice, sink| run(self, slice, sink))
-    }
-
     /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
     pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
         self.read.begin(task.step(&self.schema), Instant::now());
@@ -232,19 +254,6 @@ impl<'a> Session<'a> {
             self.read.round().allow_paging();
         }
         self.run(task, sink)
-    }
-
-    /// Runs a round that has work for one partition alone.
-    pub fn ask_one(
-        &mut self,
-        partition: PartitionId,
-        nodes: &[Handle],
-        work: Work,
-        sink: &mut Sink,
-    ) -> Result<(), Stop> {
-        let mut pieces = vec![Vec::new(); self.cluster.schema.partitions as usize];
-        pieces[partition.index()] = nodes.to_vec();
-        self.round(Task { confirm: true, ..Task::new(work, &pieces) }, sink)
     }
 
     /// Runs a round that the scheduler has begun by itself, and whose calls ask only for reports.
@@ -328,7 +337,9 @@ impl<'a> Session<'a> {
                     }
                     self.check_size(task, calls.iter().map(|call| call.pending_bytes).sum());
                     self.redial_forgotten(&mut calls, task, waited);
-                    self.check_interrupted();
+                    if let Err(interrupted) = self.check_interrupted() {
+                        self.read.round().fail(interrupted);
+                    }
                 }
                 Action::Finish(outcome) => return outcome,
             }
@@ -456,6 +467,9 @@ impl<'a> Session<'a> {
     }
 
     fn finished(&mut self, call: Call, report: &Report) {
+        for listener in &self.listeners {
+            listener.send(Parcel::Report(call.sent, Box::new(report.clone()))).ok();
+        }
         call.lease.give_back();
         self.stats.disk_reads += report.disk_reads;
         self.cluster.locate(self.process, report);
@@ -527,16 +541,15 @@ impl<'a> Session<'a> {
 
     /// Checks for an interruption, and tells the batches that wait of this one's progress. That may take
     /// Python's GIL, so it is done only now and then.
-    fn check_interrupted(&mut self) {
+    pub fn check_interrupted(&mut self) -> Result<(), Error> {
         if self.last_interruption_check.elapsed() >= Deadline::TICK {
             self.last_interruption_check = Instant::now();
             if std::mem::take(&mut self.has_new_answers) {
                 self.process.admission.note_progress();
             }
-            if let Err(interrupted) = self.deadline.check_interrupted() {
-                self.read.round().fail(interrupted);
-            }
+            self.deadline.check_interrupted()?;
         }
+        Ok(())
     }
 }
 

@@ -18,6 +18,10 @@ use super::session::{Session, Stop};
 use super::subgraphs::Forest;
 use super::task::{Chunk, Section, Task};
 use crate::batch::Rows;
+use crate::process::lock;
+
+/// This many seeds are looked up even if they are [known](super::known_seeds), since the replies offer the epoch.
+const ALWAYS_LOOKED_UP: usize = 8;
 
 /// The ids that a caller gives, in lists that each have a type.
 pub type Given<'a> = [(TableId, &'a [i64])];
@@ -103,27 +107,48 @@ impl Steps<'_> {
 
     /// Finds the handles of the caller's ids.
     pub fn locate(&mut self, work: Work, ids: &Given) -> Result<(), Stop> {
-        let (count, all) =
+        let (count, mut all) =
             (ids.iter().map(|it| it.1.len()).sum::<usize>(), ids.iter().flat_map(|it| it.1));
         if count > MAX_IDS {
             let problem = format!("{count} ids are over the limit of {MAX_IDS}: split them");
             return Err(Error::InvalidArgument(problem).into());
         }
-        if let Some(id) = all.clone().find(|&&id| id < 0) {
+        if let Some(id) = all.find(|&&id| id < 0) {
             let problem = format!("{id} is not a node's id: ids are never negative");
             return Err(Error::InvalidArgument(problem).into());
         }
+        let Session { cluster, process, epoch, .. } = self.session;
+        // A handle must last, and must not be of an epoch that a restore could undo unnoticed.
+        let looks_ahead = count > ALWAYS_LOOKED_UP
+            && cluster.is_wide()
+            && !cluster.schema.drops_idle()
+            && epoch <= cluster.seen.mark().epoch;
+        let mut known = looks_ahead.then(|| lock(&process.known_seeds));
+        let expected = known.as_mut().and_then(|it| it.expected.take());
+        let expected = expected.as_ref().map(|(nodes, ids)| (*nodes, &ids[..]));
         let Scratch { given, lists, unlocated, .. } = &mut *self.scratch;
-        given.resize(count, Handle::default());
+        given.clear();
         lists.clear();
-        for &(nodes, ids) in ids {
-            let first = lists.last().map_or(0, |last| last.1.end);
-            lists.push((nodes, first..first + ids.len()));
-        }
         unlocated.clear();
-        unlocated.extend((0..).zip(all.map(|&id| NodeId(id))));
-        self.look_up(work)?;
-        let Scratch { given, unlocated, .. } = &mut *self.scratch;
+        for &(nodes, ids) in ids.iter().chain(&expected) {
+            lists.push((nodes, given.len()..given.len() + ids.len()));
+            for &id in ids {
+                let known = known.as_mut().filter(|_| given.len() >= ALWAYS_LOOKED_UP);
+                let handle = known.and_then(|it| it.take(nodes, NodeId(id), epoch));
+                unlocated.extend(handle.is_none().then_some((given.len() as u32, NodeId(id))));
+                given.push(handle.unwrap_or_default());
+            }
+        }
+        drop(known);
+        let outcome = self.look_up(work);
+        let Scratch { given, lists, unlocated, .. } = &mut *self.scratch;
+        if let Some((nodes, ids)) = expected.filter(|_| outcome.is_ok()) {
+            lock(&process.known_seeds).keep(nodes, ids, &given[count..], epoch);
+        }
+        given.truncate(count);
+        lists.truncate(ids.len());
+        unlocated.truncate(unlocated.partition_point(|it| (it.0 as usize) < count));
+        outcome?;
         let may_come = work == Work::Locate { or_newer: true };
         unlocated.retain(|&(place, _)| may_come && given[place as usize].unlocated_id().is_some());
         Ok(())

@@ -3,9 +3,10 @@
 use std::ops::Range;
 use std::os::fd::OwnedFd;
 use std::sync::Arc;
+use std::time::Instant;
 
 use shoal_protocol::frames::{Malformed, take_array};
-use shoal_protocol::reads::{PerNode, Work};
+use shoal_protocol::reads::{PerNode, Report, Work};
 use shoal_protocol::{Error, edge_data, handles};
 use shoal_scheduler::{Ask, Step, Stop};
 use shoal_types::{Handle, NodeId, PartitionId, Schema, TableId, Time};
@@ -56,6 +57,20 @@ pub struct Chunk<'a> {
     /// What the call that brought it asked for.
     pub work: Work,
     pub body: &'a [u8],
+}
+
+/// What one thread passes to another of the answers that it gets.
+pub enum Parcel {
+    /// A chunk, and its body.
+    Chunk(Chunk<'static>, Vec<u8>),
+    /// When a call was sent, and the report that ended it.
+    Report(Instant, Box<Report>),
+}
+
+impl Parcel {
+    pub fn of(Chunk { partition, section, nodes, work, body }: Chunk) -> Self {
+        Self::Chunk(Chunk { partition, section, nodes, work, body: &[] }, body.to_vec())
+    }
 }
 
 /// Receives the chunks of an answer. It gets each chunk once, and those of one partition in order.
@@ -162,25 +177,18 @@ impl<'a> Task<'a> {
         })
     }
 
-    /// Has `run` do the task, and pass the answers to `sink`. Where the servers lack the memory for that,
-    /// it is given what is left in *slices*, which are tasks with only the next few nodes of each piece.
+    /// Has `run` do the task but for the nodes of each piece that are `done`, and pass the answers to `sink`. Where the servers
+    /// lack the memory for that, it is given what is left in *slices*, which are tasks with only the next few nodes of each piece.
     pub fn in_slices(
         &self,
+        mut done: Vec<usize>,
         sink: &mut Sink,
         mut run: impl FnMut(&Task, &mut Sink) -> Result<(), Stop>,
     ) -> Result<(), Stop> {
-        let mut done = vec![0; self.pieces.len()];
-        let mut outcome = run(self, &mut |chunk| {
-            let (partition, end) = (chunk.partition.index(), chunk.nodes.end);
-            // If one section of a chunk was malformed, another replica sends those before it again.
-            if end <= done[partition] {
-                return Ok(());
-            }
-            sink(chunk).map(|()| done[partition] = end)
-        });
         // The most nodes of one piece in a slice.
         let mut most = usize::MAX;
         loop {
+            let outcome = self.slice(&done.clone(), most, &mut counting(&mut done, sink), &mut run);
             let left = self.pieces.iter().zip(&done).map(|(piece, done)| piece.len() - done);
             let longest = left.max().unwrap_or(0);
             most = match &outcome {
@@ -191,37 +199,44 @@ impl<'a> Task<'a> {
                 }
                 _ => return outcome,
             };
-            let starts = done.clone();
-            let pieces = slice(self.pieces, &starts, most);
-            let places = self.in_place.map(|(file, places)| (file, slice(places, &starts, most)));
-            let seeds = self.seeds.map(|seeds| slice(seeds, &starts, most));
-            let times = self.times.map(|times| slice(times, &starts, most));
-            let sections = Vec::from_iter(self.sections.iter().map(|section| {
-                let parts = section.nodes.iter().zip(starts.iter().zip(&pieces));
-                let within = |at: usize, (start, piece): (&usize, &Vec<_>)| {
-                    at.saturating_sub(*start).min(piece.len())
-                };
-                let nodes = parts.map(|(own, part)| within(own.start, part)..within(own.end, part));
-                Section { nodes: nodes.collect(), ..section.clone() }
-            }));
-            let task = Task {
-                pieces: &pieces,
-                sections: &sections,
-                in_place: places.as_ref().map(|(file, places)| (*file, &places[..])),
-                seeds: seeds.as_deref(),
-                times: times.as_deref(),
-                ..*self
-            };
-            outcome = run(&task, &mut |chunk| {
-                let (partition, start) = (chunk.partition.index(), starts[chunk.partition.index()]);
-                let end = start + chunk.nodes.end;
-                if end > done[partition] {
-                    sink(Chunk { nodes: start + chunk.nodes.start..end, ..chunk })?;
-                    done[partition] = end;
-                }
-                Ok(())
-            });
         }
+    }
+
+    /// Has `run` do up to `most` nodes of each piece, from its position in `starts` on.
+    pub fn slice(
+        &self,
+        starts: &[usize],
+        most: usize,
+        sink: &mut Sink,
+        run: impl FnOnce(&Task, &mut Sink) -> Result<(), Stop>,
+    ) -> Result<(), Stop> {
+        if most == usize::MAX && starts.iter().all(|&start| start == 0) {
+            return run(self, sink);
+        }
+        let pieces = slice(self.pieces, starts, most);
+        let places = self.in_place.map(|(file, places)| (file, slice(places, starts, most)));
+        let seeds = self.seeds.map(|seeds| slice(seeds, starts, most));
+        let times = self.times.map(|times| slice(times, starts, most));
+        let sections = Vec::from_iter(self.sections.iter().map(|section| {
+            let parts = section.nodes.iter().zip(starts.iter().zip(&pieces));
+            let within = |at: usize, (start, piece): (&usize, &Vec<_>)| {
+                at.saturating_sub(*start).min(piece.len())
+            };
+            let nodes = parts.map(|(own, part)| within(own.start, part)..within(own.end, part));
+            Section { nodes: nodes.collect(), ..section.clone() }
+        }));
+        let task = Task {
+            pieces: &pieces,
+            sections: &sections,
+            in_place: places.as_ref().map(|(file, places)| (*file, &places[..])),
+            seeds: seeds.as_deref(),
+            times: times.as_deref(),
+            ..*self
+        };
+        run(&task, &mut |chunk| {
+            let start = starts[chunk.partition.index()];
+            sink(Chunk { nodes: start + chunk.nodes.start..start + chunk.nodes.end, ..chunk })
+        })
     }
 
     /// Appends the body of a call that asks for `work` on the nodes in `asks`.
@@ -243,6 +258,18 @@ impl<'a> Task<'a> {
                 body.extend_from_slice(times[partition][nodes].as_bytes());
             }
         }
+    }
+}
+
+/// Passes chunks on to `sink`, and keeps in `done` how many nodes of each piece it has had.
+pub fn counting(done: &mut [usize], sink: &mut Sink) -> impl FnMut(Chunk) -> Result<(), Malformed> {
+    |chunk| {
+        let (partition, end) = (chunk.partition.index(), chunk.nodes.end);
+        // If one section of a chunk was malformed, another replica sends those before it again.
+        if end <= done[partition] {
+            return Ok(());
+        }
+        sink(chunk).map(|()| done[partition] = end)
     }
 }
 
@@ -269,6 +296,6 @@ mod tests {
             sink(Chunk { partition, section: 0, nodes: 0..4, work: Work::Ids, body: &[] }).unwrap();
             Err(Error::no_room().into())
         };
-        assert!(Task::new(Work::Ids, &pieces).in_slices(&mut |_| Ok(()), run).is_ok());
+        assert!(Task::new(Work::Ids, &pieces).in_slices(vec![0], &mut |_| Ok(()), run).is_ok());
     }
 }

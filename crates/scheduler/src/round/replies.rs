@@ -5,7 +5,7 @@
 //! server has broken the protocol, and the caller must close the connection and call [`Round::failed`].
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use shoal_protocol::frames::Malformed;
 use shoal_protocol::reads::{Refusal, Report};
@@ -50,6 +50,11 @@ impl Round {
         }
         ask.next = nodes.end;
         Ok(())
+    }
+
+    /// Takes the report of any call that was `sent` after this read was asked for.
+    pub fn overhear(&mut self, sent: Instant, report: &Report, cx: &Context) {
+        self.terms.evidence.note(sent, report, cx.now);
     }
 
     /// Fails unless the call asked about this partition.
@@ -158,7 +163,7 @@ impl Round {
         let call = self.calls.remove(at);
         self.calls_finished += 1;
         self.next_plan = cx.now;
-        self.terms.evidence.note(call.sent, report, cx.now);
+        self.overhear(call.sent, report, cx);
         cx.health.heard_from(server);
         cx.health.note_old_rows(server, report.has_old_rows_on_disk);
         cx.health.note_memory(server, report.is_short_of_memory);

@@ -29,6 +29,8 @@ use crate::{Moment, PhaseKind};
 /// The batches that a trainer has in flight under overload. There are enough that requests queue in the
 /// cluster, and not in the trainer.
 const OVERLOAD_IN_FLIGHT: u64 = 12;
+/// As a loader does, a trainer announces the seeds of this many batches at a time.
+const LOOK_AHEAD: u64 = 32;
 /// The least time between attempts after an error. Without it, a trainer whose calls fail at once would
 /// fill its log.
 const REST_AFTER_ERROR: Duration = Duration::from_millis(20);
@@ -153,6 +155,11 @@ impl Trainer<'_> {
             if is_balanced { phase.number_of_step(turn) } else { self.first_number + turn };
         let mut seeds = self.seeds.ids(&self.graph, number);
         seeds.truncate(phase.seeds() as usize);
+        if turn.is_multiple_of(LOOK_AHEAD) {
+            let later =
+                (1..=LOOK_AHEAD).flat_map(|ahead| self.seeds.ids(&self.graph, number + ahead));
+            client.expect_seeds(client.schema().node_types[0].table, later);
+        }
         let due = self.wait_for(phase, turn)?;
         let mut spare = Vec::new();
         if is_balanced && turn >= IN_FLIGHT {

@@ -79,9 +79,14 @@ struct Load<'a> {
 
 impl Load<'_> {
     fn connect(&self, cache_bytes: usize, same_host: bool) -> Result<Numbered, Error> {
-        let cache_bytes = Some(cache_bytes);
-        let options =
-            Options { timeout: READ_TIMEOUT, cache_bytes, same_host, ..Options::default() };
+        let (always_teamwork, cache_bytes) = (cache_bytes != LARGE_CACHE, Some(cache_bytes));
+        let options = Options {
+            timeout: READ_TIMEOUT,
+            cache_bytes,
+            same_host,
+            always_teamwork,
+            ..Options::default()
+        };
         let client = Client::connect(self.address, options)?;
         self.recorder.history(client.history().to_string());
         Ok(Numbered { number: self.recorder.next_client(), client })
