@@ -3,10 +3,12 @@
 #
 # `prepare` makes the graph in FOLDER, and `partition` then makes DistDGL's parts. The steps pyg, pyg-timed, graphbolt, distdgl
 # and distdgl-home each print a line as in runs.csv, with ROUND as its round. Run `make build .venv/.test .venv/.torch` first.
-# PyG needs pyg-lib, and DGL_PYTHON must have requirements-dgl.txt.
+# `prepare-typed` and pyg-typed do the same for the typed variant.
+# PyG needs pyg-lib, in .venv or in PYG_PYTHON, and DGL_PYTHON must have requirements-dgl.txt.
 set -eu
 folder=$1 here=$(dirname "$0") nodes=${NODES:-5000000}
 python=$here/../../.venv/bin/python
+pyg_python=${PYG_PYTHON:-$python}
 # The peers are faster if glibc uses huge pages and keeps the memory that they free.
 tuned() {
     GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.mmap_max=0:glibc.malloc.trim_threshold=4000000000:glibc.malloc.arena_max=1 \
@@ -20,9 +22,11 @@ for step in "${@:2}"; do
         "$python" "$here/arrays.py" "$folder"
         rm -r "$folder/nodes" "$folder/edges"
         ;;
+    prepare-typed) mkdir -p "$folder" && "$python" "$here/typed_arrays.py" "$folder" "$nodes" "${SEED:-48}" >&2 ;;
     partition) "$DGL_PYTHON" "$here/distdgl.py" "$folder" partition >&2 ;;
-    pyg) tuned "$python" "$here/pyg.py" "$folder" plain ;;
-    pyg-timed) tuned "$python" "$here/pyg.py" "$folder" timed ;;
+    pyg) tuned "$pyg_python" "$here/pyg.py" "$folder" plain ;;
+    pyg-timed) tuned "$pyg_python" "$here/pyg.py" "$folder" timed ;;
+    pyg-typed) tuned "$pyg_python" "$here/pyg_typed.py" "$folder" ;;
     graphbolt) tuned "$DGL_PYTHON" "$here/graphbolt.py" "$folder" ;;
     distdgl) tuned "$DGL_PYTHON" "$here/distdgl.py" "$folder" shuffled ;;
     distdgl-home) tuned "$DGL_PYTHON" "$here/distdgl.py" "$folder" home ;;
