@@ -6,7 +6,7 @@ import numpy as np
 import pandas as pd
 
 FEATURES = ["paid", "received", "mean_amount", "reports"]
-# An integer code, such as a merchant's category or a card's bank, is less than this.
+# The integer code of a payer's bank is less than this.
 CODES = 12
 
 
@@ -45,7 +45,10 @@ def in_order(payments):
 
 
 def node_rows(payments, relation, report_after):
-    """The table of each type of node. A node's `code` is made up, and never changes."""
+    """The table of each type of node. A payer's `code` is made up, and never changes.
+
+    Merchants all get 0. From a made-up code, the model would learn which of them used to launder.
+    """
     paid = payments.assign(id=payments["src"], paid=1, received=0)
     received = payments.assign(id=payments["dst"], paid=0, received=1)
     payer, _, payee = relation
@@ -53,7 +56,10 @@ def node_rows(payments, relation, report_after):
         {payer: pd.concat([paid, received])} if payer == payee else {payer: paid, payee: received}
     )
     tables = {name: daily_rows(own, report_after) for name, own in ends.items()}
-    return {name: rows.assign(code=rows["id"] % CODES) for name, rows in tables.items()}
+    return {
+        name: rows.assign(code=rows["id"] % CODES * (name == payer))
+        for name, rows in tables.items()
+    }
 
 
 def daily_rows(own, report_after):
