@@ -55,12 +55,12 @@ test-python: build .venv/.test .venv/.torch ## Run only the Python tests
 	$(PYTEST)
 
 test-old-releases: build .venv/.test ## Build the earlier releases from git, and upgrade their clusters in place
-	for commit in 2c36274 3343da7 0a047371; do \
+	for commit in 2c36274 3343da7 0a047371 84c61b27; do \
 		mkdir -p target/old/$$commit/bin && git archive $$commit | tar --extract --directory target/old/$$commit && \
 		(cd target/old/$$commit && cargo build --target-dir target && cp target/debug/shoal bin && \
 			cp target/debug/libshoal_python.so python/shoal/_native.abi3.so) || exit 1; \
 	done
-	SHOAL_OLD_RELEASES=target/old $(BIN)/pytest --numprocesses 3 python/tests/test_old_folders.py python/tests/test_old_programs.py
+	SHOAL_OLD_RELEASES=target/old $(BIN)/pytest --numprocesses 3 python/tests/test_old_folders.py python/tests/test_old_programs.py python/tests/test_rolling_upgrade.py
 
 test-alerts: ## Raise the alerts in a real Prometheus, which must be installed
 	promtool test rules deploy/alerts.test.yml

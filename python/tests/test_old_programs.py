@@ -5,6 +5,7 @@ import os
 import subprocess
 import sys
 from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
@@ -74,9 +75,9 @@ class Upgrade:
         eventually(lambda: self.log("writers").count("\n") >= wanted)
 
 
-@pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
-def upgrade(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]:
-    it = Upgrade(Path(OLD, RELEASES[request.param]).resolve(), tmp_path)
+@contextmanager
+def old_cluster(release: str, folder: Path) -> Iterator[Upgrade]:
+    it = Upgrade(Path(OLD, release).resolve(), folder)
     try:
         it.start(it.old, *ALL)
         it.await_health(it.old)
@@ -85,6 +86,12 @@ def upgrade(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]
         yield it
     finally:
         it.kill(*it.processes)
+
+
+@pytest.fixture(params=RELEASES, ids=lambda it: f"format-{it}")
+def upgrade(request: pytest.FixtureRequest, tmp_path: Path) -> Iterator[Upgrade]:
+    with old_cluster(RELEASES[request.param], tmp_path) as it:
+        yield it
 
 
 def test_servers_that_were_killed_under_load_lose_no_write(upgrade: Upgrade) -> None:

@@ -1,0 +1,129 @@
+"""Upgrades from format version 11, with both releases' clients: `make test-old-releases`."""
+
+import json
+import os
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+import rolling_client
+import shoal
+from cluster import PATIENCE, eventually, run
+from test_old_programs import ALL, FIRST_ID, NEW, OLD, Upgrade, old_cluster
+
+pytestmark = [
+    pytest.mark.skipif(not OLD, reason="SHOAL_OLD_RELEASES is not set"),
+    pytest.mark.timeout(900),
+]
+RELEASE, CLIENTS = "84c61b27", ["old", "new"]
+
+
+class Rounds:
+    """Writes to a graph of every kind, and remembers what each round's epochs held."""
+
+    def __init__(self, upgrade: Upgrade) -> None:
+        self.upgrade = upgrade
+        self.environments = {
+            "old": upgrade.old_python | {"SHOAL_PROGRAM": str(upgrade.old)},
+            "new": dict(os.environ),
+        }
+        self.epochs: list[Any] = []
+        self.digests: list[Any] = []
+        self.call("old", "load", str(upgrade.folder))
+
+    def words(self, step: str, argument: Any) -> list[str]:
+        script = [sys.executable, rolling_client.__file__]
+        return [*script, self.upgrade.cluster, step, json.dumps(argument)]
+
+    def call(self, client: str, step: str, argument: Any) -> Any:
+        return json.loads(run(*self.words(step, argument), env=self.environments[client]))
+
+    def advance(self, client: str) -> None:
+        self.epochs.append(self.call(client, "advance", len(self.epochs) + 1))
+        self.digests += self.call(client, "replay", self.epochs[-1:])
+
+    def await_saves(self) -> None:
+        """Makes a round, and waits until every replica with sealed rows has been saved."""
+        manifests = list(self.upgrade.folder.glob("*/graphs/*/replicas/*/[0-9]*/manifest"))
+        before = {it: it.read_bytes() for it in manifests if any(it.parent.glob("sealed.*"))}
+        assert before
+        self.advance("old")
+        eventually(lambda: all(not it.exists() or it.read_bytes() != before[it] for it in before))
+
+    def check(self) -> None:
+        for client in CLIENTS:
+            assert self.call(client, "replay", self.epochs) == self.digests, client
+        for number in {1, len(self.epochs)}:
+            assert self.call("new", "write", number) == self.epochs[number - 1]
+
+    def version(self) -> Any:
+        status = run(NEW, "status", "--json", "--cluster", self.upgrade.cluster)
+        return json.loads(status)["format_version"]
+
+    def restart(self, program: Path, *servers: int) -> None:
+        self.upgrade.kill(*servers)
+        self.upgrade.start(program, *servers)
+        self.upgrade.await_health(NEW)
+
+
+@pytest.fixture
+def rounds(tmp_path: Path) -> Iterator[Rounds]:
+    with old_cluster(RELEASE, tmp_path) as upgrade:
+        rounds = Rounds(upgrade)
+        rounds.await_saves()
+        rounds.advance("old")
+        yield rounds
+
+
+def test_the_folders_of_killed_servers_open_with_the_same_replays(rounds: Rounds) -> None:
+    rounds.upgrade.kill(2)
+    rounds.advance("old")
+    rounds.upgrade.kill(0, 1, 3, 4)
+    rounds.upgrade.start(NEW, *ALL)
+    rounds.upgrade.await_health(NEW)
+    rounds.check()
+    run(NEW, "upgrade", "--cluster", rounds.upgrade.cluster)
+    rounds.await_saves()
+    rounds.restart(NEW, *ALL)
+    rounds.check()
+
+
+def test_a_rolling_upgrade_fails_no_call_and_loses_nothing(rounds: Rounds) -> None:
+    upgrade = rounds.upgrade
+    for number, client in enumerate(CLIENTS, 1):
+        words = rounds.words("traffic", number * FIRST_ID)
+        upgrade.spawn(client, *words, env=rounds.environments[client])
+    rounds.check()
+    timed = "--generate payments --nodes 200 --edges 40000 --dim 4 --with-times all --graph new"
+    run(NEW, "import", "--cluster", upgrade.cluster, *timed.split())
+    imported = shoal.connect(upgrade.cluster, PATIENCE, graph="new")
+    assert imported.num_edges == 40_000
+    assert imported.sample(next(imported.ids()), [1], input_time=imported.clock // 2).time.size
+    for server in ALL:
+        rounds.restart(NEW, server)
+        rounds.advance(CLIENTS[server % 2])
+        if server == 2:
+            rounds.check()
+    # Until the upgrade is made final, the old release can open what the new one has saved.
+    rounds.await_saves()
+    rounds.restart(upgrade.old, 0)
+    rounds.restart(NEW, 0)
+    assert rounds.version() == 11
+    run(NEW, "upgrade", "--cluster", upgrade.cluster)
+    assert rounds.version() == 12
+    rounds.await_saves()
+    rounds.check()
+
+    for client in CLIENTS:
+        assert upgrade.processes[client].poll() is None, upgrade.log(client)[-2000:]
+        upgrade.kill(client)
+        written = dict(map(json.loads, upgrade.log(client).splitlines()))
+        graph = shoal.connect(upgrade.cluster, PATIENCE, min_epoch=max(written.values()))
+        assert set(graph.degree(list(written))) == {1}
+    upgrade.kill(0)
+    upgrade.start(upgrade.old, 0)
+    assert upgrade.processes.pop(0).wait(PATIENCE) == 1
+    assert "has format version 12" in upgrade.log(0)
