@@ -10,12 +10,13 @@
 //! includes a random number drawn by a later leader of the catalog. A graph's *lineage* says which
 //! leader committed each epoch, and that is how lost epochs are recognized.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use shoal_cache::{Agreement, Cache, Newest, VersionCache};
 use shoal_protocol::history::Lineage;
-use shoal_types::{Epoch, Group, NodeType, Schema, TableId, mix};
+use shoal_types::{Dtype, Epoch, Group, Schema, TableId, mix};
 
 use crate::options::Options;
 use crate::process::lock;
@@ -91,6 +92,47 @@ fn trainer_bytes(graph_bytes: u64, trainers: u64, host_bytes: u64) -> u64 {
     wanted.min(useful.min(host_bytes / HOST_BYTES_PER_CACHE_BYTE) / trainers)
 }
 
+/// One process's caches, by group and by the type that its rows are read in.
+#[derive(Default)]
+pub struct Caches(Mutex<BTreeMap<(TableId, u8), Arc<Caching>>>);
+
+impl Caches {
+    /// The imported groups, and the added ones that this process has read, divide the memory in proportion to
+    /// their sizes. So a group that is added costs nothing until it is read, and trainers that read the same
+    /// groups arrive at the same sizes, which they must in order to share their caches.
+    pub fn of(
+        &self,
+        (group, dtype): (TableId, Dtype),
+        schema: &Schema,
+        options: &Options,
+    ) -> Arc<Caching> {
+        let (mut all, key) = (lock(&self.0), (group, dtype as u8));
+        if let Some(caching) = all.get(&key) {
+            return caching.clone();
+        }
+        let is_dropped = |table| schema.group_of(table).is_some_and(|it| it.dropped.is_some());
+        all.retain(|key, _| is_dropped(group) || !is_dropped(key.0));
+        all.insert(key, Arc::new(Caching::new(group, 0)));
+        let counts = |it: &Group| it.added.is_none() || all.keys().any(|key| key.0 == it.table);
+        let sizes = schema.groups().filter(|(_, it)| counts(it));
+        let sizes: BTreeMap<_, _> = sizes
+            .map(|(nodes, it)| (it.table, nodes.imported_nodes.max(1) * it.row_bytes() as u64))
+            .collect();
+        let total = sizes.values().sum();
+        let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(total, options));
+        // A read that began with an older schema leaves the newer groups to be opened again.
+        all.retain(|own, _| *own == key || sizes.contains_key(&own.0));
+        for (&(table, _), caching) in all.iter_mut() {
+            let size = sizes.get(&table).copied().unwrap_or_default();
+            let share = (bytes as u128 * u128::from(size) / u128::from(total.max(1))) as usize;
+            if share != caching.bytes {
+                *caching = Arc::new(Caching::new(table, share));
+            }
+        }
+        all[&key].clone()
+    }
+}
+
 /// One process's access to the cache of one group.
 pub struct Caching {
     /// The size of each cache, and what sets their names apart from those of other groups.
@@ -107,23 +149,7 @@ pub struct Caching {
 }
 
 impl Caching {
-    /// A group's share is in proportion to its imported size. It must be the same in every process, whenever
-    /// that began, so a group that was added later takes nothing from those before it.
-    pub fn new(schema: &Schema, group: TableId, options: &Options) -> Self {
-        let size =
-            |(nodes, it): (&NodeType, &Group)| nodes.imported_nodes.max(1) * it.row_bytes() as u64;
-        let all = schema
-            .groups()
-            .filter(|(_, it)| it.added.is_none() || it.table <= group)
-            .map(size)
-            .sum();
-        let own: u64 = schema.groups().filter(|(_, it)| it.table == group).map(size).sum();
-        let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(all, options));
-        let bytes = if own == all {
-            bytes
-        } else {
-            (bytes as u128 * u128::from(own) / u128::from(all)) as usize
-        };
+    fn new(group: TableId, bytes: usize) -> Self {
         let (salt, (opened, committed, past_rows)) =
             (mix((group.0 ^ TableId::ROWS.0).into()), Default::default());
         Self { bytes, salt, opened, committed, past_rows, hit_share: 1000.into() }
@@ -190,7 +216,26 @@ impl Caching {
 
 #[cfg(test)]
 mod tests {
+    use shoal_types::GraphId;
+
     use super::*;
+
+    #[test]
+    fn groups_stay_within_the_size_and_an_added_one_counts_once_it_is_read() {
+        let [x, added] = [TableId::ROWS, TableId(9)];
+        let schema = Schema::plain(GraphId(1), 1, 4, Dtype::Float32).with_node_type(|nodes| {
+            nodes.groups.push(Group {
+                table: added,
+                added: Some(Epoch(2)),
+                ..nodes.groups[0].clone()
+            });
+        });
+        let (caches, options) =
+            (Caches::default(), Options { cache_bytes: Some(1000), ..Options::default() });
+        let sizes =
+            [x, added, x].map(|it| caches.of((it, Dtype::Float32), &schema, &options).bytes);
+        assert_eq!(sizes, [1000, 500, 500]);
+    }
 
     #[test]
     fn the_default_size_follows_the_graph_until_the_host_has_no_more_room() {

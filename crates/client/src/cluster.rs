@@ -1,7 +1,6 @@
 //! What the clones of a client share: the *map* of which servers hold each partition, and each
 //! process's connections, memory and knowledge of the servers.
 
-use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
@@ -12,11 +11,11 @@ use shoal_protocol::limits::COMPANION_PREFIX;
 use shoal_protocol::reads::{PerNode, Read, Report, Request, Work};
 use shoal_protocol::{ClusterMap, Dialer, Error, majority};
 use shoal_scheduler::{Health, Location};
-use shoal_types::{Epoch, Schema, TableId};
+use shoal_types::{Epoch, Schema};
 
 use crate::admission::Admission;
 use crate::buffer::Pool;
-use crate::caching::Caching;
+use crate::caching::Caches;
 use crate::channels::Channels;
 use crate::history::Seen;
 use crate::net::{self, Connections, Found, Proof};
@@ -58,8 +57,7 @@ pub struct Process {
     pub depot: Depot,
     pub known_seeds: Mutex<KnownSeeds>,
     pub buffers: Arc<Pool>,
-    /// One cache for each group of features, and each type that its rows are read in.
-    pub caching: Mutex<BTreeMap<(TableId, u8), Arc<Caching>>>,
+    pub caches: Caches,
     pub channels: Channels,
     pub router: Mutex<WriteRouter>,
     /// What the retries and hedges of writes spend from.

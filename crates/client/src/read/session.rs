@@ -209,9 +209,11 @@ impl<'a> Session<'a> {
 
     /// The cache for the rows that it is looking at.
     pub fn caching(&self) -> Arc<Caching> {
-        let new = || Arc::new(Caching::new(&self.tables, self.table, &self.cluster.options));
-        let key = (self.table, self.schema.dtype() as u8);
-        lock(&self.process.caching).entry(key).or_insert_with(new).clone()
+        self.process.caches.of(
+            (self.table, self.schema.dtype()),
+            &self.tables,
+            &self.cluster.options,
+        )
     }
 
     /// When half of the time that the read has left will have passed.
