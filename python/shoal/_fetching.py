@@ -11,6 +11,7 @@ import time
 from abc import abstractmethod
 from collections import deque
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass, field, replace
 from typing import Any, TypeVar
 
@@ -18,11 +19,23 @@ from . import _lag, _native, _prefetch
 from ._checks import Ids
 from ._inputs import Nodes, Request
 from ._plan import Plan, Step, Timing
-from .errors import ClampWarning, RetryWarning, Unavailable, UnknownNode, warn
+from ._schema import Group
+from .errors import (
+    ClampWarning,
+    Error,
+    InvalidArgument,
+    RetryWarning,
+    Unavailable,
+    UnknownNode,
+    warn,
+)
 from .graph import live_graph
+from .reader import REFRESH_SECONDS
 from .results import Loaded
 
 T = TypeVar("T")
+# Groups of features, by their node type and their name.
+Groups = dict[tuple[str, str], Group]
 
 RETRY_PAUSE_SECONDS = 0.5
 # With `skip_unknown`, a batch that fails on an unknown node is asked for again without that node.
@@ -59,11 +72,14 @@ class Fetcher:
         self,
         inputs: Nodes,
         sampling: dict[str, Any],
+        groups: list[Group],
         dtype: str | None,
         depth: _prefetch.Depth,
         retry_for: float,
     ) -> None:
         self._inputs, self._sampling, self._dtype = inputs, sampling, dtype
+        types = inputs.graph._schema.node_types.values()
+        self.groups = {(of.name, it.name): it for it in groups for of in types if it in of.groups}
         self.has_own_buffers = False  # Whether no other read may get the memory of its batches.
         self.depth, self.retry_for = depth, retry_for
         self.min_epoch = 0  # The newest epoch handed over.
@@ -81,17 +97,40 @@ class Fetcher:
 
     def fetch(self, step: Step) -> Loaded:
         """One batch, outside any pass."""
-        queue = self.new_queue()
-        batch, _ = self.take(queue, step, self.ask(queue, step))
+        groups, queue = self.groups, self.new_queue()
+        try:
+            batch, _ = self.take(queue, step, self.ask(queue, step))
+        except InvalidArgument:
+            if not self.follow_groups(groups):
+                raise
+            return self.fetch(step)
         self.skipped += batch.skipped
         return batch
 
+    def follow_groups(self, refused: Groups) -> bool:
+        """Moves on to any group that has replaced one of these. Returns whether there is one."""
+        graph = self._inputs.graph
+        with suppress(Error):
+            graph._refresh(REFRESH_SECONDS)
+        types = graph._schema.node_types
+        newest = {(of, name): types[of].group(name, graph._epoch) for of, name in refused}
+        for old, new in zip(refused.values(), newest.values(), strict=True):
+            is_alike = (old.dim, old.dtype, old.columns) == (new.dim, new.dtype, new.columns)
+            if self.min_epoch and not is_alike:
+                raise InvalidArgument(
+                    f"the features named {old.name!r} were dropped and added again with another"
+                    " type or other columns than this loader's batches had: make a new loader"
+                )
+        self.groups = newest
+        return [it.table for it in newest.values()] != [it.table for it in refused.values()]
+
     def new_queue(self) -> _native.Loader:
         graph = self._inputs.graph
+        tables = [it.table for it in self.groups.values() if it.dim > 0]
         # A copy in another process has a connection of its own, which may lack a newer group.
-        if any(table not in graph._schema.groups for table in self._sampling["groups"]):
+        if any(table not in graph._schema.groups for table in tables):
             graph._refresh(self._sampling["timeout"])
-        queue = _native.Loader(self._source, self._sampling)
+        queue = _native.Loader(self._source, self._sampling | {"groups": tables})
         queue.advance_to(self.min_epoch)
         return queue
 
@@ -164,6 +203,7 @@ class Steps(Iterator[T]):
 class _Ahead:
     """The batches in flight."""
 
+    groups: Groups
     queue: _native.Loader
     first: int
     """The step that the first of them is for."""
@@ -247,7 +287,7 @@ class Loop(Steps[Loaded]):
         self.planned.handed += 1
 
     def _start(self) -> _Ahead:
-        ahead = _Ahead(self._fetcher.new_queue(), self.planned.handed)
+        ahead = _Ahead(self._fetcher.groups, self._fetcher.new_queue(), self.planned.handed)
         self._fill(ahead)
         return ahead
 
@@ -284,7 +324,12 @@ class Loop(Steps[Loaded]):
         if ahead is None or (ahead.first, ahead.pid) != (self.planned.handed, os.getpid()):
             ahead = self._start()
         (step, request, asked_at), began = ahead.asked.popleft(), time.monotonic()
-        batch, self._read = self._fetcher.take(ahead.queue, step, request)
+        try:
+            batch, self._read = self._fetcher.take(ahead.queue, step, request)
+        except InvalidArgument:
+            if not self._fetcher.follow_groups(ahead.groups):
+                raise
+            return self._fetch()
         self._reported_lag = batch.lag
         # The wait for the first batch is ignored, since fetching more batches ahead would not
         # shorten it.

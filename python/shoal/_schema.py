@@ -149,10 +149,20 @@ class Schema:
             raise InvalidArgument(f"the fanouts name an edge type twice: {list(value)}")
         return [(relation.table, fanouts) for relation, fanouts in given]
 
+    def default_time_window(self, fanouts: list[tuple[int, list[int]]]) -> int | None:
+        """How far a loader looks back from each seed's time, if it is not told.
+
+        Half of a window leaves the other half for the seeds' times. See journal/typed-import.md.
+        """
+        sampled = {table for table, own in fanouts if any(own) and self.is_typed}
+        relations = [it for it in self.relations.values() if it.table in sampled]
+        return min((it.window // 2 for it in relations if it.window is not None), default=None)
+
     def choose(self, value: Any, epoch: int | None, only: NodeType | None = None) -> list[Group]:
         """The groups that the argument `features` asks for, of all types or of `only` one."""
         types = list(self.node_types.values()) if only is None else [only]
-        if isinstance(value, Mapping):
+        if isinstance(value, Mapping) and self.is_typed:
+            value = {of: [*it] if isinstance(it, Mapping) else it for of, it in value.items()}
             own = [(self.node_type(name), names) for name, names in value.items()]
             return [it for of, names in own if of in types for it in self.choose(names, epoch, of)]
         if isinstance(value, str) or not isinstance(value, Iterable):

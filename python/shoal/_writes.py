@@ -6,7 +6,7 @@ from typing import Any
 import numpy as np
 
 from . import _checks, _times
-from ._names import Deadline, Names
+from ._names import Deadline
 from ._schema import Group
 from .errors import InvalidArgument
 from .reader import Reader
@@ -71,24 +71,20 @@ class Sections:
         def rows(name: str) -> bytes:
             def convert(groups: list[Group]) -> bytes:
                 title = f"{name} of {node_type}" if node_type else name
-                data = _checks.rows(title, features[name], len(ids), groups[0].dim, groups[0].dtype)
+                own = _in_order(title, features[name], groups[0].columns)
+                data = _checks.rows(title, own, len(ids), groups[0].dim, groups[0].dtype)
                 self.encoded_for.append(groups[0].table)
                 return data
 
             return graph._with_groups([name], node_type, convert, self._deadline)
 
-        near_type, near = node_type, given.get("near")
-        if isinstance(near, tuple) and node_type and len(near) == 2 and isinstance(near[0], str):
-            of, near = graph._schema.split("near", near)
-            near_type = of.name
         return {
             "node_type": node_type,
             "ids": ids.tobytes(),
             "features": [(name, rows(name)) for name in features],
             "row_time": self._times(given, "row_time", len(ids)),
             "row_known_at": self._times(given, "row_known_at", len(ids)),
-            "near": self._hints(graph._names_of[near_type], "near", near, len(ids)),
-            "near_type": "" if near_type == node_type else near_type,
+            **self._hints(given, "near", node_type, len(ids)),
         }
 
     def _of_edges(self, key: Any, given: Columns, create_missing: bool) -> dict[str, Any]:
@@ -99,18 +95,15 @@ class Sections:
         if (given.get("src") is None) != (given.get("dst") is None):
             raise InvalidArgument("src and dst go together: pass both or neither")
         names = {"src": relation.key[0], "dst": relation.key[2]}
-        ends, hints = {}, {}
+        ends = {}
+        hints: dict[str, Any] = {}
         for end, node_type in names.items():
             own, ids = self._graph._names_of[node_type], given.get(end)
             read = own.ids_to_create if create_missing else own.ids_to_write
             ends[end] = read(end, () if ids is None else ids, self._deadline)
-            near = given.get(f"{end}_near")
-            if near is not None and node_type:
-                raise InvalidArgument(
-                    f"{end}_near needs a graph without types: pass near= in nodes"
-                )
-            hints[f"{end}_near"] = self._hints(own, f"{end}_near", near, len(ends[end]))
-        count, attr, e_id = len(ends["src"]), given.get("edge_attr"), given.get("e_id")
+            hints |= self._hints(given, f"{end}_near", node_type, len(ends[end]))
+        count, e_id = len(ends["src"]), given.get("e_id")
+        attr = _in_order("edge_attr", given.get("edge_attr"), relation.columns)
         if count != len(ends["dst"]):
             raise InvalidArgument(
                 f"src has {count} ids and dst {len(ends['dst'])}: they must pair up"
@@ -130,10 +123,28 @@ class Sections:
             return b""
         return _times.times(name, given[name], count, self._graph.time_unit, exact=True).tobytes()
 
-    def _hints(self, names: Names, name: str, value: Any, count: int) -> bytes:
-        if value is None:
-            return b""
-        return _times.int64s(name, names.hints(name, value, self._deadline), count).tobytes()
+    def _hints(self, given: Columns, name: str, node_type: str, count: int) -> dict[str, Any]:
+        """A column of hints, which name nodes of `node_type` unless they are `(type, ids)`."""
+        near = given.get(name)
+        if near is None:
+            return {name: b"", f"{name}_type": ""}
+        if isinstance(near, tuple) and node_type and len(near) == 2 and isinstance(near[0], str):
+            of, near = self._graph._schema.split(name, near)
+            node_type = of.name
+        ids = self._graph._names_of[node_type].hints(name, near, self._deadline)
+        return {name: _times.int64s(name, ids, count).tobytes(), f"{name}_type": node_type}
+
+
+def _in_order(name: str, value: Any, columns: list[str]) -> Any:
+    """Matches the columns of a data frame to the graph's, if it calls any of them as that does."""
+    given = [it for it in getattr(value, "columns", ()) if isinstance(it, str)]
+    if given == columns or not set(given) & set(columns):
+        return value
+    if sorted(given) == sorted(columns):
+        return value[columns]
+    if any(it in columns and columns.index(it) != at for at, it in enumerate(given)):
+        raise InvalidArgument(f"{name} has the columns {given}, and the graph's are {columns}")
+    return value
 
 
 def _sections(name: str, given: Any, known: tuple[str, ...]) -> Iterator[tuple[Any, Columns]]:

@@ -249,4 +249,5 @@ def _in_python_terms(message: str) -> str:
     message = re.sub(r"(?<= )--(round|directed|string-ids)\b", r"--\1=True", message)
     message = message.replace("--undirected", "directed=False")
     message = message.replace("--repeats merge", 'repeats="merge"')
-    return re.sub(r"(?<=[ '])--([a-z][a-z-]*)=?", lambda it: it[1].replace("-", "_") + "=", message)
+    flag = r"(?<=[ '])(?<!shoal clock )--([a-z][a-z-]*)=?"
+    return re.sub(flag, lambda it: it[1].replace("-", "_") + "=", message)

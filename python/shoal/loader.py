@@ -39,7 +39,9 @@ class Loader:
             default, every node that the graph has when the loader is made. On a graph with types
             it is `(type, seeds)`, or a type alone for all its nodes.
         input_time: A time for each seed, as of which it is sampled.
-        time_window, temporal_strategy, disjoint, induced, features: As for `Graph.sample`.
+        time_window, temporal_strategy, disjoint, induced, features: As for `Graph.sample`. On a
+            graph with types, `time_window` defaults to half the shortest window among the
+            relations that are sampled.
         skip_unknown: Leaves out of a batch the seeds that the graph does not have, or did not have
             yet at their time. `skipped` counts them, on each batch and on the loader.
         labels: One label for each entry of `input_nodes`.
@@ -137,7 +139,6 @@ class Loader:
         groups = graph._with_groups(features, None, list, graph._names.deadline(timeout))
         sampling = {
             "fanouts": by_relation,
-            "groups": [group.table for group in groups if group.dim > 0],
             "timeout": timeout,
             **_times.sampling(
                 input_time is not None,
@@ -148,6 +149,8 @@ class Loader:
                 graph.time_unit,
             ),
         }
+        if input_time is not None and time_window is None:
+            sampling["time_window"] = graph._schema.default_time_window(by_relation)
         kind: type[Nodes] = Pairs if isinstance(input_nodes, Links) else Nodes
         inputs = kind(
             graph,
@@ -170,7 +173,8 @@ class Loader:
             locality=locality,
             time_slice=time_slice,
         )
-        self.fetcher = Fetcher(inputs, sampling, dtype, _prefetch.Depth(prefetch), retry_for)
+        depth = _prefetch.Depth(prefetch)
+        self.fetcher = Fetcher(inputs, sampling, groups, dtype, depth, retry_for)
 
     @property
     def batch_size(self) -> int:

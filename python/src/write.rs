@@ -38,6 +38,8 @@ from_dictionary! {
         dst: Ints,
         src_near: Ints,
         dst_near: Ints,
+        src_near_type: String,
+        dst_near_type: String,
         time: Ints,
         edge_attr: PyBackedBytes,
         e_id: Ints,
@@ -111,7 +113,19 @@ pub fn with<T>(
                 Write { src, dst, time, edge_attr, e_id, known_at, src_near, dst_near, ..write };
         } else {
             let edge_type = (&source[..], &name[..], &target[..]);
-            named_edges.push(WriteEdges { edge_type, src, dst, time, edge_attr, e_id, known_at });
+            let (near, near_types) =
+                ([src_near, dst_near], [&*it.src_near_type, &it.dst_near_type]);
+            named_edges.push(WriteEdges {
+                edge_type,
+                src,
+                dst,
+                time,
+                edge_attr,
+                e_id,
+                known_at,
+                near,
+                near_types,
+            });
         }
     }
     send(&Write { nodes: &named_nodes, edges: &named_edges, ..write })

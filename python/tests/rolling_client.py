@@ -90,7 +90,8 @@ def digest(name: str, snapshot: Any) -> str:
     if name in KINDS:
         return record.digest(snapshot, KINDS[name])
     seeds: Any = ("account", np.arange(60)) if name == "typed" else np.arange(60)
-    options = {"seed": 1, "features": snapshot.feature_names if name == "typed" else True}
+    groups = {of: list(own) for of, own in snapshot.feature_names.items()}
+    options = {"seed": 1, "features": groups if name == "typed" else True}
     past = {"input_time": snapshot.clock - np.arange(60) // 2, "time_window": 4 * DAY}
     batches = [snapshot.sample(seeds, [3, 2], **options, **when) for when in ({}, past)]
     found = hashlib.sha256()

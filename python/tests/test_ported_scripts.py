@@ -75,9 +75,20 @@ def test_inference_equals_a_forward_pass_over_the_whole_graph(data, graph, optio
     assert torch.allclose(out, model(data.x, data.edge_index), atol=1e-5)
 
 
+def test_inference_on_a_live_graph_whose_ids_are_no_positions(data, start_cluster):
+    ids, (src, dst) = 7 * torch.arange(NODES).numpy() + 5, 7 * data.edge_index.numpy() + 5
+    tables = {"id": ids, "x": data.x.numpy()}, {"src": src, "dst": dst}
+    graph = shoal.import_graph(start_cluster(1).address, *tables, directed=True)
+    model, loader = GraphSAGE(2, 4, 2).eval(), NeighborLoader(graph, [-1], batch_size=8)
+    graph.write(ids=[1], x=torch.ones(1, 2), src=[1], dst=[5])
+    x = torch.cat([data.x, torch.ones(1, 2)])
+    whole = model(x, torch.cat([data.edge_index, torch.tensor([[NODES], [0]])], 1))
+    assert torch.allclose(model.inference(loader), whole[:NODES], atol=1e-5)
+
+
 def test_inference_says_what_its_loader_lacks(data, graph):
     for loader, advice in [
-        (NeighborLoader(graph, [-1]), "a Data"),
+        (NeighborLoader(graph, [-1], [0, 1]), "all nodes"),
         (NeighborLoader(data, [-1], torch.arange(NODES).flip(0), graph=graph), "all nodes"),
         (NeighborLoader(data, [-1, -1], graph=graph), "one fanout"),
     ]:

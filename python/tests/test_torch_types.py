@@ -184,3 +184,22 @@ def test_ranks_share_the_seeds_of_a_type(address, typed, tmp_path):
         free_ports(1),
     ]
     run(sys.executable, *torchrun, tmp_path / "rank.py", address)
+
+
+def test_labels_hide_no_group_and_a_window_gives_a_default_time_window(address):
+    edges = {PAYS: {"src": [1, 1, 1], "dst": [1, 2, 3], "ts": [10, 60, 100]}}
+    graph = shoal.import_graph(address, {}, edges, time="ts", window=100, name="windowed")
+    (data,) = LinkNeighborLoader(graph, [-1], (PAYS, [[1], [3]]), edge_label_time=[100])
+    assert sorted(data["merchant"].n_id.tolist()) == [2, 3]
+
+    graph.add_features("y", 1, node_type="account")
+    with pytest.raises(shoal.InvalidArgument, match="both be the batch's y"):
+        NeighborLoader(graph, [1], ("account", [1]), labels=[7], features=["y"])
+    (data,) = NeighborLoader(graph, [1], ("merchant", [1]), labels=[7], features=["y"])
+    assert (data["merchant"].y.tolist(), data["account"].y.tolist()) == ([7], [[0]])
+
+
+def test_pairs_may_be_objects_and_features_may_be_feature_names(typed):
+    pairs = np.array([[1], ["phone-1"]], object)
+    (data,) = LinkNeighborLoader(typed, [1], (USES, pairs), features=typed.feature_names)
+    assert data["account"].codes[0].tolist() == [typed_graph.LARGE + 1, -1]

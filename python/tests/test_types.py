@@ -450,3 +450,18 @@ def test_an_ingest_names_its_types_and_matches_groups_by_name(address, own, tmp_
     ]:
         with pytest.raises(AssertionError, match=message):
             command(address, own, "ingest", "--name", "wrong", *wrong, stdin=subprocess.DEVNULL)
+
+
+def test_an_assignment_and_hints_place_the_nodes_of_each_type(address, tmp_path):
+    given = {"id": [1, 2, 1, 2], "type": ["account", "device", "device", "account"]}
+    pd.DataFrame(given | {"partition": range(4)}).to_parquet(tmp_path / "given.parquet")
+    options = {"assignment": tmp_path / "given.parquet", "partitions": 4, "name": next(NAMES)}
+    graph = shoal.import_graph(address, {}, {USES: {"src": [1, 2], "dst": [1, 2]}}, **options)
+    new = {"src": [3], "dst": [3], "src_near": [2], "dst_near": ("account", [1])}
+    graph.write(edges={USES: new}, create_missing=True)
+    words = ["--name", "feed", "--edge-type", ",".join(USES), "--create-missing"]
+    line = '{"src": 4, "dst": 4, "src_near": 1, "dst_near": 2}\n'
+    command(address, graph, "ingest", *words, input=line)
+    graph.bookmark("feed")
+    assert graph.owner(("account", [1, 2, 3, 4])).tolist() == [0, 3, 3, 0]
+    assert graph.owner(("device", [1, 2, 3, 4])).tolist() == [2, 1, 0, 1]

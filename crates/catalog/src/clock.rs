@@ -107,15 +107,8 @@ impl Clock {
                 "the time {earliest} is more than --max-late ({limit}) before the graph's clock \
                  ({clock}): check its unit, or give it the time at which it became known"
             )
-        } else if let Some(limit) =
-            rules.max_jump.filter(|&it| self.latest > Time::MIN && exceeds(self.latest, latest, it))
-        {
-            let what = if self.latest == self.now { "clock" } else { "latest time" };
-            let (latest, limit, from) = (date(latest), span(limit), date(self.latest));
-            format!(
-                "the time {latest} is more than --max-jump ({limit}) after the graph's {what} \
-                 ({from}): check its unit, or after a real gap run `shoal clock --move-to`"
-            )
+        } else if let Err(problem) = rules.check_jump(latest, self.now, self.latest) {
+            problem
         } else {
             return Ok(());
         };

@@ -154,6 +154,10 @@ pub struct WriteEdges<'a> {
     pub e_id: &'a [i64],
     /// When each edge became known.
     pub known_at: &'a [Time],
+    /// Optional hints that place new nodes, one for each of `src` and one for each of `dst`.
+    pub near: [&'a [i64]; 2],
+    /// The types of the nodes in `near`. An empty one stands for that of the end itself.
+    pub near_types: [&'a str; 2],
 }
 
 impl WriteNodes<'_> {
@@ -187,6 +191,10 @@ impl WriteEdges<'_> {
             edge_attr: Bytes::copy_from_slice(self.edge_attr),
             e_id: self.e_id.to_vec(),
             known_at: self.known_at.to_vec(),
+            src_near: self.near[0].to_vec(),
+            dst_near: self.near[1].to_vec(),
+            src_near_type: self.near_types[0].into(),
+            dst_near_type: self.near_types[1].into(),
         }
     }
 }

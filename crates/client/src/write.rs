@@ -79,7 +79,8 @@ pub struct Write<'a> {
     /// more than once, and so may a type in `nodes`.
     pub edges: &'a [WriteEdges<'a>],
     /// The tables of the groups that the rows were encoded for. The write is refused if one of them has since been
-    /// replaced by a group with another type or other columns.
+    /// replaced by a group with another type or other columns. If the rows of the two have the same size, every
+    /// write of the new group needs this.
     pub encoded_for: &'a [u32],
     /// The idempotency key, which makes the write safe to send again. One is generated if none is
     /// given.

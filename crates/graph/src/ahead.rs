@@ -51,6 +51,23 @@ impl NewEntries {
             && self.lists.iter().all(|&slot| slot < slots)
     }
 
+    /// Adds those entries of a list that are later than `clock`. If there are any, it returns the rest of the list.
+    pub(crate) fn take_later<'a>(
+        &mut self,
+        clock: Time,
+        (slot, neighbors, edges): (u32, &'a [Handle], &EdgeData),
+        schema: &Schema,
+    ) -> Option<(&'a [Handle], EdgeData)> {
+        edges.known().last().filter(|&&last| last > clock)?;
+        let (due, mut rest) =
+            (edges.known().partition_point(|&it| it <= clock), EdgeData::default());
+        (0..due).for_each(|at| rest.push_from(edges, at, schema));
+        (due..neighbors.len()).for_each(|at| self.edges.push_from(edges, at, schema));
+        self.neighbors.extend(&neighbors[due..]);
+        self.lists.resize(self.neighbors.len(), slot);
+        Some((&neighbors[..due], rest))
+    }
+
     /// How many are known by the time `clock`. They must be in that order.
     fn count_by(&self, clock: Time) -> usize {
         self.edges.known().partition_point(|&known| known <= clock)

@@ -6,6 +6,7 @@ use std::{fs, io};
 
 use zerocopy::IntoBytes;
 
+use crate::ahead::{Ahead, NewEntries};
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
 use crate::disk::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use crate::lists::count::EntryCount;
@@ -13,7 +14,7 @@ use crate::lists::merge::width_for;
 use crate::lists::stripe::entry_bytes;
 use crate::lists::writer::{ListsWriter, Plan};
 use crate::nodes::created::CreatedWriter;
-use crate::nodes::files::save_timeline;
+use crate::nodes::files::{save_items, save_timeline};
 use crate::nodes::imported::ImportedDirectory;
 use crate::nodes::life::Life;
 use crate::nodes::timeline::Moment;
@@ -70,6 +71,8 @@ struct ListsStream {
     set: FileSet,
     writer: ListsWriter,
     entries: EntryCount,
+    /// The entries that are later than the clock.
+    ahead: NewEntries,
 }
 
 impl SegmentWriter {
@@ -130,7 +133,8 @@ impl SegmentWriter {
             };
             let source = schema.type_index(relation.source).ok_or_else(no_table)?;
             let writer = ListsWriter::new(plan, 0, &set)?;
-            Ok(ListsStream { schema: own, source, set, writer, entries: EntryCount::default() })
+            let (entries, ahead) = Default::default();
+            Ok(ListsStream { schema: own, source, set, writer, entries, ahead })
         });
         Ok(Self {
             schema: schema.clone(),
@@ -201,17 +205,21 @@ impl SegmentWriter {
     ) -> io::Result<()> {
         let clock = self.clock();
         let lists = self.lists.iter_mut().find(|it| it.schema.relation().table == relation);
-        let ListsStream { schema, source, set, writer, entries } = lists.ok_or_else(no_table)?;
+        let ListsStream { schema, source, set, writer, entries, ahead } =
+            lists.ok_or_else(no_table)?;
         let (own, largest) = (
             schema.owners().handle(self.partition, writer.slot().into()),
             self.nodes[*source].largest,
         );
         require(neighbors.iter().max() <= Some(&largest), "a neighbor's handle is too large")?;
         require(edges.fits(neighbors.len(), schema), "a list's edge data do not fit the schema")?;
-        let times = edges.known().iter().copied().chain([clock]);
+        let last = self.schema.timed.and_then(|it| it.last_edge_ahead).unwrap_or(clock);
+        let times = edges.known().iter().copied().chain([last]);
         require(times.is_sorted(), "a list is not in order of time, or is ahead of the clock")?;
         let self_loops = neighbors.iter().filter(|&&neighbor| neighbor == own).count() as u64;
         *entries += EntryCount { entries: neighbors.len() as u64, self_loops };
+        let due = ahead.take_later(clock, (writer.slot(), neighbors, edges), schema);
+        let (neighbors, edges) = due.as_ref().map_or((neighbors, edges), |it| (it.0, &it.1));
 
         writer.begin_list(|| {
             set.serial += 1;
@@ -311,13 +319,22 @@ impl SegmentWriter {
             save_timeline(&[first], &set.of_table(own.table), &mut files)?;
             nodes[own.table] = NodesLayout { imported: stream.count, slots: stream.count };
         }
-        for (own, ListsStream { set, writer, entries, .. }) in
+        for (own, ListsStream { schema: only, set, writer, entries, ahead, .. }) in
             schema.relations.iter().zip(self.lists)
         {
             require(
                 nodes[own.target].slots == writer.slot(),
                 "there are not as many lists as nodes",
             )?;
+            if !ahead.lists.is_empty() {
+                let [_, in_order] = Ahead::default().sort_out(ahead, clock..=clock, &only);
+                save_items(
+                    [(epoch, in_order)].into_iter(),
+                    set.create(Kind::Ahead),
+                    &mut files,
+                    &mut |_| (),
+                )?;
+            }
             let stripes = writer.finish(&mut files)?.into_iter().map(|it| (it, progress)).collect();
             lists[own.table] = ListsLayout { entries, expired: EntryCount::default(), stripes };
             serial = serial.max(set.serial);

@@ -115,7 +115,8 @@ pub fn import_with_progress<'a>(
     let partitions = options.partitions.unwrap_or_else(|| sizing::partitions(&survey, &input));
     let names =
         input.names().filter(|_| !survey.committed && !options.graph.starts_with(COMPANION_PREFIX));
-    let plan = Plan::new(input, partitions, &options.build, progress)?;
+    let build = shoal_partition::Options { format: survey.format, ..options.build.clone() };
+    let plan = Plan::new(input, partitions, &build, progress)?;
     let outcome = names
         .map_or(Ok(()), |names| import_names(addresses, names, options, progress))
         .and_then(|()| load(&cluster, &plan, options, progress));

@@ -42,6 +42,8 @@ pub struct Options {
     pub time: TimeOptions,
     /// Whether the input may have no nodes, which is otherwise taken for a mistake.
     pub may_be_empty: bool,
+    /// The files may have nothing that needs a later format version than this.
+    pub format: u32,
     /// How nodes are given their partitions.
     pub partitioner: Partitioner,
     /// What the partitioner keeps even.
@@ -71,6 +73,7 @@ impl Default for Options {
             repeats: Repeats::Keep,
             time: TimeOptions::default(),
             may_be_empty: false,
+            format: u32::MAX,
             partitioner: Partitioner::default(),
             balanced: Balanced::All,
             batch_edges: Self::USUAL_BATCH_EDGES,

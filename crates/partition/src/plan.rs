@@ -55,12 +55,8 @@ impl<'a> Plan<'a> {
         let budget =
             Budget::new(options.memory_bytes, [nodes, lists], partitions, assigning_bytes)?;
         if let Partitioner::Given(name) = &options.partitioner {
-            if input.is_typed() {
-                let problem = "an id does not say which type of node is meant";
-                return Err(Error::input("--assignment", problem, "Use a partitioner"));
-            }
             // Open it now, so that a mistyped name is reported before the edges are sorted.
-            assign::open_given(name)?;
+            assign::open_given(name, input)?;
         }
         let key = input.identity().map(|identity| {
             xxh3_64(format!("{identity} {} {:?}", options.directed, options.repeats).as_bytes())
@@ -76,7 +72,7 @@ impl<'a> Plan<'a> {
             }
             Partitioner::Hash => assign::by_hash(&nodes.ids, partitions).into(),
             Partitioner::Given(name) => {
-                assign::given(name, &nodes.ids, partitions, budget.threads)?.into()
+                assign::given(name, (input, &nodes), partitions, budget.threads)?.into()
             }
         };
         let report =
@@ -87,7 +83,9 @@ impl<'a> Plan<'a> {
         let latest_row =
             more_rows.iter().flatten().map(|it| it.latest_time).fold(nodes.latest_time, Time::max);
         let latest = [graph.edge_data.latest_time, latest_row];
-        let timed = schema.timed.map(|it| time_options::complete(it, input, earliest, latest));
+        let timed = schema
+            .timed
+            .map(|it| time_options::complete(it, (input, options.format), earliest, latest));
         outline.schema.timed = timed.transpose()?;
         outline.schema.communities = layout.communities;
         for (at, ranks) in nodes.types().enumerate() {

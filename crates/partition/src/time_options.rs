@@ -109,17 +109,22 @@ impl TimeOptions {
 /// rows, and are not [valid](Timed::is_valid) if there are none with times.
 pub(crate) fn complete(
     rules: Timed,
-    input: &Input<'_>,
+    (input, format): (&Input<'_>, u32),
     earliest: [Time; 2],
     latest @ [last_edge, _]: [Time; 2],
 ) -> Result<Timed> {
     let first_time = earliest.into_iter().filter(|&it| Timed::is_valid(it)).min();
     let last_time = latest.into_iter().filter(|&it| Timed::is_valid(it)).max();
-    let first_clock = input.clock().map_or(last_edge, |clock| clock.max(last_edge));
+    // An export keeps a clock that its feeds held back, unless later edges have been added to it.
+    let is_held = format >= 12 && input.last_edge_ahead() == Some(last_edge);
+    let (first_clock, last_edge_ahead) = match input.clock() {
+        Some(clock) if is_held => (clock, Some(last_edge)),
+        clock => (clock.map_or(last_edge, |clock| clock.max(last_edge)), None),
+    };
     refuse_future(&rules, input, last_time.map_or(first_clock, |last| last.max(first_clock)))?;
     let span = first_time.zip(last_time).map_or(0, |(first, last)| last.saturating_sub(first));
     let max_jump = rules.max_jump.or(Some(span.max(LEAST_JUMP)));
-    Ok(Timed { first_clock, first_time, last_time, max_jump, ..rules })
+    Ok(Timed { first_clock, first_time, last_time, last_edge_ahead, max_jump, ..rules })
 }
 
 /// Fails if the input's `latest` time has not come yet. It then reads the input again, to name the row.

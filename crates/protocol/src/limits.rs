@@ -78,8 +78,9 @@ impl crate::proto::WriteRequest {
         ]);
         let of_nodes =
             self.nodes.iter().flat_map(|it| [&it.ids, &it.row_time, &it.row_known_at, &it.near]);
-        let of_edges =
-            self.edges.iter().flat_map(|it| [&it.src, &it.dst, &it.time, &it.e_id, &it.known_at]);
+        let of_edges = self.edges.iter().flat_map(|it| {
+            [&it.src, &it.dst, &it.time, &it.e_id, &it.known_at, &it.src_near, &it.dst_near]
+        });
         let features = self.nodes.iter().flat_map(|it| &it.features).map(|it| &it.rows);
         let values = features.chain(self.edges.iter().map(|it| &it.edge_attr));
         let bytes = (numbers.chain(of_nodes).chain(of_edges).map(|it| size_of_val(&it[..])))

@@ -24,7 +24,8 @@ pub struct Timed {
     pub max_late: Option<i64>,
     /// A write with a time more than this far after the latest one so far is refused.
     pub max_jump: Option<i64>,
-    /// Where the clock starts: when the import's last edge became known. [`Time::MIN`] if it had none.
+    /// Where the clock starts: when the import's last edge became known, or else an export's clock.
+    /// [`Time::MIN`] if there is neither.
     pub first_clock: Time,
     /// A timestamp more than this far after the real time is refused.
     pub max_future: Option<i64>,
@@ -32,10 +33,13 @@ pub struct Timed {
     pub first_time: Option<Time>,
     /// The latest time of an imported edge or row.
     pub last_time: Option<Time>,
+    /// When the last imported edge became known, if that is after `first_clock`. From format version 12 on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub last_edge_ahead: Option<Time>,
 }
 shoal_wire::message! {
     Timed { 1: window, 2: row_step, 3: drop_idle, 4: unit, 5: max_late, 6: max_jump, 7: first_clock,
-        8: max_future, 9: first_time, 10: last_time }
+        8: max_future, 9: first_time, 10: last_time, 20: last_edge_ahead }
 }
 
 impl Default for Timed {
@@ -51,6 +55,7 @@ impl Default for Timed {
             max_future: None,
             first_time: None,
             last_time: None,
+            last_edge_ahead: None,
         }
     }
 }
@@ -73,6 +78,22 @@ impl Timed {
                 format_time(time, self.unit),
                 format_span(limit, self.unit),
                 format_time(now, self.unit),
+            )),
+            _ => Ok(()),
+        }
+    }
+
+    /// Says what is wrong with a time that is too far after the `latest` one that has been written.
+    pub fn check_jump(&self, time: Time, clock: Time, latest: Time) -> Result<(), String> {
+        let from = self.last_edge_ahead.map_or(latest, |imported| imported.max(latest));
+        match self.max_jump {
+            Some(limit) if from > Time::MIN && time.saturating_sub(from) > limit => Err(format!(
+                "the time {} is more than --max-jump ({}) after the graph's {} ({}): check its unit, or \
+                 after a real gap run `shoal clock --move-to`",
+                format_time(time, self.unit),
+                format_span(limit, self.unit),
+                if from == clock { "clock" } else { "latest time" },
+                format_time(from, self.unit),
             )),
             _ => Ok(()),
         }

@@ -22,7 +22,8 @@ ADDED = ("epoch", "history", "seed", "lag", "stats", "padding", "loss_scale", "s
 NODE_FIELDS = ("n_id", "batch", "num_sampled_nodes")
 # A group of features cannot be handed over under any of these names.
 TAKEN = {*ADDED, *NODE_FIELDS, *EDGE_FIELDS, "edge_index", "num_sampled_edges", "num_nodes"}
-TAKEN |= {"input_id", "batch_size", "seed_time"}
+TAKEN |= {"input_id", "batch_size", "seed_time", "src_index", "dst_pos_index", "dst_neg_index"}
+TAKEN |= {"edge_label", "edge_label_index", "edge_label_time"}
 
 
 def to_data(batch: Loaded, local: Local | None, is_induced: bool) -> Local:

@@ -122,7 +122,9 @@ class LinkNeighborLoader(BaseLoader):
         pairs = _checks.array("edge_label_index", given)
         if pairs.ndim != 2 or len(pairs) != 2:
             raise InvalidArgument(f"edge_label_index must have shape [2, n], not {pairs.shape}")
-        ends = given if isinstance(given, list | tuple) else pairs
+        # A data frame with a column of strings and one of integers gives an array of objects.
+        rows = pairs.tolist() if pairs.dtype == object else pairs
+        ends = given if isinstance(given, list | tuple) else rows
         src, dst = (
             _seeds.read_ids(Population(self.graph, of), "edge_label_index", ids, lenient)
             for of, ids in zip(self._key[::2], ends, strict=True)

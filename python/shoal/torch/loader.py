@@ -8,6 +8,7 @@ from numpy.typing import ArrayLike
 from torch_geometric.data import Data
 
 from .. import _seeds
+from ..errors import InvalidArgument
 from ..graph import Graph, Snapshot
 from ..loader import Loader
 from ..reader import Fanouts
@@ -84,6 +85,11 @@ class NeighborLoader(BaseLoader):
         self._labels = None if labels is None else labels_tensor("labels", labels)
         if self._labels is not None:
             loader.plan.inputs.check_labels(self._labels.shape)
+            if (self._type, "y") in loader.fetcher.groups:
+                raise InvalidArgument(
+                    "labels= and the group of features named 'y' would both be the batch's y: leave"
+                    " one of them out, and index your labels by input_id"
+                )
         self._wrap(loader, options, has_labels=labels is not None)
 
     def _mark(self, data: Local, batch: Loaded) -> None:

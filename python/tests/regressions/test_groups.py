@@ -152,3 +152,64 @@ def test_an_ingests_name_does_not_cover_the_same_records_of_another_relation(ser
     from_file = ["ingest", "--name", "files", "--edges", file, "--edge-type"]
     assert cluster.command(*from_file, "u,views,i").returncode == 0
     assert cluster.command(*from_file, "u,buys,i").returncode == 1
+
+
+def test_imported_features_keep_to_the_limits_on_times(cluster):
+    name = load(cluster, max_jump=50)
+    with pytest.raises(shoal.InvalidArgument, match=r"max_jump.*shoal clock --move-to"):
+        backfill(cluster, name, id=[1, 2], ts=[5, 151], v=[1, 2])
+    graph = cluster.connect(graph=name)
+    assert list(graph.feature_names) == ["x"]
+    graph.write(src=[1], dst=[2], time=110)
+    assert read(backfill(cluster, name, id=[1, 2], ts=[5, 151], v=[1, 2]), [1, 2]) == [1, 2]
+
+    now, name = pd.Timestamp.now("UTC"), next(NAMES)
+    edges = pd.DataFrame({"src": [1], "dst": [2], "ts": [now]})
+    shoal.import_graph(cluster.address, edges=edges, time="ts", name=name)
+    table = pd.DataFrame({"id": [1], "ts": [now + pd.Timedelta(hours=1)], "v": [1]})
+    with pytest.raises(shoal.InvalidArgument, match="max_future"):
+        shoal.import_features(cluster.address, table, name="v", time="ts", graph=name)
+
+
+@pytest.mark.parametrize("group", ["x", "v"])
+def test_a_running_loader_follows_a_group_that_is_added_again(cluster, group):
+    name = load(cluster)
+    graph = cluster.connect(graph=name)
+
+    def replace(value, dtype="float32"):
+        graph.drop_features(group)
+        graph.add_features(group, 1, dtype)
+        graph.write(ids=[1], features={group: np.array([[value]], dtype)})
+
+    graph.add_features("v", 1)
+    reader = cluster.connect(graph=name)
+    replace(1)
+    loader = shoal.Loader(
+        reader, [1], [1] * 8, batch_size=1, prefetch=2, features=group == "x" or group
+    )
+    loop = iter(loader)
+    assert next(loop).features[group][0] == 1
+    replace(2)
+    rest = [batch.features[group][0, 0] for batch in loop]
+    assert rest[2:] == [2] * 5
+    replace(3)
+    assert loader([0]).features[group][0] == 3
+    replace(4, "int32")
+    with pytest.raises(shoal.InvalidArgument, match="make a new loader"):
+        loader([0])
+    graph.drop_features(group)
+    with pytest.raises(shoal.InvalidArgument, match="no features named"):
+        list(loader)
+
+
+def test_the_columns_of_a_written_data_frame_are_matched_by_name(cluster):
+    columns, names = {"a": [0], "b": [0]}, ["a", "b"]
+    tables = {"id": [1], **columns}, {"src": [1], "dst": [1], **columns}
+    options = {"features": names, "edge_attr": names, "name": next(NAMES)}
+    graph = shoal.import_graph(cluster.address, *tables, **options)
+    frame = pd.DataFrame({"b": [2], "a": [1]}, dtype="float32")
+    graph.write(ids=[2], x=frame, src=[1], dst=[2], edge_attr=frame)
+    batch = graph.sample([2], [1])
+    assert batch.x[0].tolist() == batch.edge_attr[0].tolist() == [1, 2]
+    with pytest.raises(shoal.InvalidArgument, match="has the columns"):
+        graph.write(ids=[2], x=frame.rename(columns={"a": "c"}))

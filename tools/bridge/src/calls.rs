@@ -77,7 +77,7 @@ pub fn with_write<T>(write: &typed::Write, key: Option<&str>, send: impl FnOnce(
             time,
             edge_attr: attr,
             e_id,
-            known_at: &[],
+            ..WriteEdges::default()
         }
     });
     let (nodes, edges) = (&Vec::from_iter(nodes), &Vec::from_iter(edges));

@@ -7,6 +7,7 @@ mod typed;
 
 use std::collections::BTreeMap;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicI64, Ordering::Relaxed};
 use std::time::Duration;
 
 use anyhow::Result;
@@ -14,7 +15,7 @@ use indicatif::{ProgressBar, ProgressStyle};
 use rayon::prelude::*;
 use shoal_client::admin::Admin;
 use shoal_client::{
-    At, Call, Client, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
+    At, Call, Client, EdgePage, Epoch, Error, NodePage, Options, Schema, Snapshot, Source, Time,
 };
 use shoal_import::source::DESCRIPTION;
 use shoal_protocol::Dialer;
@@ -262,6 +263,11 @@ fn write(
             page
         })
     };
+    let last_edge = AtomicI64::new(Time::MIN);
+    let note_times = |page: &Result<EdgePage, Error>| {
+        let times = page.iter().flat_map(|page| page.time.iter().chain(&page.known_at));
+        last_edge.fetch_max(times.copied().fold(Time::MIN, Time::max), Relaxed);
+    };
     let write_part = |part: &Part<'_>| {
         let (own, folder) = (snapshot.table(part.table())?, folder.join(&part.path));
         let columns = match part.content {
@@ -281,7 +287,7 @@ fn write(
                 Writer { schema, ..writer }
                     .write(&folder, |it| typed::bare_nodes(&own, it).map(not_too_early))
             }
-            Content::Edges(_) => writer.write(&folder, |it| own.edges(it)),
+            Content::Edges(_) => writer.write(&folder, |it| own.edges(it).inspect(note_times)),
         }
     };
     // Each table sorts in a buffer of its own, so no more than two are written at once.
@@ -310,6 +316,10 @@ fn write(
         "bookmarks": bookmarks, "writes": writes, "colliding_ids": colliding.unwrap_or_default(),
         "graph": schema.graph.to_string(), "history": snapshot.client().history().to_string(),
     });
+    let last_edge = last_edge.into_inner();
+    if clock.is_some_and(|clock| clock < last_edge) {
+        about["last_edge_ahead"] = last_edge.into();
+    }
     if !is_simple {
         let tables =
             parts.iter().zip(rows).map(|(part, rows)| (part.path.clone(), part.describe(rows)));

@@ -72,7 +72,7 @@ pub struct Args {
     #[arg(long, value_name = "N", default_value_t = partition::Options::USUAL_BATCH_EDGES)]
     #[arg(value_parser = clap::value_parser!(u64).range(1..))]
     batch_edges: u64,
-    /// Parquet with the columns id and partition, to use in place of a partitioner.
+    /// Parquet with the columns id and partition, and with types also type, to use in place of a partitioner.
     #[arg(long, value_name = "PATH", conflicts_with = "partitioner")]
     assignment: Option<String>,
     // This lets a feed fill a graph from its first record. The gain was not measured. It is off
@@ -294,6 +294,7 @@ impl Args {
             memory_bytes: self.memory.as_u64(),
             disk_bytes: self.disk.map(|size| size.as_u64()),
             scratch: self.scratch.clone().unwrap_or_else(std::env::temp_dir),
+            ..partition::Options::default()
         };
         let (partitions, share, patience) = (self.partitions, self.share, self.patience.into());
         Options {

@@ -173,7 +173,18 @@ impl Batch {
             return send(&Write { nodes: nodes.as_slice(), ..without_rows });
         };
         let edge_type = (&source[..], &name[..], &end[..]);
-        let edges = &[WriteEdges { edge_type, src, dst, time, edge_attr, e_id, known_at }];
+        let (near, near_types) = ([whole.src_near, whole.dst_near], [""; 2]);
+        let edges = &[WriteEdges {
+            edge_type,
+            src,
+            dst,
+            time,
+            edge_attr,
+            e_id,
+            known_at,
+            near,
+            near_types,
+        }];
         let Write { edges_before, create_missing, ids_have_names, .. } = whole;
         send(&Write {
             nodes: nodes.as_slice(),

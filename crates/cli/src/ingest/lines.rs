@@ -222,10 +222,6 @@ fn record(line: Line, schema: &Target, casts: Casts, names: &mut Vec<String>) ->
             ..
         } => {
             ensure!(schema.edge_type.is_some(), "it is an edge: say its type with --edge-type");
-            ensure!(
-                !schema.is_typed() || (&src_near, &dst_near) == (&None, &None),
-                "hints for an edge's ends need a graph without types"
-            );
             ensure!(time.is_some() || schema.timed.is_none(), "the edge has no \"time\"");
             let values = match edge_attr.filter(|_| schema.attr_dim() > 0) {
                 Some(Value::Number(one)) => vec![one],

@@ -152,10 +152,6 @@ pub fn run(args: Args) -> Result<()> {
         edges.is_none() || target.edge_type.is_some(),
         "say the type of --edges with --edge-type"
     );
-    ensure!(
-        !target.is_typed() || columns.ends_near == [None, None],
-        "--src-near and --dst-near need a graph without types: give the nodes --near"
-    );
     let registrar = Registrar::connect(&ingest.client, target.strings, patience)?.map(Arc::new);
     ingest.registrar = registrar.clone();
     let mut columns = target.complete(columns)?;

@@ -93,6 +93,7 @@ impl From<Timed> for shoal_types::Timed {
             max_future,
             first_time: last_time,
             last_time,
+            last_edge_ahead: None,
         }
     }
 }

@@ -166,7 +166,7 @@ impl Nodes {
     }
 }
 
-fn save_items(
+pub(crate) fn save_items(
     items: impl Iterator<Item = impl Wire>,
     mut file: FileWriter,
     files: &mut Vec<FileEntry>,

@@ -4,28 +4,45 @@
 use std::sync::atomic::{AtomicU16, Ordering};
 
 use super::Label;
-use crate::nodes::Ranks;
-use crate::source::Table;
+use crate::nodes::Nodes;
+use crate::source::{Input, Table};
 use crate::{Error, Result, workers};
 
 const UNASSIGNED: Label = Label::MAX;
 
-pub(crate) fn open(name: &str) -> Result<Table> {
+pub(crate) fn open(name: &str, input: &Input<'_>) -> Result<Table> {
     let mut table = Table::open(name, "id")?;
     for column in ["id", "partition"] {
         table.require(column, "An assignment needs the columns id and partition")?;
     }
+    if input.is_typed() {
+        table.require("type", "With types, an assignment needs each node's in the column type")?;
+    }
     Ok(table)
 }
 
-/// Reads a table of `id` and `partition`, which must name every node once.
-pub(crate) fn read(name: &str, ids: &[i64], partitions: u32, threads: usize) -> Result<Vec<Label>> {
-    let table = open(name)?;
-    let known = Ranks::new(ids);
-    let labels: Vec<_> = ids.iter().map(|_| AtomicU16::new(UNASSIGNED)).collect();
+/// Reads a table of `id`, `partition` and with types `type`, which must name every node once.
+pub(crate) fn read(
+    name: &str,
+    (input, nodes): (&Input<'_>, &Nodes),
+    partitions: u32,
+    threads: usize,
+) -> Result<Vec<Label>> {
+    let table = open(name, input)?;
+    let known = nodes.ranks();
+    let node = |rank: u32| input.format_node(nodes.type_of(rank), nodes.ids[rank as usize]);
+    let labels: Vec<_> = nodes.ids.iter().map(|_| AtomicU16::new(UNASSIGNED)).collect();
     workers::run(threads, table.chunks(), Vec::new, |ranks, chunk| {
-        table.read_integers(chunk, |place, ids, given| {
-            known.find(ids, ranks).map_err(|at| {
+        table.read_integers(chunk, |place, [ids, given], of| {
+            let of_type =
+                input.node_types.iter().position(|it| it.name == of).ok_or_else(|| {
+                    Error::input(
+                        place,
+                        format!("there is no node type {of:?}"),
+                        "Check its spelling",
+                    )
+                })?;
+            known[of_type].find(ids, ranks).map_err(|at| {
                 let problem = format!("{} is not among the nodes", ids[at]);
                 Error::input(place.after(at), problem, "Assign only nodes that have a row")
             })?;
@@ -36,7 +53,7 @@ pub(crate) fn read(name: &str, ids: &[i64], partitions: u32, threads: usize) -> 
                     return Err(Error::input(place.after(at), problem, remedy));
                 }
                 if labels[rank as usize].swap(partition as Label, Ordering::Relaxed) != UNASSIGNED {
-                    let problem = format!("node {} is assigned twice", ids[at]);
+                    let problem = format!("{} is assigned twice", node(rank));
                     return Err(Error::input(
                         place.after(at),
                         problem,
@@ -51,7 +68,7 @@ pub(crate) fn read(name: &str, ids: &[i64], partitions: u32, threads: usize) -> 
     match labels.iter().position(|&label| label == UNASSIGNED) {
         None => Ok(labels),
         Some(rank) => {
-            let problem = format!("node {} is not assigned", ids[rank]);
+            let problem = format!("{} is not assigned", node(rank as u32));
             Err(Error::input(name, problem, "Give every node a partition"))
         }
     }

@@ -53,6 +53,11 @@ pub trait Source: Sync {
     fn awaited_export(&self) -> Option<u64> {
         None
     }
+    /// If this is an export with edges that were ahead of the clock, when the last of them became known.
+    fn last_edge_ahead(&self) -> Option<Time> {
+        None
+    }
+
     /// If this is an export of a graph with times, the clock that the graph had.
     fn clock(&self) -> Option<Time> {
         None

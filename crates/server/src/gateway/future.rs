@@ -6,9 +6,10 @@
 use std::time::Duration;
 
 use futures::future::join_all;
+use shoal_catalog::{Command, Outcome};
 use shoal_protocol::Error;
 use shoal_types::{Schema, Time};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::peers::messages::RealTime;
 use crate::ports::real_time;
@@ -45,4 +46,23 @@ pub(crate) async fn refuse_future(
             "nothing was written: {problem}: check its unit and its time zone"
         ))
     })
+}
+
+/// Fails if the `latest` row of a backfill is later than a write's could be. It moves no clock, but it would
+/// supersede every row that its node is given from now on.
+pub(crate) async fn check_backfill(
+    replicas: &Replicas,
+    schema: &Schema,
+    latest: Time,
+    deadline: Instant,
+) -> Result<(), Error> {
+    refuse_future(replicas, schema, latest).await?;
+    let Some(rules) = schema.timed.filter(|it| it.last_time < Some(latest)) else { return Ok(()) };
+    let asked = replicas.ports().catalog.propose(Command::ReadClock, deadline).await;
+    let Ok(Outcome::ClockStatus(clock)) = asked else {
+        return Err(Error::unavailable("nothing was written: the catalog did not tell its clock"));
+    };
+    let [now, written] = [clock.time, clock.latest].map(|it| it.unwrap_or(Time::MIN));
+    let refusal = |problem| Error::InvalidArgument(format!("nothing was written: {problem}"));
+    rules.check_jump(latest, now, written).map_err(refusal)
 }

@@ -78,7 +78,7 @@ use tokio::sync::Semaphore;
 use tokio::time::{Instant, timeout_at};
 
 use self::commit::Verdict;
-use self::future::refuse_future;
+use self::future::{check_backfill, refuse_future};
 use self::held_up::HeldUp;
 use self::locate::Directory;
 use self::losses::Losses;
@@ -257,7 +257,7 @@ impl Gateway {
         write.outdated.take().map_or(Ok(()), |problem| Err(Error::InvalidArgument(problem)))?;
         self.check_times(job).await?;
         if let Some(times) = write.is_backfill.then(|| write.times.summary()).flatten() {
-            refuse_future(&self.replicas, &job.schema, times.latest).await?;
+            check_backfill(&self.replicas, &job.schema, times.latest, job.call.deadline).await?;
         }
         let (given, deadline) = (Counts::of(&write, job.bytes, &job.schema), job.call.deadline);
         loop {

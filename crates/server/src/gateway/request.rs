@@ -8,12 +8,12 @@ use shoal_catalog::{BookmarkMove, Digest, WriteTimes};
 use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_NAME_BYTES;
 use shoal_protocol::proto::{self, WriteRequest};
-use shoal_types::{Group, Node, NodeId, Schema, TableId, Time};
+use shoal_types::{Group, Node, Schema, TableId, Time};
 use xxhash_rust::xxh3::Xxh3;
 use zerocopy::IntoBytes;
 
 use super::row_order::RowOrder;
-use super::runs::{EdgeRun, RowRun, Runs, check_hints};
+use super::runs::{EdgeRun, RowRun, Runs};
 use super::times::Times;
 
 /// A write that is well formed.
@@ -67,7 +67,6 @@ impl Name {
 
 impl Write {
     pub fn check(mut request: WriteRequest, schema: &Schema) -> Result<Self, Error> {
-        let ends = [request.src.len(), request.dst.len()];
         let has_known = !request.row_known_at.is_empty()
             || request.nodes.iter().any(|it| !it.row_known_at.is_empty());
         if schema.timed.is_some() && request.sequence.is_none() && has_known {
@@ -75,8 +74,8 @@ impl Write {
         }
         let mut runs = Runs::take(&mut request, schema)?;
         let times = Times::take(&mut runs, schema);
-        let Runs { edges: edge_runs, rows: row_runs, ids, near, outdated, .. } = runs;
-        let WriteRequest { key, bookmark, src_near, dst_near, sequence, .. } = request;
+        let Runs { edges: edge_runs, rows: row_runs, ids, near, ends_near, outdated, .. } = runs;
+        let WriteRequest { key, bookmark, sequence, .. } = request;
         if let Some(sequence) = sequence.as_ref().filter(|_| schema.timed.is_some()) {
             times.check_sequence(&sequence.edges_before).map_err(Error::InvalidArgument)?;
         }
@@ -84,13 +83,10 @@ impl Write {
         if key.is_empty() || key.len() > MAX_NAME_BYTES {
             return invalid(format!("a write's key must have from 1 to {MAX_NAME_BYTES} bytes"));
         }
-        check_hints("src_near", src_near.len(), ends[0]).map_err(Error::InvalidArgument)?;
-        check_hints("dst_near", dst_near.len(), ends[1]).map_err(Error::InvalidArgument)?;
         let edges = edge_runs.last().map_or(0, |run| run.places.end);
-        let of_edge = |edge| [(edge, src_near.get(edge)), (edges + edge, dst_near.get(edge))];
-        let of_edges = (0..src_near.len().max(dst_near.len())).flat_map(of_edge);
-        let of_edges = of_edges
-            .filter_map(|(at, hint)| Some((at, NodeId(*hint.filter(|&&id| id >= 0)?).into())));
+        let [mut of_edges, of_dst] = ends_near;
+        of_edges.extend(of_dst.into_iter().map(|(place, hint)| (edges + place, hint)));
+        of_edges.sort_unstable_by_key(|&(at, _)| (at % edges, at));
         let of_rows = near.into_iter().map(|(place, hint)| (2 * edges + place, hint));
         Ok(Self {
             key,

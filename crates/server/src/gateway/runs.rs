@@ -40,6 +40,8 @@ pub(super) struct Runs {
     pub ids: Vec<Node>,
     /// The placement hints for rows, each with its row's place.
     pub near: Vec<(usize, Node)>,
+    /// The same for the edges' `src` and for their `dst`, each with its edge's place.
+    pub ends_near: [Vec<(usize, Node)>; 2],
     /// Each row's `row_time`, and when the writer says that it became known. Both have [`Time::MIN`] for none, and
     /// are empty if no row has one.
     pub row_time: Vec<Time>,
@@ -68,6 +70,10 @@ impl Runs {
         let added = nodes.into_iter().try_for_each(|nodes| runs.add_nodes(nodes, backfill, schema));
         added.map_err(Error::InvalidArgument)?;
         runs.outdated = runs.outdated.take().or_else(|| reshaped(&request.encoded_for, schema));
+        if backfill.is_none() && runs.outdated.is_none() {
+            let written = runs.rows.iter().flat_map(|run| &run.tables).map(|it| it.0);
+            runs.outdated = ambiguous(written, &request.encoded_for, schema);
+        }
         match runs.ids.iter().find(|node| node.id.0 < 0) {
             Some(Node { id, .. }) => Err(Error::InvalidArgument(format!(
                 "{id} is not a node's id: ids are never negative"
@@ -78,8 +84,9 @@ impl Runs {
 
     /// Adds the run and its `src`. Returns its `dst` with their type.
     fn add_edges(&mut self, edges: Edges, schema: &Schema) -> Result<(TableId, Vec<i64>), String> {
-        let Edges { src_type, relation, dst_type, src, dst, time, edge_attr, e_id, known_at } =
-            edges;
+        let Edges {
+            src_type, relation, dst_type, src, dst, time, edge_attr, e_id, known_at, ..
+        } = edges;
         let names = (&*src_type, &*relation, &*dst_type);
         let relation = schema.relation_named(names)?;
         if let Some(forward) = relation.reverse_of.and_then(|it| schema.relation_of(it)) {
@@ -101,6 +108,14 @@ impl Runs {
         })?;
         let (first, reverse) =
             (self.ids.len(), schema.reverse_of(relation.table).map(|it| it.table));
+        let ends = [
+            ("src_near", relation.source, &edges.src_near_type, &edges.src_near),
+            ("dst_near", relation.target, &edges.dst_near_type, &edges.dst_near),
+        ];
+        for (all, (name, own, other, near)) in self.ends_near.iter_mut().zip(ends) {
+            check_hints(name, near.len(), src.len())?;
+            all.extend(hints(first, near, (own, other), schema)?);
+        }
         self.ids.extend(of_type(relation.source, &src));
         self.edges.push(EdgeRun { schema: own, reverse, places: first..self.ids.len(), data });
         Ok((relation.target, dst))
@@ -134,9 +149,7 @@ impl Runs {
         }
         let first = self.rows.last().map_or(0, |last| last.places.end);
         let places = first..first + ids.len();
-        let of_hints = if near_type.is_empty() { own } else { schema.type_named(&near_type)? };
-        self.near
-            .extend(places.clone().zip(of_type(of_hints.table, &near)).filter(|it| it.1.id.0 >= 0));
+        self.near.extend(hints(first, &near, (own.table, &near_type), schema)?);
         if !(row_time.is_empty() && self.row_time.is_empty()) {
             let known = known_or_own(&row_known_at, &row_time);
             for (all, these) in [(&mut self.row_time, &row_time[..]), (&mut self.row_known, known)]
@@ -160,6 +173,31 @@ fn reshaped(tables: &[u32], schema: &Schema) -> Option<String> {
             among(nodes, format!(
                 "the features named {name:?} were dropped and added again with another type or other columns: \
                  connect again, and give rows of {} {dtype}", columns.dim()
+            ))
+        })
+    })
+}
+
+/// Says which of the `written` groups took the place of one whose rows have the same size and another meaning,
+/// unless the writer has said which of the two it means.
+fn ambiguous(
+    mut written: impl Iterator<Item = TableId>,
+    encoded_for: &[u32],
+    schema: &Schema,
+) -> Option<String> {
+    written.find_map(|table| {
+        let (nodes, new) = (schema.type_of(table)?, schema.group_of(table)?);
+        let namesakes = || nodes.groups.iter().filter(|it| it.name == new.name);
+        let is_mistakable = |old: &Group| {
+            old.shown != Some(Group::NOT_YET)
+                && old.row_bytes() == new.row_bytes()
+                && (old.dtype, &old.columns) != (new.dtype, &new.columns)
+        };
+        let is_said = || namesakes().any(|it| encoded_for.contains(&it.table.0));
+        (namesakes().any(is_mistakable) && !is_said()).then(|| {
+            among(nodes, format!(
+                "the features named {:?} once had another type or other columns: give rows of {} {}, and say so \
+                 with the table {} in encoded_for", new.name, new.columns.dim(), new.dtype, table.0
             ))
         })
     })
@@ -244,6 +282,8 @@ fn all_edges(request: &mut WriteRequest) -> Vec<Edges> {
         edge_attr: take(&mut request.edge_attr),
         e_id: take(&mut request.e_id),
         known_at: take(&mut request.known_at),
+        src_near: take(&mut request.src_near),
+        dst_near: take(&mut request.dst_near),
         ..Edges::default()
     };
     (plain != Edges::default())
@@ -301,7 +341,18 @@ fn check_nodes(nodes: &Nodes, schema: &Schema) -> Result<(), String> {
     check_hints("near", near.len(), ids.len())
 }
 
-pub(super) fn check_hints(name: &str, hints: usize, ids: usize) -> Result<(), String> {
+/// The hints in a column, with their places from `first` on. They name nodes of the `own` type, or of an `other`.
+fn hints(
+    first: usize,
+    near: &[i64],
+    (own, other): (TableId, &str),
+    schema: &Schema,
+) -> Result<impl Iterator<Item = (usize, Node)>, String> {
+    let table = if other.is_empty() { own } else { schema.type_named(other)?.table };
+    Ok((first..).zip(of_type(table, near)).filter(|it| it.1.id.0 >= 0))
+}
+
+fn check_hints(name: &str, hints: usize, ids: usize) -> Result<(), String> {
     if hints == 0 || hints == ids {
         return Ok(());
     }

@@ -34,6 +34,7 @@ impl Import for Server {
         Ok(Response::new(SurveyReply {
             servers: root.layout.roster().count() as u32,
             memory_bytes: self.memory_for_readers(&root.layout),
+            format: root.layout.format.unwrap_or_default().into(),
             fingerprint: state.as_ref().and_then(|it| Some(it.layout.graph.as_ref()?.fingerprint)),
             committed: state.is_some_and(|state| state.newest() >= Epoch::IMPORT),
         }))

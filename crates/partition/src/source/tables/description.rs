@@ -22,6 +22,8 @@ pub(super) struct Description {
     edges: u64,
     /// The graph's clock. If it was moved over a gap, it is later than any time in the tables.
     pub clock: Option<Time>,
+    /// When the last edge became known, if feeds held the clock before that.
+    pub last_edge_ahead: Option<Time>,
     time: Option<TimeSettings>,
     /// The string ids whose hashes collide, in an order that gives each the integer id that it had.
     #[serde(default)]
@@ -61,12 +63,12 @@ impl Description {
         }
     }
 
-    /// The clock in the unit of the graph that the export is loaded into, which may be another unit.
-    pub fn clock_in(&self, unit: Option<TimeUnit>) -> Option<Time> {
-        let clock = self.clock.filter(|&clock| clock != Time::MIN)?;
+    /// One of its times in the unit of the graph that the export is loaded into, which may be another unit.
+    pub fn in_unit(&self, time: Time, unit: Option<TimeUnit>) -> Option<Time> {
         match (self.time.as_ref()?.unit, unit) {
-            (Some(own), Some(unit)) => unit.at(i128::from(clock) * i128::from(own.nanos())),
-            _ => Some(clock),
+            _ if time == Time::MIN => Some(time),
+            (Some(own), Some(unit)) => unit.at(i128::from(time) * i128::from(own.nanos())),
+            _ => Some(time),
         }
     }
 

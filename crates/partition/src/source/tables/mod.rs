@@ -249,7 +249,11 @@ impl Source for Tables {
     }
 
     fn clock(&self) -> Option<Time> {
-        self.description.clock_in(self.columns.time_unit)
+        self.description.in_unit(self.description.clock?, self.columns.time_unit)
+    }
+
+    fn last_edge_ahead(&self) -> Option<Time> {
+        self.description.in_unit(self.description.last_edge_ahead?, self.columns.time_unit)
     }
 
     fn names(&self) -> Option<&Names> {

@@ -253,16 +253,28 @@ impl Table {
         Ok(())
     }
 
-    /// Reads a chunk of a table that has two columns of integers, and passes them to `each` some rows
-    /// at a time.
+    /// Reads a chunk of a table that has two columns of integers, and perhaps a third of text. `each` gets some
+    /// rows at a time, which have the same text.
     pub fn read_integers(
         &self,
         chunk: usize,
-        mut each: impl FnMut(Place<'_>, &[i64], &[i64]) -> Result<()>,
+        mut each: impl FnMut(Place<'_>, [&[i64]; 2], &str) -> Result<()>,
     ) -> Result<()> {
-        self.read(chunk, RUN_BYTES / 64, |place, both| {
-            let left = ids::integers(&both[0], &self.names[0], place)?;
-            each(place, &left, &ids::integers(&both[1], &self.names[1], place)?)
+        self.read(chunk, RUN_BYTES / 64, |place, columns| {
+            let [left, right] =
+                [0, 1].map(|at| ids::integers(&columns[at], &self.names[at], place));
+            let (left, right, mut first) = (left?, right?, 0);
+            let Some(texts) = columns.get(2) else { return each(place, [&left, &right], "") };
+            let texts = ids::strings(texts, &self.names[2], place)?;
+            for alike in Vec::from_iter(texts.iter().flatten()).chunk_by(|a, b| a == b) {
+                each(
+                    place.after(first),
+                    [&left, &right].map(|it| &it[first..][..alike.len()]),
+                    alike[0],
+                )?;
+                first += alike.len();
+            }
+            Ok(())
         })
     }
 

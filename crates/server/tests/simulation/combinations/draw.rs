@@ -47,6 +47,7 @@ impl Dice {
             max_future: None,
             first_time: None,
             last_time: None,
+            last_edge_ahead: None,
         };
         let timed = self.chance(80).then_some(timed);
         let (partitions, communities) = (self.pick(&[1, 2, 3, 5]), self.pick(&[1, 4]));

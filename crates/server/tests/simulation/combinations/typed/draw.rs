@@ -133,6 +133,7 @@ pub fn write(dice: &mut Dice, graph: &Typed, key: String) -> WriteRequest {
             edge_attr: dice.bytes(count * relation.attr_bytes()).into(),
             e_id: (0..count).filter(|_| relation.edge_ids).map(|_| dice.0.random()).collect(),
             known_at: Vec::new(),
+            ..Edges::default()
         });
     }
     let (create_missing, keep_rows) = (dice.chance(50), dice.chance(20));
