@@ -52,6 +52,8 @@ mod state;
 mod view;
 
 pub use ahead::NewEntries;
+pub use disk::descriptor::Permit;
+pub use disk::scattered::take_disk_reads;
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
 pub use edge_data::EdgeData;
 pub use error::{
@@ -63,7 +65,7 @@ pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
 pub use replica::{Checkpoint, MergeRoom, NextStep, Order, Replica, Round, Stats, Work};
 pub use rows::price::History;
-pub use rows::{Permit, RowMemory};
+pub use rows::RowMemory;
 pub use sections::Sections;
 pub use segment::SegmentWriter;
 pub use shoal_types::*;

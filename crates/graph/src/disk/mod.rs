@@ -3,6 +3,7 @@
 //! `docs/storage.md` describes each kind of file. The modules that use a kind define its contents.
 
 mod companions;
+pub(crate) mod descriptor;
 mod entry;
 pub(crate) mod folder;
 pub(crate) mod layout;
@@ -11,6 +12,7 @@ pub(crate) mod log;
 pub(crate) mod manifest;
 mod pages;
 mod parity;
+pub(crate) mod scattered;
 mod sections;
 mod span;
 

@@ -10,32 +10,18 @@
 //! These files are never mapped. Bytes are read into a buffer and checked there, once.
 
 use std::ops::Range;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
 
 use xxhash_rust::xxh3::xxh3_64;
 use zerocopy::{FromBytes, Immutable, IntoBytes};
 
-use super::descriptor::Descriptor;
-#[cfg(target_os = "linux")]
-use super::descriptor::Permit;
 use super::version::{Location, Stamp};
 use crate::disk::folder::{FileEntry, FileWriter, Folder, Salt};
+use crate::disk::scattered::{self, ScatteredFile};
 use crate::machine::HUGE_PAGE_BYTES;
-#[cfg(target_os = "linux")]
-use crate::machine::direct;
 use crate::mix;
 use crate::{Damage, Epoch, NodeId, StoreError};
 
 const MAX_BLOCK_CELLS: usize = 4096;
-/// Cells with at most this much between them are fetched by one direct read, of at most the second size.
-/// A disk limits the number of its reads as well as their bytes.
-#[cfg(target_os = "linux")]
-const MAX_GAP_BYTES: u64 = 16 << 10;
-pub(super) const MAX_RUN_BYTES: u64 = 256 << 10;
-/// The largest gap on a disk that [is slow](is_disk_slow). Such a disk is usually one with a quota, to which
-/// one read costs about as much as this many bytes.
-pub(super) const SLOW_GAP_BYTES: u64 = 32 << 10;
 
 /// What a cell holds.
 #[derive(Clone, Copy)]
@@ -128,12 +114,8 @@ pub(super) struct RowFile {
     /// The locations of its cells.
     pub locations: Range<Location>,
     shape: Shape,
-    file: Descriptor,
-    /// The same file, opened for direct I/O when rows first do not fit in memory.
-    #[cfg(target_os = "linux")]
-    direct: std::sync::OnceLock<Option<(Permit, direct::DirectFile)>>,
+    file: ScatteredFile,
     salt: Salt,
-    path: PathBuf,
 }
 
 impl RowFile {
@@ -148,21 +130,12 @@ impl RowFile {
             return Err(Damage::new(&path, "its length does not fit the width of the rows").into());
         }
         let (entry, salt) = (entry.clone(), Salt(entry.salt));
-        Ok(Self {
-            entry,
-            locations,
-            shape,
-            file: Descriptor::new(file),
-            #[cfg(target_os = "linux")]
-            direct: Default::default(),
-            salt,
-            path,
-        })
+        Ok(Self { entry, locations, shape, file: ScatteredFile::new(file, path), salt })
     }
 
     /// Makes sure that readers can go on after the file has been deleted.
     pub fn keep_open(&self) -> Result<(), StoreError> {
-        self.file.keep_open(&self.path).map_err(StoreError::at(&self.path))
+        self.file.keep_open()
     }
 
     /// Whether it says which version each cell is.
@@ -187,7 +160,7 @@ impl RowFile {
     pub fn key(&self, location: Location) -> Result<Key, Damage> {
         let (block, mut bytes) = (self.block_at(location), [0; size_of::<StoredKey>()]);
         let within = self.cells_bytes(&block) + (location - block.start) as usize * bytes.len();
-        self.read_at(&mut bytes, self.offset(block.start) + within as u64)?;
+        self.file.read_at(&mut bytes, self.offset(block.start) + within as u64)?;
         let index = location - self.locations.start;
         StoredKey::decode(&bytes, self.salt, index)
             .ok_or_else(|| self.damage(format!("key {index} is wrong")))
@@ -201,7 +174,7 @@ impl RowFile {
             return Ok(block.map(|slot| Key { slot, stamp, time: i64::MIN }).collect());
         }
         let mut bytes = vec![0; block.len() * self.shape.key_bytes];
-        self.read_at(&mut bytes, self.offset(block.start) + self.cells_bytes(&block) as u64)?;
+        self.file.read_at(&mut bytes, self.offset(block.start) + self.cells_bytes(&block) as u64)?;
         let key = |(index, bytes): (u32, &[u8])| {
             StoredKey::decode(bytes, self.salt, index)
                 .ok_or_else(|| self.damage(format!("key {index} is wrong")))
@@ -221,27 +194,9 @@ impl RowFile {
         cells.map(|(location, bytes)| self.check(location, bytes)).collect()
     }
 
-    /// Reads a cell if the kernel has it cached. Otherwise it starts the disk read without waiting for
-    /// it, and returns false.
-    fn read_or_request(&self, location: Location, cell: &mut [u8]) -> bool {
-        #[cfg(target_os = "linux")]
-        if let Some(file) = self.file.kept() {
-            use rustix::io::{ReadWriteFlags, preadv2};
-            let (offset, bytes) = (self.offset(location), cell.len());
-            let buffers = &mut [std::io::IoSliceMut::new(cell)];
-            if preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(bytes) {
-                return true;
-            }
-            let bytes = std::num::NonZeroU64::new(bytes as u64);
-            let _ = rustix::fs::fadvise(file, offset, bytes, rustix::fs::Advice::WillNeed);
-        }
-        let _ = (location, cell);
-        false
-    }
-
     /// Reads cells of one block, without checking them.
     pub fn read(&self, location: Location, cells: &mut [u8]) -> Result<(), Damage> {
-        self.read_at(cells, self.offset(location))
+        self.file.read_at(cells, self.offset(location))
     }
 
     /// What the bytes of a cell hold, if they are the ones that were written at this location.
@@ -257,7 +212,7 @@ impl RowFile {
     }
 
     pub fn damage(&self, problem: impl ToString) -> Damage {
-        Damage::new(&self.path, problem)
+        self.file.damage(problem)
     }
 
     fn offset(&self, location: Location) -> u64 {
@@ -267,81 +222,16 @@ impl RowFile {
     fn cells_bytes(&self, block: &Range<Location>) -> usize {
         block.len() * self.shape.cell_bytes
     }
-
-    fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<(), Damage> {
-        let read = self.file.with(&self.path, |file| file.read_exact_at(bytes, offset));
-        read.map_err(|error| self.damage(error))
-    }
 }
 
-/// Whether direct reads have lately had to wait for each other.
-pub(super) fn is_disk_slow() -> bool {
-    #[cfg(target_os = "linux")]
-    return direct::is_slow();
-    #[cfg(not(target_os = "linux"))]
-    false
-}
-
-/// Reads cells into their buffers, without checking them. All are requested before the first is
-/// waited for.
-///
-/// With `is_direct` it bypasses the page cache where it can. Its share of a busy disk then depends on how
-/// many `rows` the reader needs from the disk, counting these.
-///
-/// Returns how many reads it asked of the disk, which leaves out those that the page cache answered.
-pub(super) fn read_cells(
-    mut cells: Vec<(&RowFile, Location, &mut [u8])>,
+/// Reads cells into their buffers, without checking them, as [`scattered::read`] does.
+pub(super) fn read_cells<'a>(
+    cells: impl Iterator<Item = (&'a RowFile, Location, &'a mut [u8])>,
     is_direct: bool,
     rows: usize,
-) -> Result<u64, Damage> {
-    let direct = if is_direct { read_directly(&mut cells, rows) } else { 0 };
-    cells.retain_mut(|(file, location, cell)| !file.read_or_request(*location, cell));
-    let reads = (direct + cells.len()) as u64;
-    cells.into_iter().try_for_each(|(file, location, cell)| file.read(location, cell))?;
-    Ok(reads)
-}
-
-/// Reads cells with direct I/O. Those that it could not read are left in `cells`. Returns its number of reads.
-#[cfg(target_os = "linux")]
-fn read_directly(cells: &mut Vec<(&RowFile, Location, &mut [u8])>, rows: usize) -> usize {
-    cells.sort_unstable_by_key(|cell| (std::ptr::from_ref(cell.0), cell.1));
-    let gap_bytes = if is_disk_slow() { SLOW_GAP_BYTES } else { MAX_GAP_BYTES };
-    // Each read is for a run of cells, which begins at the index in `firsts`.
-    let (mut reads, mut firsts) = (Vec::<(&_, Range<u64>)>::new(), Vec::new());
-    for (at, (file, location, cell)) in cells.iter().enumerate() {
-        let open = || Some((Permit::new()?, direct::DirectFile::open(&file.path)?));
-        let Some((_, direct)) = file.direct.get_or_init(open) else { return 0 };
-        let start = file.offset(*location);
-        let end = start + cell.len() as u64;
-        match reads.last_mut() {
-            Some((last, run))
-                if std::ptr::eq(*last, direct)
-                    && start <= run.end + gap_bytes
-                    && end <= run.start + MAX_RUN_BYTES =>
-            {
-                run.end = end;
-            }
-            _ => {
-                reads.push((direct, start..end));
-                firsts.push(at);
-            }
-        }
-    }
-    firsts.push(cells.len());
-    direct::read_many(&reads, rows, |read, bytes| {
-        for (file, location, cell) in &mut cells[firsts[read]..firsts[read + 1]] {
-            let (within, cell) =
-                (file.offset(*location) - reads[read].1.start, std::mem::take(cell));
-            cell.copy_from_slice(&bytes[within as usize..][..cell.len()]);
-        }
-    });
-    cells.retain(|cell| !cell.2.is_empty());
-    reads.len()
-}
-
-#[cfg(not(target_os = "linux"))]
-fn read_directly(_: &mut Vec<(&RowFile, Location, &mut [u8])>, _: usize) -> usize {
-    0
+) -> Result<(), Damage> {
+    let pieces = cells.map(|(file, location, cell)| (&file.file, file.offset(location), cell));
+    scattered::read(pieces.collect(), is_direct, rows)
 }
 
 pub(super) struct RowFileWriter {

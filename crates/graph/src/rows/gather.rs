@@ -16,13 +16,14 @@
 
 use std::ops::Range;
 
-use super::file::{RowFile, SLOW_GAP_BYTES, Shape, is_disk_slow, read_cells};
+use super::file::{RowFile, Shape, read_cells};
 use super::files::file_at;
 use super::index::History;
 use super::lease::Lease;
 use super::plan::Plan;
 use super::search::BLOCK;
 use super::version::{Location, Stamp, Version};
+use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
 use crate::machine::{Frame, LINE_BYTES, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError};
 
@@ -66,8 +67,6 @@ pub(crate) struct Gathered<'a> {
     /// The bytes of those rows, end to end.
     fetched: Vec<u8>,
     next_fetched: usize,
-    /// How many reads it has asked of the disk, for these slots and all earlier ones.
-    pub disk_reads: u64,
 }
 
 /// A row that is not in memory.
@@ -291,8 +290,8 @@ impl<'a> Gathered<'a> {
         };
         let cells = misses.iter().zip(self.fetched.chunks_exact_mut(cell_bytes)).zip(is_due);
         let cells = cells.filter(|(_, is_due)| *is_due);
-        let cells = cells.map(|((miss, cell), _)| (file_of(miss), miss.location, cell)).collect();
-        self.disk_reads += read_cells(cells, is_direct, self.misses.len())?;
+        let cells = cells.map(|((miss, cell), _)| (file_of(miss), miss.location, cell));
+        read_cells(cells, is_direct, self.misses.len())?;
 
         let (mut rows, mut past) = (Vec::new(), Vec::new());
         let cells = self.fetched[next * cell_bytes..].chunks_exact(cell_bytes);

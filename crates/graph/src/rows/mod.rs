@@ -19,7 +19,6 @@
 //! | `sealed` | the old versions, in files for each step of time |
 //! | `arena` | the rows in memory, their checksums, and the limit on them |
 //! | `file`, `files` | the format on disk, and which file has a version |
-//! | `descriptor` | how many of the files stay open |
 //! | `output` | the files that are being written, and how large they may be |
 //! | `ledger` | which versions are unsaved or replaced, and how much of each file is in use |
 //! | `garbage` | what waits for readers to finish before it is freed |
@@ -43,7 +42,6 @@
 mod arena;
 mod cold;
 mod compaction;
-mod descriptor;
 mod file;
 mod files;
 mod garbage;
@@ -68,8 +66,6 @@ mod search;
 mod store;
 mod version;
 
-pub(crate) use descriptor::Descriptor;
-pub use descriptor::Permit;
 pub(crate) use gather::{Gathered, gathering_bytes};
 pub(crate) use import::RowsWriter;
 pub(crate) use lease::Lease;

@@ -209,7 +209,7 @@ impl RowStore {
                 Vec::from_iter(missing.iter().map(|&(step, slot)| sealed.steps[step].locate(slot)));
             buffer.resize(missing.len() * cell_bytes, 0);
             let cells = places.iter().zip(buffer.chunks_exact_mut(cell_bytes));
-            read_cells(cells.map(|(it, cell)| (it.0, it.1, cell)).collect(), true, missing.len())?;
+            read_cells(cells.map(|(it, cell)| (it.0, it.1, cell)), true, missing.len())?;
             let row = |((&(step, slot), &(file, location)), bytes)| {
                 RowFile::check(file, location, bytes).map(|cell| (sealed.end(step), slot, cell))
             };

@@ -9,7 +9,7 @@
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
-use super::file::{MAX_RUN_BYTES, SLOW_GAP_BYTES};
+use crate::disk::scattered::{MAX_RUN_BYTES, SLOW_GAP_BYTES};
 
 /// A process has at most this many plans. The rows of each take up to 4 MiB, which comes out of the
 /// server's reserve of memory. A reader that gets no plan reads its rows in order.

@@ -147,7 +147,7 @@ impl RowStore {
                 let cells = due.iter().zip(buffer.chunks_exact_mut(cell_bytes));
                 let cells = cells.filter(|(it, _)| it.version.frame.is_none());
                 let cells = cells.map(|(it, cell)| (on_disk(it).0, on_disk(it).1, cell));
-                read_cells(cells.collect(), self.has_evicted_rows(), due.len())?;
+                read_cells(cells, self.has_evicted_rows(), due.len())?;
                 for (it, bytes) in due.iter().zip(buffer.chunks_exact(cell_bytes)) {
                     let cell = match lease.checked(it.slot, it.version)? {
                         Some(cell) => cell,

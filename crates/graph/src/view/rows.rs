@@ -34,11 +34,6 @@ impl Rows<'_> {
         Self { zeros_before_creation, ..self }
     }
 
-    /// How many reads it has asked of the disk since this was last called.
-    pub fn take_disk_reads(&mut self) -> u64 {
-        std::mem::take(&mut self.gathered.disk_reads)
-    }
-
     /// Calls `each` with the id and the row of the next `count` nodes, or of all that are left. A row
     /// in memory is not copied. Any other is read from disk, which blocks.
     ///

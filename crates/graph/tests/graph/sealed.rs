@@ -71,13 +71,14 @@ impl Days {
         let view = self.replica.view(self.replica.applied()).unwrap();
         let (times, mut slot) = (vec![day * DAY + DAY / 2; NODES as usize], 0);
         let mut rows = view.rows_as_of(&self.nodes, &times);
+        take_disk_reads();
         let check = |id, found: &[u8]| {
             let since = (0..=day).rfind(|&day| written(slot, day).is_some()).unwrap();
             assert!(id == NodeId(slot.into()) && found == row(slot, since), "{slot} on day {day}");
             slot += 1;
         };
         rows.for_each(usize::MAX, check).unwrap();
-        rows.take_disk_reads()
+        take_disk_reads()
     }
 
     /// Does what a server does twice a second.

@@ -195,7 +195,7 @@ impl Piece<'_> {
                 self.put_chunk(call.read, (&views, &mut rows), range.clone(), max_edges, out)
             };
             let written = frames::try_put(out, &Reply::Chunk(self.partition), put);
-            call.disk_reads += rows.take_disk_reads();
+            call.disk_reads += shoal_graph::take_disk_reads();
             let Err((at, error)) = written else {
                 *next = range.end;
                 continue;
