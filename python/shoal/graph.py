@@ -315,6 +315,46 @@ class Graph(Reader):
         self._refresh(timeout)
         return epoch
 
+    def set_window(
+        self,
+        window: Any,
+        *,
+        # This allows a change that deletes edges, and gains nothing that could be measured. It is
+        # off because a mistyped length would delete them for good. Turn it on to shorten a window.
+        # See journal/rule-changes.md.
+        force: bool = False,
+        timeout: float | None = None,
+    ) -> int:
+        """Changes how long edges are kept. Returns an epoch that has the change.
+
+        Earlier epochs keep what they held. Edges that have left the window do not come back.
+
+        Args:
+            window: A length of time such as `"180d"`, or a dict with one for some edge types.
+            force: Whether a window may become shorter, which deletes the older edges.
+            timeout: Seconds, in place of the connection's.
+        """
+        if isinstance(window, Mapping):
+            given = [(self._schema.relation(key), own) for key, own in window.items()]
+        else:
+            relations = list(self._schema.relations.values())
+            given = [(it, window) for it in [it for it in relations if it.has_time] or relations]
+        return self._client.change_rules(
+            [(it.table, _times.span("window", own, self.time_unit)) for it, own in given],
+            None,
+            _checks.flag("force", force),
+            _checks.seconds("timeout", timeout),
+        )
+
+    def set_row_step(self, row_step: Any, *, timeout: float | None = None) -> int:
+        """Changes how many versions of each row are kept. Returns an epoch that has the change.
+
+        The new length, such as `"1d"`, holds from the end of the last step that anything has been
+        written to. Reads as of earlier times get the same rows as before.
+        """
+        length = _times.span("row_step", row_step, self.time_unit)
+        return self._client.change_rules([], length, False, _checks.seconds("timeout", timeout))
+
     def set_feeds(
         self, names: Sequence[str], idle_after: Any = "30s", *, timeout: float | None = None
     ) -> None:

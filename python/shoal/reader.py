@@ -100,7 +100,12 @@ class Reader:
     @property
     def window(self) -> Any:
         """How far behind its clock the graph keeps edges, or None if it keeps all."""
-        return self._of_relations(lambda it: it.window)
+        return self._by_relation(self._client.rules(self._epoch)[1])
+
+    @property
+    def row_step(self) -> int | None:
+        """The graph keeps one version of each row for every step of this length, if it has times."""
+        return self._client.rules(self._epoch)[0]
 
     @property
     def history(self) -> History:
@@ -268,12 +273,11 @@ class Reader:
 
     @property
     def horizon(self) -> Any:
-        """The clock minus the window, which no edge is older than. None without a window."""
-        has_window = any(it.window is not None for it in self._schema.relations.values())
-        clock = self._source.clock() if has_window else 0
-        return self._of_relations(
-            lambda it: None if it.window is None else max(clock - it.window, -(2**63))
-        )
+        """Where the window begins, which no edge is older than. None without a window."""
+        return self._by_relation(self._source.horizons()) if self._has_time else self.window
+
+    def _by_relation(self, values: list[int | None]) -> Any:
+        return self._schema.by_type(dict(zip(self._schema.relations, values, strict=True)))
 
     def _of_x(self, read: Callable[[Group], Any], default: Any) -> Any:
         xs = {

@@ -135,6 +135,26 @@ impl Client {
         call(py, timeout, |call| self.0.drop_features(node_type, name, call)).map(|it| it.0)
     }
 
+    fn change_rules(
+        &self,
+        py: Python,
+        windows: Vec<(u32, i64)>,
+        row_step: Option<i64>,
+        may_shorten: bool,
+        timeout: Option<f64>,
+    ) -> PyResult<u64> {
+        let windows = windows.into_iter().map(|(table, window)| (TableId(table), window)).collect();
+        let change = shoal_types::RuleChange { windows, row_step, may_shorten };
+        call(py, timeout, |call| self.0.change_rules(&change, call)).map(|it| it.0)
+    }
+
+    /// The row step and each relation's window, at an epoch or as the client last heard.
+    fn rules(&self, epoch: Option<u64>) -> (Option<i64>, Vec<Option<i64>>) {
+        let schema = self.0.known_schema().at(Epoch(epoch.unwrap_or(u64::MAX)));
+        let windows = schema.relations.iter().map(|it| schema.only(it.table)?.timed?.window);
+        (schema.timed.map(|timed| timed.row_step), windows.collect())
+    }
+
     fn mark(&self) -> String {
         self.0.mark().to_string()
     }
@@ -363,6 +383,10 @@ impl Source {
 
     fn created(&self, py: Python, ids: &[u8], timeout: Option<f64>) -> PyResult<Buffer> {
         call(py, timeout, |call| self.0.created(&call::ids(ids), call)).map(Buffer::new)
+    }
+
+    fn horizons(&self, py: Python) -> PyResult<Vec<Option<i64>>> {
+        call(py, None, |call| self.0.horizons(call))
     }
 
     fn clock(&self, py: Python) -> PyResult<i64> {

@@ -69,11 +69,13 @@ pub(crate) struct Clock {
     lateness: u64,
     earlier_lateness: u64,
     period: crate::Time,
+    /// The latest time of the rows that were given to a hidden group.
+    backfilled: Option<Time>,
 }
 shoal_wire::message! {
     Clock {
         1: now, 2: latest, 3: feeds, 4: idle_after, 5: has_had_feeds, 6: ahead, 7: ahead_edges,
-        8: late_writes, 9: lateness, 10: earlier_lateness, 11: period
+        8: late_writes, 9: lateness, 10: earlier_lateness, 11: period, 20: backfilled
     }
 }
 
@@ -84,6 +86,15 @@ impl Clock {
 
     pub fn now(&self) -> Time {
         self.now
+    }
+
+    /// No edge or row that has been written is later than this.
+    pub fn latest_of_all(&self) -> Time {
+        self.latest.max(self.backfilled.unwrap_or(Time::MIN))
+    }
+
+    pub fn note_backfill(&mut self, latest: Time) {
+        self.backfilled = self.backfilled.max(Some(latest));
     }
 
     pub fn has_had_feeds(&self) -> bool {

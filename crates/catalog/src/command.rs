@@ -309,6 +309,15 @@ pub enum Command {
         /// As in [`Command::Pin`].
         nonce: u64,
     },
+    /// Changes the window or the row step, in a new epoch. It is answered with [`Outcome::Rules`].
+    ChangeRules {
+        /// What to change.
+        change: shoal_types::RuleChange,
+        /// As in [`Command::Pin`].
+        nonce: u64,
+    },
+    /// Says that a hidden group is about to get rows up to this time. Those do not move the clock.
+    NoteBackfill(shoal_types::Time),
 }
 shoal_wire::oneof! {
     Command {
@@ -332,6 +341,7 @@ shoal_wire::oneof! {
         50: SetFeeds { 1: names, 2: idle_after, 3: nonce }, 51: Retry { 1: bookmark, 2: latest },
         52: ReadClock, 53: PauseFeeds,
         70: ChangeFeatures { 1: node_type, 2: name, 3: change, 4: nonce },
+        71: ChangeRules { 1: change, 2: nonce }, 72: NoteBackfill(1: it),
     }
 }
 
@@ -466,11 +476,13 @@ pub enum Outcome {
     ClockStatus(ClockStatus),
     /// The group of features that was changed, and the epoch that has the change.
     Group(TableId, Epoch),
+    /// An epoch that has the rules that were asked for.
+    Rules(Epoch),
 }
 shoal_wire::oneof! {
     Outcome {
         1: Done, 2: Added(1: it), 3: Started { 1: incarnation, 2: epoch }, 4: Placed(1: it),
         5: Committed(1: it), 6: Clock(1: it), 7: Bookmark(1: it), 8: Homes(1: it),
-        9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it), 30: Group(1: a, 2: b),
+        9: Bookmarks(1: a, 2: b), 20: ClockStatus(1: it), 30: Group(1: a, 2: b), 31: Rules(1: it),
     }
 }

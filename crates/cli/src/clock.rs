@@ -49,7 +49,7 @@ pub fn run(args: Args) -> Result<()> {
     if let Some(to) = &args.move_to {
         let to = parse_time(to, unit, true)?;
         ensure!(
-            args.force || schema.horizon(to) <= clock,
+            args.force || schema.next_horizon(to) <= clock,
             "every edge would leave the window for good, since the clock is at {}. Check the time's \
              unit, and add --force if that is what you want",
             format_time(clock, unit)
@@ -62,8 +62,8 @@ pub fn run(args: Args) -> Result<()> {
         );
     }
     println!("clock    {}", show(clock, unit));
-    if schema.horizon(clock) > Time::MIN {
-        println!("horizon  {}", show(schema.horizon(clock), unit));
+    if schema.next_horizon(clock) > Time::MIN {
+        println!("horizon  {}", show(schema.next_horizon(clock), unit));
     }
     let admin = Admin::new(&args.cluster.addresses, &Dialer::from_environment()?)?;
     if let Some(status) = admin.status_of(args.graph.given.as_deref())?.clock {

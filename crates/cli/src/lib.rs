@@ -34,6 +34,7 @@ mod tables;
 mod text;
 mod up;
 mod upgrade;
+mod window;
 
 use std::any::TypeId;
 use std::ffi::OsString;
@@ -69,6 +70,8 @@ enum Command {
     Export(export::Args),
     /// Show a graph's clock, or move it on after a gap in the writes.
     Clock(clock::Args),
+    /// Show or change how much of its past a graph keeps.
+    Window(window::Args),
     /// List a cluster's graphs.
     Graphs(graphs::ListArgs),
     /// Delete a graph.
@@ -109,6 +112,7 @@ impl Command {
             Self::Ingest(args) => ingest::run(args),
             Self::Export(args) => export::run(args),
             Self::Clock(args) => clock::run(args),
+            Self::Window(args) => window::run(args),
             Self::Graphs(args) => graphs::list(args),
             Self::Drop(args) => graphs::drop(args),
             Self::Swap(args) => graphs::swap(args),

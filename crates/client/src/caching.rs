@@ -189,7 +189,8 @@ impl Caching {
         // Rows are read as of a time that is rounded down to a multiple of `row_step`. If the graph's
         // window is shorter than that step, a node could be dropped and its handle reused within one
         // step. The cache could not tell the two nodes' rows apart.
-        if schema.timed.is_some_and(|it| it.drop_idle && it.window < Some(it.row_step)) {
+        let longest = schema.all_rules().map(|it| it.row_step).max();
+        if schema.all_rules().any(|it| it.drop_idle && it.window < longest) {
             return None;
         }
         lock(&self.past_rows).get(reading, VersionCache::newest, |name| {

@@ -51,6 +51,7 @@ mod process;
 mod progress;
 mod read;
 mod route;
+mod rules;
 mod scan;
 mod snapshot;
 mod source;

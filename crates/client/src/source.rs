@@ -99,6 +99,18 @@ impl Source {
 
     /// The latest time that has been committed. Any one partition can tell it.
     pub fn clock(&self, call: &Call) -> Result<Time, Error> {
+        Ok(self.epoch_and_clock(call)?.1)
+    }
+
+    /// Where the window of each relation begins, in the schema's order, if it has one.
+    pub fn horizons(&self, call: &Call) -> Result<Vec<Option<Time>>, Error> {
+        let (epoch, clock) = self.epoch_and_clock(call)?;
+        let schema = self.client().known_schema().at(epoch);
+        let horizon = |own: shoal_types::Schema| own.timed?.window.map(|_| own.horizon(epoch, clock));
+        Ok(schema.relations.iter().map(|it| horizon(schema.only(it.table)?)).collect())
+    }
+
+    fn epoch_and_clock(&self, call: &Call) -> Result<(shoal_types::Epoch, Time), Error> {
         let (client, deadline) = (self.client(), self.client().deadline(call));
         let partitions = client.schema().partitions;
         let ask_in_turn = |_: Reader, wanted| {
@@ -117,7 +129,7 @@ impl Source {
                 }
             }
         };
-        Ok(self.read(call, ask_in_turn)?.value)
+        self.read(call, ask_in_turn).map(|clock| (clock.epoch, clock.value))
     }
 
     /// The client that this reads through.

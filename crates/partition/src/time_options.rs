@@ -1,16 +1,12 @@
 //! What a user may choose about a graph's times.
 
-use std::time::{Duration, SystemTime};
+use std::time::SystemTime;
 
 use shoal_types::{Time, TimeUnit, Timed};
 
 use crate::source::{Input, Place, RelationInput, Span};
 use crate::{Error, Result};
 
-/// How far before or after the graph's clock a write's timestamps may be, unless the user says
-/// otherwise. A week is longer than an outage is likely to delay a write, and far less than the error
-/// from using the wrong unit.
-const DEFAULT_LIMIT: Span = Span::Duration(Duration::from_secs(7 * 24 * 60 * 60));
 
 /// The least default of `--max-jump` for plain integers without a window.
 const LEAST_JUMP: i64 = 1000;
@@ -82,9 +78,8 @@ impl TimeOptions {
         let count = |flag, span: Option<Span>, least| {
             span.map(|it| it.in_unit(flag, unit, least)).transpose()
         };
-        let default_limit = unit.map(|_| DEFAULT_LIMIT);
-        let week = count("--max-jump", default_limit, 1)?;
-        let default_jump = week.into_iter().chain(shortest.map(Timed::max_jump_within)).min();
+        let default_limit = unit.map(|_| Span::Duration(Timed::DEFAULT_LIMIT));
+        let default_jump = Timed::default_max_jump(unit, shortest);
         if unit.is_none() && self.max_future.is_some() {
             let problem =
                 "the times are plain integers, which cannot be compared with the real time";

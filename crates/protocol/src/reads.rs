@@ -95,11 +95,13 @@ pub struct Read {
     pub changes_since: Vec<(PartitionId, TableId, Epoch)>,
     /// How far behind the client's trainer is.
     pub urgency: Urgency,
+    /// Clients before format 12 take every step of `--row-step` to be equally long, and leave this out.
+    pub knows_rule_changes: bool,
 }
 shoal_wire::message! {
     Read {
         1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
-        9: pieces, 10: changes_since, 11: urgency, 20: sections
+        9: pieces, 10: changes_since, 11: urgency, 12: knows_rule_changes, 20: sections
     }
 }
 

@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::NameTable;
 use crate::{
-    ColumnSet, Dtype, GraphId, Group, Handle, NodeId, NodeType, Owners, PartitionId, Relation,
-    Repeats, TableId, Time, Timed,
+    ColumnSet, Dtype, FormerRules, GraphId, Group, Handle, NodeId, NodeType, Owners, PartitionId, Relation,
+    Repeats, TableId, Timed,
 };
 
 /// The shape of a graph: how it is partitioned, how it treats times, and its tables. A clone shares the
@@ -28,10 +28,14 @@ pub struct Schema {
     pub node_types: Arc<Vec<NodeType>>,
     /// The types of edge.
     pub relations: Arc<Vec<Relation>>,
+    /// What each change to its window or its `--row-step` replaced, oldest first.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub former_rules: Arc<Vec<FormerRules>>,
 }
 
 shoal_wire::message! {
-    Schema { 1: graph, 2: partitions, 3: communities, 4: timed, 5: node_types, 6: relations }
+    Schema { 1: graph, 2: partitions, 3: communities, 4: timed, 5: node_types, 6: relations,
+        20: former_rules }
 }
 
 impl Schema {
@@ -62,14 +66,8 @@ impl Schema {
 
     /// A graph to which tables have yet to be added.
     pub fn empty(graph: GraphId, partitions: u32) -> Self {
-        let (node_types, relations) = Default::default();
-        Self { graph, partitions, communities: 1, timed: None, node_types, relations }
-    }
-
-    /// The earliest time that an edge can have in an epoch with this clock. Without a window, there
-    /// is no such limit.
-    pub fn horizon(&self, clock: Time) -> Time {
-        self.timed.and_then(|it| it.window).map_or(Time::MIN, |window| clock.saturating_sub(window))
+        let (node_types, relations, former_rules) = Default::default();
+        Self { graph, partitions, communities: 1, timed: None, node_types, relations, former_rules }
     }
 
     /// Whether a node is dropped once its row and all its edges have left the window.

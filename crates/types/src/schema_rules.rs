@@ -30,6 +30,7 @@ impl Schema {
             sets.flat_map(ColumnSet::names).map(str::len).sum::<usize>() <= Self::MAX_NAME_BYTES,
             "the names of the columns take over 1 MiB; put the numbers in one column of lists",
         )?;
+        require(self.are_former_rules_sound(), "the changes to its rules make no sense")?;
         self.check_times()
     }
 

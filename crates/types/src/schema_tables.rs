@@ -137,10 +137,11 @@ impl Schema {
         salt(&[source, name, target])
     }
 
-    /// The schema as it was at an epoch, before any later group was added or dropped.
+    /// The schema as it was at an epoch, before any later change to its groups or its rules.
     #[must_use]
     pub fn at(&self, epoch: Epoch) -> Self {
         let mut schema = self.clone();
+        schema.undo_rule_changes(epoch);
         for nodes in Arc::make_mut(&mut schema.node_types) {
             nodes.groups.retain(|group| group.added <= Some(epoch));
             for group in &mut nodes.groups {
@@ -151,10 +152,11 @@ impl Schema {
         schema
     }
 
-    /// The last epoch that added, showed or dropped a group. It serves as the schema's version.
+    /// The last epoch that changed a group or the rules. It serves as the schema's version.
     pub fn changed(&self) -> Epoch {
         let changes = self.groups().flat_map(|(_, it)| [it.added, it.shown, it.dropped]).flatten();
-        changes.filter(|&epoch| epoch != Group::NOT_YET).max().unwrap_or(Epoch::IMPORT)
+        let changes = changes.filter(|&epoch| epoch != Group::NOT_YET).chain(self.rules_changed());
+        changes.max().unwrap_or(Epoch::IMPORT)
     }
 
     /// The graph as one table sees it, so that code which deals with one table needs no other.
@@ -178,7 +180,7 @@ impl Schema {
         let relation = relation.or(self.relations.first().filter(|_| !self.is_typed()));
         let node_types = vec![NodeType { groups, name: nodes.name.clone(), ..*nodes }].into();
         let relations = Vec::from_iter(relation.cloned()).into();
-        Some(Self { timed, node_types, relations, ..*self })
+        Some(Self { timed, node_types, relations, former_rules: self.former_rules_of(table), ..*self })
     }
 }
 

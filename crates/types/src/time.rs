@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Time;
 
-/// What an import fixes about a graph's times. Every length of time is in the graph's own unit.
+/// The rules for a graph's times. Every length of time is in the graph's own unit.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Timed {
     /// If set, an epoch holds only the entries that are at most this much older than its clock.
@@ -67,6 +67,16 @@ impl Timed {
     /// The default of `max_jump` for a window, with which one wrong time cannot make all edges expire.
     pub fn max_jump_within(window: i64) -> i64 {
         (window / 2).max(1)
+    }
+
+    /// The default of `max_late` and of `max_jump` for timestamps. A week is longer than an outage is likely to
+    /// delay a write, and far less than the error from using the wrong unit.
+    pub const DEFAULT_LIMIT: Duration = Duration::from_secs(7 * 86_400);
+
+    /// The default of `max_jump`, as far as the unit and the shortest window decide it.
+    pub fn default_max_jump(unit: Option<TimeUnit>, window: Option<i64>) -> Option<i64> {
+        let week = unit.and_then(|unit| unit.count(Self::DEFAULT_LIMIT));
+        week.into_iter().chain(window.map(Self::max_jump_within)).min()
     }
 
     /// Says what is wrong with a timestamp that is too far ahead of `now`, the real time since 1970.

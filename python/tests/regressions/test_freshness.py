@@ -59,11 +59,11 @@ READS = {
 }
 # These ask the catalog, and so are never stale.
 ASK_THE_CATALOG = {"write", "bookmark", "num_nodes", "num_edges", "pins", "unpin", "set_feeds"}
-ASK_THE_CATALOG |= {"add_features", "drop_features", "feature_names"}
+ASK_THE_CATALOG |= {"add_features", "drop_features", "feature_names", "set_window", "set_row_step"}
 # A string and its integer never change. If one is not found, these ask the catalog too.
 NEVER_CHANGE = {"names", "ids_of"}
 READ_NOTHING = {"history", "local_partitions", "node_types", "edge_types", "dim", "dtype"}
-READ_NOTHING |= {"edge_dim", "edge_attr_names", "window"}
+READ_NOTHING |= {"edge_dim", "edge_attr_names", "window", "row_step"}
 
 
 def test_no_call_is_left_out():

@@ -54,6 +54,8 @@ CALLS = {
     "drop_features": add_and_drop_features,
     "feature_names": lambda graph, _: graph.feature_names,
     "set_feeds": lambda graph, _: graph.set_feeds([]),
+    "set_window": lambda graph, _: graph.set_window(100),
+    "set_row_step": lambda graph, _: graph.set_row_step(1),
 }
 CALLS_OF_STRING_IDS = {
     "ids_of": lambda graph, _: graph.ids_of(["b"]),
@@ -64,7 +66,7 @@ CALLS_OF_STRING_IDS = {
 def test_no_call_is_left_out():
     public = {name for name in dir(shoal.Graph) if not name.startswith("_")}
     ask_nobody = {"history", "local_partitions", "node_types", "edge_types", "dim", "dtype"}
-    ask_nobody |= {"edge_dim", "edge_attr_names", "window"}
+    ask_nobody |= {"edge_dim", "edge_attr_names", "window", "row_step"}
     assert public <= {*CALLS, *CALLS_OF_STRING_IDS, "add_features", *ask_nobody}
 
 

@@ -490,6 +490,7 @@ ROUTES = {
     **dict.fromkeys(["Graph/SetFeeds", "Graph/AddFeatures"], ("write", 64 << 10)),
     "Graph/ShowFeatures": ("write", SMALL),
     "Graph/DropFeatures": ("admin", SMALL),
+    "Graph/ChangeRules": ("admin", 64 << 10),
     "Graph/Write": ("write", 256 * MIB),
     **dict.fromkeys(["Graph/MoveClock", "Admin/Change", "Admin/Upgrade"], ("admin", SMALL)),
     **dict.fromkeys(["Admin/DropGraph", "Admin/SwapGraphs"], ("admin", SMALL)),

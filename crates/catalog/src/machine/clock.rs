@@ -44,7 +44,12 @@ impl Catalog {
         Ok(Outcome::ClockStatus(self.require_clock()?.status(now)))
     }
 
-    fn require_clock(&mut self) -> Result<&mut Clock, Refusal> {
+    pub(super) fn note_backfill(&mut self, latest: Time) -> Verdict {
+        self.require_clock()?.note_backfill(latest);
+        Ok(Outcome::Done)
+    }
+
+    pub(super) fn require_clock(&mut self) -> Result<&mut Clock, Refusal> {
         self.require_graph()?;
         let missing = || invalid("this graph has no clock, since it was imported without --time");
         self.clock.as_mut().map_or_else(missing, Ok)

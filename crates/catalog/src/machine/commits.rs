@@ -102,7 +102,7 @@ impl Catalog {
         record: &EpochRecord,
     ) -> Option<Ruling> {
         let clock = self.clock_time().unwrap_or(Time::MIN);
-        let horizon = if schema.drops_idle() { schema.horizon(clock) } else { Time::MIN };
+        let horizon = if schema.drops_idle() { schema.next_horizon(clock) } else { Time::MIN };
         // A large write sends most of its listed nodes in earlier commands, and a commit consumes
         // those. So they are missing here if this is a second copy of a commit that was refused.
         let is_whole =

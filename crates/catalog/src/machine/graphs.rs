@@ -440,6 +440,7 @@ fn is_change((command, verdict): (&Command, &Verdict)) -> bool {
             Command::CommitImport { .. }
             | Command::MoveClock { .. }
             | Command::SetFeeds { .. }
+            | Command::ChangeRules { .. }
             | Command::ChangeFeatures { .. } => true,
             _ => false,
         }

@@ -18,6 +18,7 @@ mod pins;
 mod proof;
 mod readers;
 mod roster;
+mod rules;
 mod saves;
 
 use std::collections::BTreeSet;
@@ -126,6 +127,11 @@ impl Catalog {
         }
         self.clock.iter_mut().for_each(|clock| clock.tick(self.state.now));
         record.new_clock = self.clock_time().filter(|&clock| Some(clock) != old_clock);
+        for (command, verdict) in entry.commands.iter().zip(&mut verdicts) {
+            if let Command::ChangeRules { change, nonce } = command {
+                *verdict = self.once(*nonce, |this| this.change_rules(change, record.epoch));
+            }
+        }
         let has_changed =
             |schema: &Schema| record.epoch > Epoch::IMPORT && schema.changed() == record.epoch;
         if !record.writes.is_empty()
@@ -197,6 +203,7 @@ impl Catalog {
                 self.once(*nonce, |this| this.set_feeds(names, *idle_after))
             }
             Command::Retry { bookmark, latest } => self.retry(bookmark.as_deref(), *latest),
+            Command::NoteBackfill(latest) => self.note_backfill(*latest),
             Command::ReadClock => self.read_clock(),
             Command::PauseFeeds => self.keep_feeds_until(crate::Time(u64::MAX)),
             Command::ReadBookmark(name) => Ok(Outcome::Bookmark(self.bookmarks.get(name).into())),
@@ -218,6 +225,7 @@ impl Catalog {
             Command::Commit(_)
             | Command::Settle(..)
             | Command::MoveClock(_)
+            | Command::ChangeRules { .. }
             | Command::ChangeFeatures { .. } => Ok(Outcome::Done),
         }
     }

@@ -91,7 +91,8 @@ pub fn run(args: Args) -> Result<()> {
 
     // A group may have been added since the client connected. Without the catalog, none can have been.
     let schema =
-        client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.schema().clone());
+        client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.known_schema());
+    let schema = with_one_row_step(schema.at(snapshot.epoch()), &snapshot)?;
     let pin = Pin::take(&snapshot, &out.path);
     let on_signal = pin.clone();
     ctrlc::set_handler(move || {
@@ -332,6 +333,17 @@ fn write(
     Ok([nodes, edges])
 }
 
+/// An import has one `--row-step`, and must lose no version. So an export names the shortest in its window.
+fn with_one_row_step(mut schema: Schema, snapshot: &Snapshot) -> Result<Schema> {
+    let steps = schema.row_steps();
+    if !steps.is_uniform() {
+        let clock = Source::Snapshot(snapshot.clone()).clock(&Call::default())?;
+        let shortest = steps.shortest_from(schema.next_horizon(clock));
+        schema.timed.iter_mut().for_each(|timed| timed.row_step = shortest);
+    }
+    Ok(schema)
+}
+
 /// The earliest time that an exported row may have. Older rows are exported with this time.
 ///
 /// It matters only in a graph that drops idle nodes, where it is the horizon. A node with an old row
@@ -339,5 +351,5 @@ fn write(
 /// row were ingested with its true time, the node would be dropped as idle before its next edge
 /// arrived. Changing the time affects no read, since reads from before the horizon are refused.
 fn earliest_row_time(schema: &Schema, clock: Option<Time>) -> Time {
-    clock.filter(|_| schema.drops_idle()).map_or(Time::MIN, |clock| schema.horizon(clock))
+    clock.filter(|_| schema.drops_idle()).map_or(Time::MIN, |clock| schema.next_horizon(clock))
 }

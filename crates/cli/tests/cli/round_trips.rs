@@ -221,7 +221,7 @@ impl Case {
         let (snapshot, schema) = (client.snapshot(At::Newest, &CALL).unwrap(), client.schema());
         let (source, width) = (Source::Snapshot(snapshot.clone()), schema.row_bytes());
         let clock = if self.has_times { source.clock(&CALL).unwrap() } else { Time::MIN };
-        let (horizon, mut nodes) = (schema.horizon(clock), BTreeMap::<_, Node>::new());
+        let (horizon, mut nodes) = (schema.next_horizon(clock), BTreeMap::<_, Node>::new());
         let oldest = if self.drop_idle { horizon } else { Time::MIN };
         for page in (0..schema.partitions).flat_map(|it| snapshot.nodes(PartitionId(it))) {
             let page = page.unwrap();

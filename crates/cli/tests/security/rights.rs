@@ -42,7 +42,7 @@ fn methods() -> Vec<String> {
 fn documented_right(method: &str) -> Right {
     match method.split_once('/').unwrap() {
         ("Graph", "Resolve" | "Describe") | ("Admin", "Status") => Right::Read,
-        ("Graph", "MoveClock" | "DropFeatures") => Right::Admin,
+        ("Graph", "MoveClock" | "DropFeatures" | "ChangeRules") => Right::Admin,
         ("Graph", _) => Right::Write,
         ("Admin" | "Import", _) => Right::Admin,
         _ => Right::Server,

@@ -7,7 +7,7 @@
 
 use shoal_memory::fetch_ahead;
 use shoal_protocol::Error;
-use shoal_types::{Handle, Schema, Time};
+use shoal_types::{Handle, RowSteps, Schema, Time};
 
 use super::pieces::Pieces;
 use crate::options::Deadline;
@@ -20,32 +20,32 @@ const SAMPLES: usize = 64;
 const FEW_STEPS: usize = 2;
 
 /// How the times of a request are spread over the steps of `--row-step`.
-#[derive(Clone, Copy)]
 pub struct Spread {
-    /// The length of a step, unless it is one, or a handle may name two nodes within it.
-    step: Option<i64>,
+    /// The graph's steps, unless their length is one, or a handle may name two nodes within a step.
+    step: Option<RowSteps>,
     /// How many steps a sample has.
     steps: usize,
 }
 
 impl Spread {
     pub fn of<'a>(schema: &Schema, pieces: impl Iterator<Item = &'a [Time]> + Clone) -> Self {
-        let step = schema.timed.map_or(1, |timed| timed.row_step.max(1));
+        let step = schema.row_steps();
         let stride = pieces.clone().map(<[_]>::len).sum::<usize>().div_ceil(SAMPLES).max(1);
         let sample = pieces.flat_map(|times| times.iter().skip(stride / 2).step_by(stride));
-        let mut steps = Vec::from_iter(sample.map(|time| time.div_euclid(step)));
+        let mut steps = Vec::from_iter(sample.map(|&time| step.floor(time)));
         steps.sort_unstable();
         steps.dedup();
-        Self { step: (step > 1 && !schema.drops_idle()).then_some(step), steps: steps.len().max(1) }
+        let can_name = (step.length() > 1 || !step.is_uniform()) && !schema.drops_idle();
+        Self { step: can_name.then_some(step), steps: steps.len().max(1) }
     }
 
-    /// The length of a step, if its start can stand for the start of each version.
-    pub fn naming_step(self) -> Option<i64> {
-        self.step.filter(|_| self.steps <= FEW_STEPS)
+    /// The graph's steps, if a step's start can stand for the start of each version.
+    pub fn naming_step(&self) -> Option<&RowSteps> {
+        self.step.as_ref().filter(|_| self.steps <= FEW_STEPS)
     }
 
     /// The rule for a request of this many `rows`, whose cache has room for `cached` rows.
-    pub fn rule(self, rows: usize, cached: usize) -> Rule {
+    pub fn rule(&self, rows: usize, cached: usize) -> Rule {
         let repeats = if self.steps <= FEW_STEPS { 2 } else { 3 };
         let (hot_below, cached_below) = (cached as u64, (cached / self.steps) as u64);
         match rows {

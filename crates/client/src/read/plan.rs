@@ -4,7 +4,7 @@ use shoal_protocol::Error;
 use shoal_protocol::limits::MAX_HOPS;
 use shoal_types::{Fanout, Schema, TableId};
 
-use super::times::{Reach, check_request};
+use super::times::check_request;
 use crate::batch::Subgraphs;
 use crate::focus::only;
 use crate::typed::TypedSample;
@@ -15,8 +15,8 @@ pub struct Plan {
     /// in which the relations were declared.
     pub relations: Vec<Sampled>,
     pub hops: usize,
-    /// How far back the relations that are sampled keep their edges.
-    pub reach: Reach,
+    /// The relations that are sampled, whose windows limit how far back the request can go.
+    pub reach: Vec<TableId>,
 }
 
 /// A relation, as a request samples it.
@@ -60,8 +60,7 @@ impl Plan {
         }
         relations.sort_by_key(|it| schema.triple(&schema.relations[it.place]));
         let is_sampled = |it: &&Sampled| !schema.is_typed() || it.fanouts.iter().any(|it| it.0 > 0);
-        let reach =
-            relations.iter().filter(is_sampled).filter_map(|it| it.schema.timed?.window).min();
+        let reach = Vec::from_iter(relations.iter().filter(is_sampled).map(Sampled::table));
         match sample.subgraphs {
             Subgraphs::Shared => check_distinct(sample, schema)?,
             _ if sample.induced => {
@@ -70,7 +69,7 @@ impl Plan {
             }
             Subgraphs::Disjoint => {}
             Subgraphs::AsOf(times, rules) => {
-                check_request(schema, sample.seed_count(), times, rules, reach)?
+                check_request(schema, sample.seed_count(), times, rules, &reach)?
             }
         }
         Ok(Self { relations, hops, reach })

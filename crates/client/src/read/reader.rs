@@ -151,7 +151,7 @@ impl<'a> Reader<'a> {
         times: &[Time],
         wanted: Wanted,
     ) -> Result<Rows, Error> {
-        check_request(&self.cluster.schema, ids.len(), times, ROWS_ALONE, None)?;
+        check_request(&self.cluster.schema, ids.len(), times, ROWS_ALONE, &[])?;
         let (given, group) = (&[(self.focus.nodes()?, ids)], self.group()?);
         let wanted = self.having(&[group], wanted);
         self.read(given, wanted, |steps| steps.rows_as_of(group, given, times))

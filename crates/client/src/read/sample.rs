@@ -147,7 +147,7 @@ impl Steps<'_> {
         let (until, time_rules, created) = match sample.subgraphs {
             Subgraphs::AsOf(times, rules) => {
                 let [until, created] =
-                    self.check_times(&sample.seeds, times, (rules, plan.reach))?;
+                    self.check_times(&sample.seeds, times, (rules, &plan.reach))?;
                 (Some(until), rules, created)
             }
             _ => Default::default(),

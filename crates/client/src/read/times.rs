@@ -6,7 +6,7 @@ use std::ops::Range;
 use shoal_protocol::frames::take_array;
 use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, TooNew};
-use shoal_types::{Handle, PartitionId, Schema, TableId, Time, Timed, format_span, format_time};
+use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId, Time, Timed, format_span, format_time};
 
 use super::session::{Session, Stop};
 use super::steps::{Given, Scratch, Steps};
@@ -17,19 +17,16 @@ use crate::batch::{Rows, TimeRules};
 /// node's own time.
 pub const ROWS_ALONE: TimeRules = TimeRules { window: Some(0), last: false, just_before: false };
 
-/// The shortest window of the relations that a request samples, if any has one.
-pub type Reach = Option<i64>;
-
-/// Refuses a request about the past that no epoch of this graph could answer.
+/// Refuses a request about the past that no epoch of this graph could answer. It samples the relations in `reach`.
 pub fn check_request(
     schema: &Schema,
     nodes: usize,
     times: &[Time],
     rules: TimeRules,
-    reach: Reach,
+    reach: &[TableId],
 ) -> Result<(), Error> {
-    let timed = require_times(schema)?;
-    let problem = match (reach, rules.window) {
+    require_times(schema)?;
+    let problem = match rules.window {
         _ if times.len() != nodes => {
             format!("there are {} times for {nodes} nodes: give one for each", times.len())
         }
@@ -37,15 +34,23 @@ pub fn check_request(
             "a time is the least or the greatest int64, as a missing one often is: give a real one"
                 .into()
         }
-        (_, Some(window)) if window < 0 => format!("time_window is {window}: give 0 or more"),
-        (Some(kept), None) => format!(
-            "this graph keeps only a window of {}, so a batch about the past needs a \
-             time_window: without one, it would change as old edges leave",
-            format_span(kept, timed.unit)
-        ),
-        _ => return Ok(()),
+        Some(window) if window < 0 => format!("time_window is {window}: give 0 or more"),
+        Some(_) => return Ok(()),
+        None => return require_no_window(schema, reach, Epoch::IMPORT),
     };
     Err(Error::InvalidArgument(problem))
+}
+
+/// Refuses a request without a `time_window`, if a relation in its `reach` has a window at this epoch.
+fn require_no_window(schema: &Schema, reach: &[TableId], epoch: Epoch) -> Result<(), Error> {
+    let schema = schema.at(epoch);
+    let windows = reach.iter().filter_map(|&table| schema.only(table)?.timed?.window);
+    let Some(kept) = windows.min() else { return Ok(()) };
+    Err(Error::InvalidArgument(format!(
+        "this graph keeps only a window of {}, so a batch about the past needs a \
+         time_window: without one, it would change as old edges leave",
+        format_span(kept, schema.timed.and_then(|timed| timed.unit))
+    )))
 }
 
 /// The graph's rules for times, or the error for asking about time of a graph that has none.
@@ -64,20 +69,24 @@ impl Steps<'_> {
         &mut self,
         given: &Given,
         times: &[Time],
-        (rules, reach): (TimeRules, Reach),
+        (rules, reach): (TimeRules, &[TableId]),
     ) -> Result<[Vec<Time>; 2], Stop> {
         let (clock, created) = self.given_creation(false)?;
         self.scratch.fetcher.past.clock = clock;
+        // The clock comes with any change to the rules that its epoch has.
+        self.session.tables = self.session.cluster.newest_schema.load_full();
         let until: Vec<Time> =
             times.iter().map(|time| time - Time::from(rules.just_before)).collect();
-        let schema = &self.session.cluster.schema;
+        let (schema, epoch) = (&*self.session.tables, self.session.epoch);
+        if rules.window.is_none() && schema.rules_changed().is_some() {
+            require_no_window(schema, reach, epoch)?;
+        }
         let date = |time| format_time(time, schema.timed.and_then(|timed| timed.unit));
         let first = until.iter().copied().min();
-        let of_edges = first.zip(rules.window).zip(reach);
-        let of_edges = of_edges.map(|((time, window), kept)| {
-            (time.saturating_sub(window), clock.saturating_sub(kept))
-        });
-        let of_nodes = first.map(|time| (time, schema.horizon(clock)));
+        let horizons = reach.iter().filter_map(|&it| Some(schema.only(it)?.horizon(epoch, clock)));
+        let earliest = first.zip(rules.window).map(|(time, window)| time.saturating_sub(window));
+        let of_edges = earliest.zip(horizons.max());
+        let of_nodes = first.map(|time| (time, schema.horizon(epoch, clock)));
         if let Some((earliest, horizon)) =
             of_edges.into_iter().chain(of_nodes).find(|it| it.0 < it.1)
         {
@@ -105,7 +114,7 @@ impl Steps<'_> {
         ids: &Given,
         times: &[Time],
     ) -> Result<Rows, Stop> {
-        self.check_times(ids, times, (ROWS_ALONE, None))?;
+        self.check_times(ids, times, (ROWS_ALONE, &[]))?;
         self.session.look_at(group)?;
         let Scratch { given, fetcher, .. } = &mut *self.scratch;
         let (_, x) = fetcher.fetch_as_of(&mut self.session, given, |at| times[at])?;
@@ -118,7 +127,7 @@ impl Steps<'_> {
         let (clock, starts) = self.given_creation(true)?;
         // For a node that was created before the window begins, the answer would depend on whether
         // compaction has run. So all such nodes get the same value.
-        let horizon = self.session.cluster.schema.horizon(clock);
+        let horizon = self.session.cluster.newest_schema.load().horizon(self.session.epoch, clock);
         Ok(starts.into_iter().map(|at| if at <= horizon { Time::MIN } else { at }).collect())
     }
 

@@ -9,7 +9,7 @@ use super::Lists;
 use super::count::EntryCount;
 use crate::nodes::Nodes;
 use crate::record::Record;
-use crate::{Schema, Time};
+use crate::{Epoch, Schema, Time};
 
 const BLOCK_SLOTS: usize = u64::BITS as usize;
 /// A block gets room for this many more times at once.
@@ -43,12 +43,12 @@ impl Expiry {
             + self.lists * size_of::<Time>() as u64
     }
 
-    /// Counts the lists of a replica that has just been loaded, unless the graph has no window.
-    pub fn new(lists: &Lists, nodes: &Nodes, schema: &Schema) -> Option<Self> {
+    /// Counts the lists of a replica whose last epoch is this one, unless the graph has no window.
+    pub fn new(lists: &Lists, nodes: &Nodes, schema: &Schema, epoch: Epoch) -> Option<Self> {
         if !has_window(schema) {
             return None;
         }
-        let horizon = schema.horizon(nodes.timeline.last().clock);
+        let horizon = schema.horizon(epoch, nodes.timeline.last().clock);
         let mut expiry = Self { horizon, ..Self::default() };
         for slot in 0..nodes.slot_count {
             let list = lists.place(slot).newest();
@@ -80,7 +80,7 @@ impl Expiry {
         self.held += added;
         let new = &record.lists[schema.relation().table].appended;
         new.lists.iter().zip(new.edges.known()).for_each(|(&slot, &at)| self.note(slot, at));
-        let horizon = schema.horizon(record.clock);
+        let horizon = schema.horizon(record.epoch, record.clock);
         let before = std::mem::replace(&mut self.horizon, horizon);
         if before == horizon {
             return;

@@ -57,7 +57,7 @@ pub(crate) struct Readable {
 
 impl Readable {
     pub fn new(epochs: Retention, timeline: &Timeline, schema: &Schema) -> Self {
-        let horizon = |epoch| schema.horizon(timeline.at(epoch).clock);
+        let horizon = |epoch| schema.horizon(epoch, timeline.at(epoch).clock);
         let at_pins = epochs.pins().iter().map(|&pin| horizon(pin)).collect();
         Self { at_pins, at_oldest: horizon(epochs.horizon()), epochs }
     }

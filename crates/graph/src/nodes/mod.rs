@@ -96,7 +96,7 @@ pub(crate) struct When {
 impl Nodes {
     pub fn when(&self, epoch: Epoch, schema: &Schema) -> When {
         let Moment { clock, nodes, .. } = self.timeline.at(epoch);
-        When { epoch, clock, horizon: schema.horizon(clock), rows: nodes }
+        When { epoch, clock, horizon: schema.horizon(epoch, clock), rows: nodes }
     }
 
     /// The handle of the node in a slot.
@@ -246,8 +246,8 @@ impl Nodes {
 
     /// Brings `count` up to the last epoch that was applied. `filled` gives the slots that have got a node
     /// since the last call.
-    pub fn recount(&mut self, filled: impl Iterator<Item = u32>, schema: &Schema) {
-        let when = self.when(self.timeline.last().epoch, schema);
+    pub fn recount(&mut self, filled: impl Iterator<Item = u32>, epoch: Epoch, schema: &Schema) {
+        let when = self.when(epoch, schema);
         self.count = match self.drops_idle {
             true => self.census.lock().advance(&self.slots, self.slot_count, filled, &when),
             false => when.rows,

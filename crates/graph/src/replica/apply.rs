@@ -79,7 +79,7 @@ impl Replica {
         for (at, nodes) in nodes.iter_mut().enumerate() {
             frozen.iter().for_each(|frozen| frozen[at].note(nodes, &record, schema));
             nodes.apply(&record, schema);
-            nodes.recount(created(nodes.of_type), schema);
+            nodes.recount(created(nodes.of_type), epoch, schema);
         }
         let relations = state.lists.iter().zip(&mut applier.lists).zip(&mut added);
         for ((lists, (appender, expiry)), added) in relations {

@@ -52,7 +52,7 @@ impl Replica {
             layout.lists[lists.table()].entries = entries;
         }
         manifest.files.retain(|file| !file.is(Kind::Freed));
-        let readable = Arc::new(Readable::new(kept, order.timeline(), &self.schema));
+        let readable = Arc::new(Readable::new(kept, order.timeline(), &self.state.load().schema));
         let (set, archive) = (saver.next_files(), state.archive.clone());
         let groups = state.rows.clone();
         drop(state);

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use super::Replica;
 use super::load::own_schema;
 use crate::disk::folder::Folder;
+use crate::lists::expiry::Expiry;
 use crate::pile::Pile;
 use crate::retention::Retention;
 use crate::rows::RowStore;
@@ -12,8 +13,8 @@ use crate::state::RowsState;
 use crate::{Epoch, Group, Manifest, Schema, StoreError, TableId};
 
 impl Replica {
-    /// Takes note of the groups that have been added or dropped. Call it before applying such an epoch. It may
-    /// be long before, since each group says which epochs have it.
+    /// Takes note of changes to the groups and to the rules for times. Call it before applying such an epoch. It
+    /// may be long before, since the schema says which epochs have each change.
     pub fn learn(&self, schema: &Schema) -> Result<(), StoreError> {
         if schema.changed() <= self.state.load().schema.changed() {
             return Ok(());
@@ -24,7 +25,15 @@ impl Replica {
         let new = schema.groups().map(|(_, group)| group.table).filter(is_new);
         let new = new.map(|table| open(&self.folder, &manifest, schema, table));
         let new: Vec<_> = new.collect::<Result<_, _>>()?;
+        for (lists, (appender, expiry)) in old.lists.iter().zip(&mut applier.lists) {
+            if expiry.is_none() {
+                let (own, of_type) = own_schema(schema, lists.table());
+                *expiry = Expiry::new(&appender.lists, &old.nodes[of_type], &own, old.applied);
+            }
+        }
+        old.rows.iter().for_each(|rows| rows.store.learn(schema));
         self.publish(&mut applier, |state| {
+            state.lists.iter_mut().for_each(|it| it.schema = own_schema(schema, it.table()).0);
             state.schema = schema.clone();
             state.rows.extend(new);
             state.rows.iter_mut().for_each(|it| it.schema = own_schema(schema, it.table()).0);

@@ -79,7 +79,7 @@ impl<'a> Loader<'a> {
             if nodes.slot_count != layout.nodes[nodes.of_type].slots {
                 return Err(Damage::new(self.dir, "its log and its nodes do not agree").into());
             }
-            nodes.recount(0..nodes.slot_count, schema);
+            nodes.recount(0..nodes.slot_count, self.manifest.epoch, schema);
         }
         Ok(all)
     }

@@ -192,7 +192,7 @@ impl Replica {
             stripe_bytes: if parts < 2 { u64::MAX } else { bytes.div_ceil(parts) },
             width,
             kept: readable.epochs.clone(),
-            horizon: schema.horizon(progress.clock),
+            horizon: schema.horizon(progress.epoch, progress.clock),
         };
         let mut writer = ListsWriter::new(plan(), old[0].stripe.layout.first, &work.next_files())?;
         let plan = plan();

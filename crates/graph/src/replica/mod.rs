@@ -186,7 +186,7 @@ impl Replica {
         let (mut lists, mut writers) = (Vec::new(), Vec::new());
         for (relation, appender) in schema.relations.iter().zip(appenders) {
             let (own, of_type) = load::own_schema(&schema, relation.table);
-            let expiry = Expiry::new(&appender.lists, &nodes[of_type], &own);
+            let expiry = Expiry::new(&appender.lists, &nodes[of_type], &own, epoch);
             let entries = layout.lists[relation.table].entries;
             lists.push(ListsState {
                 schema: own,
@@ -239,7 +239,7 @@ impl Replica {
         Ok(replica)
     }
 
-    /// The graph's schema when the replica was opened. Only its groups can have changed since.
+    /// The graph's schema when the replica was opened. Only its groups and rules can have changed since.
     pub fn schema(&self) -> &Schema {
         &self.schema
     }

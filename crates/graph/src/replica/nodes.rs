@@ -27,7 +27,7 @@ impl Replica {
             true => self.epochs_in_use(order, || self.oldest_readable().epochs.clone())?,
             false => self.manifest.load().layout.kept.clone(),
         };
-        let readable = Readable::new(kept, order.timeline(), &self.schema);
+        let readable = Readable::new(kept, order.timeline(), &self.state.load().schema);
         let (set, mut files) = (saver.next_files(), Vec::new());
         for (at, (nodes, frozen)) in order.nodes.iter().zip(&*order.frozen).enumerate() {
             let mut nodes = nodes.clone();

@@ -158,7 +158,8 @@ impl Replica {
         if order.number.is_some() && !rows.store.await_readers_of_steps() {
             return Err(StoreError::InUse);
         }
-        let horizon_at = &|epoch| self.schema.horizon(order.timeline().clock_by(epoch));
+        let schema = manifest.schema.clone();
+        let horizon_at = &|epoch| schema.horizon(epoch, order.timeline().clock_by(epoch));
         let next_set = &mut || saver.next_files().of_table(rows.table());
         let files = manifest.change_group(&rows.schema, |own| {
             rows.store.rewrite((names, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
@@ -189,7 +190,8 @@ impl Replica {
         let Some(rows) = self.saved_group(table) else { return self.commit(saver, manifest) };
         // A row may yet be written with the time of the clock.
         let through = through.min(timeline.last().clock.saturating_sub(1));
-        let horizon_at = &|epoch| self.schema.horizon(timeline.clock_by(epoch));
+        let schema = manifest.schema.clone();
+        let horizon_at = &|epoch| schema.horizon(epoch, timeline.clock_by(epoch));
         let next_set = &mut || saver.next_files().of_table(table);
         let steps = manifest.change_group(&rows.schema, |own| {
             rows.store.seal((through, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
@@ -201,6 +203,7 @@ impl Replica {
 
     /// A lower bound on the start of the graph's window at `epoch`.
     pub(super) fn horizon_at(&self, epoch: Epoch) -> Time {
-        self.schema.horizon(self.state.load().timeline().clock_by(epoch))
+        let state = self.state.load();
+        state.schema.horizon(epoch, state.timeline().clock_by(epoch))
     }
 }

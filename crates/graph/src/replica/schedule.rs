@@ -235,7 +235,7 @@ impl<'a> Schedule<'a> {
     /// If a schema has a window, the test of whether a time is so far outside it that its data should go.
     fn is_old(&self, schema: &Schema) -> Option<impl Fn(Time) -> bool + use<>> {
         let (window, applied) = (schema.timed?.window?, self.state.applied);
-        let horizon = |epoch: Epoch| schema.horizon(self.state.timeline().clock_by(epoch));
+        let horizon = |epoch: Epoch| schema.horizon(epoch, self.state.timeline().clock_by(epoch));
         let horizon_of_oldest = horizon(self.wanted.horizon().min(applied));
         let slack = if horizon_of_oldest == horizon(applied) { QUIET_SLACK } else { BUSY_SLACK };
         Some(move |time: Time| time.saturating_add(window / slack) < horizon_of_oldest)

@@ -248,8 +248,8 @@ impl RowStore {
         let ripe: u64 =
             ledger.files.values().filter(has_ripened).map(|it| u64::from(it.live)).sum();
         let [horizon, newest_horizon] = [kept.horizon(), ledger.saved].map(horizon_at);
-        let has_moved = self.step.zip(self.window).is_some_and(|(step, window)| {
-            let distance = (window / PRUNING_SHARE as i64).max(1);
+        let has_moved = self.step().is_some_and(|step| {
+            let distance = (step.window.unwrap_or(0) / PRUNING_SHARE as i64).max(1);
             step.floor(horizon) > step.floor(last.horizon)
                 && (horizon.saturating_sub(last.horizon) >= distance || horizon == newest_horizon)
         });
@@ -406,7 +406,10 @@ impl RowStore {
     fn stays(&self, history: &History, at: u32, needs: &Needs, horizon_at: HorizonAt) -> bool {
         let next = (at + 1 < history.len()).then(|| history.get(at + 1));
         let next = next.filter(|next| next.location.is_some());
-        next.is_none_or(|next| is_needed([&history.get(at), &next], needs, self.step, horizon_at))
+        next.is_none_or(|next| {
+            let step = self.step.as_ref().map(|step| step.load());
+            is_needed([&history.get(at), &next], needs, step.as_ref().map(|it| &***it), horizon_at)
+        })
     }
 
     /// The names of the files that the next rewrite should take: those that are mostly pruned, and small ones if

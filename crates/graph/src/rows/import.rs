@@ -13,7 +13,7 @@ use std::ops::RangeInclusive;
 use super::file::{Cell, Key, RowFile, RowFileWriter, Shape};
 use super::output::Output;
 use super::sealed::{Backlog, Listing, StepWriter};
-use super::store::{imported_shape, step_of};
+use super::store::imported_shape;
 use super::version::{Stamp, Step, Version};
 use crate::disk::folder::{FileEntry, FileSet, Folder, Kind};
 use crate::{Damage, Epoch, NodeId, Schema, StoreError, Time};
@@ -48,7 +48,7 @@ impl RowsWriter {
         let row_bytes = schema.row_bytes();
         Self {
             row_bytes,
-            step: step_of(schema),
+            step: Step::of(schema),
             clock: schema.timed.map_or(Time::MIN, |timed| timed.first_clock),
             backlog: Backlog::default(),
             slot: 0,
@@ -81,7 +81,7 @@ impl RowsWriter {
                 if time < version.time || place == Stamp::MAX_PLACE {
                     return invalid("a node's rows are out of order, or more than 16 million");
                 }
-                if let Some(step) = self.step.filter(|step| step.shows(&version, &next, i64::MIN)) {
+                if let Some(step) = self.step.as_ref().filter(|step| step.shows(&version, &next, i64::MIN)) {
                     self.backlog.add(step.ceiling(time));
                     self.write(Kind::Versions, self.key(version), Cell::new(id, row))?;
                     place += 1;

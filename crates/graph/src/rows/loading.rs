@@ -79,9 +79,10 @@ impl RowStore {
             ledger.files.insert(file.locations.start, FileUse { file, live, newest });
         }
         drop(vacant);
+        let step = self.step();
         for slot in 0..slots {
             self.index.sort(slot);
-            let Some(step) = self.step else { continue };
+            let Some(step) = &step else { continue };
             let versions = self.index.history(slot).versions();
             for (version, next) in versions.clone().zip(versions.skip(1)) {
                 if step.shows_unsealed([&version, &next], i64::MIN, through) {

@@ -241,7 +241,7 @@ impl RowStore {
     /// that a pin or a read as of a time may use. Returns whether there may be more.
     pub(super) fn evict_replaced(&self, in_use: Epoch, wanted: &Retention) -> bool {
         let ledger = &mut *self.ledger.lock();
-        let until = in_use.min(ledger.saved);
+        let (until, step) = (in_use.min(ledger.saved), self.step());
         let due = ledger.replaced.iter().take(GROUP).take_while(|it| it.2 <= until);
         self.index.prefetch_histories(due.map(|it| it.0));
         for _ in 0..GROUP {
@@ -254,7 +254,7 @@ impl RowStore {
             let Some((at, version)) = history.find(stamp) else { continue };
             let is_pinned = wanted.first_from(stamp.epoch()) < by.min(wanted.horizon());
             let is_shown =
-                self.step.is_some_and(|step| step.shows(&version, &history.get(at + 1), i64::MIN));
+                step.as_ref().is_some_and(|step| step.shows(&version, &history.get(at + 1), i64::MIN));
             if !is_pinned && !is_shown {
                 ledger.unload(&self.index, slot, at, version);
             }

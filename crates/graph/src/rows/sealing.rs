@@ -91,14 +91,14 @@ impl RowStore {
         listing.steps.retain(|step| !needless.contains(&step.files[0]));
         manifest.files.retain(|file| !needless.contains(&file.name));
         let (old, after) = (listing.steps.len(), listing.through);
-        if let Some(step) = self.step.filter(|_| through > after) {
+        if let Some(step) = self.step().filter(|_| through > after) {
             let ended = |version: &Version, next: &Version| {
                 let (end, reader) = (step.ceiling(next.time), kept.first_from(next.stamp.epoch()));
                 (after < end && end <= through && step.shows(version, next, horizon_at(reader)))
                     .then_some((end, reader))
             };
             listing.through = through;
-            for writer in self.write_steps((step, after), ended, next_set, manifest, pace)? {
+            for writer in self.write_steps((&step, after), ended, next_set, manifest, pace)? {
                 listing.steps.push(writer.finish(&mut manifest.files)?);
             }
         }
@@ -111,7 +111,7 @@ impl RowStore {
     /// Writes each version for which `ended` gives the end of a step later than `after`, and a first reader.
     fn write_steps(
         self: &Arc<Self>,
-        (step, after): (Step, Time),
+        (step, after): (&Step, Time),
         ended: impl Fn(&Version, &Version) -> Option<(Time, Epoch)>,
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &Manifest,

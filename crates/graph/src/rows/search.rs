@@ -41,7 +41,7 @@ impl Lease {
         for at in found.sealed.iter() {
             doubtful.add_if(!sealed.is_certain(steps[at] as usize, times[at], self.epoch), at);
         }
-        if let Some(step) = self.store.step.filter(|_| !doubtful.is_empty()) {
+        if !doubtful.is_empty() && let Some(step) = self.store.step() {
             let mut is_newest = [false; BLOCK];
             self.search_some(slots, None, &doubtful, |at, newest, _| {
                 is_newest[at] = newest.stamp.is_first() || newest.time <= step.floor(times[at]);
@@ -61,7 +61,8 @@ impl Lease {
         created: impl Fn(u32) -> Time,
         ranges: &mut Vec<RangeInclusive<Time>>,
     ) -> Result<(), ReadError> {
-        let least = self.store.step.map_or(horizon, |step| step.floor(horizon));
+        let row_step = self.store.step();
+        let least = row_step.as_ref().map_or(horizon, |step| step.floor(horizon));
         for (first, (slots, times)) in
             (0..).step_by(BLOCK).zip(slots.chunks(BLOCK).zip(times.chunks(BLOCK)))
         {
@@ -81,7 +82,7 @@ impl Lease {
                 |at, version, (history, place)| {
                     let next = (place + 1 < history.len()).then(|| history.get(place + 1));
                     let next = next.filter(|next| next.stamp.epoch() <= self.epoch);
-                    if let Some(step) = self.store.step {
+                    if let Some(step) = &row_step {
                         let (from, last) = step.range(&version, next.as_ref()).into_inner();
                         ranges[start + at] = from.max(least)..=last;
                     }
@@ -127,15 +128,16 @@ impl Lease {
                 listed += 1;
             }
         }
+        let row_step = store.step();
         let is_shown = |&at: &u32| {
-            let shows = |step: Step| {
+            let shows = |step: &Step| {
                 step.shows_unsealed(
                     [&history.get(at), &history.get(at + 1)],
                     horizon,
                     sealed.through,
                 )
             };
-            at + 1 == count || store.step.is_some_and(shows)
+            at + 1 == count || row_step.as_deref().is_some_and(shows)
         };
         let shown = (0..count).filter(is_shown).take(wanted.end.saturating_sub(listed));
         for version in shown.skip(wanted.start.saturating_sub(listed)).map(|at| history.get(at)) {

@@ -4,8 +4,10 @@
 //! a *lease* on one epoch, which keeps what it finds there from being freed. The *ledger* is the
 //! bookkeeping that only writers need, and whoever changes the index holds its lock.
 
+use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
+use arc_swap::ArcSwap;
 use parking_lot::Mutex;
 
 use super::arena::Arena;
@@ -25,12 +27,8 @@ use crate::machine::{Frame, Vacant};
 use crate::retention::Retention;
 use crate::{Epoch, Manifest, NodeId, Schema, StoreError, mix};
 
-pub(super) fn step_of(schema: &Schema) -> Option<Step> {
-    schema.timed.map(|timed| Step(timed.row_step.max(1)))
-}
-
 pub(super) fn imported_shape(schema: &Schema) -> Shape {
-    Shape::new(schema.row_bytes(), step_of(schema).is_some())
+    Shape::new(schema.row_bytes(), schema.timed.is_some())
 }
 
 /// Opens and publishes the files of rows that a manifest names, the imported one first.
@@ -62,9 +60,8 @@ pub(crate) struct RowStore {
     /// The sizes of the items and blocks in the files of written versions.
     pub(super) shape: Shape,
     /// The graph's `--row-step`, to a multiple of which a read as of a time rounds that time down. Only
-    /// a graph with times has one, and only such a graph may have a window.
-    pub(super) step: Option<Step>,
-    pub(super) window: Option<i64>,
+    /// a graph with times has one.
+    pub(super) step: Option<ArcSwap<Step>>,
     pub(super) index: Index,
     pub(super) arena: Arena,
     pub(super) past: Past,
@@ -88,16 +85,15 @@ impl RowStore {
     pub fn open(folder: &Folder, manifest: &Manifest, nodes: u32) -> Result<Self, StoreError> {
         let (schema, kept) = (&manifest.schema, &manifest.layout.kept);
         let (row_bytes, step, imported) =
-            (schema.row_bytes(), step_of(schema), manifest.imported_rows());
+            (schema.row_bytes(), Step::of(schema), manifest.imported_rows());
         let store = Self {
             shape: Shape::new(row_bytes, true),
-            step,
-            window: schema.timed.and_then(|timed| timed.window),
+            step: step.clone().map(ArcSwap::from_pointee),
             index: Index::new(if step.is_some() { 0 } else { imported }, step.is_some()),
             arena: Arena::new(row_bytes),
             past: Past::new(row_bytes),
             files: Files::new(folder.clone()),
-            generation: Generation::new(kept.clone(), Sealed::new(step.map_or(1, |step| step.0))),
+            generation: Generation::new(kept.clone(), Sealed::default()),
             heat: Heat::default(),
             has_evicted_rows: false.into(),
             cold: ColdBlocks::new(step.is_some()),
@@ -117,6 +113,15 @@ impl RowStore {
         store.adopt_steps(NewSteps { listing, added });
         store.cold.list(&store.files.current());
         Ok(store)
+    }
+
+    /// Takes note of a change to the graph's rules. That affects no time that any row has yet.
+    pub fn learn(&self, schema: &Schema) {
+        self.step.iter().zip(Step::of(schema)).for_each(|(own, new)| own.store(new.into()));
+    }
+
+    pub(super) fn step(&self) -> Option<Arc<Step>> {
+        self.step.as_ref().map(ArcSwap::load_full)
     }
 
     /// Lets readers find a file, and enters it in the ledger.
@@ -211,7 +216,7 @@ impl RowStore {
         };
         let filled: Vec<_> = vacant.into_iter().zip(rows).map(fill).collect();
 
-        let (ledger, mut all) = (&mut *self.ledger.lock(), epoch.0);
+        let (ledger, mut all, step) = (&mut *self.ledger.lock(), epoch.0, self.step());
         created.for_each(|slot| ledger.keep_only(&self.index, slot, |_| false));
         for (at, (frame, digest)) in filled.into_iter().enumerate() {
             if at.is_multiple_of(GROUP) {
@@ -224,7 +229,7 @@ impl RowStore {
             self.note_frame(frame, (slot, stamp), id, digest);
             all = mix(mix(all ^ digest).wrapping_add(time as u64 ^ u64::from(slot) << 32));
             let version = Version { stamp, time, location: None, frame: Some(frame) };
-            if let Some((step, previous)) = self.step.zip(previous)
+            if let Some((step, previous)) = step.as_ref().zip(previous)
                 && step.shows(&previous, &version, i64::MIN)
             {
                 ledger.backlog.add(step.ceiling(time));

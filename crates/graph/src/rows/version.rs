@@ -1,8 +1,8 @@
 //! One version of a node's row, and the rules for which version answers a read.
 
-use std::ops::RangeInclusive;
+use std::ops::{Deref, RangeInclusive};
 
-use crate::Epoch;
+use crate::{Epoch, RowSteps, Schema};
 use crate::machine::Frame;
 use crate::retention::Retention;
 
@@ -53,28 +53,31 @@ pub(super) struct Version {
 
 /// A graph's `--row-step`. Time is divided into steps of this length, and a read as of a time sees the
 /// rows as they were at the start of that time's step.
-#[derive(Clone, Copy)]
-pub(super) struct Step(pub i64);
+#[derive(Clone)]
+pub(super) struct Step {
+    steps: RowSteps,
+    /// The graph's present window.
+    pub window: Option<i64>,
+}
+
+impl Deref for Step {
+    type Target = RowSteps;
+
+    #[inline(always)]
+    fn deref(&self) -> &RowSteps {
+        &self.steps
+    }
+}
 
 impl Step {
-    /// The start of the step that holds `time`.
-    #[inline(always)]
-    pub fn floor(self, time: i64) -> i64 {
-        time.saturating_sub(time.rem_euclid(self.0))
-    }
-
-    /// The first start of a step at or after `time`.
-    #[inline(always)]
-    pub fn ceiling(self, time: i64) -> i64 {
-        match time.rem_euclid(self.0) {
-            0 => time,
-            past => time.saturating_add(self.0 - past),
-        }
+    /// Only a graph with times has steps.
+    pub fn of(schema: &Schema) -> Option<Self> {
+        schema.timed.map(|timed| Self { steps: schema.row_steps(), window: timed.window })
     }
 
     /// The times for which `version` is the answer, given the one after it. The range may be empty.
     #[inline]
-    pub fn range(self, version: &Version, next: Option<&Version>) -> RangeInclusive<i64> {
+    pub fn range(&self, version: &Version, next: Option<&Version>) -> RangeInclusive<i64> {
         let is_at_once = version.stamp.is_first() || version.time == i64::MIN;
         let from = if is_at_once { version.time } else { self.ceiling(version.time) };
         from..=next.map_or(i64::MAX, |next| self.ceiling(next.time).saturating_sub(1))
@@ -86,7 +89,7 @@ impl Step {
     /// A node's first row is kept for as long as its time is in the window, even if it was replaced at
     /// once, because a link loader reads that row for a node that was created at the time of the
     /// labelled edge.
-    pub fn shows(self, version: &Version, next: &Version, horizon: i64) -> bool {
+    pub fn shows(&self, version: &Version, next: &Version, horizon: i64) -> bool {
         let range = self.range(version, Some(next));
         // Rows have no time while the graph has no clock yet, and such a row hides all before it.
         (next.time > i64::MIN && !range.is_empty() && horizon <= *range.end())
@@ -96,7 +99,7 @@ impl Step {
     /// Whether it [shows](Step::shows), and such a read must find it in the index, when the steps have been
     /// [sealed](super::sealed) `through` a time.
     pub fn shows_unsealed(
-        self,
+        &self,
         [version, next]: [&Version; 2],
         horizon: i64,
         through: i64,
@@ -121,7 +124,7 @@ pub(super) struct Needs {
 pub(super) fn is_needed(
     [version, next]: [&Version; 2],
     needs: &Needs,
-    step: Option<Step>,
+    step: Option<&Step>,
     horizon_at: HorizonAt,
 ) -> bool {
     let oldest_reader = needs.epochs.first_from(version.stamp.epoch());

@@ -78,7 +78,7 @@ impl<'a> Spans<'a> {
     ) -> Result<Self, ReadError> {
         let until = if schema.timed.is_some() { until } else { &[] };
         let (places, records, found, searches) = Default::default();
-        let horizon = schema.horizon(view.when.clock);
+        let horizon = schema.horizon(view.when.epoch, view.when.clock);
         let spans =
             Self { view, lists, horizon, waiting, until, window, places, records, found, searches };
         let has_expired = until.iter().any(|&until| spans.since(until) < horizon);

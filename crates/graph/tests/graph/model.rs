@@ -254,6 +254,14 @@ impl Model {
         self.move_clock(epoch, latest.map_or(Time::MIN, |latest| latest - self.lead));
     }
 
+    /// Changes the rules for times in an epoch that has no writes.
+    pub fn change_rules(&mut self, epoch: Epoch, window: Option<i64>, row_step: Option<i64>) {
+        let windows = Vec::from_iter(window.map(|window| (TableId::LISTS, window)));
+        let (change, clock) = (RuleChange { windows, row_step, may_shorten: true }, self.clock(epoch));
+        let latest = self.nodes.values().flat_map(|node| &node.row_times).fold(clock, |a, &b| a.max(b));
+        self.schema = self.schema.with_rule_change(&change, epoch, [clock, latest]).unwrap();
+    }
+
     pub fn move_clock(&mut self, epoch: Epoch, time: Time) {
         if time > self.clock(epoch) {
             self.clocks.push((epoch, time));
@@ -265,7 +273,7 @@ impl Model {
     }
 
     fn exists(&self, node: Handle, epoch: Epoch) -> bool {
-        let horizon = self.schema.horizon(self.clock(epoch));
+        let horizon = self.schema.horizon(epoch, self.clock(epoch));
         let is_active = |&(at, time): &(Epoch, Time)| at <= epoch && time >= horizon;
         self.row(node, epoch).is_some()
             && (!self.schema.drops_idle() || self.nodes[&node].activity.iter().any(is_active))
@@ -273,7 +281,7 @@ impl Model {
 
     /// The places in a node's whole list of the entries that an epoch holds, with times in a range.
     fn entries(&self, node: Handle, epoch: Epoch, times: RangeInclusive<Time>) -> Vec<usize> {
-        let (node, horizon) = (&self.nodes[&node], self.schema.horizon(self.clock(epoch)));
+        let (node, horizon) = (&self.nodes[&node], self.schema.horizon(epoch, self.clock(epoch)));
         let is_in_time = |time: &Time| *time >= horizon && times.contains(time);
         let is_held = |&at: &usize| {
             node.list[at].0 <= epoch && node.edges.known().get(at).is_none_or(is_in_time)
@@ -353,8 +361,8 @@ impl Model {
         }
         assert!(packed == expected, "epoch {epoch}");
 
-        if let Some(timed) = self.schema.timed {
-            self.check_past_rows(view, &present, timed.row_step)?;
+        if self.schema.timed.is_some() {
+            self.check_past_rows(view, &present, &self.schema.row_steps())?;
         }
         self.check_lists(view, &present)?;
         if self.schema.has_edge_data() {
@@ -376,9 +384,9 @@ impl Model {
     }
 
     /// Reads each node's row as of some times, asks when those versions start, and lists its versions.
-    fn check_past_rows(&self, view: &View, nodes: &[Handle], step: Time) -> Result<(), ReadError> {
+    fn check_past_rows(&self, view: &View, nodes: &[Handle], steps: &RowSteps) -> Result<(), ReadError> {
         let (epoch, horizon, mut random) = (view.epoch(), view.horizon(), Random(view.epoch().0));
-        let floor = |time: Time| time.saturating_sub(time.rem_euclid(step));
+        let floor = |time: Time| steps.floor(time);
         let versions_of = |node: &Handle| {
             let (node, mut last) = (&self.nodes[node], None);
             let written = node.rows.iter().zip(&node.row_times).take_while(|it| it.0.0 <= epoch);
@@ -406,7 +414,7 @@ impl Model {
                     (self.nodes[node].id, row.to_vec()),
                     "{node} as of {time} at {epoch}"
                 );
-                let start = if found == 0 { own } else { floor(own + step - 1) };
+                let start = if found == 0 { own } else { steps.ceiling(own) };
                 assert_eq!(
                     *ranges[at].start(),
                     start.max(floor(horizon)),
@@ -416,7 +424,7 @@ impl Model {
             let is_shown = |&at: &usize| {
                 let (time, next) = (versions[at].0, versions.get(at + 1));
                 next.is_none_or(|next| {
-                    let last = floor(next.0 + step - 1).saturating_sub(1);
+                    let last = steps.ceiling(next.0).saturating_sub(1);
                     (next.0 > Time::MIN && last >= horizon && last >= time && as_of(last) == at)
                         || (at == 0 && time >= horizon)
                 })

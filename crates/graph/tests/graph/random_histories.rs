@@ -23,6 +23,8 @@ enum Step {
     Merge,
     /// An epoch that moves the clock on by so much, in a graph that has one.
     Wait(Time),
+    /// An epoch that changes the window or the row step, in a graph with times.
+    ChangeRules(Option<i64>, Option<i64>),
     /// Evicts the rows that were replaced this many epochs ago.
     Evict(u64),
     /// Gives the rows memory for this many.
@@ -49,6 +51,7 @@ fn step() -> impl Strategy<Value = Step> {
            3 => Just(Step::CompactFully),
     6 => Just(Step::Merge),
     3 => (0..9_i64).prop_map(Step::Seal),
+    2 => (prop::option::of(1..90_i64), prop::option::of(1..20_i64)).prop_map(|it| Step::ChangeRules(it.0, it.1)),
     2 => (1..60_i64).prop_map(Step::Wait),
            8 => (0..4_u64).prop_map(Step::Evict),
            2 => (0..200_u64).prop_map(Step::LimitMemory),
@@ -114,7 +117,12 @@ impl Run {
                     .unwrap();
                 replica.tidy(&mut |_| ()).unwrap();
             }
-            Step::Wait(_) if model.schema.timed.is_none() => (),
+            Step::Wait(_) | Step::ChangeRules(..) if model.schema.timed.is_none() => (),
+            Step::ChangeRules(window, row_step) => {
+                model.change_rules(applied.next(), window, row_step);
+                replica.learn(&model.schema).unwrap();
+                return self.take(Step::Wait(0));
+            }
             Step::Wait(time) => {
                 self.pair.wait(time);
                 self.log.push((applied.next(), Vec::new()));
@@ -146,6 +154,7 @@ impl Run {
         let replica = Replica::open(self.pair.dir.path()).unwrap();
         assert_eq!(replica.applied(), self.pair.replica.checkpointed());
         self.opened_at = replica.applied();
+        replica.learn(&self.pair.model.schema).unwrap();
         for (epoch, parts) in self.log.iter().filter(|(epoch, _)| *epoch > self.opened_at) {
             replica.apply_at(*epoch, self.pair.model.clock(*epoch), parts).unwrap();
         }
@@ -213,6 +222,7 @@ fn check_history(
             step,
             Step::CompactFully
                 | Step::Seal(_)
+                | Step::ChangeRules(..)
                 | Step::Merge
                 | Step::Evict(_)
                 | Step::Restart

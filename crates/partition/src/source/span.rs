@@ -27,7 +27,8 @@ impl FromStr for Span {
 }
 
 impl Span {
-    pub(crate) fn in_unit(self, flag: &str, unit: Option<TimeUnit>, least: i64) -> Result<i64> {
+    /// Its length in a graph's unit, which must be at `least` so much. An error names the `flag`.
+    pub fn in_unit(self, flag: &str, unit: Option<TimeUnit>, least: i64) -> Result<i64> {
         let ticks = match (self, unit) {
             (Self::Ticks(ticks), _) => ticks,
             (Self::Duration(duration), Some(unit)) => unit.count(duration).unwrap_or(i64::MAX),

@@ -53,7 +53,7 @@ pub(super) fn among(
     };
     let earlier = state.log.clock_since(state.now.before(FORESIGHT)).unwrap_or(clock);
     let margin = clock.saturating_sub(earlier).clamp(window / LEAST_SHARE, window / MOST_SHARE);
-    let is_within = |active, margin| active <= schema.horizon(clock).saturating_add(margin);
+    let is_within = |active, margin| active <= schema.next_horizon(clock).saturating_add(margin);
     let risky = if is_quick { margin / QUICK_SHARE } else { margin };
     let fading = ids.iter().zip(answers).filter_map(|(&id, answer)| {
         let found =

@@ -258,6 +258,10 @@ impl Gateway {
         self.check_times(job).await?;
         if let Some(times) = write.is_backfill.then(|| write.times.summary()).flatten() {
             check_backfill(&self.replicas, &job.schema, times.latest, job.call.deadline).await?;
+            if self.ports().state().layout.uses(12) {
+                let note = shoal_catalog::Command::NoteBackfill(times.latest);
+                self.ports().catalog.propose(note, job.call.deadline).await?;
+            }
         }
         let (given, deadline) = (Counts::of(&write, job.bytes, &job.schema), job.call.deadline);
         loop {

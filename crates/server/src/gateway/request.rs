@@ -167,7 +167,7 @@ impl Write {
             return Ok(());
         }
         let Some((first, clock)) = self.times.span_before_last() else { return Ok(()) };
-        if active.fold(first, Time::min) < schema.horizon(clock) {
+        if active.fold(first, Time::min) < schema.next_horizon(clock) {
             return invalid("a node may go idle part way through this sequence: split it".into());
         }
         Ok(())

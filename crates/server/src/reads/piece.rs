@@ -139,8 +139,19 @@ impl Piece<'_> {
         };
         let until = call.began + patience.min(EPOCH_WAIT);
         let view = self.holdings.view(self.partition, at, until).await?;
-        let is_same_history = self.holdings.map().lineage.mark(epoch).branch == claim.branch;
-        if is_same_history { Ok(view) } else { Err(Refusal::Behind) }
+        let map = self.holdings.map();
+        // The client has been sent the call's schema, and works out the epoch's horizon from that and the clock.
+        let rules = map.schema.as_ref().and_then(Schema::rules_changed);
+        if map.lineage.mark(epoch).branch != claim.branch
+            || (rules != self.schema.rules_changed() && matches!(work, Work::Created | Work::Clock))
+        {
+            return Err(Refusal::Behind);
+        }
+        let misreads_steps = call.read.per_node.times && !call.read.knows_rule_changes;
+        if misreads_steps && rules.is_some() && !self.schema.row_steps().is_uniform() {
+            return Err(Refusal::OtherGraph);
+        }
+        Ok(view)
     }
 
     /// The width of a row, in the type that the client wants.

@@ -11,7 +11,7 @@ use shoal_protocol::limits::{
 };
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, DescribeReply,
+    AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, ChangeRulesReply, ChangeRulesRequest, DescribeReply,
     DescribeRequest, DropFeaturesRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
     MoveClockRequest, NoteRefusalReply, NoteRefusalRequest, PinReply, PinRequest,
     ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, SetFeedsReply,
@@ -214,6 +214,30 @@ impl Graph for Server {
         let DropFeaturesRequest { node_type, name, nonce, hidden } = request.into_inner();
         let change = hidden.map(TableId).map_or(GroupChange::Drop, GroupChange::Abandon);
         self.change_features(graph, (node_type, name, change, nonce), deadline).await
+    }
+
+    async fn change_rules(
+        &self,
+        request: Request<ChangeRulesRequest>,
+    ) -> Result<Response<ChangeRulesReply>, Status> {
+        let (graph, deadline) = self.target(&request).await?;
+        let ChangeRulesRequest { windows, row_step, may_shorten, nonce } = request.into_inner();
+        let catalog = self.proposer.for_graph(graph);
+        if !catalog.newest_state(deadline).await?.layout.uses(12) {
+            let problem = "the window and the row step can be changed once `shoal upgrade` has run";
+            return Err(Error::InvalidArgument(problem.into()).into());
+        }
+        let mut windows = Vec::from_iter(windows.into_iter().map(|it| (TableId(it.0), it.1)));
+        windows.sort_unstable();
+        let change = shoal_types::RuleChange { windows, row_step, may_shorten };
+        let command = Command::ChangeRules { change, nonce: nonce.unwrap_or_else(rand::random) };
+        let epoch = match catalog.propose(command, deadline).await.map_err(ProposeError::of_change)? {
+            Outcome::Rules(epoch) => epoch.0,
+            other => unreachable!("a change of rules was answered with {other:?}"),
+        };
+        let state = catalog.newest_state(deadline).await.ok();
+        let schema = state.and_then(|it| it.schema().map(shoal_wire::encode)).unwrap_or_default();
+        Ok(Response::new(ChangeRulesReply { epoch, schema: schema.into() }))
     }
 
     async fn pin(&self, request: Request<PinRequest>) -> Result<Response<PinReply>, Status> {

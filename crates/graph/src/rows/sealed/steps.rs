@@ -68,8 +68,8 @@ pub(in crate::rows) struct Sealed {
     /// These two are as in a [`Listing`].
     pub through: Time,
     complete_from: Time,
-    /// The graph's `--row-step`.
-    length: i64,
+    /// The distance between the last two ends.
+    length: u64,
     pub steps: Vec<Arc<SealedStep>>,
     /// For each step, its end, its newest epoch, and its rows in memory.
     ends: Vec<Time>,
@@ -79,13 +79,15 @@ pub(in crate::rows) struct Sealed {
     planes: Vec<Arc<Plane>>,
 }
 
-impl Sealed {
-    pub fn new(length: i64) -> Self {
+impl Default for Sealed {
+    fn default() -> Self {
         let (steps, ends, newest, tables, planes) = Default::default();
         let (through, complete_from) = (Time::MIN, Time::MIN);
-        Self { through, complete_from, length, steps, ends, newest, tables, planes }
+        Self { through, complete_from, length: 1, steps, ends, newest, tables, planes }
     }
+}
 
+impl Sealed {
     /// The memory that the steps of a manifest take once they are open, without any rows.
     pub fn bytes_of(manifest: &Manifest) -> u64 {
         let sizes = Vec::from_iter(manifest.files_of(Kind::SealedSlots).map(|file| file.bytes));
@@ -158,6 +160,7 @@ impl Sealed {
         self.tables.resize_with(self.steps.len(), Arc::default);
         (self.ends, self.newest) =
             self.steps.iter().map(|it| (it.listed.end, it.listed.newest)).unzip();
+        self.length = self.ends.last_chunk().map_or(1, |[before, last]| last.abs_diff(*before));
         dropped
     }
 
@@ -179,7 +182,7 @@ impl Sealed {
     pub fn after(&self, time: Time) -> usize {
         let Some(&last) = self.ends.last().filter(|&&last| time < last) else { return self.len() };
         // Usually no step is missing.
-        let back = (last.abs_diff(time) - 1) / self.length as u64;
+        let back = (last.abs_diff(time) - 1) / self.length;
         let guess = (self.len() - 1).saturating_sub(back as usize);
         let is_right = time < self.ends[guess] && (guess == 0 || self.ends[guess - 1] <= time);
         if is_right { guess } else { self.ends.partition_point(|&end| end <= time) }

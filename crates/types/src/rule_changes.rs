@@ -1,0 +1,328 @@
+//! Changes to the window and to `--row-step` on a live graph.
+//!
+//! A schema has the present rules, and the [former](FormerRules) ones that each change replaced. So no change
+//! alters an answer that could be given before it:
+//!
+//! - A window holds from the *epoch* of its change on. The horizon never goes back, so a longer window leaves it
+//!   where it was until the clock has moved far enough.
+//! - A step holds from a *time* on, which is the end of the last step that anything has been written to.
+
+use std::sync::Arc;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Epoch, Schema, TableId, Time, Timed, format_span};
+
+/// What to change.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct RuleChange {
+    /// The new windows of some relations. A relation and its reverse always have the same.
+    pub windows: Vec<(TableId, i64)>,
+    /// The new `--row-step`.
+    pub row_step: Option<i64>,
+    /// Whether a window may become shorter, which deletes edges for good.
+    pub may_shorten: bool,
+}
+
+/// The rules that a change replaced.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FormerRules {
+    /// The first epoch that has the change, and its clock.
+    epoch: Epoch,
+    clock: Time,
+    /// The first time that has the next `--row-step`.
+    step_end: Time,
+    timed: Timed,
+    /// Each relation's own window, in the schema's order.
+    windows: Vec<Option<i64>>,
+}
+
+shoal_wire::message! {
+    RuleChange { 1: windows, 2: row_step, 3: may_shorten }
+    FormerRules { 1: epoch, 2: clock, 3: step_end, 4: timed, 5: windows }
+}
+
+/// How time is divided into steps of `--row-step`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RowSteps {
+    /// The length of the steps from the time `since` on.
+    length: i64,
+    since: Time,
+    /// The first time and the length of each earlier run of steps.
+    earlier: Vec<(Time, i64)>,
+}
+
+impl RowSteps {
+    /// The length of the latest steps.
+    pub fn length(&self) -> i64 {
+        self.length
+    }
+
+    /// When the steps of that length begin.
+    pub fn since(&self) -> Time {
+        self.since
+    }
+
+    /// The length of the shortest steps from a time on.
+    pub fn shortest_from(&self, time: Time) -> i64 {
+        let later = self.earlier.iter().filter(|run| run.0 > time).map(|run| run.1);
+        later.fold(self.length.min(self.run_of(time).1), i64::min)
+    }
+
+    /// Whether all steps are equally long.
+    pub fn is_uniform(&self) -> bool {
+        self.earlier.is_empty()
+    }
+
+    /// The start of the step that holds `time`.
+    #[inline(always)]
+    pub fn floor(&self, time: Time) -> Time {
+        let (start, length, _) = self.run_of(time);
+        time.saturating_sub(time.rem_euclid(length)).max(start)
+    }
+
+    /// The first start of a step at or after `time`.
+    #[inline(always)]
+    pub fn ceiling(&self, time: Time) -> Time {
+        let (start, length, end) = self.run_of(time);
+        match time.rem_euclid(length) {
+            past @ 1.. if time != start || start == Time::MIN => {
+                time.saturating_add(length - past).min(end)
+            }
+            _ => time,
+        }
+    }
+
+    /// The start, the length of a step, and the end of the run that holds a time.
+    #[inline(always)]
+    fn run_of(&self, time: Time) -> (Time, i64, Time) {
+        if time >= self.since {
+            return (self.since, self.length, Time::MAX);
+        }
+        let next = self.earlier.partition_point(|run| run.0 <= time);
+        let (start, length) = self.earlier[next - 1];
+        (start, length, self.earlier.get(next).map_or(self.since, |run| run.0))
+    }
+}
+
+impl Schema {
+    /// The most times that a graph's rules may be changed. Every server and every client keeps them all.
+    pub const MAX_RULE_CHANGES: usize = 1000;
+
+    /// The earliest time that an edge can have in an epoch, which has this clock. Without a window, there
+    /// is no such limit.
+    pub fn horizon(&self, epoch: Epoch, clock: Time) -> Time {
+        let start = |timed: &Timed, clock: Time| {
+            timed.window.map_or(Time::MIN, |window| clock.saturating_sub(window))
+        };
+        let mut least = Time::MIN;
+        for former in self.former_rules.iter() {
+            if epoch < former.epoch {
+                return least.max(start(&former.timed, clock));
+            }
+            least = least.max(start(&former.timed, former.clock));
+        }
+        self.timed.as_ref().map_or(least, |timed| least.max(start(timed, clock)))
+    }
+
+    /// The [horizon](Self::horizon) of an epoch that has all the changes that this schema knows of.
+    pub fn next_horizon(&self, clock: Time) -> Time {
+        self.horizon(Epoch(u64::MAX), clock)
+    }
+
+    /// All the rules that it has had, oldest first.
+    pub fn all_rules(&self) -> impl Iterator<Item = &Timed> + Clone {
+        self.former_rules.iter().map(|former| &former.timed).chain(&self.timed)
+    }
+
+    /// Its steps of `--row-step`, which are the same at every epoch.
+    pub fn row_steps(&self) -> RowSteps {
+        let starts = [Time::MIN].into_iter().chain(self.former_rules.iter().map(|it| it.step_end));
+        let mut earlier = Vec::from_iter(starts.zip(self.all_rules().map(|it| it.row_step.max(1))));
+        earlier.dedup_by_key(|run| run.1);
+        let (since, length) = earlier.pop().unwrap_or((Time::MIN, 1));
+        RowSteps { length, since, earlier }
+    }
+
+    /// The schema after a change at the end of an epoch, which is the same schema if nothing differs. That epoch
+    /// has this `clock`, and nothing that was written since the import is later than `latest`.
+    pub fn with_rule_change(
+        &self,
+        change: &RuleChange,
+        epoch: Epoch,
+        [clock, latest]: [Time; 2],
+    ) -> Result<Self, String> {
+        let old = self.timed.ok_or("this graph has no times, since it was imported without --time")?;
+        let lengths = change.windows.iter().map(|it| it.1).chain(change.row_step);
+        if lengths.min().is_some_and(|least| least < 1) {
+            return Err("a window and a row step must be at least one unit of time".into());
+        }
+        let mut new = self.with_windows(old, change)?;
+        new.timed = new.timed.map(|it| Timed { row_step: change.row_step.unwrap_or(it.row_step), ..it });
+        if new == *self {
+            return Ok(new);
+        }
+        if self.former_rules.len() >= Self::MAX_RULE_CHANGES {
+            return Err(format!(
+                "a graph's rules can be changed {} times: renew it to change them again",
+                Self::MAX_RULE_CHANGES
+            ));
+        }
+        let latest = latest.max(clock).max(old.last_time.unwrap_or(Time::MIN));
+        let step_end = self.row_steps().ceiling(latest.saturating_add(1));
+        let windows = self.relations.iter().map(|it| it.window).collect();
+        let former = FormerRules { epoch, clock, step_end, timed: old, windows };
+        Arc::make_mut(&mut new.former_rules).push(former);
+        new.check().map(|()| new)
+    }
+
+    /// The same schema with the windows of a change. As after an import, the graph's own window is the longest.
+    fn with_windows(&self, old: Timed, change: &RuleChange) -> Result<Self, String> {
+        let mut new = self.clone();
+        let relations = Arc::make_mut(&mut new.relations);
+        let mut timed = Vec::from_iter(relations.iter_mut().filter(|it| !it.is_untimed));
+        timed.iter_mut().for_each(|it| it.window = it.window.or(old.window));
+        let shortest_before = timed.iter().filter_map(|it| it.window).min();
+        for &(table, window) in &change.windows {
+            let named = self.relation_of(table).ok_or("the graph has no such relation")?;
+            if named.is_untimed {
+                return Err(format!("{:?} has no times, and so no window", self.triple(named)));
+            }
+            if named.window.or(old.window).is_none_or(|it| window < it) && !change.may_shorten {
+                return Err(format!(
+                    "nothing was changed: a window of {} is shorter than the present one, so older edges would \
+                     be deleted for good. If that is what you want, add --force or force=True",
+                    format_span(window, old.unit)
+                ));
+            }
+            let forward = named.reverse_of.unwrap_or(table);
+            let pair = timed.iter_mut().filter(|it| it.reverse_of.unwrap_or(it.table) == forward);
+            pair.for_each(|it| it.window = Some(window));
+        }
+        let windows = timed.iter().map(|it| it.window);
+        let Some(shortest) = windows.clone().flatten().min().filter(|_| !change.windows.is_empty())
+        else {
+            return Ok(self.clone());
+        };
+        let window = windows.clone().min().flatten().and(windows.max().flatten());
+        timed.iter_mut().for_each(|it| it.window = it.window.filter(|&own| Some(own) != window));
+        let max_jump = old.max_jump.map(|limit| old.max_jump_after(limit, shortest_before, shortest));
+        Ok(Self { timed: Some(Timed { window, max_jump, ..old }), ..new })
+    }
+
+    /// Undoes the changes to its rules that came after an epoch.
+    pub(crate) fn undo_rule_changes(&mut self, epoch: Epoch) {
+        let kept = self.former_rules.partition_point(|former| former.epoch <= epoch);
+        if let Some(former) = self.former_rules.get(kept) {
+            let relations = Arc::make_mut(&mut self.relations).iter_mut();
+            relations.zip(&former.windows).for_each(|(it, &window)| it.window = window);
+            self.timed = Some(former.timed);
+            Arc::make_mut(&mut self.former_rules).truncate(kept);
+        }
+    }
+
+    /// The epoch of the last change to its rules.
+    pub fn rules_changed(&self) -> Option<Epoch> {
+        self.former_rules.last().map(|former| former.epoch)
+    }
+
+    /// The former rules as [one table](Self::only) sees them.
+    pub(crate) fn former_rules_of(&self, table: TableId) -> Arc<Vec<FormerRules>> {
+        let at = self.relations.iter().position(|it| it.table == table);
+        let Some(at) = at.filter(|_| !self.former_rules.is_empty()) else {
+            return self.former_rules.clone();
+        };
+        let all = self.former_rules.iter().filter(|_| !self.relations[at].is_untimed);
+        let own = all.map(|it| FormerRules {
+            timed: Timed { window: it.windows[at].or(it.timed.window), ..it.timed },
+            windows: vec![it.windows[at]],
+            ..*it
+        });
+        Arc::new(own.collect())
+    }
+
+    pub(crate) fn are_former_rules_sound(&self) -> bool {
+        let fits = |it: &FormerRules| {
+            self.timed.is_some() && it.timed.row_step > 0 && it.windows.len() >= self.relations.len()
+        };
+        self.former_rules.iter().all(fits)
+            && self.former_rules.is_sorted_by(|a, b| a.epoch <= b.epoch && a.step_end <= b.step_end)
+    }
+}
+
+impl Timed {
+    /// What becomes of a `limit` on jumps when the shortest window changes. The default follows the window. Any
+    /// other limit that kept one wrong time from expiring every edge goes on doing so.
+    fn max_jump_after(&self, limit: i64, before: Option<i64>, after: i64) -> i64 {
+        let default = |window| Self::default_max_jump(self.unit, window);
+        if Some(limit) == default(before) {
+            default(Some(after)).unwrap_or(limit)
+        } else if before.is_none_or(|before| limit <= Self::max_jump_within(before)) {
+            limit.min(Self::max_jump_within(after))
+        } else {
+            limit
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Dtype, GraphId, Relation};
+
+    fn changed(schema: &Schema, epoch: u64, clock: Time, change: RuleChange) -> Schema {
+        let new = schema.with_rule_change(&change, Epoch(epoch), [clock; 2]).unwrap();
+        assert_eq!(new.at(Epoch(epoch - 1)), *schema);
+        assert_eq!(shoal_wire::decode::<Schema>(&shoal_wire::encode(&new)).unwrap(), new);
+        new
+    }
+
+    fn window(table: TableId, window: i64) -> RuleChange {
+        RuleChange { windows: vec![(table, window)], row_step: None, may_shorten: true }
+    }
+
+    fn plain() -> Schema {
+        let timed = Timed { row_step: 10, max_jump: Some(1000), ..Timed::default() };
+        Schema { timed: Some(timed), ..Schema::plain(GraphId(1), 1, 1, Dtype::Float32) }
+    }
+
+    #[test]
+    fn a_window_holds_from_its_epoch_and_the_horizon_never_goes_back() {
+        let careful = RuleChange { may_shorten: false, ..window(TableId::LISTS, 30) };
+        assert!(plain().with_rule_change(&careful, Epoch(5), [100; 2]).is_err());
+        let short = changed(&plain(), 5, 100, window(TableId::LISTS, 20));
+        let long = changed(&short, 9, 110, careful);
+        let horizons = [(4, 100), (5, 100), (8, 110), (9, 110), (10, 119), (11, 125)]
+            .map(|(epoch, clock)| long.horizon(Epoch(epoch), clock));
+        assert_eq!(horizons, [Time::MIN, 80, 90, 90, 90, 95]);
+        assert_eq!([&short, &long].map(|it| it.timed.unwrap().max_jump), [Some(10), Some(15)]);
+        assert_eq!(changed(&long, 12, 125, window(TableId::LISTS, 30)), long);
+    }
+
+    #[test]
+    fn a_new_step_begins_where_the_present_one_ends() {
+        let step = |length| RuleChange { row_step: Some(length), ..RuleChange::default() };
+        let steps = changed(&changed(&plain(), 5, 13, step(3)), 6, 24, step(100)).row_steps();
+        let starts = [0, 10, 20, 21, 24, 27, 100, 200];
+        for time in 0..200 {
+            assert_eq!(Some(&steps.floor(time)), starts.iter().rfind(|&&it| it <= time));
+            assert_eq!(Some(&steps.ceiling(time)), starts.iter().find(|&&it| it >= time));
+        }
+    }
+
+    #[test]
+    fn a_relation_takes_its_reverse_along_and_the_graph_has_the_longest_window() {
+        let mut schema = Schema { timed: plain().timed, ..Schema::empty(GraphId(1), 1) };
+        let nodes = schema.add_node_type("account");
+        let [pays, knows] =
+            ["pays", "knows"].map(|name| schema.add_relation(Relation::new(nodes, name, nodes)));
+        let paid = schema.add_reverse(pays);
+        let one = changed(&schema, 5, 100, window(paid, 20));
+        let both = changed(&one, 6, 100, window(knows, 50));
+        let horizons = |epoch| {
+            [nodes, pays, paid, knows].map(|it| both.only(it).unwrap().horizon(Epoch(epoch), 100))
+        };
+        assert_eq!(horizons(5), [Time::MIN, 80, 80, Time::MIN]);
+        assert_eq!(horizons(6), [50, 80, 80, 50]);
+    }
+}
