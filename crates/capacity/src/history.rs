@@ -16,7 +16,7 @@ const BUSY: (f64, f64) = (0.02, 0.4);
 pub struct Rewrites {
     /// New rows a second.
     pub rows_per_s: f64,
-    /// The graph's `--row-step`, in seconds. It is zero if every version is kept.
+    /// The graph's `--row-step`, in seconds. The times are taken to be milliseconds.
     pub step_s: f64,
     /// The small random reads a second that one server's disks can do.
     pub disk_reads_per_s: f64,
@@ -29,8 +29,6 @@ pub struct History {
     pub versions_per_day: f64,
     /// The days for which the figures below hold: the window, or else 180.
     pub days: f64,
-    /// Whether the steps are long enough to be sealed.
-    pub is_sealed: bool,
     /// Their files.
     pub disk_bytes: f64,
     /// Their index, which must be in memory.
@@ -39,8 +37,6 @@ pub struct History {
     pub slice_bytes: f64,
     /// The batches a second that the disks allow, if each row takes one read.
     pub uncached_batches_per_s: f64,
-    /// The days until a partition takes no more rows, if there are as many partitions as servers and that ever happens.
-    pub days_until_refused: Option<f64>,
 }
 
 impl History {
@@ -63,21 +59,16 @@ impl History {
             nodes: (graph.nodes / servers) as u64,
             versions: (versions_per_day * days / servers) as u64,
             steps: (days * DAY_S / step_s).ceil() as u64,
+            step_length: (step_s * 1e3) as u64,
             row_bytes: graph.row_bytes as u64,
         };
-        let is_sealed = price.is_sealed();
-        let room = Price::MOST_UNSEALED as f64 * servers - graph.nodes;
         Self {
             versions_per_day,
             days,
-            is_sealed,
             disk_bytes: held * servers * price.disk_bytes() as f64,
             index_bytes: held * servers * price.index_bytes() as f64,
             slice_bytes: graph.nodes / servers * (1.0 + share) * price.cached_row_bytes() as f64,
             uncached_batches_per_s: servers * rewrites.disk_reads_per_s / batch.nodes,
-            days_until_refused: Some((room / versions_per_day).max(0.0)).filter(|&until| {
-                !is_sealed && graph.window_days.is_none_or(|window| until < window)
-            }),
         }
     }
 }

@@ -203,7 +203,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let estimate = scenario.estimate();
     let rewrites = Rewrites {
         rows_per_s: args.rows_per_second.into(),
-        step_s: args.row_step.map_or(0.0, |step| step.as_secs_f64()),
+        step_s: args.row_step.map_or(0.0, |step| step.as_secs_f64()).max(1e-3),
         disk_reads_per_s: args.disk_reads,
     };
     let has_history = scenario.graph.timed && args.rows_per_second > 0;
@@ -228,15 +228,7 @@ fn describe_history(history: History) -> String {
         ),
         format!("{uncached_batches_per_s:.0} batches/s at most, if their rows come from disk"),
     ];
-    lines.push(match history.days_until_refused {
-        _ if history.is_sealed => {
-            format!("With time_slice, {} more memory spares those reads", size(history.slice_bytes))
-        }
-        Some(days) => {
-            format!("New rows are refused after {days:.0} days: give a longer --row-step")
-        }
-        None => "A longer --row-step would take less".to_owned(),
-    });
+    lines.push(format!("With time_slice, {} more memory spares those reads", size(history.slice_bytes)));
     let labels = ["old rows"].into_iter().chain(std::iter::repeat(""));
     labels.zip(&lines).map(|(label, text)| labelled(label, text)).collect()
 }

@@ -20,6 +20,8 @@ pub(crate) enum Kind {
     Sealed,
     SealedSlots,
     SealedSteps,
+    SealedFirsts,
+    SealedEnds,
     Ids,
     Directory,
     Slots,
@@ -44,12 +46,14 @@ pub(crate) enum Kind {
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 27] = [
+const KINDS: [(Kind, &str); 29] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
     (Kind::SealedSlots, "sealed-slots"),
     (Kind::SealedSteps, "sealed-steps"),
+    (Kind::SealedFirsts, "sealed-firsts"),
+    (Kind::SealedEnds, "sealed-ends"),
     (Kind::Ids, "ids"),
     (Kind::Directory, "directory"),
     (Kind::Slots, "slots"),
@@ -94,6 +98,7 @@ impl Kind {
             Self::Log => None,
             Self::Rows | Self::Versions | Self::RowTimes => Some(TableId::ROWS),
             Self::Sealed | Self::SealedSlots | Self::SealedSteps => Some(TableId::ROWS),
+            Self::SealedFirsts | Self::SealedEnds => Some(TableId::ROWS),
             kind if kind == Self::Ahead || Self::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
             _ => Some(TableId::NODES),
         }

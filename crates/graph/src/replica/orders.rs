@@ -130,7 +130,10 @@ impl Replica {
             Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
             Some(Work::Rows { files }) => self.rewrite_rows(saver, &order, files, pacer),
             Some(Work::Seal { table, through }) => {
-                self.seal_rows(saver, &order, (*table, *through), pacer)
+                self.seal_rows(saver, &order, (*table, *through, false), pacer)
+            }
+            Some(Work::SealSpan { table, through }) => {
+                self.seal_rows(saver, &order, (*table, *through, true), pacer)
             }
             Some(Work::Strings) => self.merge_archive(saver, &order, pacer),
             None => self.commit(saver, self.manifest_after(&order)),

@@ -169,13 +169,14 @@ impl Replica {
         Ok(())
     }
 
-    pub(super) fn due_sealing(&self) -> Option<Work> {
+    pub(super) fn due_sealing(&self, has_spans: bool) -> Option<Work> {
         let clock = self.state.load().timeline().last().clock;
         self.find_work(|rows, own| {
             // A sealed step takes no more rows, and a group's past may still be coming.
-            let is_complete = rows.schema.group().is_in(own.epoch);
-            (is_complete.then(|| rows.store.due_sealing(own, clock))?)
-                .map(|through| Work::Seal { table: rows.table(), through })
+            let table = rows.schema.group().is_in(own.epoch).then(|| rows.table())?;
+            let steps = rows.store.due_sealing(own, clock).map(|through| Work::Seal { table, through });
+            let span = || rows.store.due_span(clock).filter(|_| has_spans);
+            steps.or_else(|| span().map(|through| Work::SealSpan { table, through }))
         })
     }
 
@@ -183,7 +184,7 @@ impl Replica {
         &self,
         saver: &mut Saver,
         order: &Pending,
-        (table, through): (TableId, Time),
+        (table, through, is_span): (TableId, Time, bool),
         pacer: &mut Pacer,
     ) -> Result<(), StoreError> {
         let (mut manifest, timeline) = (self.manifest_after(order), order.timeline());
@@ -194,7 +195,7 @@ impl Replica {
         let horizon_at = &|epoch| schema.horizon(epoch, timeline.clock_by(epoch));
         let next_set = &mut || saver.next_files().of_table(table);
         let steps = manifest.change_group(&rows.schema, |own| {
-            rows.store.seal((through, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
+            rows.store.seal((through, is_span, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
         })?;
         self.commit(saver, manifest)?;
         rows.store.adopt_steps(steps);

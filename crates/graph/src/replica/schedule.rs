@@ -73,13 +73,20 @@ pub enum Work {
         /// The end of the last step to seal.
         through: Time,
     },
+    /// The same, with all the steps in one span. It needs format 12.
+    SealSpan {
+        /// Their group.
+        table: TableId,
+        /// The end of the span.
+        through: Time,
+    },
     /// Merging the oldest stripe of archived string ids.
     Strings,
 }
 shoal_wire::oneof! {
     Work {
         1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
-        9: Seal { 1: through, 2: table },
+        9: Seal { 1: through, 2: table }, 19: SealSpan { 1: through, 2: table },
     }
 }
 
@@ -105,9 +112,9 @@ impl Replica {
         self.schedule(|it| it.due().or_else(|| it.early().filter(|_| is_memory_short)))
     }
 
-    /// The work on the rows or the archived strings that is due.
-    pub fn due_rewrite(&self) -> Option<Work> {
-        self.rows_to_rewrite(false).or_else(|| self.due_strings()).or_else(|| self.due_sealing())
+    /// The work on the rows or the archived strings that is due, in a cluster that `has_spans` or not.
+    pub fn due_rewrite(&self, has_spans: bool) -> Option<Work> {
+        self.rows_to_rewrite(false).or_else(|| self.due_strings()).or_else(|| self.due_sealing(has_spans))
     }
 
     /// Whether merging is so late that the tails take too much memory, and applying should wait for it.
@@ -133,7 +140,7 @@ impl Replica {
             Work::Rows { files } => {
                 manifest.files.iter().filter(|it| files.contains(&it.name)).map(|it| it.bytes).sum()
             }
-            Work::Seal { table, through } => state
+            Work::Seal { table, through } | Work::SealSpan { table, through } => state
                 .rows_index(*table)
                 .map_or(0, |at| state.rows[at].store.sealing_bytes(*through)),
             Work::Strings => manifest.layout.stripe_bytes.min(manifest.bytes()),

@@ -20,6 +20,7 @@ use super::file::{RowFile, Shape, read_cells};
 use super::files::file_at;
 use super::index::History;
 use super::lease::Lease;
+use super::past::PastRow;
 use super::plan::Plan;
 use super::search::BLOCK;
 use super::version::{Location, Stamp, Version};
@@ -235,9 +236,9 @@ impl<'a> Gathered<'a> {
             if let count @ 1.. = rows.sealed.iter().count() {
                 store.past.count_reads(sealed, count, times[0]);
             }
-            let (steps, first_miss) = (&rows.steps, misses.len());
+            let (steps, keys, first_miss) = (&rows.steps, &rows.keys, misses.len());
             let table = |at: usize| &sealed.tables[steps[at] as usize];
-            prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(slots[at])));
+            prefetch_all(rows.sealed.iter(), |at, fetch| fetch.add(table(at).home(keys[at])));
             if store.heat.is_crowded() {
                 store.heat.count_reads(&Vec::from_iter(rows.unsealed.iter().map(|at| slots[at])));
             }
@@ -247,10 +248,10 @@ impl<'a> Gathered<'a> {
             });
             for at in rows.sealed.iter() {
                 let (slot, step) = (slots[at], steps[at]);
-                if let Some(frame) = table(at).get(slot, is_counted) {
+                if let Some(frame) = table(at).get(keys[at], is_counted) {
                     found[at] = (index.id(slot), Some(lease.past_row(frame)));
                 } else {
-                    let location = sealed.steps[step as usize].slots.rank(slot);
+                    let location = sealed.steps[step as usize].location_of(keys[at]);
                     misses.push(Miss { at: first + at, slot, home: Home::Step(step), location });
                 }
             }
@@ -300,7 +301,11 @@ impl<'a> Gathered<'a> {
             self.found[miss.at].0 = cell.id;
             match miss.home {
                 Home::Index(stamp) => rows.push((miss.slot, stamp, cell)),
-                Home::Step(step) => past.push((lease.sealed().end(step as usize), miss.slot, cell)),
+                Home::Step(step) => {
+                    let (step, slot) = (&lease.sealed().steps[step as usize], miss.slot);
+                    let key = if step.span.is_some() { miss.location } else { slot };
+                    past.push(PastRow { end: step.listed.end, slot, key, cell });
+                }
             }
         }
         store.offer(rows);

@@ -153,7 +153,7 @@ impl Division {
                 let begin = || StepWriter::new(end, self.shape, FILE_BYTES, &next_set());
                 writers.entry(end).or_insert_with(begin).push(
                     (key, cell),
-                    Epoch::IMPORT,
+                    (end, Epoch::IMPORT),
                     &mut next_set,
                 )
             })?;

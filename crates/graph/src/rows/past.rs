@@ -27,12 +27,18 @@ const TURNS: usize = 256;
 /// The rows of this many slots are loaded ahead at a time.
 const AHEAD_SLOTS: u32 = 4096;
 
-/// A row from disk, with the end of its step and its slot.
-pub(super) type PastRow<'a> = (Time, u32, Cell<'a>);
+/// A row from disk, with the end of its step and its key there.
+#[derive(Clone, Copy)]
+pub(super) struct PastRow<'a> {
+    pub end: Time,
+    pub slot: u32,
+    pub key: u32,
+    pub cell: Cell<'a>,
+}
 
 /// What the checksum of a row in memory covers.
-fn name(end: Time, slot: u32) -> (u32, Stamp) {
-    (slot, Stamp(end as u64))
+fn name(end: Time, key: u32) -> (u32, Stamp) {
+    (key, Stamp(end as u64))
 }
 
 impl RowStore {
@@ -80,7 +86,8 @@ impl RowStore {
                 let sealed_at = sealed.steps[step].files.first().map(|it| it.entry.set().epoch);
                 if sealed_at.is_none_or(|epoch| epoch < born) {
                     sealed.forget(step, slot);
-                    frames.extend(sealed.tables[step].remove(slot));
+                    let keys = sealed.steps[step].keys_after(slot, Time::MIN);
+                    frames.extend(keys.filter_map(|key| sealed.tables[step].remove(key)));
                 }
             }
         }
@@ -95,7 +102,7 @@ impl RowStore {
     fn load_past(&self, rows: &[PastRow], patience: Option<Duration>) {
         let (arena, work) = (&self.past.arena, &self.past.work);
         let vacant = arena.frames.take(rows.len(), arena.capacity());
-        let fill = |(vacant, row): (Vacant, &PastRow)| vacant.fill(row.2.row);
+        let fill = |(vacant, row): (Vacant, &PastRow)| vacant.fill(row.cell.row);
         let frames = Vec::from_iter(vacant.into_iter().zip(rows).map(fill));
         for (frames, rows) in frames.chunks(GROUP).zip(rows.chunks(GROUP)) {
             let Some(mut work) =
@@ -107,14 +114,14 @@ impl RowStore {
             let (mut sealed, mut unused) = (self.sealed(), Vec::new());
             // The step may have been deleted since the row was read, or its node dropped.
             let step_of =
-                |&(end, slot, _): &PastRow| sealed.index_of(end).filter(|&it| sealed.has(it, slot));
+                |row: &PastRow| sealed.index_of(row.end).filter(|&it| sealed.has(it, row.slot));
             let steps = Vec::from_iter(rows[..frames.len()].iter().map(step_of));
             let ledger = self.ledger.lock();
             let wanted = rows.iter().zip(&steps).filter(|it| it.1.is_some());
-            wanted.for_each(|(&(_, slot, cell), _)| self.index.set_id(slot, cell.id));
+            wanted.for_each(|(row, _)| self.index.set_id(row.slot, row.cell.id));
             drop(ledger);
-            for ((&frame, &(end, slot, cell)), step) in frames.iter().zip(rows).zip(steps) {
-                let Some(step) = step.filter(|&it| sealed.tables[it].get(slot, false).is_none())
+            for ((&frame, &PastRow { end, key, cell, .. }), step) in frames.iter().zip(rows).zip(steps) {
+                let Some(step) = step.filter(|&it| sealed.tables[it].get(key, false).is_none())
                 else {
                     unused.push(frame);
                     continue;
@@ -122,12 +129,12 @@ impl RowStore {
                 if let count = sealed.tables[step].count()
                     && count == sealed.tables[step].room()
                 {
-                    let all = sealed.steps[step].slots.count();
+                    let all = sealed.steps[step].versions();
                     let room = if self.past.is_short() { all.min(2 * count + 1) } else { all };
                     sealed = self.resize(&mut work, step, room);
                 }
-                arena.set_checksum(frame, name(end, slot), cell.digest);
-                sealed.tables[step].insert(slot, frame);
+                arena.set_checksum(frame, name(end, key), cell.digest);
+                sealed.tables[step].insert(key, frame);
             }
             self.discard(unused);
         }
@@ -176,10 +183,10 @@ impl RowStore {
         };
         let file = file_at(&step.files, first);
         let block = file.block_at(first);
-        work.cold.extend((block.end < step.slots.count()).then_some((end, block.end)));
+        work.cold.extend((block.end < step.versions()).then_some((end, block.end)));
         drop(work);
-        let cells = step.slots.members_from(first).zip(file.cells(block, buffer)?);
-        self.load_past(&Vec::from_iter(cells.map(|(slot, cell)| (end, slot, cell))), None);
+        let cells = step.keys_from(first).zip(file.cells(block, buffer)?);
+        self.load_past(&Vec::from_iter(cells.map(|((slot, key), cell)| PastRow { end, slot, key, cell })), None);
         Ok(Some(buffer.len() as u64))
     }
 
@@ -190,11 +197,9 @@ impl RowStore {
         slots: Range<u32>,
         buffer: &mut Vec<u8>,
     ) -> Result<u64, Damage> {
-        let is_missing = |&(step, slot): &(usize, u32)| {
-            !sealed.steps[step].is_empty() && sealed.tables[step].get(slot, false).is_none()
-        };
+        let is_missing = |&((step, key), _): &((usize, u32), u32)| sealed.tables[step].get(key, false).is_none();
         let rows =
-            slots.clone().flat_map(|slot| focus.steps_of(sealed, slot).map(move |it| (it, slot)));
+            slots.clone().flat_map(|slot| focus.versions_of(sealed, slot).map(move |it| (it, slot)));
         let (mut missing, cell_bytes) =
             (Vec::from_iter(rows.filter(is_missing)), self.shape.cell_bytes);
         missing.sort_unstable();
@@ -203,15 +208,15 @@ impl RowStore {
             // The frames that this frees can be used once their readers have finished, which is after the read.
             if arena.frames.used() as usize + 2 * missing.len() > arena.capacity() as usize {
                 let count = (2 * missing.len() as u32).max(arena.capacity() / SLACK / 4);
-                self.evict_past_rows(count, |sealed, step, slot, _| !focus.has(sealed, step, slot));
+                self.evict_past_rows(count, |sealed, step, key, _| !focus.has(sealed, step, key));
             }
             let places =
-                Vec::from_iter(missing.iter().map(|&(step, slot)| sealed.steps[step].locate(slot)));
+                Vec::from_iter(missing.iter().map(|&((step, key), _)| sealed.steps[step].locate(key)));
             buffer.resize(missing.len() * cell_bytes, 0);
             let cells = places.iter().zip(buffer.chunks_exact_mut(cell_bytes));
             read_cells(cells.map(|(it, cell)| (it.0, it.1, cell)), true, missing.len())?;
-            let row = |((&(step, slot), &(file, location)), bytes)| {
-                RowFile::check(file, location, bytes).map(|cell| (sealed.end(step), slot, cell))
+            let row = |((&((step, key), slot), &(file, location)), bytes)| {
+                RowFile::check(file, location, bytes).map(|cell| PastRow { end: sealed.end(step), slot, key, cell })
             };
             let rows = missing.iter().zip(&places).zip(buffer.chunks_exact(cell_bytes)).map(row);
             self.recycle(&mut self.ledger.lock());
@@ -249,14 +254,14 @@ impl RowStore {
         if is_short {
             let resident: u32 = self.sealed().tables.iter().map(|table| table.count()).sum();
             let excess = resident.saturating_sub(capacity - capacity / SLACK);
-            self.evict_past_rows(excess, |sealed, step, slot, _| {
-                !focus.as_ref().is_some_and(|it| it.has(sealed, step, slot))
-                    && sealed.tables[step].cool(slot)
+            self.evict_past_rows(excess, |sealed, step, key, _| {
+                !focus.as_ref().is_some_and(|it| it.has(sealed, step, key))
+                    && sealed.tables[step].cool(key)
             });
         }
     }
 
-    /// Evicts about `count` rows whose step, slot and frame pass `test`. It goes round at most once, from where
+    /// Evicts about `count` rows whose step, key and frame pass `test`. It goes round at most once, from where
     /// it last stopped.
     fn evict_past_rows(&self, mut count: u32, test: impl Fn(&Sealed, usize, u32, Frame) -> bool) {
         let mut left: usize =
@@ -268,8 +273,8 @@ impl RowStore {
             let Some(table) = sealed.tables.get(step) else { break };
             let rows = Vec::from_iter(table.rows(first..first + TURNS));
             let victims =
-                rows.into_iter().filter(|&(slot, frame)| test(&sealed, step, slot, frame));
-            let frames = Vec::from_iter(victims.filter_map(|(slot, _)| table.remove(slot)));
+                rows.into_iter().filter(|&(key, frame)| test(&sealed, step, key, frame));
+            let frames = Vec::from_iter(victims.filter_map(|(key, _)| table.remove(key)));
             (count, left) = (count.saturating_sub(frames.len() as u32), left - 1);
             work.hand =
                 if first + TURNS < table.turns() { (step, first + TURNS) } else { (step + 1, 0) };
@@ -304,7 +309,9 @@ impl RowStore {
                     let rows = Vec::from_iter(tables.flat_map(|it| it.rows(first..first + TURNS)));
                     checked.set(rows.len());
                     rows.chunks(16).all(|rows| {
-                        for &(slot, frame) in rows {
+                        let own = &lease.sealed().steps[step];
+                        let rows = Vec::from_iter(rows.iter().map(|&(key, it)| (own.slot_of(key), key, it)));
+                        for &(slot, _, frame) in &rows {
                             self.index.prefetch_head(slot);
                             self.past.arena.prefetch_checksum(frame);
                             lease
@@ -314,9 +321,9 @@ impl RowStore {
                                 .take(8)
                                 .for_each(|it| prefetch(it));
                         }
-                        rows.iter().all(|&(slot, frame)| {
+                        rows.iter().all(|&(slot, key, frame)| {
                             let cell = Cell::new(self.index.id(slot), lease.past_row(frame));
-                            let name = name(lease.sealed().end(step), slot);
+                            let name = name(lease.sealed().end(step), key);
                             self.past.arena.has_checksum(frame, name, cell.digest)
                         })
                     })

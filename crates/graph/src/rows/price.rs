@@ -3,7 +3,7 @@
 use super::file::Shape;
 use super::history::records_for;
 use super::index::Index;
-use super::sealed::{FrameTable, Sealed, is_worth_sealing};
+use super::sealed::{FrameTable, Sealed, Span, is_worth_sealing, least_span};
 use crate::price::{Cost, Counts};
 use crate::row_times::RowTimes;
 use crate::{Group, Schema};
@@ -57,6 +57,8 @@ pub struct History {
     pub versions: u64,
     /// The steps of `--row-step` that those are spread over.
     pub steps: u64,
+    /// The length of a step, in the unit of the times.
+    pub step_length: u64,
     /// The width of a row.
     pub row_bytes: u64,
 }
@@ -65,8 +67,8 @@ impl History {
     /// A partition takes no more rows once it has this many versions that are not sealed.
     pub const MOST_UNSEALED: u64 = 1 << 30;
 
-    /// Whether the steps are worth sealing.
-    pub fn is_sealed(self) -> bool {
+    /// Whether the steps are sealed one by one, and not in spans.
+    fn has_long_steps(self) -> bool {
         is_worth_sealing(self.steps, self.versions, self.nodes, self.version_bytes())
     }
 
@@ -75,14 +77,23 @@ impl History {
         self.versions * self.version_bytes()
     }
 
-    /// The memory that they take when none of their rows is in memory. One step is yet to be sealed.
+    /// The memory that they take when none of their rows is in memory. One step or span is yet to be sealed.
     pub fn index_bytes(self) -> u64 {
         let unsealed = |versions: u64| versions * Index::record_bytes_if(true) * 7 / 6;
-        match self.is_sealed() {
+        match self.has_long_steps() {
             true => {
                 Sealed::resting_bytes(self.steps, self.nodes) + unsealed(self.versions / self.steps)
             }
-            false => unsealed(self.versions),
+            false => {
+                let span = least_span(self.nodes, self.version_bytes(), self.versions / 2);
+                let Some(spans) = std::num::NonZero::new(self.versions / span) else {
+                    return unsealed(self.versions);
+                };
+                let width = Span::width(self.steps.saturating_mul(self.step_length) / spans) as u64;
+                Sealed::resting_bytes(spans.get(), self.nodes)
+                    + self.versions * (8 * width + 1) / 8
+                    + unsealed(span)
+            }
         }
     }
 

@@ -11,7 +11,7 @@ use super::file::{Key, read_cells};
 use super::files::file_at;
 use super::lease::Lease;
 use super::ledger::GROUP;
-use super::sealed::{NewSteps, SealedStep, StepWriter};
+use super::sealed::{NewSteps, SealedStep, StepWriter, least_span};
 use super::store::RowStore;
 use super::version::{HorizonAt, Step, Version};
 use crate::disk::folder::FileSet;
@@ -33,6 +33,14 @@ struct Ended {
     first_reader: Epoch,
 }
 
+/// The steps to seal, by their ends.
+struct Ends<'a> {
+    step: &'a Step,
+    after: Time,
+    through: Time,
+    is_span: bool,
+}
+
 /// The first epoch in `kept` that needs a step, if any does.
 fn first_reader(step: &SealedStep, kept: &Retention, horizon_at: HorizonAt) -> Option<Epoch> {
     Some(kept.first_from(step.listed.first_reader)).filter(|&it| horizon_at(it) <= step.listed.end)
@@ -49,6 +57,13 @@ impl RowStore {
             bytes <= manifest.bytes() / SHARE
         });
         fitting.last().or(due.first()).map(|step| step.0)
+    }
+
+    /// The end of the next span, if one is due in a graph with this clock.
+    pub fn due_span(&self, clock: Time) -> Option<Time> {
+        let (sealed, ledger) = (self.sealed_versions(), self.ledger.lock());
+        let least = least_span(ledger.nodes.into(), self.shape.version_bytes(), sealed);
+        ledger.backlog.due_span(clock, least)
     }
 
     /// Whether sealing would delete a step, even if it sealed none.
@@ -77,7 +92,7 @@ impl RowStore {
     /// `manifest`. It also leaves out the steps that none of its epochs needs, and changes it to match.
     pub fn seal(
         self: &Arc<Self>,
-        (through, horizon_at): (Time, HorizonAt),
+        (through, is_span, horizon_at): (Time, bool, HorizonAt),
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &mut Manifest,
         pace: &mut dyn FnMut(usize),
@@ -94,11 +109,11 @@ impl RowStore {
         if let Some(step) = self.step().filter(|_| through > after) {
             let ended = |version: &Version, next: &Version| {
                 let (end, reader) = (step.ceiling(next.time), kept.first_from(next.stamp.epoch()));
-                (after < end && end <= through && step.shows(version, next, horizon_at(reader)))
-                    .then_some((end, reader))
+                step.shows(version, next, horizon_at(reader)).then_some((end, reader))
             };
             listing.through = through;
-            for writer in self.write_steps((&step, after), ended, next_set, manifest, pace)? {
+            let ends = Ends { step: &step, after, through, is_span };
+            for writer in self.write_steps(ends, ended, next_set, manifest, pace)? {
                 listing.steps.push(writer.finish(&mut manifest.files)?);
             }
         }
@@ -108,10 +123,10 @@ impl RowStore {
         Ok(NewSteps { listing, added })
     }
 
-    /// Writes each version for which `ended` gives the end of a step later than `after`, and a first reader.
+    /// Writes each version of some steps for which `ended` gives an end and a first reader.
     fn write_steps(
         self: &Arc<Self>,
-        (step, after): (&Step, Time),
+        Ends { step, after, through, is_span }: Ends,
         ended: impl Fn(&Version, &Version) -> Option<(Time, Epoch)>,
         next_set: &mut dyn FnMut() -> FileSet,
         manifest: &Manifest,
@@ -124,25 +139,25 @@ impl RowStore {
             let (group, lease) =
                 (Vec::from_iter(slots.by_ref().take(GROUP)), Lease::for_upkeep(self));
             self.index.prefetch_histories(group.iter().copied());
-            let mut due = Vec::new();
-            for slot in group {
-                let history = self.index.history(slot);
-                for at in 1..history.count_at(manifest.epoch) {
-                    let next = history.get(at);
-                    if step.ceiling(next.time) > after
-                        && let version = history.get(at - 1)
-                        && let Some((end, first_reader)) = ended(&version, &next)
-                    {
-                        due.push(Ended { slot, version, end, first_reader });
-                    }
-                }
-            }
+            let mut ended = group.into_iter().flat_map(|slot| {
+                let (history, ended) = (self.index.history(slot), &ended);
+                let later = (1..history.count_at(manifest.epoch)).map(move |at| (at, history.get(at)));
+                let later = later.skip_while(move |(_, next)| step.ceiling(next.time) <= after);
+                let due = later.take_while(move |(_, next)| step.ceiling(next.time) <= through);
+                due.filter_map(move |(at, next)| {
+                    let version = history.get(at - 1);
+                    let (end, first_reader) = ended(&version, &next)?;
+                    Some(Ended { slot, version, end, first_reader })
+                })
+            });
             let (files, cell_bytes) = (self.files.current(), self.shape.cell_bytes);
             let on_disk = |it: &Ended| {
                 let location = it.version.location.expect("the checkpoint has saved it");
                 (file_at(&files, location), location)
             };
-            for due in due.chunks(lease.rows_at_a_time()) {
+            let mut count = 0;
+            while let due @ [_, ..] = &Vec::from_iter(ended.by_ref().take(lease.rows_at_a_time()))[..] {
+                count += due.len();
                 buffer.resize(due.len() * cell_bytes, 0);
                 let cells = due.iter().zip(buffer.chunks_exact_mut(cell_bytes));
                 let cells = cells.filter(|(it, _)| it.version.frame.is_none());
@@ -154,13 +169,17 @@ impl RowStore {
                         None => on_disk(it).0.check(on_disk(it).1, bytes)?,
                     };
                     let key = Key { slot: it.slot, stamp: it.version.stamp, time: it.version.time };
-                    let begin = || StepWriter::new(it.end, self.shape, file_bytes, &next_set());
-                    let writer = writers.entry(it.end).or_insert_with(begin);
-                    writer.push((key, cell), it.first_reader, next_set)?;
+                    let end = if is_span { step.floor(through) } else { it.end };
+                    let writer = writers.entry(end).or_insert_with(|| {
+                        let set = next_set();
+                        let writer = StepWriter::new(end, self.shape, file_bytes, &set);
+                        if is_span { writer.spanning(after, &set) } else { writer }
+                    });
+                    writer.push((key, cell), (it.end, it.first_reader), next_set)?;
                 }
             }
             drop(lease);
-            pace(GROUP * 16 + due.len() * cell_bytes);
+            pace(GROUP * 16 + count * cell_bytes);
         }
         Ok(writers.into_values().collect())
     }

@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use super::file::RowFile;
+use super::file::{Key, RowFile};
 use super::files::file_at;
 use super::index::History;
 use super::lease::Lease;
@@ -21,18 +21,18 @@ pub(super) struct Division {
     /// The indices in the block of the rows that are sealed, and of the others.
     pub sealed: Subset<BLOCK>,
     pub unsealed: Subset<BLOCK>,
-    /// For each that is sealed, its step.
+    /// For each that is sealed, its step and its key there.
     pub steps: [u32; BLOCK],
+    pub keys: [u32; BLOCK],
 }
 
 impl Lease {
     /// Says which rows of up to [`BLOCK`] slots are sealed.
     #[inline(always)]
     pub(super) fn divide(&self, slots: &[u32], times: &[Time]) -> Result<Division, ReadError> {
-        let (sealed, mut steps) = (self.sealed(), [0; BLOCK]);
-        steps.iter_mut().zip(times).for_each(|(step, &time)| *step = sealed.after(time) as u32);
-        sealed.find(slots, &mut steps);
-        let mut found = Division { sealed: Subset::default(), unsealed: Subset::default(), steps };
+        let sealed = self.sealed();
+        let [steps, keys] = sealed.find(slots, times);
+        let mut found = Division { sealed: Subset::default(), unsealed: Subset::default(), steps, keys };
         for (at, &step) in steps[..slots.len()].iter().enumerate() {
             found.sealed.add_if((step as usize) < sealed.len(), at);
             found.unsealed.add_if(step as usize >= sealed.len(), at);
@@ -70,10 +70,10 @@ impl Lease {
             let (start, sealed) = (ranges.len(), self.sealed());
             ranges.resize(start + slots.len(), Time::MIN..=Time::MAX);
             for at in found.sealed.iter() {
-                let step = found.steps[at] as usize;
-                let from = sealed.before(slots[at], step).map(|it| sealed.end(it));
+                let (step, key) = (found.steps[at] as usize, found.keys[at]);
+                let from = sealed.start(slots[at], step, key);
                 let from = from.filter(|&from| from > least).unwrap_or_else(|| created(slots[at]));
-                ranges[start + at] = from.max(least)..=sealed.end(step) - 1;
+                ranges[start + at] = from.max(least)..=sealed.steps[step].end_of(key) - 1;
             }
             let searched = self.search_some(
                 slots,
@@ -113,22 +113,24 @@ impl Lease {
             file.read(location, &mut bytes)?;
             file.check(location, &bytes).map(|cell| each(cell.row))
         };
-        let (steps, mut listed) =
-            (sealed.steps_of(slot, sealed.after(horizon.saturating_sub(1))), 0);
-        for step in steps.map(|step| &sealed.steps[step]).filter(|step| !step.is_empty()) {
-            let (file, location) = step.locate(slot);
-            let key = file.key(location)?;
-            if key.stamp >= newest.stamp || listed >= wanted.end {
+        let (row_step, mut listed) = (store.step(), 0);
+        // The versions that end after this are the epoch's newest, or those of later epochs.
+        let last_end = row_step.as_ref().filter(|_| !newest.stamp.is_first());
+        let last_end = last_end.map_or(Time::MIN, |step| step.ceiling(newest.time));
+        for (step, key) in sealed.versions_after(slot, horizon.saturating_sub(1)) {
+            let (end, (file, location)) = (sealed.steps[step].end_of(key), sealed.steps[step].locate(key));
+            if end > last_end || listed >= wanted.end {
                 break;
             }
-            if horizon < step.listed.end || (key.stamp.is_first() && horizon <= key.time) {
+            let is_young_first = |key: Key| key.stamp.is_first() && horizon <= key.time;
+            if horizon < end || is_young_first(file.key(location)?) {
                 if listed >= wanted.start {
-                    read(file, location, &mut |row| each(key.time, row))?;
+                    let time = file.key(location)?.time;
+                    read(file, location, &mut |row| each(time, row))?;
                 }
                 listed += 1;
             }
         }
-        let row_step = store.step();
         let is_shown = |&at: &u32| {
             let shows = |step: &Step| {
                 step.shows_unsealed(
@@ -187,7 +189,7 @@ impl Lease {
         mut each: impl FnMut(usize, Version, (History, u32)),
     ) -> Result<(), ReadError> {
         let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
-        let (as_of, mut searches) = (self.store.step.zip(time), Vec::new());
+        let (as_of, mut searches) = (time.and_then(|time| Some((self.store.step()?, time))), Vec::new());
         for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
             prefetch_all(block, |&slot, fetch| index.prefetch_node(slot, fetch));
             let histories = block.iter().map(|&slot| index.history(slot));

@@ -72,7 +72,8 @@ fn lead(pair: &mut Pair) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
                         && random.below(3) == 0 =>
                     {
                         let through = model.clock(replica.applied()) - random.skewed(60) as Time;
-                        Some(Work::Seal { table: shoal_graph::TableId::ROWS, through })
+                        let table = TableId::ROWS;
+ Some(if through % 2 == 0 { Work::Seal { table, through } } else { Work::SealSpan { table, through } })
                     }
                     0 => None,
                     1 => Some(Work::Nodes),

@@ -17,8 +17,8 @@ enum Step {
     },
     Checkpoint,
     CompactFully,
-    /// Seals the steps that ended this long before the clock, and prunes their versions.
-    Seal(Time),
+    /// Seals the steps that ended this long before the clock, perhaps as one span, and prunes their versions.
+    Seal(Time, bool),
     /// One step of compaction, if one is due.
     Merge,
     /// An epoch that moves the clock on by so much, in a graph that has one.
@@ -50,7 +50,7 @@ fn step() -> impl Strategy<Value = Step> {
            2 => Just(Step::Checkpoint),
            3 => Just(Step::CompactFully),
     6 => Just(Step::Merge),
-    3 => (0..9_i64).prop_map(Step::Seal),
+    5 => (0..9_i64, any::<bool>()).prop_map(|it| Step::Seal(it.0, it.1)),
     2 => (prop::option::of(1..90_i64), prop::option::of(1..20_i64)).prop_map(|it| Step::ChangeRules(it.0, it.1)),
     2 => (1..60_i64).prop_map(Step::Wait),
            8 => (0..4_u64).prop_map(Step::Evict),
@@ -107,14 +107,10 @@ impl Run {
             }
             Step::Checkpoint => replica.compact(&mut |_| ()).unwrap(),
             Step::Merge => replica.merge(&mut |_| ()).unwrap(),
-            Step::Seal(ago) => {
-                let through = model.clock(applied).saturating_sub(ago);
-                replica
-                    .save_alone(
-                        Some(Work::Seal { table: shoal_graph::TableId::ROWS, through }),
-                        &mut |_| (),
-                    )
-                    .unwrap();
+            Step::Seal(ago, is_span) => {
+                let (table, through) = (TableId::ROWS, model.clock(applied).saturating_sub(ago));
+                let work = if is_span { Work::SealSpan { table, through } } else { Work::Seal { table, through } };
+                replica.save_alone(Some(work), &mut |_| ()).unwrap();
                 replica.tidy(&mut |_| ()).unwrap();
             }
             Step::Wait(_) | Step::ChangeRules(..) if model.schema.timed.is_none() => (),
@@ -221,7 +217,7 @@ fn check_history(
         let checks = matches!(
             step,
             Step::CompactFully
-                | Step::Seal(_)
+                | Step::Seal(..)
                 | Step::ChangeRules(..)
                 | Step::Merge
                 | Step::Evict(_)

@@ -44,26 +44,30 @@ impl Focus {
         self.0.contains(other.0.start()) && self.0.contains(other.0.end())
     }
 
-    /// The steps that hold its versions of a slot.
-    pub fn steps_of(&self, sealed: &Sealed, slot: u32) -> impl Iterator<Item = usize> {
+    /// The step and the key of each of its versions of a slot.
+    pub fn versions_of(&self, sealed: &Sealed, slot: u32) -> impl Iterator<Item = (usize, u32)> {
         let mut is_done = false;
-        let steps = sealed.steps_of(slot, sealed.after(self.0.start() - 1));
-        steps.take_while(move |&step| {
-            !std::mem::replace(&mut is_done, sealed.end(step) >= *self.0.end())
+        sealed.versions_after(slot, sealed.start_of(*self.0.start())).take_while(move |&(step, key)| {
+            !std::mem::replace(&mut is_done, sealed.steps[step].end_of(key) >= *self.0.end())
         })
     }
 
-    /// Whether it has a slot's version in a step.
-    pub fn has(&self, sealed: &Sealed, step: usize, slot: u32) -> bool {
+    /// Whether it has the version with this key in a step.
+    pub fn has(&self, sealed: &Sealed, step: usize, key: u32) -> bool {
+        let start = || sealed.start(sealed.steps[step].slot_of(key), step, key);
         sealed.end(step) >= *self.0.start()
-            && sealed.before(slot, step).is_none_or(|before| sealed.end(before) < *self.0.end())
+            && (sealed.end(step) <= *self.0.end() || start().is_none_or(|it| it < *self.0.end()))
     }
 
+    /// All the versions of its steps, and an estimate of those that begin before its end and end later.
     fn rows(&self, sealed: &Sealed, slots: u32) -> u64 {
+        let own = sealed.steps.iter().filter(|step| self.0.contains(&step.listed.end));
         let stride = slots.div_ceil(SAMPLES).max(1);
-        let sample = (0..slots).step_by(stride as usize);
-        sample.map(|slot| self.steps_of(sealed, slot).count() as u64).sum::<u64>()
-            * u64::from(stride)
+        let later = (0..slots).step_by(stride as usize).filter(|&slot| {
+            let next = sealed.versions_after(slot, *self.0.end()).next();
+            next.is_some_and(|(step, key)| self.has(sealed, step, key))
+        });
+        own.map(|step| u64::from(step.versions())).sum::<u64>() + later.count() as u64 * u64::from(stride)
     }
 }
 

@@ -13,6 +13,7 @@
 //! | --- | --- |
 //! | `bitmap` | the slots of one step |
 //! | `step` | one step's files, and the list of all steps on disk |
+//! | `span` | the index of many short steps that were sealed as one |
 //! | `steps` | all the steps as a reader sees them, and which of them has a row |
 //! | `table` | which of one step's rows are in memory |
 //! | `memory` | the frames of those rows, and how much they are read |
@@ -23,13 +24,15 @@ mod backlog;
 mod bitmap;
 mod focus;
 mod memory;
+mod span;
 mod step;
 mod steps;
 mod table;
 
-pub(super) use backlog::{Backlog, is_worth_sealing};
+pub(super) use backlog::{Backlog, is_worth_sealing, least_span};
 pub(super) use focus::Focus;
 pub(super) use memory::{Past, Work};
+pub(super) use span::Span;
 pub(super) use step::{Listing, NewSteps, SealedStep, StepWriter};
 pub(super) use steps::Sealed;
 pub(super) use table::FrameTable;

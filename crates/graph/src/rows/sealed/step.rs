@@ -2,17 +2,19 @@
 //!
 //! A step has one file `sealed-slots`, with a bit for each slot, and one or more `sealed`, which are
 //! [files of rows](crate::rows::file) with a version for each of those bits. A table's one file `sealed-steps`
-//! lists its steps.
+//! lists its steps. A [span](super::span) counts as one step, and has two more files.
+//!
+//! Within a step, a version is known by its *key*. That is its slot or, in a span, its location.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU32;
 
-use zerocopy::IntoBytes;
-
-use super::bitmap::Bitmap;
-use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
+use super::bitmap::{Bitmap, BitmapWriter};
+use super::span::{Span, SpanWriter};
+use crate::disk::folder::{FileEntry, FileSet, Folder, Kind};
 use crate::rows::file::{Cell, Key, RowFile, RowFileWriter, Shape};
 use crate::rows::files::file_at;
 use crate::rows::version::Location;
@@ -31,13 +33,13 @@ pub(in crate::rows) struct Listing {
 
 #[derive(Clone)]
 pub(in crate::rows) struct Listed {
-    /// The first time for which its versions are not the answer. It is a multiple of `--row-step`.
+    /// The first time for which none of its versions is the answer. A step of `--row-step` begins there.
     pub end: Time,
     /// Before this epoch none of its versions had been replaced, so earlier epochs do not need it.
     pub first_reader: Epoch,
     /// The latest epoch among its versions.
     pub newest: Epoch,
-    /// The name of its bitmap, and then those of its files of rows.
+    /// The name of its bitmap, then those of a span's index, and then those of its files of rows.
     pub files: Vec<String>,
 }
 
@@ -86,14 +88,14 @@ pub(crate) struct NewSteps {
     pub(in crate::rows) added: Vec<Arc<SealedStep>>,
 }
 
-/// One step, open for reading. A location in its files is the rank of a slot in its bitmap.
+/// One step, open for reading.
 pub(in crate::rows) struct SealedStep {
     pub listed: Listed,
     pub slots: Bitmap,
+    pub span: Option<Span>,
     pub files: Vec<Arc<RowFile>>,
     /// A sample of the recent reads as of the times that lead to this step first.
     pub reads: AtomicU32,
-    slots_checksum: u64,
 }
 
 impl SealedStep {
@@ -116,16 +118,13 @@ impl SealedStep {
         let wrong = || Damage::new(&folder.dir, "the files of a sealed step do not agree");
         let named = listed.files.iter().map(|name| entries.get(name.as_str()).copied());
         let named: Vec<_> = named.collect::<Option<_>>().ok_or_else(wrong)?;
-        let most_bytes = 8 * u64::from(manifest.slots().div_ceil(64));
-        let fits = |(bitmap, _): &(&&FileEntry, _)| bitmap.bytes <= most_bytes;
-        let (bitmap, rows) = named.split_first().filter(fits).ok_or_else(wrong)?;
-        let mut words = vec![0_u64; bitmap.bytes.div_ceil(8) as usize];
-        let mut unread = words.as_mut_bytes();
-        bitmap.read(&folder.dir, &mut |piece| {
-            unread.split_off_mut(..piece.len()).expect("it has room").copy_from_slice(piece);
-            Ok(())
-        })?;
-        let (slots, shape) = (Bitmap::new(words), Shape::new(manifest.schema.row_bytes(), true));
+        let (bitmap, rest) = named.split_first().ok_or_else(wrong)?;
+        let (index, rows) = match rest.split_first_chunk() {
+            Some((index @ [first, _], rows)) if first.is(Kind::SealedFirsts) => (Some(*index), rows),
+            _ => (None, rest),
+        };
+        let slots = Bitmap::read(&folder.dir, bitmap, manifest.slots().into())?;
+        let shape = Shape::new(manifest.schema.row_bytes(), true);
         let (mut files, mut end) = (Vec::new(), 0);
         for &entry in rows {
             // The rows' own checksums would pass in another file of the same name.
@@ -136,28 +135,67 @@ impl SealedStep {
             end = Location::try_from(u64::from(start) + count).map_err(|_| wrong())?;
             files.push(Arc::new(RowFile::open(folder, entry, shape, start..end)?));
         }
-        if end != slots.count() {
+        let read = |index| Span::read(folder, index, listed.end, [slots.count(), end]);
+        let span = index.map(read).transpose()?;
+        if span.is_none() && end != slots.count() {
             return Err(wrong().into());
         }
-        let (listed, slots_checksum) = (listed.clone(), bitmap.checksum);
-        Ok(Self { listed, slots, files, reads: 0.into(), slots_checksum })
+        Ok(Self { listed: listed.clone(), slots, span, files, reads: 0.into() })
     }
 
     /// What takes its place once its files are gone.
     pub fn emptied(&self) -> Self {
         let listed = Listed { files: Vec::new(), ..self.listed };
-        let (slots, files, reads, slots_checksum) = Default::default();
-        Self { listed, slots, files, reads, slots_checksum }
+        let (slots, span, files, reads) = Default::default();
+        Self { listed, slots, span, files, reads }
     }
 
     pub fn is_empty(&self) -> bool {
         self.files.is_empty()
     }
 
-    /// Where the version of one of its slots is.
-    pub fn locate(&self, slot: u32) -> (&RowFile, Location) {
-        let location = self.slots.rank(slot);
+    pub fn versions(&self) -> u32 {
+        self.files.last().map_or(0, |file| file.locations.end)
+    }
+
+    /// The keys of the versions of one of its slots that end after a time, which is before its own end.
+    pub fn keys_after(&self, slot: u32, time: Time) -> Range<u32> {
+        let in_span = |span: &Span| span.after(span.versions(self.slots.rank(slot)), time);
+        self.span.as_ref().map_or(slot..slot + 1, in_span)
+    }
+
+    /// The slot and the key of each version, from a location on.
+    pub fn keys_from(&self, first: Location) -> impl Iterator<Item = (u32, u32)> {
+        let rank = self.span.as_ref().map_or(first, |span| span.rank_at(first));
+        self.slots.members_from(rank).flat_map(move |slot| {
+            let Range { start, end } = self.keys_after(slot, Time::MIN);
+            let start = if self.span.is_some() { start.max(first) } else { start };
+            (start..end).map(move |key| (slot, key))
+        })
+    }
+
+    pub fn slot_of(&self, key: u32) -> u32 {
+        self.span.as_ref().map_or(key, |span| self.slots.select(span.rank_at(key)))
+    }
+
+    /// The first time for which a version is not the answer.
+    pub fn end_of(&self, key: u32) -> Time {
+        self.span.as_ref().map_or(self.listed.end, |span| span.end(key))
+    }
+
+    #[inline]
+    pub fn location_of(&self, key: u32) -> Location {
+        if self.span.is_some() { key } else { self.slots.rank(key) }
+    }
+
+    pub fn locate(&self, key: u32) -> (&RowFile, Location) {
+        let location = self.location_of(key);
         (file_at(&self.files, location), location)
+    }
+
+    /// The memory that it takes to find its versions.
+    pub fn index_bytes(&self) -> u64 {
+        self.slots.bytes() + self.span.as_ref().map_or(0, Span::bytes)
     }
 
     pub fn disk_bytes(&self) -> u64 {
@@ -165,7 +203,7 @@ impl SealedStep {
     }
 
     pub fn is_intact(&self) -> bool {
-        self.is_empty() || self.slots.is_intact(self.slots_checksum)
+        self.is_empty() || (self.slots.is_intact() && self.span.as_ref().is_none_or(Span::is_intact))
     }
 }
 
@@ -173,9 +211,8 @@ impl SealedStep {
 pub(in crate::rows) struct StepWriter {
     listed: Listed,
     file_bytes: u64,
-    slots: FileWriter,
-    /// The number of the bitmap's first word that has not been written, and its bits so far.
-    word: (u32, u64),
+    slots: BitmapWriter,
+    span: Option<SpanWriter>,
     rows: RowFileWriter,
     full: Vec<FileEntry>,
 }
@@ -187,26 +224,30 @@ impl StepWriter {
         Self {
             listed: Listed { end, first_reader, newest, files: Vec::new() },
             file_bytes,
-            slots: set.create(Kind::SealedSlots),
-            word: (0, 0),
+            slots: BitmapWriter::new(set.create(Kind::SealedSlots)),
+            span: None,
             rows: RowFileWriter::new(set.create(Kind::Sealed), shape),
             full: Vec::new(),
         }
     }
 
-    /// Adds the version of a later slot. `first_reader` is the first readable epoch that has its successor.
+    /// Makes it a span, of the versions that end after a time.
+    pub fn spanning(self, after: Time, set: &FileSet) -> Self {
+        Self { span: Some(SpanWriter::new(after, self.listed.end, set)), ..self }
+    }
+
+    /// Adds the next version, which has this `end`. `first_reader` is the first readable epoch that has its successor.
     pub fn push(
         &mut self,
         (key, cell): (Key, Cell),
-        first_reader: Epoch,
+        (end, first_reader): (Time, Epoch),
         next_set: &mut dyn FnMut() -> FileSet,
     ) -> Result<(), StoreError> {
-        while self.word.0 < key.slot / 64 {
-            self.slots.write(&self.word.1.to_le_bytes())?;
-            self.word = (self.word.0 + 1, 0);
+        let is_new = self.slots.push(key.slot)?;
+        match &mut self.span {
+            Some(span) => span.push(end, is_new)?,
+            None => assert!(is_new && end == self.listed.end),
         }
-        assert!(self.word.0 == key.slot / 64 && self.word.1 >> (key.slot % 64) == 0);
-        self.word.1 |= 1 << (key.slot % 64);
         self.listed.first_reader = self.listed.first_reader.min(first_reader);
         self.listed.newest = self.listed.newest.max(key.stamp.epoch());
         if self.rows.bytes() >= self.file_bytes {
@@ -217,10 +258,10 @@ impl StepWriter {
     }
 
     /// Adds its files to `files`.
-    pub fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<Listed, StoreError> {
+    pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<Listed, StoreError> {
         let first = files.len();
-        self.slots.write(&self.word.1.to_le_bytes())?;
         self.slots.finish(files)?;
+        self.span.map_or(Ok(()), |span| span.finish(files))?;
         files.extend(self.full.into_iter().chain(self.rows.finish()?));
         Ok(Listed {
             files: files[first..].iter().map(|it| it.name.clone()).collect(),

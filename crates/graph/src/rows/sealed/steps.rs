@@ -70,6 +70,7 @@ pub(in crate::rows) struct Sealed {
     complete_from: Time,
     /// The distance between the last two ends.
     length: u64,
+    has_spans: bool,
     pub steps: Vec<Arc<SealedStep>>,
     /// For each step, its end, its newest epoch, and its rows in memory.
     ends: Vec<Time>,
@@ -83,7 +84,7 @@ impl Default for Sealed {
     fn default() -> Self {
         let (steps, ends, newest, tables, planes) = Default::default();
         let (through, complete_from) = (Time::MIN, Time::MIN);
-        Self { through, complete_from, length: 1, steps, ends, newest, tables, planes }
+        Self { through, complete_from, length: 1, has_spans: false, steps, ends, newest, tables, planes }
     }
 }
 
@@ -92,7 +93,9 @@ impl Sealed {
     pub fn bytes_of(manifest: &Manifest) -> u64 {
         let sizes = Vec::from_iter(manifest.files_of(Kind::SealedSlots).map(|file| file.bytes));
         let planes = sizes.chunks(PLANE_STEPS).filter_map(|plane| plane.iter().max());
-        Bitmap::memory_for(sizes.iter().sum()) + 64 * planes.sum::<u64>()
+        let [firsts, ends]: [u64; 2] = [Kind::SealedFirsts, Kind::SealedEnds]
+            .map(|kind| manifest.files_of(kind).map(|file| file.bytes).sum());
+        Bitmap::memory_for(sizes.iter().sum::<u64>() + firsts) + 64 * planes.sum::<u64>() + ends
     }
 
     /// The memory of this many steps of this many slots, while the window moves over them.
@@ -101,11 +104,10 @@ impl Sealed {
         Bitmap::memory_for(steps * slots.div_ceil(8)) + planes * slots * 8
     }
 
-    /// The memory of its bitmaps and planes.
+    /// The memory of its steps' indexes and its planes.
     pub fn index_bytes(&self) -> u64 {
-        let words: usize = self.steps.iter().map(|step| step.slots.words().len()).sum();
         let planes: u64 = self.planes.iter().map(|plane| plane.slots.load(Relaxed)).sum();
-        Bitmap::memory_for(8 * words as u64) + 8 * planes
+        self.steps.iter().map(|step| step.index_bytes()).sum::<u64>() + 8 * planes
     }
 
     /// The memory that it takes to find the rows that are in memory.
@@ -114,7 +116,7 @@ impl Sealed {
     }
 
     pub fn versions(&self) -> u64 {
-        self.steps.iter().map(|step| u64::from(step.slots.count())).sum()
+        self.steps.iter().map(|step| u64::from(step.versions())).sum()
     }
 
     /// The steps that have their files.
@@ -161,6 +163,7 @@ impl Sealed {
         (self.ends, self.newest) =
             self.steps.iter().map(|it| (it.listed.end, it.listed.newest)).unzip();
         self.length = self.ends.last_chunk().map_or(1, |[before, last]| last.abs_diff(*before));
+        self.has_spans = self.steps.iter().any(|step| step.span.is_some());
         dropped
     }
 
@@ -170,6 +173,11 @@ impl Sealed {
 
     pub fn end(&self, step: usize) -> Time {
         self.ends[step]
+    }
+
+    /// The end of the last step that ends before a time.
+    pub fn start_of(&self, end: Time) -> Time {
+        self.ends[..self.after(end - 1)].last().copied().unwrap_or(Time::MIN)
     }
 
     /// The step with this end, if it has its files.
@@ -188,12 +196,58 @@ impl Sealed {
         if is_right { guess } else { self.ends.partition_point(|&end| end <= time) }
     }
 
-    /// Replaces each of `steps` with the first from there on that has the slot beside it. If none has, the
-    /// result is no less than the number of steps.
+    /// For each slot, the step and the key of its first version that ends after the time beside it. If it has
+    /// none, the step is no less than the number of steps.
     #[inline(always)]
-    pub fn find<const N: usize>(&self, slots: &[u32], steps: &mut [u32; N]) {
-        let mut open = Subset::<N>::default();
+    pub fn find<const N: usize>(&self, slots: &[u32], times: &[Time]) -> [[u32; N]; 2] {
+        let (mut steps, mut keys, mut open) = ([0; N], [0; N], Subset::<N>::default());
+        steps.iter_mut().zip(times).for_each(|(step, &time)| *step = self.after(time) as u32);
+        keys[..slots.len()].copy_from_slice(slots);
         (0..slots.len()).for_each(|at| open.add_if((steps[at] as usize) < self.len(), at));
+        self.find_steps(slots, &mut steps, open);
+        if self.has_spans {
+            self.find_in_spans((slots, times), &mut steps, &mut keys);
+        }
+        [steps, keys]
+    }
+
+    /// Finds the keys in those `steps` that are spans. Where all of a node's versions have ended, it goes on.
+    #[inline(never)]
+    fn find_in_spans<const N: usize>(
+        &self,
+        (slots, times): (&[u32], &[Time]),
+        steps: &mut [u32; N],
+        keys: &mut [u32; N],
+    ) {
+        let mut open = Vec::from_iter(0..slots.len());
+        while !open.is_empty() {
+            let mut sought = Vec::from_iter(open.drain(..).filter_map(|at| {
+                let step = self.steps.get(steps[at] as usize)?;
+                Some((at, &step.slots, step.span.as_ref()?, 0..0))
+            }));
+            prefetch_all(&sought, |(at, bitmap, ..), fetch| bitmap.prefetch_rank(slots[*at], fetch));
+            for (at, bitmap, span, versions) in &mut sought {
+                *versions = span.versions(bitmap.rank(slots[*at]));
+            }
+            prefetch_all(&sought, |(.., span, versions), fetch| fetch.add(span.home(versions.start)));
+            let mut further = Subset::<N>::default();
+            for (at, _, span, versions) in sought {
+                match span.after(versions, times[at]).next() {
+                    Some(key) => keys[at] = key,
+                    None => {
+                        steps[at] += 1;
+                        further.add_if((steps[at] as usize) < self.len(), at);
+                    }
+                }
+            }
+            open.extend(further.iter());
+            self.find_steps(slots, steps, further);
+        }
+    }
+
+    /// Replaces each of the `open` steps with the first from there on that has the slot beside it.
+    #[inline(always)]
+    fn find_steps<const N: usize>(&self, slots: &[u32], steps: &mut [u32; N], mut open: Subset<N>) {
         while !open.is_empty() {
             let words = |step: u32| &self.planes[step as usize / PLANE_STEPS].words;
             prefetch_all(open.iter(), |at, fetch| {
@@ -226,8 +280,23 @@ impl Sealed {
         steps.take_while(|&step| step < self.len())
     }
 
+    /// The step and the key of each version of a slot that ends after a time, oldest first.
+    pub fn versions_after(&self, slot: u32, time: Time) -> impl Iterator<Item = (usize, u32)> {
+        let steps = self.steps_of(slot, self.after(time)).filter(|&it| !self.steps[it].is_empty());
+        steps.flat_map(move |step| self.steps[step].keys_after(slot, time).map(move |it| (step, it)))
+    }
+
+    /// The end of the version before one of a slot's, or of that version's step if it has been deleted.
+    pub fn start(&self, slot: u32, step: usize, key: u32) -> Option<Time> {
+        let keys = |step: usize| self.steps[step].keys_after(slot, Time::MIN);
+        match keys(step).start < key {
+            true => Some(self.steps[step].end_of(key - 1)),
+            false => self.before(slot, step).map(|it| self.steps[it].end_of(keys(it).end - 1)),
+        }
+    }
+
     /// The last step before this one that has or had a slot.
-    pub fn before(&self, slot: u32, step: usize) -> Option<usize> {
+    fn before(&self, slot: u32, step: usize) -> Option<usize> {
         self.planes[..=step / PLANE_STEPS].iter().enumerate().rev().find_map(|(at, plane)| {
             let wanted =
                 1_u64.checked_shl((step - at * PLANE_STEPS) as u32).map_or(!0, |it| it - 1);

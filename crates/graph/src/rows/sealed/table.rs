@@ -1,7 +1,7 @@
-//! The frames of those rows of one sealed step that are in memory, by slot.
+//! The frames of those rows of one sealed step that are in memory, by their [keys](super::step).
 //!
 //! It is a hash table with linear probing, so its memory follows the rows in memory and not those on disk. An
-//! entry is one word, with the slot, the frame and the row's *heat*, which reads raise and eviction lowers.
+//! entry is one word, with the key, the frame and the row's *heat*, which reads raise and eviction lowers.
 //!
 //! One thread at a time adds and removes entries, and any number read without a lock. A reader may miss an entry
 //! that is being moved, and then gets the row from disk. It never finds a wrong one.
@@ -64,16 +64,16 @@ impl FrameTable {
         size_of_val(self.entries()) as u64
     }
 
-    /// Where the search for a slot begins. This does not read it.
+    /// Where the search for a key begins. This does not read it.
     #[inline(always)]
-    pub fn home(&self, slot: u32) -> Option<&AtomicU64> {
-        self.entries().get(self.place(slot))
+    pub fn home(&self, key: u32) -> Option<&AtomicU64> {
+        self.entries().get(self.place(key))
     }
 
-    /// The frame of a slot's row. With `is_counted`, the row becomes hotter.
+    /// The frame of a key's row. With `is_counted`, the row becomes hotter.
     #[inline(always)]
-    pub fn get(&self, slot: u32, is_counted: bool) -> Option<Frame> {
-        let (at, entry) = self.find(slot)?;
+    pub fn get(&self, key: u32, is_counted: bool) -> Option<Frame> {
+        let (at, entry) = self.find(key)?;
         if is_counted && entry & HOTTEST != HOTTEST {
             let _ = self.entries()[at].compare_exchange(entry, entry + HEAT, Relaxed, Relaxed);
         }
@@ -81,12 +81,12 @@ impl FrameTable {
     }
 
     /// Adds a row that it lacks, and has [room](FrameTable::room) for.
-    pub fn insert(&self, slot: u32, frame: Frame) {
-        self.add(u64::from(slot) << 32 | u64::from(frame.number()));
+    pub fn insert(&self, key: u32, frame: Frame) {
+        self.add(u64::from(key) << 32 | u64::from(frame.number()));
     }
 
-    pub fn remove(&self, slot: u32) -> Option<Frame> {
-        let (at, entry) = self.find(slot)?;
+    pub fn remove(&self, key: u32) -> Option<Frame> {
+        let (at, entry) = self.find(key)?;
         self.remove_at(at);
         frame_of(entry)
     }
@@ -96,15 +96,15 @@ impl FrameTable {
         self.entries().len() / LINE
     }
 
-    /// The slots and frames of the rows of some turns.
+    /// The keys and frames of the rows of some turns.
     pub fn rows(&self, turns: Range<usize>) -> impl Iterator<Item = (u32, Frame)> {
         let entries = self.places(turns).map(|at| self.entries()[at].load(Acquire));
-        entries.filter_map(|entry| Some((slot_of(entry), frame_of(entry)?)))
+        entries.filter_map(|entry| Some((key_of(entry), frame_of(entry)?)))
     }
 
-    /// Lowers the heat of a slot's row. Returns true if it had none left.
-    pub fn cool(&self, slot: u32) -> bool {
-        let hot = self.find(slot).filter(|(_, entry)| entry & HOTTEST != 0);
+    /// Lowers the heat of a key's row. Returns true if it had none left.
+    pub fn cool(&self, key: u32) -> bool {
+        let hot = self.find(key).filter(|(_, entry)| entry & HOTTEST != 0);
         hot.map(|(at, entry)| self.entries()[at].store(entry - HEAT, Release)).is_none()
     }
 
@@ -120,8 +120,8 @@ impl FrameTable {
     }
 
     #[inline(always)]
-    fn place(&self, slot: u32) -> usize {
-        let hash = u64::from(slot).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
+    fn place(&self, key: u32) -> usize {
+        let hash = u64::from(key).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32;
         ((hash * self.entries().len() as u64) >> 32) as usize
     }
 
@@ -131,12 +131,12 @@ impl FrameTable {
     }
 
     #[inline(always)]
-    fn find(&self, slot: u32) -> Option<(usize, u64)> {
-        let mut at = self.place(slot);
+    fn find(&self, key: u32) -> Option<(usize, u64)> {
+        let mut at = self.place(key);
         loop {
             match self.entries().get(at)?.load(Acquire) {
                 0 => return None,
-                entry if slot_of(entry) == slot => return Some((at, entry)),
+                entry if key_of(entry) == key => return Some((at, entry)),
                 _ => at = self.after(at),
             }
         }
@@ -144,7 +144,7 @@ impl FrameTable {
 
     fn add(&self, entry: u64) {
         assert!(self.count() < self.room());
-        let mut at = self.place(slot_of(entry));
+        let mut at = self.place(key_of(entry));
         while self.entries()[at].load(Relaxed) != 0 {
             at = self.after(at);
         }
@@ -157,7 +157,7 @@ impl FrameTable {
         let (entries, mut at) = (self.entries(), self.after(hole));
         while let entry @ 1.. = entries[at].load(Relaxed) {
             let distance = |from: usize| (at + entries.len() - from) % entries.len();
-            if distance(self.place(slot_of(entry))) >= distance(hole) {
+            if distance(self.place(key_of(entry))) >= distance(hole) {
                 entries[hole].store(entry, Release);
                 hole = at;
             }
@@ -169,7 +169,7 @@ impl FrameTable {
 }
 
 #[inline(always)]
-fn slot_of(entry: u64) -> u32 {
+fn key_of(entry: u64) -> u32 {
     (entry >> 32) as u32
 }
 
@@ -184,17 +184,17 @@ mod tests {
     fn it_holds_what_a_map_would() {
         let (mut table, mut map) = (FrameTable::default(), BTreeMap::new());
         for at in 1..40_000 {
-            let (slot, frame) = ((mix(at) % 2000) as u32, frame_of(at).unwrap());
-            assert_eq!(table.get(slot, at % 2 == 0), map.get(&slot).copied());
-            if let Some(frame) = map.remove(&slot) {
-                assert_eq!(table.remove(slot), Some(frame));
+            let (key, frame) = ((mix(at) % 2000) as u32, frame_of(at).unwrap());
+            assert_eq!(table.get(key, at % 2 == 0), map.get(&key).copied());
+            if let Some(frame) = map.remove(&key) {
+                assert_eq!(table.remove(key), Some(frame));
                 continue;
             }
             if table.count() == table.room() {
                 table = table.resized(table.count() + 1);
             }
-            table.insert(slot, frame);
-            map.insert(slot, frame);
+            table.insert(key, frame);
+            map.insert(key, frame);
         }
         assert_eq!(BTreeMap::from_iter(table.rows(0..usize::MAX)), map);
     }
