@@ -25,13 +25,15 @@ pub struct Plan {
     pub settings: Vec<String>,
     /// The address that each server advertises, if proxies stand in front of them. Otherwise empty.
     pub advertise: Vec<String>,
+    /// Each server's limit on memory, as `ulimit -m` sets it.
+    pub memory_bytes: Option<u64>,
 }
 
 impl Plan {
     /// Plain servers on free ports.
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, servers: usize) -> Self {
-        let (settings, advertise) = Default::default();
-        Self { program: program.into(), dir: dir.into(), servers, zones: 0, settings, advertise }
+        let (settings, advertise, memory_bytes) = Default::default();
+        Self { program: program.into(), dir: dir.into(), servers, zones: 0, settings, advertise, memory_bytes }
     }
 }
 
@@ -143,7 +145,10 @@ impl Cluster {
         self.kill(id);
         let server = &mut self.layout.servers[id];
         let environment = self.environments.get(id).map_or(&[][..], Vec::as_slice);
-        let child = Process::start(&server.command, &server.log, environment)?;
+        let limit = |bytes: u64| ["sh".into(), "-c".into(), format!(r#"ulimit -Sm {} && exec "$0" "$@""#, bytes >> 10)];
+        let limit = self.plan.memory_bytes.into_iter().flat_map(limit);
+        let command = Vec::from_iter(limit.chain(server.command.iter().cloned()));
+        let child = Process::start(&command, &server.log, environment)?;
         server.pid = child.pid();
         self.children[id] = Some(child);
         self.layout.write(&self.plan.dir)

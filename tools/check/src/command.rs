@@ -26,6 +26,12 @@ pub struct Args {
     /// Give the graph types of node and edge, and groups of features, one of which is added and dropped.
     #[arg(long)]
     typed: bool,
+    // This also checks what is sealed and read from disk, and has no measured gain. It is off so that a seed keeps
+    // playing the same graph. Turn it on after a change to storage. See journal/rule-changes.md.
+    /// As --time, but change the window and the row step under load. Without --typed, the history is also larger
+    /// than the servers' memory.
+    #[arg(long)]
+    long_history: bool,
     /// Extra time added to every time limit, for a machine too small or too busy to meet them.
     #[arg(long, default_value = "0s")]
     slack: humantime::Duration,
@@ -92,7 +98,7 @@ struct Running {
 
 impl Args {
     fn variant(&self) -> Variant {
-        Variant { timed: self.time, typed: self.typed }
+        Variant { timed: self.time || self.long_history, typed: self.typed, long: self.long_history }
     }
 }
 

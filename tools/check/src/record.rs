@@ -17,7 +17,7 @@ use shoal_types::{Epoch, NodeId, Owners, PartitionId, Position, TableId};
 use shoal_workload::{Graph, Spec, Version, fill_row};
 
 use crate::timed::Columns;
-pub use crate::timed::{Past, TimeRules};
+pub use crate::timed::{Past, Rules, TimeRules};
 use crate::typed_ids::{TYPES, id_of, node, renumbered, type_of};
 
 /// The version of the file format.
@@ -52,6 +52,12 @@ pub struct Record {
     /// When that group was there, as the cluster said at the end. Only this can settle a change that failed.
     #[serde(default)]
     pub lives: Vec<Life>,
+    /// Each call that changed a window and the row step.
+    #[serde(default)]
+    pub rule_calls: Vec<RuleCall>,
+    /// The rules that the graph has had since its import, as the cluster said at the end.
+    #[serde(default)]
+    pub rules: Vec<Rules>,
     /// The names of the histories that clients were given when they connected. There should be only
     /// one.
     pub histories: BTreeSet<String>,
@@ -229,6 +235,9 @@ pub struct Answer {
     pub whole: u64,
     /// How many of its rows came from a cache.
     pub rows_from_cache: u64,
+    /// How many reads it took of the servers' disks.
+    #[serde(default)]
+    pub disk_reads: u64,
     /// The most by which one of its edges is later than the time that its seed allows, if any is.
     pub too_late_by: Option<i64>,
 }
@@ -261,6 +270,15 @@ pub struct Attempt {
     pub altered: bool,
     /// What came back.
     pub outcome: Result<Ack, Failure>,
+}
+
+/// One call that changes a window and the row step.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RuleCall {
+    /// Who made it, and when.
+    pub call: Call,
+    /// What it asked for, with the epoch that it was told.
+    pub outcome: Result<Rules, Failure>,
 }
 
 /// One call that adds or drops a group of features.

@@ -137,8 +137,8 @@ impl fmt::Display for Report {
         writeln!(f, "\n{} faults were inflicted, over {} seeds.", self.faults, self.runs.len())?;
         writeln!(
             f,
-            "{} reads were checked, with {} rows from caches; {} were unavailable.",
-            figures.reads_checked, figures.rows_from_cache, figures.reads_unavailable
+            "{} reads were checked, with {} rows from caches and {} reads of disks; {} were unavailable.",
+            figures.reads_checked, figures.rows_from_cache, figures.disk_reads, figures.reads_unavailable
         )?;
         writeln!(
             f,

@@ -1,6 +1,10 @@
 //! What a run on a graph with times adds to a record.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
+use shoal_oracle::NewRules;
+use shoal_types::Epoch;
 use shoal_workload::random::derive;
 use shoal_workload::{Timeline, Version, fill_row};
 
@@ -10,7 +14,8 @@ pub const TIMELINE: Timeline =
     Timeline { day: 100, days: 30, attr_dim: 2, edge_ids: true, rewrites: true };
 /// The window of the graphs that have one. Each write advances the time by one, so the load covers this
 /// much in about twenty seconds.
-const WINDOW: i64 = 2000;
+pub const WINDOW: i64 = 2000;
+pub const ROW_STEPS: [i64; 3] = [1, 7, TIMELINE.day];
 /// How much earlier and later than its write's own time an edge or a row may be.
 const SPREAD: i64 = 4;
 /// The bookmarks of the first writers, if those are feeds. The last writer never is one.
@@ -26,13 +31,35 @@ pub struct TimeRules {
     /// Whether the writers are declared as feeds.
     #[serde(default)]
     pub has_feeds: bool,
+    /// Whether the history is larger than the servers' memory, and these rules are changed during the run.
+    #[serde(default)]
+    pub is_long: bool,
+}
+
+/// The rules that a graph has from an epoch on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Rules {
+    /// That epoch.
+    pub epoch: Epoch,
+    /// The windows, by the names of their relations.
+    pub windows: BTreeMap<String, i64>,
+    /// The length of the steps that had not begun.
+    pub row_step: i64,
+}
+
+impl Rules {
+    /// The same, for an oracle whose relations have these names.
+    pub(crate) fn for_oracle<'a>(&self, names: impl IntoIterator<Item = &'a str>) -> NewRules {
+        let windows = names.into_iter().map(|name| self.windows.get(name).copied()).collect();
+        NewRules { epoch: self.epoch.0, windows, row_step: self.row_step }
+    }
 }
 
 impl TimeRules {
     /// The rules that a seed chooses.
-    pub fn of(seed: u64) -> Self {
-        let row_step = [1, 7, TIMELINE.day][(seed / 2 % 3) as usize];
-        Self { window: (seed % 2 == 1).then_some(WINDOW), row_step, has_feeds: seed % 4 < 2 }
+    pub fn of(seed: u64, is_long: bool) -> Self {
+        let row_step = ROW_STEPS[(seed / 2 % 3) as usize];
+        Self { window: (seed % 2 == 1).then_some(WINDOW), row_step, has_feeds: seed % 4 < 2, is_long }
     }
 
     /// The feed that a writer is, if any.

@@ -30,6 +30,10 @@ const RETENTION: Duration = Duration::from_secs(5);
 /// If the random seed is a multiple of ten, rows have this many features. Answers then come in many
 /// chunks, and the writes are enough to trigger compaction, at the price of some gigabytes of disk.
 const WIDE_DIM: u32 = 256;
+/// The nodes, edges and features of a long history, whose rows take 240 MB. Each server has this much memory, of
+/// which rows may fill up to half.
+const LONG: (u64, u64, u32) = (15_000, 100_000, 1024);
+const LONG_MEMORY_BYTES: u64 = 256 << 20;
 /// The load runs undisturbed for this long before the first fault, and after each.
 const CALM: Duration = Duration::from_millis(500);
 
@@ -40,6 +44,8 @@ pub struct Variant {
     pub timed: bool,
     /// Types of node and edge, and groups of features.
     pub typed: bool,
+    /// Rules for times that change, and without types more old rows than the servers' memory holds.
+    pub long: bool,
 }
 
 /// One run on a local cluster.
@@ -71,6 +77,7 @@ impl Trial<'_> {
         plan.settings = vec!["--retention".into(), format!("{}s", RETENTION.as_secs())];
         // The judge must know for how long a partition has no majority, so no repair may end that early.
         plan.settings.extend(["--replace-after".into(), "8h".into()]);
+        plan.memory_bytes = self.variant.long.then_some(LONG_MEMORY_BYTES);
 
         let recorder = Recorder::new();
         let mut rig = Rig::start(plan, &recorder, random)?;
@@ -204,21 +211,22 @@ fn import(
     address: &str,
     seed: u64,
     least_partitions: usize,
-    Variant { timed, typed }: Variant,
+    Variant { timed, typed, long }: Variant,
 ) -> anyhow::Result<Import> {
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
+    let (nodes, edges, dim) = if long && !typed { LONG } else { (3000, 20_000, dim) };
     let mut import = Import {
         graph: Spec {
             shape: Shape::Payments,
-            nodes: 3000,
-            edges: 20_000,
+nodes,
+edges,
             dim,
             seed,
             rows: Default::default(),
         },
         directed: seed % 4 == 3,
         merge: seed % 7 >= 5 && !timed,
-        time: timed.then(|| TimeRules::of(seed)),
+        time: timed.then(|| TimeRules::of(seed, long)),
         typed,
         partitions: least_partitions as u32 + (seed % 3) as u32,
         owners: Default::default(),

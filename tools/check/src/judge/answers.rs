@@ -63,6 +63,7 @@ pub fn check(case: &mut Case, model: &Model) {
 fn compare(case: &mut Case, model: &Model, read: &Read, answer: &Answer) {
     case.verdict.figures.reads_checked += 1;
     case.verdict.figures.rows_from_cache += answer.rows_from_cache;
+    case.verdict.figures.disk_reads += answer.disk_reads;
     let (question, epoch) = (&read.question, answer.epoch.0);
     let got = Some((answer.structure, answer.whole));
     let right = model.digests(question, epoch).ok();
@@ -134,11 +135,15 @@ fn unjustified(case: &Case, model: &Model, read: &Read, failure: &Failure) -> Op
     }
 }
 
-/// The newest epoch that can have existed at the time `by`: the newest with a write that had been sent
-/// by then.
+/// The newest epoch that can have existed at the time `by`: the newest with a write or a change of rules
+/// that had been sent by then.
 fn newest_possible(case: &Case, by: Duration) -> Epoch {
     let sent = case.record.writes.iter().filter(|write| write.attempts[0].call.began < by);
-    sent.filter_map(|write| Some(write.ack()?.1.epoch)).fold(Epoch::IMPORT, Epoch::max)
+    let changes = case.record.rule_calls.iter().filter(|it| it.call.began < by);
+    let changed = changes.clone().filter_map(|it| Some(it.outcome.as_ref().ok()?.epoch));
+    let written = sent.filter_map(|write| Some(write.ack()?.1.epoch));
+    let in_doubt = changes.filter(|it| it.outcome.is_err()).count() as u64;
+    Epoch(written.chain(changed).fold(Epoch::IMPORT, Epoch::max).0 + in_doubt)
 }
 
 /// The earliest moment at which `epoch` can have been replaced, and its retention time begun: when the
@@ -153,7 +158,9 @@ fn replaced_no_sooner(case: &Case, epoch: Epoch) -> Duration {
         .iter()
         .filter(|it| !it.outcome.as_ref().is_ok_and(|&made| made <= epoch));
     let sent = later.map(|write| write.attempts[0].call).chain(changes.map(|it| it.call));
-    sent.map(|call| call.began).min().unwrap_or(Duration::MAX)
+    let rules = case.record.rule_calls.iter();
+    let rules = rules.filter(|it| !it.outcome.as_ref().is_ok_and(|made| made.epoch <= epoch));
+    sent.chain(rules.map(|it| it.call)).map(|call| call.began).min().unwrap_or(Duration::MAX)
 }
 
 /// Names a read in a message.

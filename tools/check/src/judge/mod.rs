@@ -11,6 +11,7 @@ mod groups;
 mod history;
 mod model;
 mod order;
+mod rules;
 mod service;
 mod timeline;
 mod typed_model;
@@ -96,6 +97,10 @@ pub struct Figures {
     pub writes_sent_again: u64,
     /// Times that a group of features was added or dropped.
     pub groups_changed: u64,
+    /// Times that a window and the row step were changed.
+    pub rules_changed: u64,
+    /// The reads of the servers' disks that the checked reads took.
+    pub disk_reads: u64,
     /// With at most one server faulty, the longest that a read took.
     pub longest_read_s: f64,
     /// With at most one server faulty, the longest that a writer went without an answer.
@@ -141,6 +146,7 @@ pub fn judge(record: &Record, slack: Duration) -> anyhow::Result<Verdict> {
     case.verdict.figures.own_delay_s = record.own_delay.as_secs_f64();
     history::check(&mut case);
     groups::check(&mut case);
+    rules::check(&mut case);
     order::check(&mut case);
     let oracle = model::build(&mut case)?;
     answers::check(&mut case, &oracle);
@@ -160,6 +166,8 @@ impl Figures {
         self.writes_acknowledged += other.writes_acknowledged;
         self.writes_sent_again += other.writes_sent_again;
         self.groups_changed += other.groups_changed;
+ self.rules_changed += other.rules_changed;
+ self.disk_reads += other.disk_reads;
         raise(&mut self.longest_read_s, other.longest_read_s);
         raise(&mut self.longest_write_stall_s, other.longest_write_stall_s);
         raise(&mut self.greatest_lag_s, other.greatest_lag_s);

@@ -48,7 +48,7 @@ fn plain(case: &mut Case) -> anyhow::Result<Oracle> {
 
 fn with_times(
     case: &mut Case,
-    time_rules @ TimeRules { window, row_step, has_feeds }: TimeRules,
+    time_rules @ TimeRules { window, row_step, has_feeds, .. }: TimeRules,
 ) -> anyhow::Result<timed::Oracle> {
     let import = &case.record.import;
     let rules = timed::Rules { directed: import.directed, window, row_step };
@@ -76,6 +76,7 @@ fn with_times(
         let what = format!("write {} was acknowledged, but {problem}", write.key);
         case.report(Promise::Ordered, call.ended, what);
     }
+    case.record.rules.iter().for_each(|rules| history.change_rules(rules.for_oracle([""])));
     Ok(timed::Oracle::new(history))
 }
 

@@ -13,6 +13,7 @@ mod old_clients;
 mod prober;
 mod reader;
 mod recorder;
+mod rules;
 mod typed_reads;
 mod writer;
 
@@ -140,6 +141,7 @@ pub fn run(
     let clients = lasting.chain([None, None]).zip(writers.len()..);
     let readers: Vec<_> = clients.map(|(client, n)| Reader::new(load, n, client, pinned)).collect();
     let last = writers.len() + readers.len();
+    let is_long = import.time.is_some_and(|rules| rules.is_long);
     thread::scope(|threads| {
         for writer in writers {
             threads.spawn(move || writer.run());
@@ -153,12 +155,18 @@ pub fn run(
         if import.typed {
             threads.spawn(move || groups::run(load, last + 1, &shared[0]));
         }
+        if is_long {
+ threads.spawn(move || rules::run(load, last + 2, &shared[1]));
+ }
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);
     });
     if import.typed {
         shared.iter().for_each(|it| groups::settle(load, &it.client));
     }
+    if is_long {
+ rules::settle(load, &shared[1].client);
+ }
     // Every write was acknowledged to one of these clients, and a client never reads an older epoch
     // than it has seen. So one of these reads sees the final epoch, with every write.
     shared.iter().for_each(|client| Reader::new(load, 0, Some(client.clone()), pinned).sweep());

@@ -154,7 +154,7 @@ impl<'a> Reader<'a> {
         let mut past =
             Past { input_time: question.seeds.iter().map(time).collect(), ..Past::default() };
         if !question.fanouts.is_empty() {
-            let has_window = rules.window.is_some() || random.random();
+            let has_window = rules.window.is_some() || rules.is_long || random.random();
             past.time_window = has_window.then(|| random.random_range(0..500));
             (past.last, past.just_before) = (random.random_ratio(1, 4), random.random_ratio(1, 3));
         }
@@ -262,6 +262,7 @@ fn summary(epoch: Epoch, lag: Duration, stats: &Stats, parts: Parts) -> Answer {
         structure,
         whole,
         rows_from_cache: stats.rows_from_cache,
+ disk_reads: stats.disk_reads,
         too_late_by: None,
     }
 }

@@ -4,12 +4,13 @@ use rayon::prelude::*;
 use rustc_hash::FxHashMap;
 use shoal_workload::{Graph, Node, Timeline};
 
+use crate::rule_changes::{Eras, NewRules};
 use crate::{RowHash, row_hashes};
 
 /// Generated edges or rows that one thread makes at a time.
 const CHUNK: usize = 4096;
 
-/// What the import fixed for the life of the graph.
+/// The rules that the import gave.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Rules {
     /// An edge is listed at `dst` alone.
@@ -75,6 +76,7 @@ pub(super) struct Version {
 /// Everything that has happened to a graph with times or edge data.
 pub struct History {
     pub(super) rules: Rules,
+    pub(super) eras: Eras,
     /// The generator of the imported graph, if it was generated. Its nodes are then not in
     /// `numbers`.
     generator: Option<Graph>,
@@ -109,6 +111,7 @@ impl History {
         let (known_at, newest, feeds) = Default::default();
         Self {
             rules,
+            eras: Eras::new(vec![rules.window], rules.row_step),
             generator: None,
             numbers,
             ids,
@@ -185,6 +188,18 @@ impl History {
         self.feeds = vec![i64::MIN; count];
     }
 
+    /// Changes the rules. It must have been given all the writes up to their epoch.
+    pub fn change_rules(&mut self, rules: NewRules) {
+        let Extent { edges, versions, clock, .. } = self.at(rules.epoch);
+        let of_rows = self.versions[..versions as usize].iter().map(|it| &it.time);
+        let latest = of_rows.chain(&self.known_at[..edges as usize]).copied().max();
+        self.eras.add(rules, clock, latest.unwrap_or(clock));
+    }
+
+    pub(super) fn horizon(&self, epoch: u64) -> i64 {
+        self.eras.horizon(0, epoch, self.at(epoch).clock)
+    }
+
     /// Adds the write with the next position. One that has an edge to nowhere changes nothing.
     pub fn apply(&mut self, epoch: u64, write: &Write) -> Result<(), Refused> {
         self.apply_of(None, epoch, write).map(drop)
@@ -257,10 +272,10 @@ impl History {
     /// Gives up the edges and rows that neither `epoch` nor any later one can show, so that a long
     /// run with a window fits in memory. No earlier epoch may be asked about afterwards.
     pub fn forget_before(&mut self, epoch: u64) {
-        let Extent { clock, versions, .. } = self.at(epoch);
-        let Some(horizon) = self.rules.window.map(|window| clock.saturating_sub(window)) else {
+        let (horizon, versions) = (self.horizon(epoch), self.at(epoch).versions);
+        if horizon == i64::MIN {
             return;
-        };
+        }
         let expired = self.known_at.iter().take_while(|&&time| time < horizon).count();
         self.attr.drain(..expired * self.attr_of(0).len());
         self.e_id.drain(..expired.min(self.e_id.len()));
@@ -269,7 +284,7 @@ impl History {
         self.ends.drain(..expired);
 
         // Of the rows from before the horizon's step, each node needs only its last.
-        let start = horizon.saturating_sub(horizon.rem_euclid(self.rules.row_step));
+        let start = self.eras.step_start(horizon);
         let mut has_later = vec![false; self.ids.len()];
         let mut old: Vec<Version> = self.versions.drain(..versions as usize).rev().collect();
         old.retain(|it| {

@@ -133,7 +133,7 @@ impl Oracle {
     pub fn sample(&self, epoch: u64, request: &Request) -> Result<Batch, Refused> {
         let (history, extent) = (&self.history, self.history.at(epoch));
         let is_disjoint = request.disjoint || !request.input_time.is_empty();
-        let horizon = history.rules.window.map_or(i64::MIN, |n| extent.clock.saturating_sub(n));
+        let horizon = history.horizon(epoch);
         let time_of = |subgraph: usize| {
             request.input_time.get(subgraph).map(|time| time - i64::from(request.just_before))
         };
@@ -263,10 +263,9 @@ impl Oracle {
     /// The version of a node's row that a read as of `time` gets. That is the last one at or before
     /// `time` rounded down to the row step, or the node's first if it has none so early.
     fn version(&self, extent: Extent, node: u32, time: Option<i64>) -> u32 {
-        let step = self.history.rules.row_step;
         let (versions, all) = (self.versions_of(extent, node), &self.history.versions);
         let known = time.map_or(versions.len(), |time| {
-            let start = time.saturating_sub(time.rem_euclid(step));
+            let start = self.history.eras.step_start(time);
             versions.partition_point(|&version| all[version as usize].time <= start)
         });
         versions[known.saturating_sub(1)]

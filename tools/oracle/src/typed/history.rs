@@ -4,6 +4,7 @@ use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use super::{Key, Rules};
+use crate::rule_changes::{Eras, NewRules};
 use crate::{RowHash, UnknownNode, row_hashes};
 
 /// The fewest edges whose ends one thread looks up.
@@ -97,6 +98,7 @@ pub(super) struct Extent {
 /// Everything that has happened to a graph with types. Its tables are in the order of its [`Rules`].
 pub struct History {
     pub(super) rules: Rules,
+    pub(super) eras: Eras,
     pub(super) nodes: Vec<NodeTable>,
     pub(super) edges: Vec<EdgeTable>,
     pub(super) rows: Vec<RowTable>,
@@ -119,6 +121,7 @@ impl History {
             nodes: vec![NodeTable::default(); rules.types.len()],
             edges: vec![EdgeTable::default(); rules.relations.len()],
             rows: vec![RowTable::default(); rules.groups.len()],
+            eras: Eras::new(rules.relations.iter().map(|it| it.window).collect(), rules.row_step),
             rules,
             extents: Vec::new(),
             feeds: Vec::new(),
@@ -127,6 +130,15 @@ impl History {
         let latest = history.edges.iter().flat_map(|it| &it.time).copied().max();
         history.close(Self::IMPORT, latest.unwrap_or(i64::MIN));
         Ok(history)
+    }
+
+    /// Changes the rules. It must have been given all the writes up to their epoch.
+    pub fn change_rules(&mut self, rules: NewRules) {
+        let Extent { edges, versions, clock, .. } = self.at(rules.epoch).clone();
+        let rows = self.rows.iter().zip(versions).flat_map(|(it, n)| &it.versions[..n as usize]);
+        let edges = self.edges.iter().zip(edges).flat_map(|(it, n)| it.known_at.iter().take(n as usize));
+        let latest = rows.map(|it| it.time).chain(edges.copied()).max();
+        self.eras.add(rules, clock, latest.unwrap_or(clock));
     }
 
     /// The clock so far: what the next write's acknowledgement must report.

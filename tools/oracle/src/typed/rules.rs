@@ -59,10 +59,4 @@ impl Rules {
     pub fn type_named(&self, name: &str) -> usize {
         self.types.iter().position(|&it| it == name).expect("the rules have the type")
     }
-
-    /// How far back rows can be read, which is as far as any relation with times keeps its edges.
-    pub(super) fn longest_window(&self) -> Option<i64> {
-        let timed = self.relations.iter().filter(|it| it.timed);
-        timed.map(|it| it.window).collect::<Option<Vec<_>>>()?.into_iter().max()
-    }
 }

@@ -124,13 +124,19 @@ impl Oracle {
         };
         let is_sampled = |it: &&Direction| request.fanouts_of(it).iter().any(|&it| it != 0);
         let mut sampled = self.directions.iter().filter(is_sampled);
-        first < extent.horizon(self.rules().longest_window())
-            || sampled.any(|it| request.earliest(first) < extent.horizon(self.relation(it).window))
+        // Rows can be read as far back as any relation with times keeps its edges.
+        let timed = self.rules().relations.iter().enumerate().filter(|(_, it)| it.timed);
+        Some(first) < timed.map(|(at, _)| self.horizon(extent, at)).min()
+            || sampled.any(|it| request.earliest(first) < self.horizon(extent, it.relation))
+    }
+
+    fn horizon(&self, extent: &Extent, relation: usize) -> i64 {
+        self.history.eras.horizon(relation, extent.epoch, extent.clock)
     }
 
     /// The batch that a request gives at `epoch`.
     pub fn sample(&self, epoch: u64, request: &Request) -> Result<Batch, Refused> {
-        let (rules, extent) = (self.rules(), self.history.at(epoch));
+        let (rules, extent) = (self.rules(), &Extent { epoch, ..self.history.at(epoch).clone() });
         let is_held =
             |&group: &usize| rules.groups.get(group).is_some_and(|it| it.epochs.contains(&epoch));
         if self.has_expired(extent, request) {
@@ -296,7 +302,7 @@ impl Oracle {
     ) -> Cow<'a, [u32]> {
         let (relation, mut list) = (self.relation(direction), direction.lists.of(node));
         if relation.timed {
-            let (earliest, latest) = between.unwrap_or((extent.horizon(relation.window), i64::MAX));
+            let (earliest, latest) = between.unwrap_or((self.horizon(extent, direction.relation), i64::MAX));
             let known_at = |edge: &u32| self.edges(direction).known_at[*edge as usize];
             list = &list[..list.partition_point(|edge| known_at(edge) <= latest)];
             list = &list[list.partition_point(|edge| known_at(edge) < earliest)..];
@@ -314,7 +320,7 @@ impl Oracle {
         let (own, all) = (self.versions[group].of(node), &self.history.rows[group].versions);
         let own = &own[..own.partition_point(|&version| version < extent.versions[group])];
         let known = time.map_or(own.len(), |time| {
-            let start = time.saturating_sub(time.rem_euclid(self.rules().row_step));
+            let start = self.history.eras.step_start(time);
             own.partition_point(|&version| all[version as usize].time <= start)
         });
         all[own[known.saturating_sub(1)] as usize].row
@@ -401,11 +407,6 @@ impl Request<'_> {
     }
 }
 
-impl Extent {
-    fn horizon(&self, window: Option<i64>) -> i64 {
-        window.map_or(i64::MIN, |window| self.clock.saturating_sub(window))
-    }
-}
 
 impl Reached {
     fn place_of(&mut self, node: (usize, u32)) -> i64 {
