@@ -41,7 +41,8 @@ pub fn run(args: Args) -> Result<()> {
     let tables = match &args.edge_type {
         Some(names) => {
             let names = <[&str; 3]>::try_from(Vec::from_iter(names.split(','))).ok();
-            let names = names.context("--edge-type takes three names, as in account,pays,merchant")?;
+            let names =
+                names.context("--edge-type takes three names, as in account,pays,merchant")?;
             vec![schema.relation_named(names.into()).map_err(anyhow::Error::msg)?.table]
         }
         None => schema.relations.iter().filter(|it| !it.is_untimed).map(|it| it.table).collect(),
@@ -61,7 +62,8 @@ pub fn run(args: Args) -> Result<()> {
         println!("window    {window}{}", of.unwrap_or_default());
     }
     let steps = schema.row_steps();
-    let since = (!steps.is_uniform()).then(|| format!(" from {}", format_time(steps.since(), unit)));
+    let since =
+        (!steps.is_uniform()).then(|| format!(" from {}", format_time(steps.since(), unit)));
     println!("row step  {}{}", format_span(steps.length(), unit), since.unwrap_or_default());
     Ok(())
 }

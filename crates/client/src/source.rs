@@ -106,7 +106,8 @@ impl Source {
     pub fn horizons(&self, call: &Call) -> Result<Vec<Option<Time>>, Error> {
         let (epoch, clock) = self.epoch_and_clock(call)?;
         let schema = self.client().known_schema().at(epoch);
-        let horizon = |own: shoal_types::Schema| own.timed?.window.map(|_| own.horizon(epoch, clock));
+        let horizon =
+            |own: shoal_types::Schema| own.timed?.window.map(|_| own.horizon(epoch, clock));
         Ok(schema.relations.iter().map(|it| horizon(schema.only(it.table)?)).collect())
     }
 

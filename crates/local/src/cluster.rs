@@ -33,7 +33,15 @@ impl Plan {
     /// Plain servers on free ports.
     pub fn new(program: impl Into<PathBuf>, dir: impl Into<PathBuf>, servers: usize) -> Self {
         let (settings, advertise, memory_bytes) = Default::default();
-        Self { program: program.into(), dir: dir.into(), servers, zones: 0, settings, advertise, memory_bytes }
+        Self {
+            program: program.into(),
+            dir: dir.into(),
+            servers,
+            zones: 0,
+            settings,
+            advertise,
+            memory_bytes,
+        }
     }
 }
 
@@ -145,7 +153,9 @@ impl Cluster {
         self.kill(id);
         let server = &mut self.layout.servers[id];
         let environment = self.environments.get(id).map_or(&[][..], Vec::as_slice);
-        let limit = |bytes: u64| ["sh".into(), "-c".into(), format!(r#"ulimit -Sm {} && exec "$0" "$@""#, bytes >> 10)];
+        let limit = |bytes: u64| {
+            ["sh".into(), "-c".into(), format!(r#"ulimit -Sm {} && exec "$0" "$@""#, bytes >> 10)]
+        };
         let limit = self.plan.memory_bytes.into_iter().flat_map(limit);
         let command = Vec::from_iter(limit.chain(server.command.iter().cloned()));
         let child = Process::start(&command, &server.log, environment)?;

@@ -7,7 +7,6 @@ use shoal_types::{Time, TimeUnit, Timed};
 use crate::source::{Input, Place, RelationInput, Span};
 use crate::{Error, Result};
 
-
 /// The least default of `--max-jump` for plain integers without a window.
 const LEAST_JUMP: i64 = 1000;
 

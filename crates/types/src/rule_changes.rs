@@ -152,13 +152,15 @@ impl Schema {
         epoch: Epoch,
         [clock, latest]: [Time; 2],
     ) -> Result<Self, String> {
-        let old = self.timed.ok_or("this graph has no times, since it was imported without --time")?;
+        let old =
+            self.timed.ok_or("this graph has no times, since it was imported without --time")?;
         let lengths = change.windows.iter().map(|it| it.1).chain(change.row_step);
         if lengths.min().is_some_and(|least| least < 1) {
             return Err("a window and a row step must be at least one unit of time".into());
         }
         let mut new = self.with_windows(old, change)?;
-        new.timed = new.timed.map(|it| Timed { row_step: change.row_step.unwrap_or(it.row_step), ..it });
+        new.timed =
+            new.timed.map(|it| Timed { row_step: change.row_step.unwrap_or(it.row_step), ..it });
         if new == *self {
             return Ok(new);
         }
@@ -206,7 +208,8 @@ impl Schema {
         };
         let window = windows.clone().min().flatten().and(windows.max().flatten());
         timed.iter_mut().for_each(|it| it.window = it.window.filter(|&own| Some(own) != window));
-        let max_jump = old.max_jump.map(|limit| old.max_jump_after(limit, shortest_before, shortest));
+        let max_jump =
+            old.max_jump.map(|limit| old.max_jump_after(limit, shortest_before, shortest));
         Ok(Self { timed: Some(Timed { window, max_jump, ..old }), ..new })
     }
 
@@ -243,7 +246,9 @@ impl Schema {
 
     pub(crate) fn are_former_rules_sound(&self) -> bool {
         let fits = |it: &FormerRules| {
-            self.timed.is_some() && it.timed.row_step > 0 && it.windows.len() >= self.relations.len()
+            self.timed.is_some()
+                && it.timed.row_step > 0
+                && it.windows.len() >= self.relations.len()
         };
         self.former_rules.iter().all(fits)
             && self.former_rules.is_sorted_by(|a, b| a.epoch <= b.epoch && a.step_end <= b.step_end)

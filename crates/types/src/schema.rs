@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::names::NameTable;
 use crate::{
-    ColumnSet, Dtype, FormerRules, GraphId, Group, Handle, NodeId, NodeType, Owners, PartitionId, Relation,
-    Repeats, TableId, Timed,
+    ColumnSet, Dtype, FormerRules, GraphId, Group, Handle, NodeId, NodeType, Owners, PartitionId,
+    Relation, Repeats, TableId, Timed,
 };
 
 /// The shape of a graph: how it is partitioned, how it treats times, and its tables. A clone shares the

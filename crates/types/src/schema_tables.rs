@@ -180,7 +180,13 @@ impl Schema {
         let relation = relation.or(self.relations.first().filter(|_| !self.is_typed()));
         let node_types = vec![NodeType { groups, name: nodes.name.clone(), ..*nodes }].into();
         let relations = Vec::from_iter(relation.cloned()).into();
-        Some(Self { timed, node_types, relations, former_rules: self.former_rules_of(table), ..*self })
+        Some(Self {
+            timed,
+            node_types,
+            relations,
+            former_rules: self.former_rules_of(table),
+            ..*self
+        })
     }
 }
 

@@ -98,7 +98,11 @@ struct Running {
 
 impl Args {
     fn variant(&self) -> Variant {
-        Variant { timed: self.time || self.long_history, typed: self.typed, long: self.long_history }
+        Variant {
+            timed: self.time || self.long_history,
+            typed: self.typed,
+            long: self.long_history,
+        }
     }
 }
 

@@ -138,7 +138,10 @@ impl fmt::Display for Report {
         writeln!(
             f,
             "{} reads were checked, with {} rows from caches and {} reads of disks; {} were unavailable.",
-            figures.reads_checked, figures.rows_from_cache, figures.disk_reads, figures.reads_unavailable
+            figures.reads_checked,
+            figures.rows_from_cache,
+            figures.disk_reads,
+            figures.reads_unavailable
         )?;
         writeln!(
             f,

@@ -59,7 +59,12 @@ impl TimeRules {
     /// The rules that a seed chooses.
     pub fn of(seed: u64, is_long: bool) -> Self {
         let row_step = ROW_STEPS[(seed / 2 % 3) as usize];
-        Self { window: (seed % 2 == 1).then_some(WINDOW), row_step, has_feeds: seed % 4 < 2, is_long }
+        Self {
+            window: (seed % 2 == 1).then_some(WINDOW),
+            row_step,
+            has_feeds: seed % 4 < 2,
+            is_long,
+        }
     }
 
     /// The feed that a writer is, if any.

@@ -70,7 +70,9 @@ fn honest() -> Record {
         reads: Vec::new(),
         overwritten: Vec::new(),
         changes: Vec::new(),
-        lives: Vec::new(), rule_calls: Vec::new(), rules: Vec::new(),
+        lives: Vec::new(),
+        rule_calls: Vec::new(),
+        rules: Vec::new(),
         writes: vec![write(1), write(2)],
     };
     let question = Question {
@@ -110,7 +112,8 @@ fn answer(record: &Record, question: &Question, epoch: u64) -> Answer {
         lag: seconds(1),
         structure: batch.digest().0,
         whole,
-        rows_from_cache: 0, disk_reads: 0,
+        rows_from_cache: 0,
+        disk_reads: 0,
     }
 }
 

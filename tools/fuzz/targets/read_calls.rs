@@ -105,6 +105,7 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
         pieces: vec![],
         per_node: Default::default(),
         sections: Vec::new(),
+        knows_rule_changes: true,
         changes_since: vec![],
         urgency: Default::default(),
         dtype: None,

@@ -90,8 +90,7 @@ pub fn run(args: Args) -> Result<()> {
     let (snapshot, bookmarks) = choose_epoch(&client, &args)?;
 
     // A group may have been added since the client connected. Without the catalog, none can have been.
-    let schema =
-        client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.known_schema());
+    let schema = client.newest_schema(&briefly(&client)).unwrap_or_else(|_| client.known_schema());
     let schema = with_one_row_step(schema.at(snapshot.epoch()), &snapshot)?;
     let pin = Pin::take(&snapshot, &out.path);
     let on_signal = pin.clone();

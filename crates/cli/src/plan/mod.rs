@@ -228,7 +228,10 @@ fn describe_history(history: History) -> String {
         ),
         format!("{uncached_batches_per_s:.0} batches/s at most, if their rows come from disk"),
     ];
-    lines.push(format!("With time_slice, {} more memory spares those reads", size(history.slice_bytes)));
+    lines.push(format!(
+        "With time_slice, {} more memory spares those reads",
+        size(history.slice_bytes)
+    ));
     let labels = ["old rows"].into_iter().chain(std::iter::repeat(""));
     labels.zip(&lines).map(|(label, text)| labelled(label, text)).collect()
 }

@@ -31,6 +31,7 @@ fn openings(client: &shoal_client::Client, keys: &Keys) -> [Vec<u8>; 5] {
         per_node: Default::default(),
         dtype: None,
         sections: Vec::new(),
+        knows_rule_changes: true,
         changes_since: vec![(PartitionId(0), shoal_types::TableId::ROWS, epoch)],
         urgency: Default::default(),
     };

@@ -142,6 +142,7 @@ fn greet(mut stream: impl Read + Write, token: Option<&str>) -> Reply {
         pieces,
         per_node: Default::default(),
         sections: Vec::new(),
+        knows_rule_changes: true,
         changes_since: vec![],
         urgency: Default::default(),
         dtype: None,

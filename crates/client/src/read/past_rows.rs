@@ -118,7 +118,11 @@ impl PastRows {
 
     /// Groups the hot rows by their steps. Returns false if one is wanted as of a time before its node's creation,
     /// since a step then has both zeros and the first row.
-    fn group_by_step(&mut self, session: &mut Session, step: &shoal_types::RowSteps) -> Result<bool, Stop> {
+    fn group_by_step(
+        &mut self,
+        session: &mut Session,
+        step: &shoal_types::RowSteps,
+    ) -> Result<bool, Stop> {
         self.starts.resize_with(self.hot.times.len(), Vec::new);
         for (starts, times) in self.starts.iter_mut().zip(&self.hot.times) {
             starts.clear();

@@ -6,7 +6,9 @@ use std::ops::Range;
 use shoal_protocol::frames::take_array;
 use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, TooNew};
-use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId, Time, Timed, format_span, format_time};
+use shoal_types::{
+    Epoch, Handle, PartitionId, Schema, TableId, Time, Timed, format_span, format_time,
+};
 
 use super::session::{Session, Stop};
 use super::steps::{Given, Scratch, Steps};

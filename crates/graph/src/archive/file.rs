@@ -12,8 +12,8 @@ use std::path::PathBuf;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 use zerocopy::IntoBytes;
 
-use crate::disk::folder::{FileEntry, FileWriter, Folder, Salt};
 use crate::disk::descriptor::Descriptor;
+use crate::disk::folder::{FileEntry, FileWriter, Folder, Salt};
 use crate::{Damage, Epoch, StoreError};
 
 /// A block ends with the first entry that brings it to this size.

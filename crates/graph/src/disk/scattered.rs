@@ -123,7 +123,8 @@ fn read_directly(pieces: &mut Vec<Piece>, needed: usize) -> usize {
     pieces.sort_unstable_by_key(|piece| (std::ptr::from_ref(piece.0), piece.1));
     let gap_bytes = if is_disk_slow() { SLOW_GAP_BYTES } else { MAX_GAP_BYTES };
     // Each read is for a run of the pieces, whose indices are in `runs`.
-    let (mut reads, mut runs) = (Vec::<(&_, std::ops::Range<u64>)>::new(), Vec::<[usize; 2]>::new());
+    let (mut reads, mut runs) =
+        (Vec::<(&_, std::ops::Range<u64>)>::new(), Vec::<[usize; 2]>::new());
     for (at, &(file, start, ref bytes)) in pieces.iter().enumerate() {
         let Some(direct) = file.direct() else { continue };
         let end = start + bytes.len() as u64;

@@ -174,7 +174,8 @@ impl Replica {
         self.find_work(|rows, own| {
             // A sealed step takes no more rows, and a group's past may still be coming.
             let table = rows.schema.group().is_in(own.epoch).then(|| rows.table())?;
-            let steps = rows.store.due_sealing(own, clock).map(|through| Work::Seal { table, through });
+            let steps =
+                rows.store.due_sealing(own, clock).map(|through| Work::Seal { table, through });
             let span = || rows.store.due_span(clock).filter(|_| has_spans);
             steps.or_else(|| span().map(|through| Work::SealSpan { table, through }))
         })
@@ -195,7 +196,8 @@ impl Replica {
         let horizon_at = &|epoch| schema.horizon(epoch, timeline.clock_by(epoch));
         let next_set = &mut || saver.next_files().of_table(table);
         let steps = manifest.change_group(&rows.schema, |own| {
-            rows.store.seal((through, is_span, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
+            rows.store
+                .seal((through, is_span, horizon_at), next_set, own, &mut |bytes| pacer.add(bytes))
         })?;
         self.commit(saver, manifest)?;
         rows.store.adopt_steps(steps);

@@ -114,7 +114,9 @@ impl Replica {
 
     /// The work on the rows or the archived strings that is due, in a cluster that `has_spans` or not.
     pub fn due_rewrite(&self, has_spans: bool) -> Option<Work> {
-        self.rows_to_rewrite(false).or_else(|| self.due_strings()).or_else(|| self.due_sealing(has_spans))
+        self.rows_to_rewrite(false)
+            .or_else(|| self.due_strings())
+            .or_else(|| self.due_sealing(has_spans))
     }
 
     /// Whether merging is so late that the tails take too much memory, and applying should wait for it.

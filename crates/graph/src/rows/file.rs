@@ -174,7 +174,8 @@ impl RowFile {
             return Ok(block.map(|slot| Key { slot, stamp, time: i64::MIN }).collect());
         }
         let mut bytes = vec![0; block.len() * self.shape.key_bytes];
-        self.file.read_at(&mut bytes, self.offset(block.start) + self.cells_bytes(&block) as u64)?;
+        self.file
+            .read_at(&mut bytes, self.offset(block.start) + self.cells_bytes(&block) as u64)?;
         let key = |(index, bytes): (u32, &[u8])| {
             StoredKey::decode(bytes, self.salt, index)
                 .ok_or_else(|| self.damage(format!("key {index} is wrong")))

@@ -81,7 +81,9 @@ impl RowsWriter {
                 if time < version.time || place == Stamp::MAX_PLACE {
                     return invalid("a node's rows are out of order, or more than 16 million");
                 }
-                if let Some(step) = self.step.as_ref().filter(|step| step.shows(&version, &next, i64::MIN)) {
+                if let Some(step) =
+                    self.step.as_ref().filter(|step| step.shows(&version, &next, i64::MIN))
+                {
                     self.backlog.add(step.ceiling(time));
                     self.write(Kind::Versions, self.key(version), Cell::new(id, row))?;
                     place += 1;

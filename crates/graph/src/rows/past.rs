@@ -120,7 +120,9 @@ impl RowStore {
             let wanted = rows.iter().zip(&steps).filter(|it| it.1.is_some());
             wanted.for_each(|(row, _)| self.index.set_id(row.slot, row.cell.id));
             drop(ledger);
-            for ((&frame, &PastRow { end, key, cell, .. }), step) in frames.iter().zip(rows).zip(steps) {
+            for ((&frame, &PastRow { end, key, cell, .. }), step) in
+                frames.iter().zip(rows).zip(steps)
+            {
                 let Some(step) = step.filter(|&it| sealed.tables[it].get(key, false).is_none())
                 else {
                     unused.push(frame);
@@ -186,7 +188,10 @@ impl RowStore {
         work.cold.extend((block.end < step.versions()).then_some((end, block.end)));
         drop(work);
         let cells = step.keys_from(first).zip(file.cells(block, buffer)?);
-        self.load_past(&Vec::from_iter(cells.map(|((slot, key), cell)| PastRow { end, slot, key, cell })), None);
+        self.load_past(
+            &Vec::from_iter(cells.map(|((slot, key), cell)| PastRow { end, slot, key, cell })),
+            None,
+        );
         Ok(Some(buffer.len() as u64))
     }
 
@@ -197,9 +202,11 @@ impl RowStore {
         slots: Range<u32>,
         buffer: &mut Vec<u8>,
     ) -> Result<u64, Damage> {
-        let is_missing = |&((step, key), _): &((usize, u32), u32)| sealed.tables[step].get(key, false).is_none();
-        let rows =
-            slots.clone().flat_map(|slot| focus.versions_of(sealed, slot).map(move |it| (it, slot)));
+        let is_missing =
+            |&((step, key), _): &((usize, u32), u32)| sealed.tables[step].get(key, false).is_none();
+        let rows = slots
+            .clone()
+            .flat_map(|slot| focus.versions_of(sealed, slot).map(move |it| (it, slot)));
         let (mut missing, cell_bytes) =
             (Vec::from_iter(rows.filter(is_missing)), self.shape.cell_bytes);
         missing.sort_unstable();
@@ -210,13 +217,19 @@ impl RowStore {
                 let count = (2 * missing.len() as u32).max(arena.capacity() / SLACK / 4);
                 self.evict_past_rows(count, |sealed, step, key, _| !focus.has(sealed, step, key));
             }
-            let places =
-                Vec::from_iter(missing.iter().map(|&((step, key), _)| sealed.steps[step].locate(key)));
+            let places = Vec::from_iter(
+                missing.iter().map(|&((step, key), _)| sealed.steps[step].locate(key)),
+            );
             buffer.resize(missing.len() * cell_bytes, 0);
             let cells = places.iter().zip(buffer.chunks_exact_mut(cell_bytes));
             read_cells(cells.map(|(it, cell)| (it.0, it.1, cell)), true, missing.len())?;
             let row = |((&((step, key), slot), &(file, location)), bytes)| {
-                RowFile::check(file, location, bytes).map(|cell| PastRow { end: sealed.end(step), slot, key, cell })
+                RowFile::check(file, location, bytes).map(|cell| PastRow {
+                    end: sealed.end(step),
+                    slot,
+                    key,
+                    cell,
+                })
             };
             let rows = missing.iter().zip(&places).zip(buffer.chunks_exact(cell_bytes)).map(row);
             self.recycle(&mut self.ledger.lock());
@@ -272,8 +285,7 @@ impl RowStore {
                 Some(work.hand).filter(|hand| hand.0 < sealed.len()).unwrap_or_default();
             let Some(table) = sealed.tables.get(step) else { break };
             let rows = Vec::from_iter(table.rows(first..first + TURNS));
-            let victims =
-                rows.into_iter().filter(|&(key, frame)| test(&sealed, step, key, frame));
+            let victims = rows.into_iter().filter(|&(key, frame)| test(&sealed, step, key, frame));
             let frames = Vec::from_iter(victims.filter_map(|(key, _)| table.remove(key)));
             (count, left) = (count.saturating_sub(frames.len() as u32), left - 1);
             work.hand =
@@ -310,7 +322,9 @@ impl RowStore {
                     checked.set(rows.len());
                     rows.chunks(16).all(|rows| {
                         let own = &lease.sealed().steps[step];
-                        let rows = Vec::from_iter(rows.iter().map(|&(key, it)| (own.slot_of(key), key, it)));
+                        let rows = Vec::from_iter(
+                            rows.iter().map(|&(key, it)| (own.slot_of(key), key, it)),
+                        );
                         for &(slot, _, frame) in &rows {
                             self.index.prefetch_head(slot);
                             self.past.arena.prefetch_checksum(frame);

@@ -253,8 +253,9 @@ impl RowStore {
             let history = self.index.history(slot);
             let Some((at, version)) = history.find(stamp) else { continue };
             let is_pinned = wanted.first_from(stamp.epoch()) < by.min(wanted.horizon());
-            let is_shown =
-                step.as_ref().is_some_and(|step| step.shows(&version, &history.get(at + 1), i64::MIN));
+            let is_shown = step
+                .as_ref()
+                .is_some_and(|step| step.shows(&version, &history.get(at + 1), i64::MIN));
             if !is_pinned && !is_shown {
                 ledger.unload(&self.index, slot, at, version);
             }

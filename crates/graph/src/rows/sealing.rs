@@ -141,7 +141,8 @@ impl RowStore {
             self.index.prefetch_histories(group.iter().copied());
             let mut ended = group.into_iter().flat_map(|slot| {
                 let (history, ended) = (self.index.history(slot), &ended);
-                let later = (1..history.count_at(manifest.epoch)).map(move |at| (at, history.get(at)));
+                let later =
+                    (1..history.count_at(manifest.epoch)).map(move |at| (at, history.get(at)));
                 let later = later.skip_while(move |(_, next)| step.ceiling(next.time) <= after);
                 let due = later.take_while(move |(_, next)| step.ceiling(next.time) <= through);
                 due.filter_map(move |(at, next)| {
@@ -156,7 +157,9 @@ impl RowStore {
                 (file_at(&files, location), location)
             };
             let mut count = 0;
-            while let due @ [_, ..] = &Vec::from_iter(ended.by_ref().take(lease.rows_at_a_time()))[..] {
+            while let due @ [_, ..] =
+                &Vec::from_iter(ended.by_ref().take(lease.rows_at_a_time()))[..]
+            {
                 count += due.len();
                 buffer.resize(due.len() * cell_bytes, 0);
                 let cells = due.iter().zip(buffer.chunks_exact_mut(cell_bytes));

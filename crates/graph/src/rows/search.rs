@@ -32,7 +32,8 @@ impl Lease {
     pub(super) fn divide(&self, slots: &[u32], times: &[Time]) -> Result<Division, ReadError> {
         let sealed = self.sealed();
         let [steps, keys] = sealed.find(slots, times);
-        let mut found = Division { sealed: Subset::default(), unsealed: Subset::default(), steps, keys };
+        let mut found =
+            Division { sealed: Subset::default(), unsealed: Subset::default(), steps, keys };
         for (at, &step) in steps[..slots.len()].iter().enumerate() {
             found.sealed.add_if((step as usize) < sealed.len(), at);
             found.unsealed.add_if(step as usize >= sealed.len(), at);
@@ -41,7 +42,9 @@ impl Lease {
         for at in found.sealed.iter() {
             doubtful.add_if(!sealed.is_certain(steps[at] as usize, times[at], self.epoch), at);
         }
-        if !doubtful.is_empty() && let Some(step) = self.store.step() {
+        if !doubtful.is_empty()
+            && let Some(step) = self.store.step()
+        {
             let mut is_newest = [false; BLOCK];
             self.search_some(slots, None, &doubtful, |at, newest, _| {
                 is_newest[at] = newest.stamp.is_first() || newest.time <= step.floor(times[at]);
@@ -118,7 +121,8 @@ impl Lease {
         let last_end = row_step.as_ref().filter(|_| !newest.stamp.is_first());
         let last_end = last_end.map_or(Time::MIN, |step| step.ceiling(newest.time));
         for (step, key) in sealed.versions_after(slot, horizon.saturating_sub(1)) {
-            let (end, (file, location)) = (sealed.steps[step].end_of(key), sealed.steps[step].locate(key));
+            let (end, (file, location)) =
+                (sealed.steps[step].end_of(key), sealed.steps[step].locate(key));
             if end > last_end || listed >= wanted.end {
                 break;
             }
@@ -189,7 +193,8 @@ impl Lease {
         mut each: impl FnMut(usize, Version, (History, u32)),
     ) -> Result<(), ReadError> {
         let (index, mut found) = (&self.store.index, Vec::with_capacity(BLOCK));
-        let (as_of, mut searches) = (time.and_then(|time| Some((self.store.step()?, time))), Vec::new());
+        let (as_of, mut searches) =
+            (time.and_then(|time| Some((self.store.step()?, time))), Vec::new());
         for (first, block) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
             prefetch_all(block, |&slot, fetch| index.prefetch_node(slot, fetch));
             let histories = block.iter().map(|&slot| index.history(slot));

@@ -2,9 +2,9 @@
 
 use std::ops::{Deref, RangeInclusive};
 
-use crate::{Epoch, RowSteps, Schema};
 use crate::machine::Frame;
 use crate::retention::Retention;
+use crate::{Epoch, RowSteps, Schema};
 
 /// Where a version is on disk, as its number among the versions in all the row files. It is given out
 /// anew each time a replica is opened.

@@ -73,7 +73,11 @@ fn lead(pair: &mut Pair) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
                     {
                         let through = model.clock(replica.applied()) - random.skewed(60) as Time;
                         let table = TableId::ROWS;
- Some(if through % 2 == 0 { Work::Seal { table, through } } else { Work::SealSpan { table, through } })
+                        Some(if through % 2 == 0 {
+                            Work::Seal { table, through }
+                        } else {
+                            Work::SealSpan { table, through }
+                        })
                     }
                     0 => None,
                     1 => Some(Work::Nodes),

@@ -257,8 +257,10 @@ impl Model {
     /// Changes the rules for times in an epoch that has no writes.
     pub fn change_rules(&mut self, epoch: Epoch, window: Option<i64>, row_step: Option<i64>) {
         let windows = Vec::from_iter(window.map(|window| (TableId::LISTS, window)));
-        let (change, clock) = (RuleChange { windows, row_step, may_shorten: true }, self.clock(epoch));
-        let latest = self.nodes.values().flat_map(|node| &node.row_times).fold(clock, |a, &b| a.max(b));
+        let (change, clock) =
+            (RuleChange { windows, row_step, may_shorten: true }, self.clock(epoch));
+        let latest =
+            self.nodes.values().flat_map(|node| &node.row_times).fold(clock, |a, &b| a.max(b));
         self.schema = self.schema.with_rule_change(&change, epoch, [clock, latest]).unwrap();
     }
 
@@ -384,7 +386,12 @@ impl Model {
     }
 
     /// Reads each node's row as of some times, asks when those versions start, and lists its versions.
-    fn check_past_rows(&self, view: &View, nodes: &[Handle], steps: &RowSteps) -> Result<(), ReadError> {
+    fn check_past_rows(
+        &self,
+        view: &View,
+        nodes: &[Handle],
+        steps: &RowSteps,
+    ) -> Result<(), ReadError> {
         let (epoch, horizon, mut random) = (view.epoch(), view.horizon(), Random(view.epoch().0));
         let floor = |time: Time| steps.floor(time);
         let versions_of = |node: &Handle| {

@@ -109,7 +109,11 @@ impl Run {
             Step::Merge => replica.merge(&mut |_| ()).unwrap(),
             Step::Seal(ago, is_span) => {
                 let (table, through) = (TableId::ROWS, model.clock(applied).saturating_sub(ago));
-                let work = if is_span { Work::SealSpan { table, through } } else { Work::Seal { table, through } };
+                let work = if is_span {
+                    Work::SealSpan { table, through }
+                } else {
+                    Work::Seal { table, through }
+                };
                 replica.save_alone(Some(work), &mut |_| ()).unwrap();
                 replica.tidy(&mut |_| ()).unwrap();
             }

@@ -210,7 +210,7 @@ fn undo_commits(
                         | Command::Save { .. }
                         | Command::SetFeeds { .. }
                         | Command::ChangeFeatures { .. }
- | Command::ChangeRules { .. }
+                        | Command::ChangeRules { .. }
                         | Command::Retry { .. }
                         | Pin { .. }
                         | Unpin { .. }

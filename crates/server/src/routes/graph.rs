@@ -11,12 +11,12 @@ use shoal_protocol::limits::{
 };
 use shoal_protocol::proto::graph_server::Graph;
 use shoal_protocol::proto::{
-    AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, ChangeRulesReply, ChangeRulesRequest, DescribeReply,
-    DescribeRequest, DropFeaturesRequest, ListBookmarksReply, ListBookmarksRequest, MoveClockReply,
-    MoveClockRequest, NoteRefusalReply, NoteRefusalRequest, PinReply, PinRequest,
-    ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest, SetFeedsReply,
-    SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply, WithdrawRequest,
-    WriteReply, WriteRequest,
+    AddFeaturesRequest, BacklogReply, BacklogRequest, ChangeFeaturesReply, ChangeRulesReply,
+    ChangeRulesRequest, DescribeReply, DescribeRequest, DropFeaturesRequest, ListBookmarksReply,
+    ListBookmarksRequest, MoveClockReply, MoveClockRequest, NoteRefusalReply, NoteRefusalRequest,
+    PinReply, PinRequest, ReadBookmarkReply, ReadBookmarkRequest, ResolveReply, ResolveRequest,
+    SetFeedsReply, SetFeedsRequest, ShowFeaturesRequest, UnpinReply, UnpinRequest, WithdrawReply,
+    WithdrawRequest, WriteReply, WriteRequest,
 };
 use shoal_protocol::{Error, GRAPH_HEADER, GRAPH_NAME_HEADER, MARK_HEADER};
 use shoal_types::{Epoch, GraphId, Relation, Repeats, TableId};
@@ -231,10 +231,11 @@ impl Graph for Server {
         windows.sort_unstable();
         let change = shoal_types::RuleChange { windows, row_step, may_shorten };
         let command = Command::ChangeRules { change, nonce: nonce.unwrap_or_else(rand::random) };
-        let epoch = match catalog.propose(command, deadline).await.map_err(ProposeError::of_change)? {
-            Outcome::Rules(epoch) => epoch.0,
-            other => unreachable!("a change of rules was answered with {other:?}"),
-        };
+        let epoch =
+            match catalog.propose(command, deadline).await.map_err(ProposeError::of_change)? {
+                Outcome::Rules(epoch) => epoch.0,
+                other => unreachable!("a change of rules was answered with {other:?}"),
+            };
         let state = catalog.newest_state(deadline).await.ok();
         let schema = state.and_then(|it| it.schema().map(shoal_wire::encode)).unwrap_or_default();
         Ok(Response::new(ChangeRulesReply { epoch, schema: schema.into() }))

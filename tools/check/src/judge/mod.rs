@@ -166,8 +166,8 @@ impl Figures {
         self.writes_acknowledged += other.writes_acknowledged;
         self.writes_sent_again += other.writes_sent_again;
         self.groups_changed += other.groups_changed;
- self.rules_changed += other.rules_changed;
- self.disk_reads += other.disk_reads;
+        self.rules_changed += other.rules_changed;
+        self.disk_reads += other.disk_reads;
         raise(&mut self.longest_read_s, other.longest_read_s);
         raise(&mut self.longest_write_stall_s, other.longest_write_stall_s);
         raise(&mut self.greatest_lag_s, other.greatest_lag_s);

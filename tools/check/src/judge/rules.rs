@@ -12,11 +12,18 @@ pub fn check(case: &mut Case) {
                 let last = rules.iter().map(|it| it.epoch).rfind(|&epoch| epoch <= asked.epoch);
                 let is_kept = rules.iter().filter(|it| Some(it.epoch) == last).any(|it| {
                     it.row_step == asked.row_step
-                        && asked.windows.iter().all(|(name, window)| it.windows.get(name) == Some(window))
+                        && asked
+                            .windows
+                            .iter()
+                            .all(|(name, window)| it.windows.get(name) == Some(window))
                 });
                 case.verdict.figures.rules_changed += 1;
                 if !is_kept {
-                    case.report(Promise::Durable, call.ended, format!("the schema lacks {asked:?}"));
+                    case.report(
+                        Promise::Durable,
+                        call.ended,
+                        format!("the schema lacks {asked:?}"),
+                    );
                 }
             }
             Err(failure) if matches!(failure.kind, Kind::Unavailable(_) | Kind::WriteInDoubt) => {}

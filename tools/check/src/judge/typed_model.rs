@@ -42,7 +42,10 @@ pub fn build(case: &mut Case) -> anyhow::Result<Model> {
         );
     }
     let names = Vec::from_iter(typed::rules(import, lives).relations.iter().map(|it| it.key[1]));
-    case.record.rules.iter().for_each(|rules| history.change_rules(rules.for_oracle(names.clone())));
+    case.record
+        .rules
+        .iter()
+        .for_each(|rules| history.change_rules(rules.for_oracle(names.clone())));
     Ok(Model { oracle: Oracle::new(history), lives: lives.clone() })
 }
 

@@ -156,8 +156,8 @@ pub fn run(
             threads.spawn(move || groups::run(load, last + 1, &shared[0]));
         }
         if is_long {
- threads.spawn(move || rules::run(load, last + 2, &shared[1]));
- }
+            threads.spawn(move || rules::run(load, last + 2, &shared[1]));
+        }
         meanwhile();
         load.stopping.store(true, Ordering::Relaxed);
     });
@@ -165,8 +165,8 @@ pub fn run(
         shared.iter().for_each(|it| groups::settle(load, &it.client));
     }
     if is_long {
- rules::settle(load, &shared[1].client);
- }
+        rules::settle(load, &shared[1].client);
+    }
     // Every write was acknowledged to one of these clients, and a client never reads an older epoch
     // than it has seen. So one of these reads sees the final epoch, with every write.
     shared.iter().for_each(|client| Reader::new(load, 0, Some(client.clone()), pinned).sweep());

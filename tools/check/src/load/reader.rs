@@ -262,7 +262,7 @@ fn summary(epoch: Epoch, lag: Duration, stats: &Stats, parts: Parts) -> Answer {
         structure,
         whole,
         rows_from_cache: stats.rows_from_cache,
- disk_reads: stats.disk_reads,
+        disk_reads: stats.disk_reads,
         too_late_by: None,
     }
 }

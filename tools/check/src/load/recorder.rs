@@ -9,9 +9,9 @@ use std::time::{Duration, Instant};
 use parking_lot::{Mutex, RwLock, RwLockReadGuard, RwLockWriteGuard};
 use shoal_types::{Epoch, PartitionId};
 
-use crate::record::{RuleCall, Rules, 
-    self, Attempt, Call, Change, Import, Incident, Life, Phase, Read, Record, Restore, Service,
-    Write,
+use crate::record::{
+    self, Attempt, Call, Change, Import, Incident, Life, Phase, Read, Record, Restore, RuleCall,
+    Rules, Service, Write,
 };
 
 pub struct Recorder {
@@ -23,8 +23,8 @@ pub struct Recorder {
     writes: Mutex<Vec<Write>>,
     changes: Mutex<Vec<Change>>,
     lives: Mutex<Vec<Life>>,
- rule_calls: Mutex<Vec<RuleCall>>,
- rules: Mutex<Vec<Rules>>,
+    rule_calls: Mutex<Vec<RuleCall>>,
+    rules: Mutex<Vec<Rules>>,
     own_delay: Mutex<Duration>,
     overwritten: Mutex<Vec<Call>>,
     histories: Mutex<BTreeSet<String>>,
@@ -47,7 +47,9 @@ impl Recorder {
             reads: Mutex::default(),
             writes: Mutex::default(),
             changes: Mutex::default(),
-            lives: Mutex::default(), rule_calls: Mutex::default(), rules: Mutex::default(),
+            lives: Mutex::default(),
+            rule_calls: Mutex::default(),
+            rules: Mutex::default(),
             own_delay: Mutex::default(),
             overwritten: Mutex::default(),
             histories: Mutex::default(),
@@ -80,7 +82,9 @@ impl Recorder {
             overwritten: take(&mut self.overwritten.lock()),
             writes: take(&mut self.writes.lock()),
             changes: take(&mut self.changes.lock()),
-            lives: take(&mut self.lives.lock()), rule_calls: take(&mut self.rule_calls.lock()), rules: take(&mut self.rules.lock()),
+            lives: take(&mut self.lives.lock()),
+            rule_calls: take(&mut self.rule_calls.lock()),
+            rules: take(&mut self.rules.lock()),
             histories: take(&mut self.histories.lock()),
             restore: take(&mut self.restore.lock()),
         }

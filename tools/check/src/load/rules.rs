@@ -19,12 +19,16 @@ pub fn run(load: &Load, thread: usize, Numbered { number, client }: &Numbered) {
     let call = &Call { timeout: Some(WRITE_TIMEOUT), ..Call::default() };
     while load.is_running() {
         sleep(LONGEST_PAUSE.mul_f64(random.random()));
-        let timed = client.schema().relations.iter().filter(|it| it.reverse_of.is_none() && !it.is_untimed);
+        let timed =
+            client.schema().relations.iter().filter(|it| it.reverse_of.is_none() && !it.is_untimed);
         let relation = timed.choose(&mut random).expect("some relation has times");
         let window = random.random_range(WINDOW / 4..2 * WINDOW);
         let row_step = ROW_STEPS[random.random_range(..ROW_STEPS.len())];
-        let change =
-            RuleChange { windows: vec![(relation.table, window)], row_step: Some(row_step), may_shorten: true };
+        let change = RuleChange {
+            windows: vec![(relation.table, window)],
+            row_step: Some(row_step),
+            may_shorten: true,
+        };
         let _leave = load.recorder.leave_to_write();
         let (call, outcome) =
             load.recorder.time(*number, WRITE_TIMEOUT, || client.change_rules(&change, call));
@@ -42,9 +46,10 @@ pub fn settle(load: &Load, client: &Client) {
     };
     let before = |schema: &Schema| Some(schema.at(Epoch(schema.rules_changed()?.0 - 1)));
     let all = std::iter::successors(Some(schema), before).filter_map(|schema| {
-        let windows = schema.relations.iter().filter_map(|it| {
-            Some((it.name.clone(), schema.only(it.table)?.timed?.window?))
-        });
+        let windows = schema
+            .relations
+            .iter()
+            .filter_map(|it| Some((it.name.clone(), schema.only(it.table)?.timed?.window?)));
         let (epoch, row_step) = (schema.rules_changed()?, schema.timed?.row_step);
         Some(Rules { epoch, windows: windows.collect(), row_step })
     });

@@ -54,7 +54,7 @@ pub fn summary(batch: &TypedBatch, schema: &Schema, past: Option<&Past>) -> Answ
         structure: digests.structure,
         whole: digests.whole,
         rows_from_cache: batch.stats.rows_from_cache,
- disk_reads: batch.stats.disk_reads,
+        disk_reads: batch.stats.disk_reads,
         too_late_by: lateness.max().filter(|&by| by > 0),
     }
 }

@@ -36,8 +36,7 @@ impl Activity {
     }
 
     fn is_active(&self, history: &History, node: Option<u32>) -> bool {
-        let horizon =
-            history.eras.horizon(0, u64::MAX, history.clock());
+        let horizon = history.eras.horizon(0, u64::MAX, history.clock());
         node.is_some_and(|node| self.latest[node as usize] >= horizon)
     }
 

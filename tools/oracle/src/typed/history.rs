@@ -136,7 +136,8 @@ impl History {
     pub fn change_rules(&mut self, rules: NewRules) {
         let Extent { edges, versions, clock, .. } = self.at(rules.epoch).clone();
         let rows = self.rows.iter().zip(versions).flat_map(|(it, n)| &it.versions[..n as usize]);
-        let edges = self.edges.iter().zip(edges).flat_map(|(it, n)| it.known_at.iter().take(n as usize));
+        let edges =
+            self.edges.iter().zip(edges).flat_map(|(it, n)| it.known_at.iter().take(n as usize));
         let latest = rows.map(|it| it.time).chain(edges.copied()).max();
         self.eras.add(rules, clock, latest.unwrap_or(clock));
     }

@@ -302,7 +302,8 @@ impl Oracle {
     ) -> Cow<'a, [u32]> {
         let (relation, mut list) = (self.relation(direction), direction.lists.of(node));
         if relation.timed {
-            let (earliest, latest) = between.unwrap_or((self.horizon(extent, direction.relation), i64::MAX));
+            let (earliest, latest) =
+                between.unwrap_or((self.horizon(extent, direction.relation), i64::MAX));
             let known_at = |edge: &u32| self.edges(direction).known_at[*edge as usize];
             list = &list[..list.partition_point(|edge| known_at(edge) <= latest)];
             list = &list[list.partition_point(|edge| known_at(edge) < earliest)..];
@@ -406,7 +407,6 @@ impl Request<'_> {
         }
     }
 }
-
 
 impl Reached {
     fn place_of(&mut self, node: (usize, u32)) -> i64 {

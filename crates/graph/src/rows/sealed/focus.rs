@@ -47,9 +47,11 @@ impl Focus {
     /// The step and the key of each of its versions of a slot.
     pub fn versions_of(&self, sealed: &Sealed, slot: u32) -> impl Iterator<Item = (usize, u32)> {
         let mut is_done = false;
-        sealed.versions_after(slot, sealed.start_of(*self.0.start())).take_while(move |&(step, key)| {
-            !std::mem::replace(&mut is_done, sealed.steps[step].end_of(key) >= *self.0.end())
-        })
+        sealed.versions_after(slot, sealed.start_of(*self.0.start())).take_while(
+            move |&(step, key)| {
+                !std::mem::replace(&mut is_done, sealed.steps[step].end_of(key) >= *self.0.end())
+            },
+        )
     }
 
     /// Whether it has the version with this key in a step.
@@ -67,7 +69,8 @@ impl Focus {
             let next = sealed.versions_after(slot, *self.0.end()).next();
             next.is_some_and(|(step, key)| self.has(sealed, step, key))
         });
-        own.map(|step| u64::from(step.versions())).sum::<u64>() + later.count() as u64 * u64::from(stride)
+        own.map(|step| u64::from(step.versions())).sum::<u64>()
+            + later.count() as u64 * u64::from(stride)
     }
 }
 

@@ -64,7 +64,11 @@ impl Span {
     pub fn versions(&self, rank: u32) -> Range<Location> {
         let first = self.firsts.select(rank);
         let later = self.firsts.words()[first as usize / 64] >> (first % 64) >> 1;
-        first..if later == 0 { self.firsts.select(rank + 1) } else { first + 1 + later.trailing_zeros() }
+        first..if later == 0 {
+            self.firsts.select(rank + 1)
+        } else {
+            first + 1 + later.trailing_zeros()
+        }
     }
 
     /// The rank of the node that has a version.
@@ -92,7 +96,8 @@ impl Span {
         let Range { mut start, mut end } = versions;
         while start < end {
             let middle = start.midpoint(end);
-            (start, end) = if self.end(middle) <= time { (middle + 1, end) } else { (start, middle) };
+            (start, end) =
+                if self.end(middle) <= time { (middle + 1, end) } else { (start, middle) };
         }
         start..versions.end
     }

@@ -120,7 +120,9 @@ impl SealedStep {
         let named: Vec<_> = named.collect::<Option<_>>().ok_or_else(wrong)?;
         let (bitmap, rest) = named.split_first().ok_or_else(wrong)?;
         let (index, rows) = match rest.split_first_chunk() {
-            Some((index @ [first, _], rows)) if first.is(Kind::SealedFirsts) => (Some(*index), rows),
+            Some((index @ [first, _], rows)) if first.is(Kind::SealedFirsts) => {
+                (Some(*index), rows)
+            }
             _ => (None, rest),
         };
         let slots = Bitmap::read(&folder.dir, bitmap, manifest.slots().into())?;
@@ -203,7 +205,8 @@ impl SealedStep {
     }
 
     pub fn is_intact(&self) -> bool {
-        self.is_empty() || (self.slots.is_intact() && self.span.as_ref().is_none_or(Span::is_intact))
+        self.is_empty()
+            || (self.slots.is_intact() && self.span.as_ref().is_none_or(Span::is_intact))
     }
 }
 

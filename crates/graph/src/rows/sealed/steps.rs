@@ -84,7 +84,17 @@ impl Default for Sealed {
     fn default() -> Self {
         let (steps, ends, newest, tables, planes) = Default::default();
         let (through, complete_from) = (Time::MIN, Time::MIN);
-        Self { through, complete_from, length: 1, has_spans: false, steps, ends, newest, tables, planes }
+        Self {
+            through,
+            complete_from,
+            length: 1,
+            has_spans: false,
+            steps,
+            ends,
+            newest,
+            tables,
+            planes,
+        }
     }
 }
 
@@ -225,11 +235,15 @@ impl Sealed {
                 let step = self.steps.get(steps[at] as usize)?;
                 Some((at, &step.slots, step.span.as_ref()?, 0..0))
             }));
-            prefetch_all(&sought, |(at, bitmap, ..), fetch| bitmap.prefetch_rank(slots[*at], fetch));
+            prefetch_all(&sought, |(at, bitmap, ..), fetch| {
+                bitmap.prefetch_rank(slots[*at], fetch)
+            });
             for (at, bitmap, span, versions) in &mut sought {
                 *versions = span.versions(bitmap.rank(slots[*at]));
             }
-            prefetch_all(&sought, |(.., span, versions), fetch| fetch.add(span.home(versions.start)));
+            prefetch_all(&sought, |(.., span, versions), fetch| {
+                fetch.add(span.home(versions.start))
+            });
             let mut further = Subset::<N>::default();
             for (at, _, span, versions) in sought {
                 match span.after(versions, times[at]).next() {
@@ -283,7 +297,8 @@ impl Sealed {
     /// The step and the key of each version of a slot that ends after a time, oldest first.
     pub fn versions_after(&self, slot: u32, time: Time) -> impl Iterator<Item = (usize, u32)> {
         let steps = self.steps_of(slot, self.after(time)).filter(|&it| !self.steps[it].is_empty());
-        steps.flat_map(move |step| self.steps[step].keys_after(slot, time).map(move |it| (step, it)))
+        steps
+            .flat_map(move |step| self.steps[step].keys_after(slot, time).map(move |it| (step, it)))
     }
 
     /// The end of the version before one of a slot's, or of that version's step if it has been deleted.

@@ -71,7 +71,10 @@ impl Replicas {
         let number = next_save(state, slot, &replica, None)?.number;
         let saving = *slot.saving.lock();
         // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
-        let mut due = [replica.due_merge(self.headroom.is_memory_short()), replica.due_rewrite(state.layout.uses(12))];
+        let mut due = [
+            replica.due_merge(self.headroom.is_memory_short()),
+            replica.due_rewrite(state.layout.uses(12)),
+        ];
         due.rotate_left(number as usize % 2);
         let is_resting = saving.rests_until.is_some_and(|until| until > Instant::now());
         let work = due.into_iter().flatten().next().filter(|_| !is_resting);
@@ -108,7 +111,9 @@ impl Replicas {
     /// replica that has no room to reach its next order, or whose catalog has no majority.
     pub(in crate::replicas) async fn save_alone(&self, slot: &Slot) {
         let has_spans = self.ports.state().layout.uses(12);
-        let work = move |replica: &Replica| replica.due_rewrite(has_spans).or_else(|| replica.due_merge(true));
+        let work = move |replica: &Replica| {
+            replica.due_rewrite(has_spans).or_else(|| replica.due_merge(true))
+        };
         if let Some(replica) = slot.compactable().filter(|it| it.next_step().is_none())
             && (replica.unsaved_bytes() >= LEAST_ALONE_BYTES
                 || replica.wants_checkpoint()
