@@ -53,7 +53,7 @@ mod view;
 
 pub use ahead::NewEntries;
 pub use disk::descriptor::Permit;
-pub use disk::scattered::take_disk_reads;
+pub use disk::scattered::{observe_disk_waits, take_disk_reads};
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
 pub use edge_data::EdgeData;
 pub use error::{

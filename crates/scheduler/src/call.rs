@@ -44,6 +44,8 @@ pub struct Call {
     /// still finish first.
     pub late: bool,
     pub received_bytes: usize,
+    /// Whether it is expected to wait for the server's disk.
+    pub is_at_disk: bool,
     /// When the call was sent, when it last received anything, and its longest wait so far. All three
     /// are measured on the idle clock.
     began: Duration,
@@ -60,6 +62,7 @@ impl Call {
             window_bytes: 0,
             late: false,
             received_bytes: 0,
+            is_at_disk: false,
             began: idle,
             last_heard: idle,
             longest_silence: Duration::ZERO,
@@ -101,6 +104,19 @@ impl Call {
         };
         let mut expected = self.asks.iter().filter(|ask| ask.expects_chunks()).peekable();
         expected.peek().is_some() && expected.all(overtaken)
+    }
+
+    /// Whether it is late at a disk, and other calls are delivering all its pieces. If it went on, each read would
+    /// be made on two disks.
+    pub fn is_relieved(&self, calls: &[Self]) -> bool {
+        let is_delivered = |ask: &Ask| {
+            let sending = calls.iter().filter(|call| !call.late).flat_map(|call| &call.asks);
+            sending
+                .filter(|it| it.partition == ask.partition)
+                .any(|it| it.expects_chunks() && it.next > it.nodes.start)
+        };
+        let mut expected = self.asks.iter().filter(|ask| ask.expects_chunks()).peekable();
+        self.late && self.is_at_disk && expected.peek().is_some() && expected.all(is_delivered)
     }
 
     /// How many of the call's nodes still await an answer, not counting pieces that the server refused.

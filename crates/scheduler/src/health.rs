@@ -91,6 +91,8 @@ pub struct Health {
     usual_silence: f32,
     /// A geometric moving average of the time that each byte of a large answer takes.
     usual_byte_s: Option<f32>,
+    /// How many calls for old data in a row have needed no read of a disk.
+    calls_from_memory: u32,
     pub(crate) hosts: Hosts,
     pub(crate) window: Window,
     /// Decides which of many replicas this client keeps to. It is the seed of its first read.
@@ -126,7 +128,15 @@ impl Record {
 impl Default for Health {
     fn default() -> Self {
         let (servers, hosts, window) = Default::default();
-        Self { servers, usual_silence: 0.05, usual_byte_s: None, hosts, window, taste: None }
+        Self {
+            servers,
+            usual_silence: 0.05,
+            usual_byte_s: None,
+            calls_from_memory: 0,
+            hosts,
+            window,
+            taste: None,
+        }
     }
 }
 
@@ -249,6 +259,18 @@ impl Health {
 
     pub(crate) fn has_old_rows_on_disk(&self, server: ServerId) -> bool {
         self.servers.get(&server).is_some_and(|record| record.has_old_rows_on_disk)
+    }
+
+    /// Records how many reads of its disk a server made for a call for old data.
+    pub(crate) fn note_disk_reads(&mut self, reads: u64) {
+        self.calls_from_memory =
+            if reads == 0 { self.calls_from_memory.saturating_add(1) } else { 0 };
+    }
+
+    /// Whether this client's next call for old data will probably wait for a server's disk.
+    pub(crate) fn expects_disk(&self, server: ServerId) -> bool {
+        const CALLS_THAT_SHOW: u32 = 256;
+        self.has_old_rows_on_disk(server) && self.calls_from_memory < CALLS_THAT_SHOW
     }
 
     /// Records what a server's report says about its memory.

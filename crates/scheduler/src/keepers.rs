@@ -1,4 +1,4 @@
-//! Says which replica is asked for a partition's old rows, when those do not all fit in memory.
+//! Says which replica is asked for a partition's old rows and lists, when those do not all fit in memory.
 //!
 //! If reads were spread over a partition's replicas, each would keep the same rows in memory. So all clients ask
 //! one replica, the partition's *keeper*, and a server gives its memory to the replicas that are being read. The

@@ -126,7 +126,15 @@ fn cases_of(run: &Run, index: usize, share: Share, graph: &Graph) -> Result<Vec<
         // its seeds cannot be generated again, and the batch is skipped.
         let pieces = run.pieces(rank, attempt).unwrap_or(&whole).iter();
         let pieces = pieces.map(|piece| Some((seeds.get(&piece.of)?.clone(), piece.seeds.clone())));
-        Some(Case { run: index, rank, number, pieces: pieces.collect::<Option<_>>()?, held })
+        Some(Case {
+            run: index,
+            fanouts: run.plan().fanouts(),
+            timed: run.plan().timed,
+            rank,
+            number,
+            pieces: pieces.collect::<Option<_>>()?,
+            held,
+        })
     });
     let mut cases: Vec<_> = cases.collect();
     cases.sort_by_key(|case| (case.held.epoch, case.rank, case.number));

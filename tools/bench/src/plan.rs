@@ -16,7 +16,7 @@ use crate::timed::Timed;
 /// Seeds in a batch.
 pub(crate) const BATCH_SIZE: u32 = 1024;
 /// The fanout of each hop, starting at the seeds.
-pub(crate) const FANOUTS: [i32; 3] = [15, 10, 5];
+const FANOUTS: [i32; 3] = [15, 10, 5];
 /// Batches that a trainer has in flight.
 pub(crate) const IN_FLIGHT: u64 = 2;
 
@@ -164,6 +164,8 @@ pub struct Plan {
     pub timed: Option<Timed>,
     /// Whether the graph is the typed variant.
     pub typed: bool,
+    /// How many hops a batch has.
+    pub hops: u8,
     /// Trainer processes.
     pub trainers: u32,
     /// If set, trainers take their batches from a `shoal.Loader` that runs in this Python interpreter.
@@ -221,6 +223,10 @@ impl Plan {
     pub(crate) fn at_accounts(&self, client: &Client) -> Result<Client, Error> {
         let name = if self.typed { Typed::TYPES[0] } else { "" };
         client.table(client.schema().type_named(name).map_err(Error::InvalidArgument)?.table)
+    }
+
+    pub(crate) fn fanouts(&self) -> &'static [i32] {
+        &FANOUTS[..FANOUTS.len().min(self.hops.into())]
     }
 
     pub(crate) fn writers(&self) -> u32 {

@@ -11,7 +11,7 @@ use shoal_types::Dtype;
 use shoal_workload::{Graph, Seeds, Stream, Typed};
 
 use crate::logs::{Ack, Held};
-use crate::plan::{FANOUTS, Plan};
+use crate::plan::Plan;
 use crate::timed::{Columns, Timed};
 
 /// How many writes are regenerated in parallel before they are applied in order.
@@ -29,6 +29,9 @@ pub(crate) struct Written {
 /// A batch that a trainer logged.
 pub(crate) struct Case {
     pub run: usize,
+    /// What its run asked for.
+    pub fanouts: &'static [i32],
+    pub timed: Option<Timed>,
     pub rank: u32,
     pub number: u64,
     /// Where its seeds come from. Each piece is one trainer's generator of seeds, and a range of the
@@ -73,8 +76,8 @@ fn recompute_plain(
         Ok(history.apply(written.ack.epoch, &Write { src, dst, ids, x })?)
     })?;
     let oracle = Oracle::new(history);
-    Ok(compare(graph, cases, bar, |seeds, held| {
-        let right = oracle.sample(held.epoch, seeds, &FANOUTS, held.seed)?;
+    Ok(compare(graph, cases, bar, |seeds, Case { held, fanouts, .. }| {
+        let right = oracle.sample(held.epoch, seeds, fanouts, held.seed)?;
         Ok((right.digest(), right.n_id.len(), right.edge_index.len() / 2))
     }))
 }
@@ -93,9 +96,9 @@ fn recompute_typed(
             .map(drop)?)
     })?;
     let oracle = typed::Oracle::new(history);
-    Ok(compare(graph, cases, bar, |seeds, held| {
+    Ok(compare(graph, cases, bar, |seeds, Case { held, fanouts, .. }| {
         let right =
-            oracle.sample(held.epoch, &typed::Request::generated(seeds, &FANOUTS, held.seed))?;
+            oracle.sample(held.epoch, &typed::Request::generated(seeds, fanouts, held.seed))?;
         Ok((Digest(right.digests.whole), right.n_id.iter().map(Vec::len).sum(), right.edges))
     }))
 }
@@ -143,11 +146,11 @@ fn recompute_timed(
             continue;
         }
         let oracle = timed::Oracle::new(history);
-        wrong.extend(compare(graph, due, bar, |seeds, held| {
-            let times = timed.input_times(held.seed, seeds.len(), held.clock);
+        wrong.extend(compare(graph, due, bar, |seeds, Case { held, fanouts, timed, .. }| {
+            let times = timed.and_then(|it| it.input_times(held.seed, seeds.len(), held.clock));
             let request = timed::Request {
                 seeds,
-                fanouts: &FANOUTS,
+                fanouts: fanouts,
                 seed: held.seed,
                 input_time: times.as_ref().map_or(&[], |times| &times.0),
                 time_window: times.as_ref().map(|times| times.1),
@@ -187,31 +190,32 @@ fn compare(
     graph: &Graph,
     cases: &[Case],
     bar: &ProgressBar,
-    right: impl Fn(&[i64], &Held) -> Result<(Digest, usize, usize)> + Sync,
+    right: impl Fn(&[i64], &Case) -> Result<(Digest, usize, usize)> + Sync,
 ) -> Wrong {
-    let wrong = cases.par_iter().filter_map(|Case { run, rank, number, pieces, held }| {
-        let ids = pieces.iter().flat_map(|(seeds, places)| {
-            seeds
-                .ids(graph, *number)
-                .into_iter()
-                .take(places.end as usize)
-                .skip(places.start as usize)
+    let wrong =
+        cases.par_iter().filter_map(|case @ Case { run, rank, number, pieces, held, .. }| {
+            let ids = pieces.iter().flat_map(|(seeds, places)| {
+                seeds
+                    .ids(graph, *number)
+                    .into_iter()
+                    .take(places.end as usize)
+                    .skip(places.start as usize)
+            });
+            let ids: Vec<i64> = ids.collect();
+            let right = right(&ids, case);
+            bar.inc(1);
+            let difference = match right {
+                Ok((digest, ..)) if digest.0 == held.digest => return None,
+                Ok((_, nodes, edges)) => format!(
+                    "it has {} nodes and {} edges, and should have {nodes} and {edges}",
+                    held.nodes, held.edges
+                ),
+                Err(refused) => refused.to_string(),
+            };
+            Some((
+                *run,
+                format!("batch {number} of trainer {rank}, at epoch {}: {difference}", held.epoch),
+            ))
         });
-        let ids: Vec<i64> = ids.collect();
-        let right = right(&ids, held);
-        bar.inc(1);
-        let difference = match right {
-            Ok((digest, ..)) if digest.0 == held.digest => return None,
-            Ok((_, nodes, edges)) => format!(
-                "it has {} nodes and {} edges, and should have {nodes} and {edges}",
-                held.nodes, held.edges
-            ),
-            Err(refused) => refused.to_string(),
-        };
-        Some((
-            *run,
-            format!("batch {number} of trainer {rank}, at epoch {}: {difference}", held.epoch),
-        ))
-    });
     wrong.collect()
 }

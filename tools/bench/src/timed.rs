@@ -19,6 +19,12 @@ pub enum Timed {
         window_days: u32,
         /// The seeds' times lie in one day, and move on to the next after this many milliseconds.
         slice_ms: Option<u64>,
+        /// Batches are of the newest graph, and not as of a time.
+        #[serde(default)]
+        is_newest: bool,
+        /// The graph keeps about this many of its latest edges, and drops idle nodes.
+        #[serde(default)]
+        window_edges: Option<u64>,
     },
     /// The graph keeps about this many of its latest edges, and batches are the usual ones.
     WindowEdges(u64),
@@ -39,6 +45,8 @@ impl Timed {
     const DAYS: i64 = 15;
     /// In a long history they are spread over this many.
     const HISTORY_DAYS: i64 = 150;
+    /// If that history has a window, they lie in the one day that is this long before the clock.
+    const LABEL_DAYS: i64 = 120;
 
     pub(crate) fn timeline(self) -> Timeline {
         match self {
@@ -50,13 +58,14 @@ impl Timed {
 
     pub(crate) fn window_edges(self) -> Option<u64> {
         match self {
-            Self::AsOf | Self::History { .. } => None,
+            Self::AsOf => None,
+            Self::History { window_edges, .. } => window_edges,
             Self::WindowEdges(edges) | Self::WindowDroppingIdle(edges) => Some(edges),
         }
     }
 
     pub(crate) fn drops_idle(self) -> bool {
-        matches!(self, Self::WindowDroppingIdle(_))
+        matches!(self, Self::WindowDroppingIdle(_) | Self::History { window_edges: Some(_), .. })
     }
 
     pub(crate) fn rules(self, graph: &Graph) -> Rules {
@@ -105,7 +114,7 @@ impl Timed {
         edges_per_second: f64,
         elapsed: Duration,
     ) -> i64 {
-        if let Self::History { slice_ms: Some(slice_ms), .. } = self {
+        if let Self::History { slice_ms: Some(slice_ms), window_edges: None, .. } = self {
             let (timeline, slice) =
                 (self.timeline(), (elapsed.as_millis() as u64 / slice_ms) as i64);
             return timeline.span()
@@ -113,7 +122,14 @@ impl Timed {
                 - 1;
         }
         let written = (edges_per_second * elapsed.as_secs_f64()) as u64;
-        self.timeline().edge_time(graph, graph.spec().edges + written)
+        let (clock, day) =
+            (self.timeline().edge_time(graph, graph.spec().edges + written), self.timeline().day);
+        match self {
+            Self::History { window_edges: Some(_), .. } => {
+                (clock / day - Self::LABEL_DAYS) * day - 1
+            }
+            _ => clock,
+        }
     }
 
     /// The times of a batch's seeds, and its window, if batches are asked for as of a time.
@@ -125,10 +141,11 @@ impl Timed {
     ) -> Option<(Vec<i64>, i64)> {
         let (days, window_days) = match self {
             Self::AsOf => (Self::DAYS, Self::DAYS),
-            Self::History { window_days, slice_ms: None } => {
+            Self::History { is_newest: true, .. } => return None,
+            Self::History { window_days, slice_ms: None, window_edges: None, .. } => {
                 (Self::HISTORY_DAYS, window_days.into())
             }
-            Self::History { window_days, slice_ms: Some(_) } => (1, window_days.into()),
+            Self::History { window_days, .. } => (1, window_days.into()),
             Self::WindowEdges(_) | Self::WindowDroppingIdle(_) => return None,
         };
         let day = self.timeline().day;

@@ -216,14 +216,7 @@ fn import(
     let dim = if seed.is_multiple_of(10) { WIDE_DIM } else { 8 };
     let (nodes, edges, dim) = if long && !typed { LONG } else { (3000, 20_000, dim) };
     let mut import = Import {
-        graph: Spec {
-            shape: Shape::Payments,
-nodes,
-edges,
-            dim,
-            seed,
-            rows: Default::default(),
-        },
+        graph: Spec { shape: Shape::Payments, nodes, edges, dim, seed, rows: Default::default() },
         directed: seed % 4 == 3,
         merge: seed % 7 >= 5 && !timed,
         time: timed.then(|| TimeRules::of(seed, long)),

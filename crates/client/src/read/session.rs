@@ -249,7 +249,9 @@ impl<'a> Session<'a> {
     /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
     pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
         self.read.begin(task.step(&self.schema), Instant::now());
-        if task.times.is_some() && matches!(task.work, Work::Rows | Work::RowsInPlace) {
+        if task.times.is_some()
+            && matches!(task.work, Work::Rows | Work::RowsInPlace | Work::Draw { .. })
+        {
             self.read.round().prefer_keepers();
         }
         if can_page {

@@ -170,6 +170,11 @@ pub struct FileEntry {
 shoal_wire::message! { FileEntry { 1: name, 2: bytes, 3: checksum, 4: salt } }
 
 impl FileEntry {
+    /// Whether it holds history, which is never rewritten and is checked piece by piece as it is read.
+    pub fn is_sealed(&self) -> bool {
+        self.is(Kind::Sealed)
+    }
+
     /// Reads the file in `dir` to see that it is whole.
     pub fn verify(&self, dir: &Path) -> Result<(), StoreError> {
         self.read(dir, &mut |_| Ok(()))

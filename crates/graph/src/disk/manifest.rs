@@ -107,9 +107,14 @@ impl Manifest {
     /// Verifies and fsyncs the files in `dir` and writes any companions that they lack, then makes it a replica,
     /// atomically. Making the name of `dir` itself durable is left to the caller.
     pub fn install(&self, dir: &Path) -> Result<(), StoreError> {
+        self.install_trusting(dir, &[])
+    }
+
+    /// As [`Manifest::install`], but does not read the `trusted` files, which must be sound and durable.
+    pub fn install_trusting(&self, dir: &Path, trusted: &[FileEntry]) -> Result<(), StoreError> {
         // The draft comes first, so that parity cannot take the last room on the disk from it.
         self.draft(dir)?;
-        for entry in &self.files {
+        for entry in self.files.iter().filter(|entry| !trusted.contains(entry)) {
             if !entry.renew_companions(dir, &mut |_| true)? {
                 entry.verify(dir)?;
             }

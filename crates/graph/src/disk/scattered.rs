@@ -3,7 +3,7 @@
 //! The caller names all the pieces that it can foresee. They are sorted, neighbors share a read, and all are
 //! requested before the first is waited for. Nothing is checked here, since each kind of file has its own checksums.
 
-use std::cell::Cell;
+use std::cell::{Cell, OnceCell};
 use std::fs::File;
 use std::os::unix::fs::FileExt;
 use std::path::PathBuf;
@@ -24,7 +24,33 @@ pub(crate) const MAX_RUN_BYTES: u64 = 256 << 10;
 /// one read costs about as much as this many bytes.
 pub(crate) const SLOW_GAP_BYTES: u64 = 32 << 10;
 
-thread_local!(static READS: Cell<u64> = const { Cell::new(0) });
+/// It is told `true` before a thread reads the disk, and `false` afterwards.
+type Observer = Box<dyn Fn(bool)>;
+
+thread_local! {
+    static READS: Cell<u64> = const { Cell::new(0) };
+    static OBSERVER: OnceCell<Observer> = const { OnceCell::new() };
+}
+
+/// Has the calling thread say whenever it begins and ends a wait for the disk, so that another can take its place.
+pub fn observe_disk_waits(observer: Observer) {
+    OBSERVER.with(|own| drop(own.set(observer)));
+}
+
+struct Wait;
+
+impl Wait {
+    fn begin() -> Self {
+        OBSERVER.with(|own| own.get().map(|observer| observer(true)));
+        Self
+    }
+}
+
+impl Drop for Wait {
+    fn drop(&mut self) {
+        OBSERVER.with(|own| own.get().map(|observer| observer(false)));
+    }
+}
 
 /// How many reads the calling thread has asked of the disk since it last called this. That leaves out those that
 /// the page cache answered.
@@ -111,6 +137,7 @@ pub(crate) fn read(mut pieces: Vec<Piece>, is_direct: bool, needed: usize) -> Re
     if pieces.is_empty() {
         return Ok(());
     }
+    let _wait = Wait::begin();
     let direct = if is_direct { read_directly(&mut pieces, needed) } else { 0 };
     pieces.retain_mut(|(file, offset, bytes)| !file.read_or_request(bytes, *offset));
     READS.set(READS.get() + (direct + pieces.len()) as u64);

@@ -10,20 +10,24 @@
 //! whoever has the largest waves gets most of it. A caller that needs only a few reads at a time, but
 //! needs them hundreds of times, would wait behind the others' waves every time. So the size of a wave is
 //! [limited](Depth) to what keeps the disk's queue short. Within that, a caller with more rows to read has
-//! larger waves, since it has no more time than the others.
+//! larger waves, since it has no more time than the others. Only a few waves are under way at a time, which is enough
+//! to keep the disk busy, and further callers wait their turn. So hundreds of callers do not make the waves small.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
+use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
 use memmap2::{MmapMut, MmapRaw};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 use rustix::fs::{AtFlags, StatxFlags, statx};
 
 /// The most reads that one caller has under way, and the most memory that they take.
@@ -156,9 +160,45 @@ struct Queue {
     buffer: MmapRaw,
 }
 
-/// The queues that nobody is using. There are only as many as were ever needed at one time, however
-/// many threads have made reads.
-static IDLE_QUEUES: Mutex<Vec<Queue>> = Mutex::new(Vec::new());
+/// There are only as many queues as were ever needed at one time, and at most one for each core or else this many.
+const LEAST_QUEUES: usize = 8;
+
+struct Queues {
+    /// Each is an idle queue, or the right to make one.
+    idle: Vec<Option<Queue>>,
+    waiting: VecDeque<SyncSender<Option<Queue>>>,
+}
+
+static QUEUES: LazyLock<Mutex<Queues>> = LazyLock::new(|| {
+    let count = std::thread::available_parallelism().map_or(0, usize::from).max(LEAST_QUEUES);
+    Mutex::new(Queues { idle: (0..count).map(|_| None).collect(), waiting: VecDeque::new() })
+});
+
+/// The use of a queue for one wave.
+struct Turn(Option<Queue>);
+
+impl Turn {
+    fn take() -> Self {
+        let mut queues = QUEUES.lock();
+        let queue = queues.idle.pop().unwrap_or_else(|| {
+            let (sender, receiver) = sync_channel(1);
+            queues.waiting.push_back(sender);
+            MutexGuard::unlocked(&mut queues, || receiver.recv().expect("each turn is passed on"))
+        });
+        drop(queues);
+        Self(queue.or_else(Queue::new))
+    }
+}
+
+impl Drop for Turn {
+    fn drop(&mut self) {
+        let mut queues = QUEUES.lock();
+        match queues.waiting.pop_front() {
+            Some(next) => drop(next.send(self.0.take())),
+            None => queues.idle.push(self.0.take()),
+        }
+    }
+}
 
 /// Reads a range of bytes from each file. It calls `each` with the number and the bytes of every read
 /// that succeeds, in no particular order. The caller needs so many `rows` from the disk, in this call
@@ -166,13 +206,15 @@ static IDLE_QUEUES: Mutex<Vec<Queue>> = Mutex::new(Vec::new());
 pub(crate) fn read_many(
     reads: &[(&DirectFile, Range<u64>)],
     rows: usize,
-    each: impl FnMut(usize, &[u8]),
+    mut each: impl FnMut(usize, &[u8]),
 ) {
-    let idle = IDLE_QUEUES.lock().pop();
-    if let Some(mut queue) = idle.or_else(Queue::new)
-        && queue.read(reads, rows, each).is_ok()
-    {
-        IDLE_QUEUES.lock().push(queue);
+    let mut first = 0;
+    while first < reads.len() {
+        let (mut turn, each) = (Turn::take(), &mut |read, bytes: &[u8]| each(first + read, bytes));
+        match turn.0.as_mut().map(|queue| queue.read_wave(&reads[first..], rows, each)) {
+            Some(Ok(count)) => first += count,
+            _ => return turn.0 = None,
+        }
     }
 }
 
@@ -185,24 +227,25 @@ impl Queue {
         (result == 0).then(|| Self { context, buffer })
     }
 
+    /// Makes a wave of the first `reads`, and returns how many that is.
+    ///
     /// After an error, reads may still be under way, so the queue must be dropped.
-    fn read(
+    fn read_wave(
         &mut self,
         reads: &[(&DirectFile, Range<u64>)],
         rows: usize,
-        mut each: impl FnMut(usize, &[u8]),
-    ) -> io::Result<()> {
-        let (mut requests, mut used) = (Vec::new(), 0usize);
+        each: &mut impl FnMut(usize, &[u8]),
+    ) -> io::Result<usize> {
+        let (mut requests, mut used, most) = (Vec::new(), 0usize, DISK.wave(rows));
         for (read, (file, range)) in reads.iter().enumerate() {
             let offset = range.start - range.start % file.sector_bytes as u64;
             let bytes = ((range.end - offset) as usize).next_multiple_of(file.sector_bytes);
             if bytes > BUFFER_BYTES {
                 continue;
             }
-            let mut place = used.next_multiple_of(file.sector_bytes);
-            if requests.len() >= DISK.wave(rows) || place + bytes > BUFFER_BYTES {
-                self.complete(&mut requests, reads, &mut each)?;
-                place = 0;
+            let place = used.next_multiple_of(file.sector_bytes);
+            if requests.len() >= most || place + bytes > BUFFER_BYTES {
+                return self.complete(&mut requests, reads, each).map(|()| read);
             }
             requests.push(Request {
                 data: (read * DEPTH + requests.len()) as u64,
@@ -214,13 +257,13 @@ impl Queue {
             });
             used = place + bytes;
         }
-        self.complete(&mut requests, reads, &mut each)
+        self.complete(&mut requests, reads, each).map(|()| reads.len())
     }
 
     /// Submits a wave of requests, each of which has a part of the buffer to itself, and waits for them all.
     fn complete(
         &mut self,
-        requests: &mut Vec<Request>,
+        requests: &mut [Request],
         reads: &[(&DirectFile, Range<u64>)],
         each: &mut impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
@@ -236,7 +279,7 @@ impl Queue {
 
     fn submit_and_wait(
         &mut self,
-        requests: &mut Vec<Request>,
+        requests: &mut [Request],
         reads: &[(&DirectFile, Range<u64>)],
         each: &mut impl FnMut(usize, &[u8]),
     ) -> io::Result<()> {
@@ -283,7 +326,6 @@ impl Queue {
                 }
             }
         }
-        requests.clear();
         Ok(())
     }
 }

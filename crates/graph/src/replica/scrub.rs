@@ -52,9 +52,11 @@ impl Checkpoint {
         pace: &mut dyn FnMut(u64),
         job: impl Fn(&FileEntry, &Path, &mut dyn FnMut(u64) -> bool) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        let Some((dir, files)) = current().map(|it| (it.dir, it.manifest.files.clone())) else {
-            return Ok(());
-        };
+        let Some(Self { dir, manifest }) = current() else { return Ok(()) };
+        // A pass may take a day. It begins anywhere, so that restarts do not keep it from the same files.
+        let (mut files, start) = (manifest.files.clone(), crate::mix(manifest.serial) as usize);
+        files.rotate_left(start.checked_rem(manifest.files.len()).unwrap_or(0));
+        drop(manifest);
         files.iter().try_for_each(|file| {
             let is_in_use = || current().is_some_and(|it| it.manifest.files.contains(file));
             let goes_on = &mut |bytes| {

@@ -19,9 +19,10 @@ use crate::retention::Retention;
 use crate::{Epoch, Manifest, StoreError, Time};
 
 /// One piece of work seals at most this many steps. Beyond the first, they may take up to the replica's size
-/// divided by `SHARE`, which is within the disk's reserve.
+/// divided by `SHARE` or `MOST_BYTES`, which is within the disk's reserve.
 const MOST_STEPS: usize = 32;
 const SHARE: u64 = 16;
+const MOST_BYTES: u64 = 32 << 30;
 /// A file may take that share too, within these bounds. It is never rewritten, but may have to be mended.
 const FILE_BYTES: std::ops::Range<u64> = 16 << 20..4 << 30;
 
@@ -54,7 +55,7 @@ impl RowStore {
         let (due, mut bytes) = (ledger.backlog.due(clock, ledger.nodes, version_bytes, sealed), 0);
         let fitting = due.iter().take(MOST_STEPS).take_while(|(_, versions)| {
             bytes += versions * version_bytes;
-            bytes <= manifest.bytes() / SHARE
+            bytes <= (manifest.bytes() / SHARE).min(MOST_BYTES)
         });
         fitting.last().or(due.first()).map(|step| step.0)
     }

@@ -30,8 +30,12 @@ fn row(slot: u32, day: Time) -> Vec<u8> {
 impl Days {
     /// The clock is just after the day `today`, and the rows of one more day are ahead of it.
     fn new(today: Time, window_days: Option<Time>) -> Self {
+        Self::with_step(today, window_days, DAY)
+    }
+
+    fn with_step(today: Time, window_days: Option<Time>, row_step: i64) -> Self {
         let (window, first_clock) = (window_days.map(|days| days * DAY), today * DAY + 1);
-        let timed = Timed { window, row_step: DAY, first_clock, ..Timed::default() };
+        let timed = Timed { window, row_step, first_clock, ..Timed::default() };
         let schema = Schema { timed: Some(timed), ..schema(ROW_BYTES as u32 / 2, Repeats::Keep) };
         let dir = tempfile::tempdir().unwrap();
         let mut writer = SegmentWriter::create(dir.path(), &schema, PARTITION).unwrap();
@@ -191,4 +195,45 @@ fn a_flipped_bit_in_any_sealed_file_is_damage_and_never_an_answer() {
         }
         std::fs::write(&path, sound).unwrap();
     }
+}
+
+#[test]
+fn short_steps_are_sealed_in_spans_which_are_loaded_ahead_and_leave_the_window() {
+    let days = Days::with_step(30, Some(40), 1);
+    let replica = &days.replica;
+    let settle = |clock| {
+        let epoch = replica.applied().next();
+        replica.apply_at(epoch, clock, []).unwrap();
+        replica.retain(epoch, &[]);
+        replica.compact(&mut |_| ()).unwrap();
+        while let work @ Some(_) = replica.due_rewrite(true) {
+            replica.save_alone(work, &mut |_| ()).unwrap();
+            replica.tidy(&mut |_| ()).unwrap();
+        }
+    };
+    let read = |day: Time| {
+        let (view, times) =
+            (replica.view(replica.applied()).unwrap(), vec![day * DAY; NODES as usize]);
+        let check = |id: NodeId, found: &[u8]| {
+            let since = (0..=day).rfind(|&day| written(id.0 as u32, day).is_some()).unwrap();
+            assert!(found == row(id.0 as u32, since));
+        };
+        view.rows_as_of(&days.nodes, &times).for_each(usize::MAX, check).unwrap();
+    };
+    replica.limit_row_memory(4 * u64::from(NODES) * ROW_BYTES as u64);
+    settle(31 * DAY + 1);
+    assert!(replica.row_versions() < u64::from(NODES) + 256);
+    let ends: u64 = days.files("sealed-ends").iter().map(|file| file.bytes).sum();
+    assert!(ends < 2 * replica.sealed_versions());
+
+    for _ in 0..6 {
+        (0..4).for_each(|_| read(9));
+        days.tick();
+    }
+    days.without_disk(|| [9, 10].into_iter().for_each(read));
+    replica.scrub_memory(&mut |_| ()).unwrap();
+    let all = replica.sealed_versions();
+    settle(65 * DAY);
+    assert!(replica.sealed_versions() < all / 4);
+    (25..=31).for_each(read);
 }

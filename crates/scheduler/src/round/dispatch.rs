@@ -87,7 +87,7 @@ impl Round {
         self.calls.iter().filter(|call| !call.late).map(|call| call.window_bytes).sum()
     }
 
-    /// Says that the present step fetches rows as of a time. If old rows do not fit in the servers' memory, each
+    /// Says that the present step reads rows or lists as of a time. If old data does not fit in the servers' memory, each
     /// piece then goes to its partition's [keeper](crate::keepers).
     pub fn prefer_keepers(&mut self) {
         self.is_for_old_rows = true;
@@ -301,6 +301,9 @@ impl Round {
             is_hedge |= std::mem::replace(&mut self.was_sent[partition.index()], true);
         }
         let mut call = Call::new(planned.server, asks.clone(), cx.now, self.terms.waited);
+        call.is_at_disk = self.is_for_old_rows
+            && !planned.pieces.is_empty()
+            && cx.health.expects_disk(planned.server);
         if !planned.is_local {
             let bytes = call.nodes_left() * self.step.node_bytes;
             call.window_bytes = bytes.clamp(CALL_BYTES.0, CALL_BYTES.1);

@@ -49,6 +49,9 @@ const PACE_SHOWS_AFTER: f32 = 1.0 / 3.0;
 /// If no better replica is left, a call may be silent this many times longer than otherwise before it
 /// is late. That never extends the wait beyond the duration given here.
 const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
+/// A call that waits for a disk may be silent for at least this long. Another replica has less of the data in
+/// memory, and its disk is probably as busy.
+const DISK_PATIENCE: Duration = Duration::from_secs(1);
 /// A round that is waiting for room in the window looks for it this often.
 const YIELDING_TICK: Duration = Duration::from_millis(3);
 
@@ -153,6 +156,7 @@ impl Terms {
             return self.limits.timeout;
         }
         let usual = cx.health.hedge_delay();
+        let usual = if call.is_at_disk { usual.max(DISK_PATIENCE) } else { usual };
         let patience = match is_last_resort(call, cx) {
             true => (usual * LAST_RESORT.0).min(LAST_RESORT.1).max(usual),
             false => usual,
@@ -403,13 +407,19 @@ impl Round {
     fn review_calls(&mut self, cx: &mut Context) {
         let idle = self.terms.waited;
         let mostly_done = self.planned.is_empty() && self.calls_finished >= self.calls.len();
+        let best =
+            self.calls.iter().filter(|it| it.is_at_disk).map(Call::progress).fold(0.0, f32::max);
+        let is_alone = self.calls.len() == 1;
         for call in self.calls.iter_mut().filter(|call| !call.late) {
             let hedge_delay = self.terms.patience(call, cx);
             let crawls =
                 || mostly_done && call.age(idle) > 2 * hedge_delay && call.progress() < CRAWLING;
             // Until some call has ended, there is nothing but the deadline to compare this one with.
-            let misses_deadline =
-                || self.calls_finished == 0 && self.terms.is_too_slow(call, &self.step, cx);
+            // If the other disks are as slow, moving to one of them would only add to their reads.
+            let may_gain = !call.is_at_disk || is_alone || call.progress() < CRAWLING * best;
+            let misses_deadline = || {
+                self.calls_finished == 0 && may_gain && self.terms.is_too_slow(call, &self.step, cx)
+            };
             if call.silence(idle) >= hedge_delay || crawls() || misses_deadline() {
                 call.late = true;
                 self.terms.has_met_silence |= call.received_bytes == 0;
@@ -427,7 +437,10 @@ impl Round {
                 }
             }
         }
-        for call in self.calls.extract_if(.., |call| call.is_overtaken(&self.done)) {
+        let relieved = self.calls.iter().find(|it| it.is_relieved(&self.calls)).map(|it| it.server);
+        let is_needless =
+            |call: &mut Call| call.is_overtaken(&self.done) || relieved == Some(call.server);
+        for call in self.calls.extract_if(.., is_needless) {
             self.actions.push_back(Action::Cancel(call.server));
             self.next_plan = cx.now;
         }

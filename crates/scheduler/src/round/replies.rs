@@ -166,12 +166,20 @@ impl Round {
         self.overhear(call.sent, report, cx);
         cx.health.heard_from(server);
         cx.health.note_old_rows(server, report.has_old_rows_on_disk);
+        if self.is_for_old_rows && call.asks.iter().any(|ask| !ask.nodes.is_empty()) {
+            cx.health.note_disk_reads(report.disk_reads);
+        }
         cx.health.note_memory(server, report.is_short_of_memory);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
         if !call.late && call.asks.iter().all(|ask| !ask.refused) {
             cx.health.answered(server, report.busy);
-            cx.health.observe_silence(call.longest_silence(self.terms.waited));
-            if call.received_bytes >= LARGE_ANSWER_BYTES && call.window_bytes > 0 {
+            if !call.is_at_disk {
+                cx.health.observe_silence(call.longest_silence(self.terms.waited));
+            }
+            if !call.is_at_disk
+                && call.received_bytes >= LARGE_ANSWER_BYTES
+                && call.window_bytes > 0
+            {
                 let byte_s = (cx.now - call.sent).as_secs_f32() / call.received_bytes as f32;
                 cx.health.observe_speed(server, byte_s, cx.now);
             }

@@ -2,7 +2,8 @@
 //!
 //! Every connection is a task, and a few threads take turns at all of them. The idle threads all wait
 //! on one `epoll`, so a request wakes exactly one, which answers it without handing it to another. A
-//! thread that is descheduled or waits for a page holds up only its own task.
+//! thread that is descheduled or waits for a page holds up only its own task. One that waits for the disk is not
+//! counted, so readers of old data cannot take all the threads from those of the newest.
 //!
 //! A long call gives up its thread after each short slice of time. Calls for many rows are marked as
 //! *bulk*, and then wait a little longer than others, so a call for one hop is not stuck behind
@@ -47,6 +48,9 @@ const LONGEST_STAY: Timespec = Timespec { tv_sec: 0, tv_nsec: 250_000_000 };
 /// A bulk task yields to other tasks that became ready up to this much later. The bound keeps it
 /// from starving.
 const BULK_DELAY: Duration = Duration::from_millis(20);
+/// The pool has a further thread for each that has waited for the disk at one time, up to this many. It keeps them
+/// for the second value, so that it does not start one for each wait.
+const FOR_DISK: (usize, Duration) = (512, Duration::from_secs(5));
 /// The most events that a busy thread collects between two tasks.
 const EVENTS: usize = 64;
 /// Stands for the `eventfd` among the keys of sockets.
@@ -81,9 +85,17 @@ struct Queue {
     connections: usize,
     /// The connections that are in regular use. See [`Watch::set_regular`].
     regulars: usize,
+    /// The threads that are waiting for the disk, and the most that lately were, with when that was.
+    at_disk: usize,
+    most_at_disk: Option<(usize, Instant)>,
 }
 
 impl Queue {
+    fn threads_for_disk(&self) -> usize {
+        let recent = self.most_at_disk.filter(|(_, when)| when.elapsed() < FOR_DISK.1);
+        recent.map_or(self.at_disk, |(most, _)| most).min(FOR_DISK.0)
+    }
+
     fn is_empty(&self) -> bool {
         self.ready.iter().all(VecDeque::is_empty)
     }
@@ -160,7 +172,8 @@ impl Pool {
         let pool = self.clone();
         let work = move || {
             priority::lower(nicer);
-            let _timers = pool.timers.enter();
+            let (_timers, observer) = (pool.timers.enter(), pool.clone());
+            shoal_graph::observe_disk_waits(Box::new(move |begins| observer.note_disk(begins)));
             while !pool.retire() {
                 if let Some(task) = pool.next_task() {
                     task.run();
@@ -170,13 +183,33 @@ impl Pool {
         std::thread::Builder::new().name("shoal-read".into()).spawn(work).map(drop)
     }
 
+    /// Notes that the calling thread begins or ends a wait for the disk.
+    fn note_disk(self: &Arc<Self>, begins: bool) {
+        let mut queue = self.queue.lock();
+        queue.at_disk = if begins { queue.at_disk + 1 } else { queue.at_disk - 1 };
+        if queue.at_disk >= queue.threads_for_disk() {
+            queue.most_at_disk = Some((queue.at_disk, Instant::now()));
+        }
+        self.grow_if_busy(queue);
+    }
+
+    fn grow_if_busy(self: &Arc<Self>, mut queue: parking_lot::MutexGuard<Queue>) {
+        let grows = queue.idle == 0 && queue.threads < self.max_threads(&queue);
+        queue.threads += usize::from(grows);
+        drop(queue);
+        // Under a limit on threads, the pool does all of its work with those that it has.
+        if grows && self.add_thread(0).is_err() {
+            self.queue.lock().threads -= 1;
+        }
+    }
+
     fn has_few_connections(&self, queue: &Queue) -> bool {
         queue.connections <= (FEW_PER_CORE * self.cores).min(FEW_AT_MOST)
     }
 
     fn max_threads(&self, queue: &Queue) -> usize {
         let for_regulars = if self.has_few_connections(queue) { queue.regulars } else { 0 };
-        FIRST_THREADS + self.cores + for_regulars
+        FIRST_THREADS + self.cores + for_regulars + queue.threads_for_disk()
     }
 
     /// Takes the calling thread out of the pool if that has too many, and says whether it did.
@@ -218,15 +251,9 @@ impl Pool {
         queue.idle -= usize::from(is_idle);
         let task = queue.pop()?;
         let needs_help = queue.idle > 0 && !queue.is_empty();
-        let grows = queue.idle == 0 && queue.threads < self.max_threads(&queue);
-        queue.threads += usize::from(grows);
-        drop(queue);
+        self.grow_if_busy(queue);
         if needs_help {
             self.wake_a_thread();
-        }
-        // Under a limit on threads, the pool does all of its work with those that it has.
-        if grows && self.add_thread(0).is_err() {
-            self.queue.lock().threads -= 1;
         }
         Some(task)
     }

@@ -322,7 +322,7 @@ fn admit_rows(versions: u64, partition: PartitionId, part: &SealedPart) -> Resul
     if versions >= Replica::MAX_ROW_VERSIONS && has_rows() {
         return Err(format!(
             "partition {partition} holds {versions} versions of rows that cannot be sealed, and \
-             takes no more: remove pins, or export the graph and import it with a longer --row-step"
+             takes no more: remove pins, or run `shoal upgrade` if that is due"
         ));
     }
     Ok(())

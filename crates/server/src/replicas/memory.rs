@@ -17,7 +17,7 @@ const TICK: Duration = Duration::from_millis(500);
 const IN_USE: Duration = Duration::from_secs(2);
 /// A replica that is being opened waits at most this long for its rows to be loaded. After that it
 /// answers reads while it loads the rest.
-pub(super) const WARM_UP: Duration = Duration::from_secs(11);
+pub(super) const WARM_UP: Duration = Duration::from_secs(6);
 /// Loading rows from disk, or *warming*, takes up to this many threads. Each reads [`WARMING_BYTES`]
 /// before the free memory is measured again.
 const WARMING_THREADS: u64 = 8;

@@ -20,6 +20,8 @@ use crate::parts::PartName;
 /// The server keeps a *reserve* of disk free. It is this much plus an eighth of the replicas' size, but
 /// at most a quarter of the disk.
 const LEAST_RESERVE: u64 = 64 << 20;
+/// That eighth is at most this. Replicas that are larger consist of sealed files, which are never rewritten.
+const MOST_SHARE: u64 = 256 << 30;
 const TICK: Duration = Duration::from_millis(500);
 /// Parts that are no longer needed are deleted this often while there is room, and at every tick
 /// otherwise.
@@ -27,7 +29,7 @@ const SWEEP_EVERY: Duration = Duration::from_secs(3);
 const READ_AGAIN_EVERY: Duration = Duration::from_secs(1);
 
 fn reserve(space: Space, replica_bytes: u64) -> u64 {
-    (LEAST_RESERVE + replica_bytes / 8).min(space.capacity / 4)
+    (LEAST_RESERVE + (replica_bytes / 8).min(MOST_SHARE)).min(space.capacity / 4)
 }
 
 impl Replicas {

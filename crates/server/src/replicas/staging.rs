@@ -1,7 +1,9 @@
 //! A folder into which a replica is being received, from an importer or from a peer.
 //!
 //! The folder remembers which manifest it is being filled for, and each file's length says where to
-//! resume. Nothing in it is trusted until [`Staging::install`] has checked every byte.
+//! resume. Nothing in it is trusted until [`Staging::install`] has checked every byte. The exception is
+//! the sealed files of a replica that is in use, and has only fallen behind. They may be terabytes, and reading them
+//! would take so long that the new copy fell behind too.
 //!
 //! A file here may be a hard link to the only copy of a replica's file. So none is ever truncated or
 //! overwritten: bytes are only appended, and a wrong file is unlinked.
@@ -13,7 +15,7 @@ use std::os::unix::fs::{FileExt, MetadataExt};
 use std::path::{Path, PathBuf};
 
 use shoal_catalog::Digest;
-use shoal_graph::{FileEntry, Manifest, StoreError};
+use shoal_graph::{Checkpoint, FileEntry, Manifest, StoreError};
 use shoal_replication::durable::sync_parent;
 
 use crate::dirs;
@@ -43,12 +45,19 @@ pub(super) fn distinct<'a>(
 pub(super) struct Staging {
     dir: PathBuf,
     pub manifest: Manifest,
+    trusted: Vec<FileEntry>,
 }
 
 impl Staging {
     /// Starts to fill `dir`. It keeps what an earlier attempt fetched of the same files, and hard-links
     /// the files that are intact in one of the folders `donors`. So a repair fetches only the damaged file.
-    pub fn begin(dir: PathBuf, manifest: Manifest, donors: &[PathBuf]) -> io::Result<Self> {
+    /// It takes on trust the sealed files of a checkpoint that is `in_use`.
+    pub fn begin(
+        dir: PathBuf,
+        manifest: Manifest,
+        donors: &[PathBuf],
+        in_use: Option<&Checkpoint>,
+    ) -> io::Result<Self> {
         dir.parent().map_or(Ok(()), dirs::create)?;
         dirs::create(&dir)?;
         let earlier = Self::resume(dir.clone())?.map_or(Vec::new(), |it| it.manifest.files);
@@ -61,8 +70,16 @@ impl Staging {
             }
         }
         fs::write(dir.join(EXPECTED), manifest.encode())?;
-        let this = Self { dir, manifest };
+        let mut this = Self { dir, manifest, trusted: Vec::new() };
         for (file, _) in this.lacking()? {
+            if let Some(own) =
+                in_use.filter(|it| file.is_sealed() && it.manifest().files.contains(&file))
+                && fs::hard_link(own.path(&file), this.dir.join(&file.name)).is_ok()
+            {
+                file.link_companions(own.dir(), &this.dir);
+                this.trusted.push(file);
+                continue;
+            }
             let is_intact = |donor: &&PathBuf| file.verify_on_disk(donor, &mut |_| true).is_ok();
             if let Some(donor) = distinct(donors, &file).find(is_intact) {
                 this.discard(&file)?;
@@ -78,7 +95,11 @@ impl Staging {
     pub fn resume(dir: PathBuf) -> io::Result<Option<Self>> {
         match fs::read(dir.join(EXPECTED)) {
             Err(error) if dirs::is_absence(&error) => Ok(None),
-            bytes => Ok(Manifest::decode(&bytes?).ok().map(|manifest| Self { dir, manifest })),
+            bytes => Ok(Manifest::decode(&bytes?).ok().map(|manifest| Self {
+                dir,
+                manifest,
+                trusted: Vec::new(),
+            })),
         }
     }
 
@@ -152,7 +173,7 @@ impl Staging {
     /// Checks and syncs every file, and makes the folder the replica `to`. Files that prove to be
     /// wrong are deleted, so that the next attempt fetches them again.
     pub fn install(&self, to: &Path) -> io::Result<()> {
-        if let Err(error) = self.manifest.install(&self.dir) {
+        if let Err(error) = self.manifest.install_trusting(&self.dir, &self.trusted) {
             // After a failed sync, what the system shows of a file may not be what the disk holds.
             let unsynced = matches!(error, StoreError::Io { .. });
             for file in &self.manifest.files {

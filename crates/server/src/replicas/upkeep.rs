@@ -20,7 +20,7 @@ const TICK: Duration = Duration::from_millis(500);
 /// [earlier](super::earlier) checkpoint is kept, for the rest of their file, and for the next sweep.
 pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
 /// The scrub reads within these rates, and as fast as it must to get through the server's files in a day.
-const SCRUB_BYTES_PER_S: (u64, u64) = (8 << 20, 256 << 20);
+const SCRUB_BYTES_PER_S: (u64, u64) = (8 << 20, 1 << 30);
 const SCRUB_PASS: Duration = Duration::from_secs(86_400);
 const SCRUB_REST: Duration = Duration::from_secs(30);
 /// Changes of the layout make the servers repeat their reports, but at most one server in this time.
@@ -53,7 +53,10 @@ impl Replicas {
             let bytes: u64 = replicas.map(|replica| replica.checkpoint().manifest().bytes()).sum();
             let rate =
                 (bytes / SCRUB_PASS.as_secs()).clamp(SCRUB_BYTES_PER_S.0, SCRUB_BYTES_PER_S.1);
-            for slot in self.slots() {
+            let mut slots = self.slots();
+            let first = (self.ports.me.incarnation.0 as usize).checked_rem(slots.len());
+            slots.rotate_left(first.unwrap_or(0));
+            for slot in slots {
                 // A replica that is dropped or moved away meanwhile must not stay in memory for the scrub.
                 let Some(replica) = slot.replica().map(|it| Arc::downgrade(&it)) else { continue };
                 let scrubbed = replica.clone();

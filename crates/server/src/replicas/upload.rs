@@ -170,7 +170,8 @@ impl Replicas {
             Err(error @ StoreError::Io { .. }) => Err(disk_error(error.into())),
             Err(_) => {
                 home.keep_only(&home.upload());
-                let staging = Staging::begin(home.upload(), manifest, &[]).map_err(disk_error)?;
+                let staging =
+                    Staging::begin(home.upload(), manifest, &[], None).map_err(disk_error)?;
                 let held = staging.manifest.files.iter().map(|file| staging.held(file));
                 held.collect::<io::Result<_>>().map(Some).map_err(disk_error)
             }

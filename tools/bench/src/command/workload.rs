@@ -57,6 +57,14 @@ pub struct Workload {
     /// On H, take the seeds' times from one day after another, and spend this long on each.
     #[arg(long, value_name = "DURATION")]
     time_slice: Option<humantime::Duration>,
+    // This shows what readers of old data cost the others, and has no gain of its own. It is off
+    // because H is about the past. Turn it on beside another run on H. See journal/disk-reads.md.
+    /// On H, sample the newest graph.
+    #[arg(long, conflicts_with_all = ["time_window", "time_slice"])]
+    newest: bool,
+    /// How many of the fanouts 15, 10 and 5 a batch has.
+    #[arg(long, default_value_t = 3, value_parser = value_parser!(u8).range(1..=3))]
+    hops: u8,
     /// Give the edges times, and keep only about this many of the latest.
     #[arg(long, value_name = "EDGES", conflicts_with_all = ["timed", "python", "dtype"])]
     window: Option<u64>,
@@ -164,15 +172,15 @@ impl Workload {
         let is_history = self.size == Size::H;
         let dim = self.dim.unwrap_or(if is_history { 256 } else { 64 });
         ensure!(
-            is_history || (self.time_window.is_none() && self.time_slice.is_none()),
-            "--time-window and --time-slice need --size H"
+            is_history || (self.time_window.is_none() && self.time_slice.is_none() && !self.newest),
+            "--time-window, --time-slice and --newest need --size H"
         );
         ensure!(
             !is_history
-                || (self.window.is_none()
+                || (self.window.is_none_or(|window| window >= edges && self.drop_idle)
                     && self.python.is_none()
                     && self.dtype == shoal_types::Dtype::Float32),
-            "--size H cannot be run with --window, --python or --dtype"
+            "--size H cannot be run with --python or --dtype, and its --window needs all the edges and --drop-idle"
         );
         ensure!(
             !self.typed || (!is_history && self.seeds != SeedKind::Hub),
@@ -181,6 +189,8 @@ impl Workload {
         let history = Timed::History {
             window_days: self.time_window.unwrap_or(30),
             slice_ms: self.time_slice.map(|it| it.as_millis().max(1) as u64),
+            is_newest: self.newest,
+            window_edges: self.window,
         };
         let rows = self.rows.unwrap_or(if self.stored { RowKind::Normal } else { RowKind::Bits });
         let spec = Spec { shape: self.graph, nodes, edges, dim, seed: self.seed, rows };
@@ -227,10 +237,12 @@ impl Workload {
             spec,
             timed: self
                 .window
+                .filter(|_| !is_history)
                 .map(if self.drop_idle { Timed::WindowDroppingIdle } else { Timed::WindowEdges })
                 .or(is_history.then_some(history))
                 .or(self.timed.then_some(Timed::AsOf)),
             typed: self.typed,
+            hops: self.hops,
             trainers: self.trainers.unwrap_or(self.size.processes().1),
             python: self.python.clone(),
             watchers: 0,

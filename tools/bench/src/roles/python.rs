@@ -17,7 +17,7 @@ use shoal_workload::{Graph, Seeds};
 
 use crate::Plan;
 use crate::logs::Held;
-use crate::plan::{FANOUTS, IN_FLIGHT};
+use crate::plan::IN_FLIGHT;
 
 pub(super) struct Python {
     process: Child,
@@ -57,7 +57,7 @@ impl Python {
                 "share_cache": plan.cache_pool > 1,
                 "same_host": plan.same_host,
             },
-            "loader": { "fanouts": FANOUTS, "prefetch": IN_FLIGHT, "dtype": plan.dtype },
+            "loader": { "fanouts": plan.fanouts(), "prefetch": IN_FLIGHT, "dtype": plan.dtype },
         }))?;
         Ok(this)
     }

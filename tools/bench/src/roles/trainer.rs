@@ -23,7 +23,7 @@ use super::session::Session;
 use super::{pool, usage};
 use crate::link::{Fetched, Hand, Progress, Role};
 use crate::logs::{Attempt, Log, Outcome, TrainerLog, TrainerPhase};
-use crate::plan::{BATCH_SIZE, FANOUTS, IN_FLIGHT, Phase};
+use crate::plan::{BATCH_SIZE, IN_FLIGHT, Phase};
 use crate::{Moment, PhaseKind};
 
 /// The batches that a trainer has in flight under overload. There are enough that requests queue in the
@@ -173,7 +173,13 @@ impl Trainer<'_> {
         let subgraphs = times.as_ref().map_or(Subgraphs::Shared, |(times, window)| {
             Subgraphs::AsOf(times, TimeRules { window: Some(*window), ..TimeRules::default() })
         });
-        let sample = Sample { seeds: &seeds, fanouts: &FANOUTS, seed, features: true, subgraphs };
+        let sample = Sample {
+            seeds: &seeds,
+            fanouts: self.session.part.plan.fanouts(),
+            seed,
+            features: true,
+            subgraphs,
+        };
 
         let Session { part, clock, .. } = self.session;
         let asked = clock.now();
@@ -183,8 +189,10 @@ impl Trainer<'_> {
         let ask = || match part.plan.typed {
             true => {
                 let groups = client.schema().groups().map(|(_, group)| group.table).collect();
-                let (source, request) =
-                    (Live(client.clone()), Request::generated(&seeds, &FANOUTS, seed));
+                let (source, request) = (
+                    Live(client.clone()),
+                    Request::generated(&seeds, self.session.part.plan.fanouts(), seed),
+                );
                 shoal_bridge::sample(&source, &request, groups, &call).map(Got::Typed)
             }
             false if phase.kind == PhaseKind::Overload => {

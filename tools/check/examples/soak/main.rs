@@ -4,7 +4,7 @@
 //!
 //! The graph is the benchmark's size M, of 100 million edges, and its window holds that many. A
 //! *turnover* is the time in which that many edges are written, so that all earlier ones expire. `shoal
-//! bench` makes the load and checks every batch.
+//! bench` makes the load and checks every batch. With `--history` it is H, on three servers.
 //!
 //! `soak run` starts all eight servers on this machine. With `--servers` and `--here` it starts one,
 //! with an eighth of the trainers and writers, and the same command must be run on the other seven
@@ -31,9 +31,12 @@ use shoal_local::{Port, http_get, spawn_owned};
 use shoal_workload::{Graph, Shape, Spec, Timeline};
 
 use crate::server::Server;
-use crate::timetable::{SERVERS, Timetable};
+use crate::timetable::Timetable;
 
 const REPLAYED_BATCHES: u64 = 3;
+/// On H a server has this much memory, of which the second part shrinks with the graph. Their sum is an eighth of
+/// its data once the window has turned over.
+const HISTORY_MEMORY: (u64, u64) = (400 << 20, 1600 << 20);
 /// How long a machine waits for the others to start and to import.
 const PATIENCE: Duration = Duration::from_secs(900);
 /// How long the servers have to be ready again, after all have been killed.
@@ -65,7 +68,7 @@ struct Run {
     out: PathBuf,
     #[command(flatten)]
     timetable: Timetable,
-    /// Divide the graph's 5 million nodes and 100 million edges by this.
+    /// Divide the graph's nodes and edges by this.
     #[arg(long, default_value_t = 1)]
     divisor: u64,
     /// The trainers beside each server.
@@ -98,17 +101,21 @@ fn main() -> Result<()> {
 
 impl Run {
     fn perform(mut self) -> Result<()> {
-        let ports = Port::reserve(SERVERS + 1)?;
+        let count = self.timetable.servers();
+        let ports = Port::reserve(count + 1)?;
         if self.here.is_none() {
             self.servers = ports.iter().map(Port::address).collect();
             self.conductor = self.servers.pop();
         }
-        ensure!(self.servers.len() == SERVERS, "give {SERVERS} addresses");
+        ensure!(self.servers.len() == count, "give {count} addresses");
         fs::create_dir_all(&self.out)?;
         fs::create_dir_all(&self.data)?;
-        let own = (0..SERVERS).filter(|&id| self.here.is_none_or(|here| here == id));
+        let own = (0..count).filter(|&id| self.here.is_none_or(|here| here == id));
         let retention = *self.timetable.turnover / 5;
-        let start = |id| Server::start(&self.shoal, &self.data, &self.servers, id, retention);
+        let memory =
+            self.timetable.history.then_some(HISTORY_MEMORY.0 + HISTORY_MEMORY.1 / self.divisor);
+        let start =
+            |id| Server::start(&self.shoal, &self.data, &self.servers, id, retention, memory);
         let mut servers = own.map(start).collect::<Result<Vec<_>>>()?;
 
         let (address, graph) = (self.servers.join(","), Graph::new(self.spec())?);
@@ -161,8 +168,12 @@ impl Run {
     }
 
     fn spec(&self) -> Spec {
-        let (nodes, edges) = (5_000_000 / self.divisor, 100_000_000 / self.divisor);
-        Spec { shape: Shape::Payments, nodes, edges, dim: 64, seed: 0, rows: Default::default() }
+        let (nodes, edges, dim) = match self.timetable.history {
+            true => (100_000, 180 * 580_000, 256),
+            false => (5_000_000, 100_000_000, 64),
+        };
+        let (nodes, edges) = (nodes / self.divisor, edges / self.divisor);
+        Spec { shape: Shape::Payments, nodes, edges, dim, seed: 0, rows: Default::default() }
     }
 
     fn import(&self, address: &str) -> Result<()> {
@@ -170,9 +181,13 @@ impl Run {
         patiently(PATIENCE, || {
             admin.status()?.healthy.then_some(()).context("the cluster is not healthy")
         })?;
-        let (Spec { nodes, edges, .. }, times) = (self.spec(), Timeline::TIMES_ALONE);
+        let Spec { nodes, edges, dim, .. } = self.spec();
+        let (which, times) = match self.timetable.history {
+            true => ("history", Timeline::HISTORY),
+            false => ("edges", Timeline::TIMES_ALONE),
+        };
         let import = format!(
-            "import --cluster {address} --generate payments --nodes {nodes} --edges {edges} --with-times=edges --row-step={} --window={} --drop-idle",
+            "import --cluster {address} --generate payments --nodes {nodes} --edges {edges} --dim {dim} --with-times={which} --row-step={} --window={} --drop-idle",
             times.day,
             times.span()
         );
@@ -191,11 +206,13 @@ impl Run {
             // doubled here.
             let paced = |rate: f64| format!("--phases waits --throughput {}", 2.0 * rate);
             let phases = self.batches_per_second.map_or("--phases throughput".to_owned(), paced);
+            let size = if self.timetable.history { "H --time-window 7" } else { "M" };
+            let writers = self.timetable.servers();
             let mut command = self.bench(&format!(
-                "conductor --listen {conductor} --cluster {address} --size M --nodes {nodes} --edges {edges} --window {edges} --drop-idle \
-                 --edges-per-second {} --trainers {} --writers {SERVERS} --duration {}s {phases} --warm-up 1s --timeout 30s --label bench",
+                "conductor --listen {conductor} --cluster {address} --size {size} --nodes {nodes} --edges {edges} --window {edges} --drop-idle \
+                 --edges-per-second {} --trainers {} --writers {writers} --duration {}s {phases} --warm-up 1s --timeout 30s --label bench",
                 (edges as f64 / self.timetable.turnover.as_secs_f64()) as u64,
-                self.trainers * SERVERS,
+                self.trainers * writers,
                 self.timetable.duration.as_secs(),
             ));
             command.args(&self.more);

@@ -1,10 +1,13 @@
 //! One server on this machine: starting it, harming it, and measuring what it uses.
 
+use std::collections::HashMap;
 use std::fs;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::{Result, bail};
+use shoal_injector::MemoryLimit;
 use shoal_local::Process;
 
 use crate::timetable::Fault;
@@ -14,6 +17,8 @@ pub struct Server {
     command: Vec<String>,
     data: PathBuf,
     process: Process,
+    memory_bytes: Option<u64>,
+    limit: Option<MemoryLimit>,
     /// When its CPU time was last read, and how many ticks that was.
     sampled: (Instant, u64),
 }
@@ -28,8 +33,8 @@ pub const USAGE_COLUMNS: &str =
 /// files and folders that each counts.
 const DISK_KINDS: [&[&str]; 4] = [
     &["parts"],
-    &["rows.", "versions."],
-    &["starts.", "neighbors.", "edge-", "members.", "past-"],
+    &["rows.", "versions.", "sealed"],
+    &["starts.", "neighbors.", "edge-", "members.", "past-", "segment.", "tally."],
     &["log."],
 ];
 
@@ -40,6 +45,7 @@ impl Server {
         addresses: &[String],
         id: usize,
         retention: Duration,
+        memory_bytes: Option<u64>,
     ) -> Result<Self> {
         let data = dir.join(format!("server-{id}"));
         let command = vec![
@@ -50,21 +56,17 @@ impl Server {
             format!("--data={}", data.display()),
             format!("--retention={}ms", retention.as_millis()),
         ];
-        Ok(Self {
-            id,
-            process: spawn(&command, &data)?,
-            command,
-            data,
-            sampled: (Instant::now(), 0),
-        })
+        let (process, limit) = spawn(&command, &data, memory_bytes)?;
+        Ok(Self { id, process, memory_bytes, limit, command, data, sampled: (Instant::now(), 0) })
     }
 
     pub fn kill(&mut self) {
+        self.limit.take().map(MemoryLimit::lift);
         self.process.kill();
     }
 
     pub fn restart(&mut self) -> Result<()> {
-        self.process = spawn(&self.command, &self.data)?;
+        (self.process, self.limit) = spawn(&self.command, &self.data, self.memory_bytes)?;
         self.sampled = (Instant::now(), 0);
         Ok(())
     }
@@ -97,7 +99,7 @@ impl Server {
         let ticks = stat.utime + stat.stime;
         let (since, before) = std::mem::replace(&mut self.sampled, (Instant::now(), ticks));
         let cpu_s = (ticks - before) as f64 / procfs::ticks_per_second() as f64;
-        let (all, cores) = (disk(&self.data), cpu_s / since.elapsed().as_secs_f64());
+        let (all, cores) = (disk_named(&self.data, &[""]), cpu_s / since.elapsed().as_secs_f64());
         Ok(format!("{resident},{private},{all},{parts},{rows},{lists},{log},{cores:.2}"))
     }
 }
@@ -108,23 +110,31 @@ impl Drop for Server {
     }
 }
 
-fn spawn(words: &[String], data: &Path) -> Result<Process> {
-    Ok(Process::start(words, &data.with_extension("log"), &[])?)
+fn spawn(
+    words: &[String],
+    data: &Path,
+    memory_bytes: Option<u64>,
+) -> Result<(Process, Option<MemoryLimit>)> {
+    let process = Process::start(words, &data.with_extension("log"), &[])?;
+    let limit = memory_bytes.map(|bytes| MemoryLimit::impose(process.pid(), bytes)).transpose()?;
+    Ok((process, limit))
 }
 
-fn disk(path: &Path) -> u64 {
-    match fs::read_dir(path) {
-        Ok(entries) => entries.flatten().map(|entry| disk(&entry.path())).sum(),
-        Err(_) => fs::metadata(path).map_or(0, |file| file.len()),
-    }
-}
-
-/// The bytes in every file and folder under `path` whose name begins with one of `names`.
+/// The bytes in every file and folder under `path` whose name begins with one of `names`. A file counts once,
+/// however many checkpoints have a link to it.
 fn disk_named(path: &Path, names: &[&str]) -> u64 {
-    let of = |entry: fs::DirEntry| {
-        let name = entry.file_name();
-        let is_named = names.iter().any(|start| name.to_string_lossy().starts_with(start));
-        if is_named { disk(&entry.path()) } else { disk_named(&entry.path(), names) }
-    };
-    fs::read_dir(path).into_iter().flatten().flatten().map(of).sum()
+    let (mut files, mut folders) = (HashMap::new(), vec![(path.to_owned(), false)]);
+    while let Some((folder, is_named)) = folders.pop() {
+        for entry in fs::read_dir(folder).into_iter().flatten().flatten() {
+            let name = entry.file_name();
+            let is_named =
+                is_named || names.iter().any(|it| name.to_string_lossy().starts_with(it));
+            match entry.metadata() {
+                Ok(it) if it.is_dir() => folders.push((entry.path(), is_named)),
+                Ok(it) if is_named => drop(files.insert(it.ino(), it.len())),
+                _ => {}
+            }
+        }
+    }
+    files.values().sum()
 }

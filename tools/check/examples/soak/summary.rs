@@ -1,7 +1,7 @@
 //! Summarizes a run in one line for each *turnover*, the time in which all of the window's edges are
 //! replaced, and judges those lines.
 //!
-//! From the third turnover on, each figure must stay within a tenth of its mean. Memory and disk are
+//! From the second turnover on, each figure must stay within a tenth of its mean. Memory and disk are
 //! judged on every turnover. Speed is judged on those without a fault, where a fault lasts from the
 //! kill until the cluster is healthy again. A run also fails if it ended early, asked for batches at a
 //! fixed rate, or lacks a planned sample or fault, or if `shoal bench report` found a flaw.
@@ -13,11 +13,11 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 
-use crate::timetable::{SAMPLES_A_TURNOVER, SERVERS, Timetable};
+use crate::timetable::{SAMPLES_A_TURNOVER, Timetable};
 
 /// How many turnovers at the start are not judged, because written edges are still replacing the
 /// imported ones.
-const SETTLING: usize = 2;
+const SETTLING: usize = 1;
 const LIMIT: f64 = 0.1;
 
 /// The columns of `shoal bench report`'s timeline whose means are given for each turnover.
@@ -70,11 +70,19 @@ pub fn summarize(out: &Path, timetable: &Timetable) -> Result<()> {
     let calm = || all().filter(|it| it.fault.is_empty());
     let gigabytes = |it: &Turnover, name| it.usage.get(name).map_or(f64::NAN, |bytes| bytes / 1e9);
     let shown = |it| gigabytes(it, "status_bytes") / gigabytes(it, "memory_bytes");
+    let node_ns = |it: &Turnover| {
+        1e9 * it.usage.get("busy_cores").unwrap_or(&f64::NAN) * seconds / it.counts[0]
+    };
     let (mut verdict, mut passed) = (String::new(), true);
     for (name, values, aim) in [
         ("memory, GB", Vec::from_iter(all().map(|it| gigabytes(it, "memory_bytes"))), None),
         ("disk, GB", all().map(|it| gigabytes(it, "disk_bytes")).collect(), None),
         ("batches/s without a fault", calm().map(rate).collect(), None),
+        (
+            "servers' CPU for a sampled node without a fault, ns",
+            calm().map(node_ns).collect(),
+            None,
+        ),
         ("p99 without a fault, ms", calm().map(p99).collect(), None),
         ("status over the kernel", all().map(shown).collect(), Some(1.0)),
     ] {
@@ -123,10 +131,11 @@ fn first_gap(samples: &BTreeMap<u32, Vec<Line>>, timetable: &Timetable) -> Optio
     timetable.samples().find_map(|(sample, due)| {
         let found = samples.get(&sample).map_or(&[][..], Vec::as_slice);
         let seen = found.iter().map(|line| (line.text("server").parse().ok(), line.text("fault")));
-        let planned = (0..SERVERS).map(|server| {
+        let planned = (0..timetable.servers()).map(|server| {
             (Some(server), timetable.fault(sample, server).map_or("", |fault| fault.name()))
         });
-        let is_whole = found.len() == SERVERS && BTreeSet::from_iter(seen) == planned.collect();
+        let is_whole =
+            found.len() == timetable.servers() && BTreeSet::from_iter(seen) == planned.collect();
         (!is_whole).then(|| format!("a server's sample or fault is missing at {due:?}"))
     })
 }

@@ -4,17 +4,21 @@
 
 use std::time::Duration;
 
-pub const SERVERS: usize = 8;
 pub const SAMPLES_A_TURNOVER: u32 = 20;
 
 #[derive(clap::Args)]
 pub struct Timetable {
+    // This shows whether a long history stays level, and has no gain of its own. It is off so that runs compare
+    // with earlier ones. Turn it on after a change to what is sealed. See journal/soak.md.
+    /// Run on H, whose trainers follow the clock by 120 days, on three servers with little memory.
+    #[arg(long)]
+    pub history: bool,
     #[arg(long, default_value = "1h")]
     pub duration: humantime::Duration,
-    #[arg(long, default_value = "100s")]
+    #[arg(long, default_value = "100s", default_value_if("history", "true", "600s"))]
     pub turnover: humantime::Duration,
     /// A server is killed after this many turnovers, and every second time its disk is wiped too.
-    #[arg(long, default_value_t = 4)]
+    #[arg(long, default_value_t = 4, default_value_if("history", "true", "2"))]
     turnovers_a_fault: u32,
 }
 
@@ -34,6 +38,10 @@ impl Fault {
 }
 
 impl Timetable {
+    pub fn servers(&self) -> usize {
+        if self.history { 3 } else { 8 }
+    }
+
     /// How many whole turnovers the run has.
     pub fn turnovers(&self) -> usize {
         self.samples().count() / SAMPLES_A_TURNOVER as usize
@@ -55,6 +63,7 @@ impl Timetable {
         let between = SAMPLES_A_TURNOVER * self.turnovers_a_fault;
         let number = sample / between;
         let fault = if number.is_multiple_of(2) { Fault::Wipe } else { Fault::Kill };
-        (sample.is_multiple_of(between) && number as usize % SERVERS == server).then_some(fault)
+        (sample.is_multiple_of(between) && number as usize % self.servers() == server)
+            .then_some(fault)
     }
 }

@@ -62,7 +62,13 @@ impl Activity {
         (ids, row_time) = ids.into_iter().zip(row_time).chain(first_edges).unzip();
         let mut x = write.x.to_vec();
         x.resize(ids.len() * self.row_bytes, 0);
+        let first = history.versions.len();
         history.add(&Write { ids: &ids, x: &x, row_time: &row_time, ..*write }, false)?;
+        for at in first..history.versions.len() {
+            let node = history.versions[at].node;
+            history.versions[at].is_rebirth =
+                (node as usize) < self.latest.len() && !self.is_active(history, Some(node));
+        }
         history.advance(None, epoch, write);
 
         self.latest.resize(history.ids.len(), i64::MIN);

@@ -69,6 +69,8 @@ pub(super) struct Extent {
 #[derive(Clone, Copy)]
 pub(super) struct Version {
     pub node: u32,
+    /// Whether it created its node again, and so holds at once.
+    pub is_rebirth: bool,
     pub time: i64,
     pub row: RowHash,
 }
@@ -147,6 +149,7 @@ impl History {
         let first_rows: Vec<RowHash> = history.ids.par_chunks(CHUNK).flat_map_iter(hash).collect();
         history.versions.extend((0..).zip(first_rows).map(|(node, row)| Version {
             node,
+            is_rebirth: false,
             time: 0,
             row,
         }));
@@ -156,7 +159,7 @@ impl History {
                 let rows = timeline.new_rows(graph, day, nodes);
                 let hashes = row_hashes(&rows.x, spec.row_bytes());
                 for ((node, time), row) in nodes.iter().zip(rows.time).zip(hashes) {
-                    versions.push(Version { node: node.0 as u32, time, row });
+                    versions.push(Version { node: node.0 as u32, is_rebirth: false, time, row });
                 }
             }
             versions
@@ -251,7 +254,7 @@ impl History {
                 continue;
             }
             (*latest_given, *newest) = (*given.unwrap_or(latest_given), time.max(*newest));
-            self.versions.push(Version { node, time: *newest, row });
+            self.versions.push(Version { node, is_rebirth: false, time: *newest, row });
         }
 
         let attr_bytes = write.attr.len().checked_div(write.src.len()).unwrap_or(0);

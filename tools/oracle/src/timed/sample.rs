@@ -266,7 +266,9 @@ impl Oracle {
         let (versions, all) = (self.versions_of(extent, node), &self.history.versions);
         let known = time.map_or(versions.len(), |time| {
             let start = self.history.eras.step_start(time);
-            versions.partition_point(|&version| all[version as usize].time <= start)
+            let by = |time| versions.partition_point(|&version| all[version as usize].time <= time);
+            let (in_step, mut later) = (by(start), by(start)..by(time));
+            later.rfind(|&at| all[versions[at] as usize].is_rebirth).map_or(in_step, |at| at + 1)
         });
         versions[known.saturating_sub(1)]
     }

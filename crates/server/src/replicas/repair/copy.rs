@@ -389,8 +389,9 @@ impl Copier<'_> {
         donors: &[PathBuf],
     ) -> Result<Staged, String> {
         let (bytes, donors) = (manifest.bytes(), donors.to_vec());
+        let in_use = self.slot.replica().map(|replica| replica.checkpoint());
         let job = move || {
-            let staging = Arc::new(Staging::begin(dir, manifest, &donors)?);
+            let staging = Arc::new(Staging::begin(dir, manifest, &donors, in_use.as_ref())?);
             io::Result::Ok(Staged { lacking: staging.lacking()?, staging })
         };
         let job = self.turn.admit(job).await;
