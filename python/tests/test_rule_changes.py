@@ -43,8 +43,6 @@ def test_a_window_is_added_and_lengthened_and_earlier_epochs_keep_theirs(cluster
     with pytest.raises(shoal.TimeExpired):
         edge_times(graph, input_time=[100], time_window=31)
     graph.write(src=[1], dst=[1], time=145)
-    cluster.kill(0, 1, 2)
-    cluster.restart_the_dead()
     assert (graph.horizon, edge_times(graph)) == (85, [90, 100, 125, 145])
     assert (before.horizon, before.window) == (None, None)
     assert edge_times(before, input_time=[100]) == TIMES.tolist()

@@ -150,7 +150,7 @@ fn recompute_timed(
             let times = timed.and_then(|it| it.input_times(held.seed, seeds.len(), held.clock));
             let request = timed::Request {
                 seeds,
-                fanouts: fanouts,
+                fanouts,
                 seed: held.seed,
                 input_time: times.as_ref().map_or(&[], |times| &times.0),
                 time_window: times.as_ref().map(|times| times.1),
