@@ -13,12 +13,19 @@ const SILENT: u64 = u64::MAX;
 /// Reads a piece of each of three partitions. Each server sends a node every so many milliseconds. Returns how many
 /// nodes they sent in all, and whether the round succeeded.
 fn round(health: &mut Health, every_ms: [u64; 3], timeout_s: u64) -> (usize, bool) {
-    let map = &ClusterMap { placement: vec![[0, 1, 2].map(ServerId).into(); 3], ..Default::default() };
+    let map =
+        &ClusterMap { placement: vec![[0, 1, 2].map(ServerId).into(); 3], ..Default::default() };
     let (now, timeout) = (Instant::now(), Duration::from_secs(timeout_s));
     let limits = Limits { deadline: now + timeout, timeout, hedging: true };
     let mut read = Read::new(3, Wanted::Newest(Epoch::IMPORT), limits, 0, now);
     read.prefer(Epoch::IMPORT, now);
-    let step = Step { sizes: vec![NODES; 3], chunk_nodes: 1, node_bytes: 8, node_cost: 1 << 20, confirm: false };
+    let step = Step {
+        sizes: vec![NODES; 3],
+        chunk_nodes: 1,
+        node_bytes: 8,
+        node_cost: 1 << 20,
+        confirm: false,
+    };
     read.begin(step, now);
     let (round, cx, mut sent) = (read.round(), &mut Context { now, map, health }, 0);
     round.prefer_keepers();
@@ -36,14 +43,19 @@ fn round(health: &mut Health, every_ms: [u64; 3], timeout_s: u64) -> (usize, boo
                     if *age % every_ms[server.0 as usize] == 0 && asks[0].nodes.next().is_some() {
                         sent += 1;
                         round.heard(server, 8);
-                        round.chunk(server, asks[0].partition, |_| Ok(())).unwrap();
+                        round.chunk(server, asks[0].partition, |_| Ok(())).expect("it was asked");
                     }
                     asks.retain(|ask| !ask.nodes.is_empty());
                     if asks.is_empty() {
                         let held = (0..3).map(|it| (PartitionId(it), Epoch::IMPORT)).collect();
-                        let report =
-                            Report { server, held, has_old_rows_on_disk: true, disk_reads: 1, ..Report::default() };
-                        round.finished(server, &report, cx).unwrap();
+                        let report = Report {
+                            server,
+                            held,
+                            has_old_rows_on_disk: true,
+                            disk_reads: 1,
+                            ..Report::default()
+                        };
+                        round.finished(server, &report, cx).expect("it was asked");
                     }
                     !asks.is_empty()
                 });

@@ -41,7 +41,7 @@ pub struct TimeRules {
 pub struct Rules {
     /// That epoch.
     pub epoch: Epoch,
-    /// The windows, by the names of their relations.
+    /// The windows, by the three names of their relations, with commas between.
     pub windows: BTreeMap<String, i64>,
     /// The length of the steps that had not begun.
     pub row_step: i64,
@@ -49,8 +49,8 @@ pub struct Rules {
 
 impl Rules {
     /// The same, for an oracle whose relations have these names.
-    pub(crate) fn for_oracle<'a>(&self, names: impl IntoIterator<Item = &'a str>) -> NewRules {
-        let windows = names.into_iter().map(|name| self.windows.get(name).copied()).collect();
+    pub(crate) fn for_oracle<'a>(&self, names: impl IntoIterator<Item = [&'a str; 3]>) -> NewRules {
+        let windows = names.into_iter().map(|name| self.windows.get(&name.join(",")).copied()).collect();
         NewRules { epoch: self.epoch.0, windows, row_step: self.row_step }
     }
 }

@@ -76,7 +76,7 @@ fn with_times(
         let what = format!("write {} was acknowledged, but {problem}", write.key);
         case.report(Promise::Ordered, call.ended, what);
     }
-    case.record.rules.iter().for_each(|rules| history.change_rules(rules.for_oracle([""])));
+    case.record.rules.iter().for_each(|rules| history.change_rules(rules.for_oracle([[""; 3]])));
     Ok(timed::Oracle::new(history))
 }
 

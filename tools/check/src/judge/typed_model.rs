@@ -41,7 +41,7 @@ pub fn build(case: &mut Case) -> anyhow::Result<Model> {
             format!("write {} got {ack:?}, but {problem}", write.key),
         );
     }
-    let names = Vec::from_iter(typed::rules(import, lives).relations.iter().map(|it| it.key[1]));
+    let names = Vec::from_iter(typed::rules(import, lives).relations.iter().map(|it| it.key));
     case.record
         .rules
         .iter()

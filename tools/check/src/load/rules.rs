@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use shoal_client::{Call, Client};
-use shoal_types::{Epoch, RuleChange, Schema};
+use shoal_types::{Epoch, Relation, RuleChange, Schema};
 
 use super::{Load, Numbered, WRITE_TIMEOUT};
 use crate::record::RuleCall;
@@ -32,7 +32,7 @@ pub fn run(load: &Load, thread: usize, Numbered { number, client }: &Numbered) {
         let _leave = load.recorder.leave_to_write();
         let (call, outcome) =
             load.recorder.time(*number, WRITE_TIMEOUT, || client.change_rules(&change, call));
-        let windows = [(relation.name.clone(), window)].into();
+        let windows = [(name(client.schema(), relation), window)].into();
         let outcome = outcome.map(|epoch| Rules { epoch, windows, row_step }).map_err(Into::into);
         load.recorder.rule_call(RuleCall { call, outcome });
     }
@@ -49,9 +49,13 @@ pub fn settle(load: &Load, client: &Client) {
         let windows = schema
             .relations
             .iter()
-            .filter_map(|it| Some((it.name.clone(), schema.only(it.table)?.timed?.window?)));
+            .filter_map(|it| Some((name(&schema, it), schema.only(it.table)?.timed?.window?)));
         let (epoch, row_step) = (schema.rules_changed()?, schema.timed?.row_step);
         Some(Rules { epoch, windows: windows.collect(), row_step })
     });
     load.recorder.rules(Vec::from_iter(all).into_iter().rev().collect());
+}
+
+fn name(schema: &Schema, relation: &Relation) -> String {
+    <[&str; 3]>::from(schema.triple(relation)).join(",")
 }

@@ -23,6 +23,7 @@ const MAX_PAUSE: Duration = Duration::from_millis(30);
 const SETTLING: Duration = Duration::from_secs(30);
 /// The edges of a large write.
 const BULK_EDGES: usize = 3000;
+const LONG_ROWS: usize = 200;
 
 pub struct Writer<'a> {
     load: &'a Load<'a>,
@@ -94,7 +95,10 @@ impl<'a> Writer<'a> {
         };
         let (nodes, random) = (&self.load.nodes, &mut self.random);
         if !dangling && random.random_ratio(1, 30) {
-            return Contents { ids: nodes.cold().to_vec(), ..Contents::default() };
+            // All the rows of a long history would be too much for servers with so little memory.
+            let (cold, is_long) = (nodes.cold(), nodes.import.time.is_some_and(|it| it.is_long));
+            let cold = if is_long { &cold[random.random_range(..cold.len() - LONG_ROWS)..][..LONG_ROWS] } else { cold };
+            return Contents { ids: cold.to_vec(), ..Contents::default() };
         }
         let (edges, rows) = match random.random_range(0..100) {
             0 => (BULK_EDGES, 200),
