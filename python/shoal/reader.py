@@ -104,7 +104,7 @@ class Reader:
 
     @property
     def row_step(self) -> int | None:
-        """The graph keeps one version of each row for every step of this length, if it has times."""
+        """A graph with times keeps one version of each row for every step of this length."""
         return self._client.rules(self._epoch)[0]
 
     @property

@@ -29,6 +29,7 @@ fn sound() -> Run {
         },
         timed: None,
         typed: false,
+        hops: 3,
         trainers: 1,
         watchers: 0,
         writes: Some(Writes { writers: 1, per_second: 10, mix: WriteMix::with_edges(7) }),

@@ -50,7 +50,8 @@ pub struct Rules {
 impl Rules {
     /// The same, for an oracle whose relations have these names.
     pub(crate) fn for_oracle<'a>(&self, names: impl IntoIterator<Item = [&'a str; 3]>) -> NewRules {
-        let windows = names.into_iter().map(|name| self.windows.get(&name.join(",")).copied()).collect();
+        let windows =
+            names.into_iter().map(|name| self.windows.get(&name.join(",")).copied()).collect();
         NewRules { epoch: self.epoch.0, windows, row_step: self.row_step }
     }
 }

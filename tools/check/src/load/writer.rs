@@ -97,7 +97,11 @@ impl<'a> Writer<'a> {
         if !dangling && random.random_ratio(1, 30) {
             // All the rows of a long history would be too much for servers with so little memory.
             let (cold, is_long) = (nodes.cold(), nodes.import.time.is_some_and(|it| it.is_long));
-            let cold = if is_long { &cold[random.random_range(..cold.len() - LONG_ROWS)..][..LONG_ROWS] } else { cold };
+            let cold = if is_long {
+                &cold[random.random_range(..cold.len() - LONG_ROWS)..][..LONG_ROWS]
+            } else {
+                cold
+            };
             return Contents { ids: cold.to_vec(), ..Contents::default() };
         }
         let (edges, rows) = match random.random_range(0..100) {
