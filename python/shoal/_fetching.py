@@ -81,6 +81,7 @@ class Fetcher:
         types = inputs.graph._schema.node_types.values()
         self.groups = {(of.name, it.name): it for it in groups for of in types if it in of.groups}
         self.has_own_buffers = False  # Whether no other read may get the memory of its batches.
+        self.device_cache_bytes: int | None = None  # With a size, its rows come `Scattered`.
         self.depth, self.retry_for = depth, retry_for
         self.min_epoch = 0  # The newest epoch handed over.
         self.skipped, self.totals = 0, Totals()
@@ -93,7 +94,9 @@ class Fetcher:
     @functools.cached_property
     def _source(self) -> _native.Source:
         source = self._inputs.graph._source.with_dtype(self._dtype)
-        return _native.Loader.own_buffers_for(source) if self.has_own_buffers else source
+        if not self.has_own_buffers and self.device_cache_bytes is None:
+            return source
+        return _native.Loader.own_buffers_for(source, self.device_cache_bytes)
 
     def fetch(self, step: Step) -> Loaded:
         """One batch, outside any pass."""

@@ -10,7 +10,7 @@ import os
 
 from . import _native
 
-LEAST, MOST = 2, 8
+LEAST, MOST = 2, _native.MAX_PREFETCH
 MAX_BYTES = 4 << 30
 # The batches that all of a host's trainers fetch ahead take at most this part of its memory.
 MEMORY_SHARE = 1 / 8

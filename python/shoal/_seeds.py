@@ -238,7 +238,7 @@ def repeat_seeds(fields: dict[str, Any], node_type: str, places: Ids) -> dict[st
     new_place[:seeds] = np.unique(places, return_index=True)[1]
     own = own | {
         "n_id": own["n_id"][nodes],
-        "features": {name: rows[nodes] for name, rows in own["features"].items()},
+        "features": {name: rows.take(nodes, axis=0) for name, rows in own["features"].items()},
         "num_sampled_nodes": [len(places), *later_nodes],
     }
     edges = {}

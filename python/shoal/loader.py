@@ -58,7 +58,7 @@ class Loader:
         locality: True gives each rank the seeds of few partitions, so that fewer rows cross the
             network. "community" also takes each batch from one community of its partition.
         prefetch: How many batches to fetch ahead, each on a thread. No more are ever held. By
-            default from 2 to 8: as many as the trainer needs, and as fit its cores and 4 GiB.
+            default from 2 to 64: as many as the trainer needs, and as fit its cores and 4 GiB.
         dtype: `"bfloat16"`, `"float16"` or `"float8_e4m3fn"` has the servers round `x` to that
             type. The first 8-bit value that reaches ±448 gives a `ClampWarning`.
         timeout: Seconds that fetching a batch may take, in place of the connection's.

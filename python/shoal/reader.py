@@ -9,6 +9,7 @@ from numpy.typing import ArrayLike, NDArray
 
 from . import _checks, _native, _times
 from ._names import Deadline, Names
+from ._scattered import Scattered
 from ._schema import EdgeType, Group, Relation, Schema, UnknownGroup
 from .errors import Error, InvalidArgument
 from .history import History
@@ -360,7 +361,10 @@ class Reader:
                 if part.get(name) is not None:
                     part[name] = view(part[name], np.int64)
         for part in fields["nodes"]:
-            part["features"] = self._rows(part["features"], len(part["n_id"]), dtype)
+            if plans := part.pop("assemblies"):
+                part["features"] = self._scattered(part["features"], plans, dtype)
+            else:
+                part["features"] = self._rows(part["features"], len(part["n_id"]), dtype)
         for part, relation in zip(fields["edges"], schema.relations.values(), strict=True):
             part["edge_index"] = part["edge_index"].reshape(2, -1)
             if part["edge_attr"] is not None:
@@ -368,6 +372,16 @@ class Reader:
         fields["nodes"] = dict(zip(schema.node_types, fields["nodes"], strict=True))
         fields["edges"] = dict(zip(schema.relations, fields["edges"], strict=True))
         return fields
+
+    def _scattered(
+        self, buffers: list[tuple[int, _native.Buffer]], plans: list[Any], dtype: str | None
+    ) -> dict[str, Scattered]:
+        groups = {}
+        for sent, plan in zip(buffers, plans, strict=True):
+            [(name, rows)] = self._rows([sent], plan["lengths"][0], dtype).items()
+            arrays = {field: view(plan[field], np.int64) for field in ("sources", "moves")}
+            groups[name] = Scattered(rows, **plan | arrays)
+        return groups
 
     def _rows(
         self, buffers: list[tuple[int, _native.Buffer]], count: int, dtype: str | None

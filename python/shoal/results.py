@@ -10,6 +10,7 @@ from typing import Any, overload
 import numpy as np
 from numpy.typing import NDArray
 
+from ._scattered import Scattered
 from ._schema import PLAIN_EDGES, EdgeType, is_edge_type
 from .errors import InvalidArgument
 from .history import History, Stamped
@@ -83,6 +84,7 @@ class Drawn(Stamped):
             it for part in (self, *nodes.values(), *edges.values()) for it in vars(part).values()
         ]
         values += [rows for part in nodes.values() for rows in part.features.values()]
+        values += [it for rows in values if isinstance(rows, Scattered) for it in rows.arrays()]
         return list({id(it): it for it in values if isinstance(it, np.ndarray)}.values())
 
 

@@ -31,8 +31,8 @@ impl Loader {
 
     /// A source for loaders whose batches use memory that no other read's ever do.
     #[staticmethod]
-    fn own_buffers_for(source: &Source) -> Source {
-        Source(source.0.with_own_buffers())
+    fn own_buffers_for(source: &Source, device_cache_bytes: Option<usize>) -> Source {
+        Source(source.0.with_own_buffers(device_cache_bytes))
     }
 
     fn advance_to(&mut self, epoch: u64) {

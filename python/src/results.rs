@@ -114,6 +114,8 @@ fn nodes(py: Python, nodes: BatchNodes) -> PyResult<Bound<PyDict>> {
     let fields = PyDict::new(py);
     fields.set_item("n_id", Buffer::new(nodes.n_id))?;
     fields.set_item("features", features(nodes.features))?;
+    let assemblies = nodes.assemblies.into_iter().map(|it| crate::assembly::fields(py, it));
+    fields.set_item("assemblies", assemblies.collect::<PyResult<Vec<_>>>()?)?;
     fields.set_item("batch", nodes.batch.map(Buffer::new))?;
     fields.set_item("num_sampled_nodes", nodes.num_sampled_nodes)?;
     Ok(fields)

@@ -16,7 +16,8 @@ GIB = 2**30
 @pytest.mark.parametrize(
     ("cores", "memory", "ranks", "batch_bytes", "depth"),
     [
-        (64, 512 * GIB, "", GIB // 8, 8),
+        (64, 512 * GIB, "", GIB // 8, 32),
+        (96, 512 * GIB, "", 1000, 64),
         (6, 512 * GIB, "", GIB // 8, 6),
         (40, 512 * GIB, "8", GIB // 8, 5),
         (64, 512 * GIB, "", GIB, 4),

@@ -13,24 +13,31 @@
 //! middle of a write costs the others the four rows of one set.
 //!
 //! **Eviction.** The cache keeps the rows that are expected to be read most often: see [`heat`].
+//!
+//! **On a device.** One process may keep the rows in a GPU's memory, and only the rest here: see [`device`].
 
+mod device;
 mod heat;
 mod newest;
+mod output;
 mod set;
 mod versions;
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use prefetch_index::prefetch_index;
-use shoal_memory::{HUGE_PAGE_BYTES, Matrix, Segment};
+use shoal_memory::{HUGE_PAGE_BYTES, Segment};
 use shoal_types::mix;
 use shoal_types::{Dtype, Epoch, Handle, Owners, PartitionId, Schema};
 use strength_reduce::StrengthReducedU32;
 
+pub use self::device::{Borrower, DeviceSlots, Loan};
 pub use self::heat::Price;
 use self::heat::{Heat, Prospect, Score};
 pub use self::newest::{Agreement, Newest};
+pub use self::output::Output;
 use self::set::{Entry, SET_WORDS, Set, WAYS};
 pub use self::versions::{Version, VersionCache};
 
@@ -48,7 +55,9 @@ pub struct Cache {
     sets: StrengthReducedU32,
     partitions: usize,
     owners: Owners,
+    /// It is 0 if the rows are on a device.
     row_bytes: usize,
+    device_slots: Option<Arc<DeviceSlots>>,
 }
 
 /// The nodes of one request that belong to one partition, and their places in the request's output
@@ -102,6 +111,25 @@ impl Cache {
     /// A cache that takes no more than `bytes` in all, or `None` if no row fits in that. This user's
     /// processes share one cache if they give the same graph, size and `shared_as`.
     pub fn open(schema: &Schema, bytes: usize, shared_as: Option<u64>) -> io::Result<Option<Self>> {
+        Self::with_rows(schema, bytes, shared_as, false)
+    }
+
+    /// The same for one process, with the rows on a device. Its [`Output`] is a [`Borrower`].
+    pub fn on_device(schema: &Schema, bytes: usize) -> io::Result<Option<Self>> {
+        Self::with_rows(schema, bytes, None, true)
+    }
+
+    /// The state of its slots, if its rows are on a device.
+    pub fn device_slots(&self) -> Option<Arc<DeviceSlots>> {
+        self.device_slots.clone()
+    }
+
+    fn with_rows(
+        schema: &Schema,
+        bytes: usize,
+        shared_as: Option<u64>,
+        is_on_device: bool,
+    ) -> io::Result<Option<Self>> {
         let (partitions, row_bytes) = (schema.partitions as usize, schema.row_bytes());
         let fixed_words = 1 + 2 * partitions + Heat::words(partitions);
         let set_bytes = size_of::<u64>() * (SET_WORDS + WAYS) + WAYS * row_bytes;
@@ -115,6 +143,8 @@ impl Cache {
         // have no common factor.
         let mut counts = (1..=fit.min(u32::MAX as usize / WAYS)).rev();
         let Some(sets) = counts.find(|&sets| coprime(sets, partitions)) else { return Ok(None) };
+        let row_bytes = if is_on_device { 0 } else { row_bytes };
+        let device_slots = is_on_device.then(|| DeviceSlots::new(sets * WAYS));
         let (words, rows) = (sets * (SET_WORDS + WAYS) + fixed_words, sets * WAYS * row_bytes);
         let segment = if let Some(history) = shared_as {
             let shape = (sets * Dtype::ALL.len() + schema.dtype() as usize) as u64;
@@ -124,7 +154,14 @@ impl Cache {
             Segment::private(words, rows)?
         };
         let sets = StrengthReducedU32::new(sets as u32);
-        Ok(Some(Self { segment, sets, partitions, owners: schema.owners(), row_bytes }))
+        Ok(Some(Self {
+            segment,
+            sets,
+            partitions,
+            owners: schema.owners(),
+            row_bytes,
+            device_slots,
+        }))
     }
 
     /// The newest epoch that has been read through this cache.
@@ -188,7 +225,8 @@ impl Cache {
     }
 
     /// Copies the cached rows of a piece into `ids` and `x`. Only the misses remain in the piece.
-    pub fn serve(&self, visit: &mut Visit, piece: Piece, ids: &mut [i64], x: &Matrix) {
+    pub fn serve(&self, visit: &mut Visit, piece: Piece, ids: &mut [i64], x: &impl Output) {
+        let _turn = x.taking();
         let Piece { partition, price, nodes, places } = piece;
         let words = self.words();
         let rows = nodes.iter().map(|&node| self.row_of(node));
@@ -240,14 +278,13 @@ impl Cache {
         let rows = self.segment.matrix(self.row_bytes);
         for (at, hit) in visit.hits.iter().enumerate() {
             if let Some(ahead) = visit.hits.get(at + AHEAD) {
-                rows.prefetch(ahead.slot as usize);
+                x.prefetch_slot(&rows, ahead.slot as usize);
                 prefetch_index(words.ids, ahead.slot as usize);
                 prefetch_index(words.sets, ahead.slot as usize / WAYS);
             }
             let (slot, place) = (hit.slot as usize, hit.place as usize);
             ids[place] = words.ids[slot].load(SeqCst) as i64;
-            x.put_from(place, &rows, slot);
-            if !Set(&words.sets[slot / WAYS]).is_still(hit.version) {
+            if !x.take(&rows, slot, place) || !Set(&words.sets[slot / WAYS]).is_still(hit.version) {
                 nodes.push(hit.node);
                 places.push(hit.place);
             }
@@ -260,20 +297,23 @@ impl Cache {
 
     /// Ends a request whose `ids` and `x` are now complete, and caches the rows that are worth
     /// keeping.
-    pub fn keep(&self, visit: &Visit, ids: &[i64], x: &Matrix) {
+    pub fn keep(&self, visit: &Visit, ids: &[i64], x: &impl Output) {
+        let _turn = x.giving();
         let (words, rows) = (self.words(), self.segment.matrix(self.row_bytes));
         for (at, wanted) in visit.wanted.iter().enumerate() {
             if let Some(ahead) = visit.wanted.get(at + AHEAD) {
                 self.prefetch_set(&words, Some(&ahead.node));
-                x.prefetch(ahead.place as usize);
+                x.prefetch_place(ahead.place as usize);
             }
             let (tag, number) = self.split(wanted.node);
             let Some(entry) = Entry::new(tag, visit.epoch) else { continue };
             Set(&words.sets[number]).put(entry, wanted.score, |way| {
                 let (slot, place) = (number * WAYS + way, wanted.place as usize);
-                words.ids[slot].store(ids[place] as u64, std::sync::atomic::Ordering::Relaxed);
-                rows.put_from(slot, x, place);
-                rows.publish();
+                let is_given = x.give(&rows, slot, place);
+                if is_given {
+                    words.ids[slot].store(ids[place] as u64, std::sync::atomic::Ordering::Relaxed);
+                }
+                is_given
             });
         }
         if let Some(moved) = words.heat.finish(&visit.reads) {

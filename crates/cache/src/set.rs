@@ -105,8 +105,8 @@ impl Set<'_> {
 
     /// Inserts an entry, and calls `write` to fill that way's row. It replaces the same node's entry of
     /// another epoch, or else takes an empty way or one with a clearly lower score. Does nothing if
-    /// there is no such way, or if another writer has locked the set.
-    pub fn put(self, entry: Entry, score: Score, write: impl FnOnce(usize)) {
+    /// there is no such way, if another writer has locked the set, or if `write` declines.
+    pub fn put(self, entry: Entry, score: Score, write: impl FnOnce(usize) -> bool) {
         let Some(version) = self.version() else { return };
         let held = entry.tag().and_then(|tag| self.find(tag));
         let way = match held {
@@ -121,7 +121,9 @@ impl Set<'_> {
             return;
         }
         fence(Release);
-        write(way);
+        if !write(way) {
+            return self.0[VERSION].store(version, Release);
+        }
         self.0[way].store(entry.0, SeqCst);
         // An invalidation of this row may have come while the row was being fetched. The entry must
         // then not stay open.

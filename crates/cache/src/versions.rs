@@ -11,12 +11,15 @@
 //! are eventually evicted.
 
 use std::io;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::{Acquire, Relaxed, Release};
 use std::sync::atomic::{AtomicU64, fence};
 
 use prefetch_index::prefetch_index;
-use shoal_memory::{Matrix, Segment};
+use shoal_memory::Segment;
 use shoal_types::{Handle, Time, mix};
+
+use crate::{DeviceSlots, Output};
 
 const WAYS: usize = 3;
 /// The words of a set: a counter of writes that is odd while a writer has locked it, and then the
@@ -46,21 +49,42 @@ pub struct Version {
 pub struct VersionCache {
     segment: Segment,
     sets: usize,
+    /// It is 0 if the rows are on a device.
     row_bytes: usize,
+    device_slots: Option<Arc<DeviceSlots>>,
 }
 
 impl VersionCache {
     /// A cache of about `bytes`, or `None` if no row fits in that. It is shared with this user's other
     /// processes that give the same `name`, which must stand for one history of one graph.
     pub fn open(name: Option<u64>, bytes: usize, row_bytes: usize) -> io::Result<Option<Self>> {
-        let sets = bytes / (SET_WORDS * size_of::<u64>() + WAYS * row_bytes);
+        let sets = Self::sets_in(bytes, row_bytes);
         let (words, rows) = (sets * SET_WORDS + 1, sets * WAYS * row_bytes);
         let segment = match name {
             _ if rows == 0 => return Ok(None),
             Some(name) => Segment::named(mix(mix(name ^ LAYOUT) ^ rows as u64) | 1, words, rows)?,
             None => Segment::private(words, rows)?,
         };
-        Ok(Some(Self { segment, sets, row_bytes }))
+        Ok(Some(Self { segment, sets, row_bytes, device_slots: None }))
+    }
+
+    /// The same for one process, with the rows on a device. Its [`Output`] is a [`Borrower`](crate::Borrower).
+    pub fn on_device(bytes: usize, row_bytes: usize) -> io::Result<Option<Self>> {
+        let sets @ 1.. = Self::sets_in(bytes, row_bytes).min(u32::MAX as usize / WAYS) else {
+            return Ok(None);
+        };
+        let segment = Segment::private(sets * SET_WORDS + 1, 0)?;
+        let device_slots = Some(DeviceSlots::new(sets * WAYS));
+        Ok(Some(Self { segment, sets, row_bytes: 0, device_slots }))
+    }
+
+    /// The state of its slots, if its rows are on a device.
+    pub fn device_slots(&self) -> Option<Arc<DeviceSlots>> {
+        self.device_slots.clone()
+    }
+
+    fn sets_in(bytes: usize, row_bytes: usize) -> usize {
+        bytes / (SET_WORDS * size_of::<u64>() + WAYS * row_bytes)
     }
 
     /// How many rows it has room for.
@@ -81,15 +105,15 @@ impl VersionCache {
     }
 
     /// Copies a cached row to `place` in `x`, and returns its node's id. `uses` is how many times
-    /// the batch needs the row. After `None`, that place may hold anything.
-    pub fn get(&self, version: Version, uses: u32, x: &Matrix, place: usize) -> Option<i64> {
+    /// the batch needs the row. After `None`, that place may hold anything. The caller must be [taking](Output::taking).
+    pub fn get(&self, version: Version, uses: u32, x: &impl Output, place: usize) -> Option<i64> {
         let (number, set) = self.set(version);
         let before = set[0].load(Acquire);
         let way = Self::find(set, version).filter(|_| before.is_multiple_of(2))?;
         let id = set[IDS + way].load(Relaxed);
-        x.put_from(place, &self.segment.matrix(self.row_bytes), number * WAYS + way);
+        let is_taken = x.take(&self.segment.matrix(self.row_bytes), number * WAYS + way, place);
         fence(Acquire);
-        if set[0].load(Relaxed) != before {
+        if !is_taken || set[0].load(Relaxed) != before {
             return None;
         }
         let score = set[SCORES + way].load(Relaxed) + USE * u64::from(uses);
@@ -98,8 +122,8 @@ impl VersionCache {
     }
 
     /// Caches the row at `place` in `x`, which a batch needed `uses` times, if its score is at least
-    /// twice the lowest in its set.
-    pub fn offer(&self, version: Version, uses: u32, id: i64, x: &Matrix, place: usize) {
+    /// twice the lowest in its set. The caller must be [giving](Output::giving).
+    pub fn offer(&self, version: Version, uses: u32, id: i64, x: &impl Output, place: usize) {
         let (number, set) = self.set(version);
         let (before, score) = (set[0].load(Acquire), (USE * u64::from(uses)).min(MAX_SCORE));
         let scores = (0..WAYS).map(|way| (set[SCORES + way].load(Relaxed), way));
@@ -112,9 +136,9 @@ impl VersionCache {
             return;
         }
         fence(Release);
-        let rows = self.segment.matrix(self.row_bytes);
-        rows.put_from(number * WAYS + way, x, place);
-        rows.publish();
+        if !x.give(&self.segment.matrix(self.row_bytes), number * WAYS + way, place) {
+            return set[0].store(before, Release);
+        }
         set[NODES + way].store(!version.node.0, Relaxed);
         set[STARTS + way].store(version.start as u64, Relaxed);
         set[IDS + way].store(id as u64, Relaxed);

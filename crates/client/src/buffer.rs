@@ -222,7 +222,7 @@ impl Buffer<u8> {
     /// calls that may still write to it, and is not reused until they have ended.
     pub(crate) fn filled(&mut self, stragglers: Vec<Straggler>) -> Result<(), Error> {
         if let Memory::Mapped(mapped, ..) = &mut self.memory {
-            mapped.stragglers = stragglers;
+            mapped.stragglers = if mapped.array.file().is_some() { stragglers } else { Vec::new() };
             mapped.array.filled();
             if !mapped.stragglers.is_empty() {
                 mapped.array.isolate().map_err(no_memory)?;

@@ -20,6 +20,7 @@ use shoal_types::{Dtype, Epoch, Group, Schema, TableId, mix};
 
 use crate::options::Options;
 use crate::process::lock;
+use crate::usual_rows::UsualRows;
 
 /// By default each trainer has room for one row in this many.
 const ROWS_PER_CACHED_ROW: u64 = 50;
@@ -87,9 +88,12 @@ fn default_bytes(graph_bytes: u64, options: &Options) -> usize {
 
 fn trainer_bytes(graph_bytes: u64, trainers: u64, host_bytes: u64) -> u64 {
     let wanted = (graph_bytes / ROWS_PER_CACHED_ROW).max(MIN_TRAINER_BYTES);
-    // Twice the graph's rows leave room for the bookkeeping, and for nodes that are written later.
-    let useful = (2 * graph_bytes).max(MIN_TRAINER_BYTES);
-    wanted.min(useful.min(host_bytes / HOST_BYTES_PER_CACHE_BYTE) / trainers)
+    wanted.min(useful_bytes(graph_bytes).min(host_bytes / HOST_BYTES_PER_CACHE_BYTE) / trainers)
+}
+
+/// Twice the graph's rows leave room for the bookkeeping, and for nodes that are written later.
+fn useful_bytes(graph_bytes: u64) -> u64 {
+    (2 * graph_bytes).max(MIN_TRAINER_BYTES)
 }
 
 /// One process's caches, by group and by the type that its rows are read in.
@@ -114,23 +118,31 @@ impl Caches {
         all.retain(|key, _| is_dropped(group) || !is_dropped(key.0));
         all.insert(key, Arc::new(Caching::new(group, 0)));
         let counts = |it: &Group| it.added.is_none() || all.keys().any(|key| key.0 == it.table);
-        let sizes = schema.groups().filter(|(_, it)| counts(it));
-        let sizes: BTreeMap<_, _> = sizes
-            .map(|(nodes, it)| (it.table, nodes.imported_nodes.max(1) * it.row_bytes() as u64))
-            .collect();
+        let sizes = sizes(schema, counts);
         let total = sizes.values().sum();
         let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(total, options));
         // A read that began with an older schema leaves the newer groups to be opened again.
         all.retain(|own, _| *own == key || sizes.contains_key(&own.0));
         for (&(table, _), caching) in all.iter_mut() {
-            let size = sizes.get(&table).copied().unwrap_or_default();
-            let share = (bytes as u128 * u128::from(size) / u128::from(total.max(1))) as usize;
+            let share = share(bytes, &sizes, table);
             if share != caching.bytes {
                 *caching = Arc::new(Caching::new(table, share));
             }
         }
         all[&key].clone()
     }
+}
+
+/// The imported size of each group that `counts`.
+fn sizes(schema: &Schema, counts: impl Fn(&Group) -> bool) -> BTreeMap<TableId, u64> {
+    let groups = schema.groups().filter(|(_, it)| counts(it));
+    groups.map(|(nodes, it)| (it.table, nodes.imported_nodes.max(1) * it.row_bytes() as u64)).collect()
+}
+
+/// A group's share of `bytes`, in proportion to its size.
+fn share(bytes: usize, sizes: &BTreeMap<TableId, u64>, group: TableId) -> usize {
+    let (size, total) = (sizes.get(&group).copied().unwrap_or(0), sizes.values().sum::<u64>());
+    (bytes as u128 * u128::from(size) / u128::from(total.max(1))) as usize
 }
 
 /// One process's access to the cache of one group.
@@ -146,13 +158,32 @@ pub struct Caching {
     /// A moving average of large requests' hit rate, in thousandths. It starts high, so that the
     /// cache gets tried.
     hit_share: AtomicU32,
+    is_on_device: bool,
+    /// What is known for packing the rows that the cache lacks.
+    pub usual: UsualRows,
 }
 
 impl Caching {
+    /// A group's cache on a device, where the groups that a loader `reads` divide at most `bytes` among them.
+    pub fn on_device(schema: &Schema, (group, reads): (TableId, &[TableId]), bytes: usize) -> Self {
+        let sizes = sizes(schema, |it| reads.contains(&it.table));
+        let bytes = bytes.min(useful_bytes(sizes.values().sum()) as usize);
+        Self { is_on_device: true, ..Self::new(group, share(bytes, &sizes, group)) }
+    }
+
     fn new(group: TableId, bytes: usize) -> Self {
-        let (salt, (opened, committed, past_rows)) =
+        let (salt, (opened, committed, past_rows, is_on_device, usual)) =
             (mix((group.0 ^ TableId::ROWS.0).into()), Default::default());
-        Self { bytes, salt, opened, committed, past_rows, hit_share: 1000.into() }
+        Self {
+            bytes,
+            salt,
+            opened,
+            committed,
+            past_rows,
+            hit_share: 1000.into(),
+            is_on_device,
+            usual,
+        }
     }
 
     /// The cache, if a request for this many rows should look in it.
@@ -170,6 +201,9 @@ impl Caching {
         }
         let cache = lock(&self.opened).get(reading, Cache::newest, |name| {
             self.committed.store(false, Relaxed);
+            if self.is_on_device {
+                return Cache::on_device(schema, self.bytes).ok()?;
+            }
             Cache::open(schema, self.bytes, options.share_cache.then_some(name ^ self.salt)).ok()?
         })?;
         if large && !self.committed.swap(true, Relaxed) {
@@ -194,6 +228,9 @@ impl Caching {
             return None;
         }
         lock(&self.past_rows).get(reading, VersionCache::newest, |name| {
+            if self.is_on_device {
+                return VersionCache::on_device(self.bytes, schema.row_bytes()).ok()?;
+            }
             let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
             VersionCache::open(options.share_cache.then_some(name), self.bytes, schema.row_bytes())
                 .ok()?

@@ -78,9 +78,14 @@ impl Client {
 
     /// The same client, whose results use memory that no other client's ever do. That memory can thus be
     /// registered with a GPU.
+    ///
+    /// With a size for a cache on a device, each [`TypedBatch`] has only the rows which that lacks, and an [`Assembly`](crate::Assembly) for each group.
     #[must_use]
-    pub fn with_own_buffers(&self) -> Self {
-        Self { workspaces: Arc::new(Workspaces::with_own_buffers()), ..self.clone() }
+    pub fn with_own_buffers(&self, device_cache_bytes: Option<usize>) -> Self {
+        Self {
+            workspaces: Arc::new(Workspaces::with_own_buffers(device_cache_bytes)),
+            ..self.clone()
+        }
     }
 
     /// The type that this client reads its rows in.

@@ -160,6 +160,7 @@ impl Cluster {
             pieces: Vec::new(),
             sections: Vec::new(),
             changes_since: Vec::new(),
+            usual_rows: Vec::new(),
             urgency: Default::default(),
             knows_rule_changes: true,
         }

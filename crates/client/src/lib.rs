@@ -56,6 +56,7 @@ mod scan;
 mod snapshot;
 mod source;
 mod typed;
+mod usual_rows;
 mod write;
 mod write_router;
 
@@ -68,7 +69,9 @@ pub use loader::{Loader, Recipe, TypedRecipe};
 pub use names::{Found, Names};
 pub use options::{Call, Options};
 pub use process::prepare_for_forks;
+pub use read::Assembly;
 pub use scan::{EdgePage, NodePage};
+pub use shoal_cache::Loan;
 pub use shoal_memory::Region;
 pub use shoal_protocol::history::{HistoryId, Mark};
 pub use shoal_protocol::{Error, Full, Lack, Resource, ServerId};

@@ -119,8 +119,8 @@ impl Snapshot {
 
     /// The same snapshot, with memory of its own. See [`Client::with_own_buffers`].
     #[must_use]
-    pub fn with_own_buffers(&self) -> Self {
-        Self { client: self.client.with_own_buffers(), ..self.clone() }
+    pub fn with_own_buffers(&self, device_cache_bytes: Option<usize>) -> Self {
+        Self { client: self.client.with_own_buffers(device_cache_bytes), ..self.clone() }
     }
 
     /// The client that made it.

@@ -38,10 +38,12 @@ impl Source {
 
     /// The same source, with memory of its own. See [`Client::with_own_buffers`].
     #[must_use]
-    pub fn with_own_buffers(&self) -> Self {
+    pub fn with_own_buffers(&self, device_cache_bytes: Option<usize>) -> Self {
         match self {
-            Self::Live(client) => Self::Live(client.with_own_buffers()),
-            Self::Snapshot(snapshot) => Self::Snapshot(snapshot.with_own_buffers()),
+            Self::Live(client) => Self::Live(client.with_own_buffers(device_cache_bytes)),
+            Self::Snapshot(snapshot) => {
+                Self::Snapshot(snapshot.with_own_buffers(device_cache_bytes))
+            }
         }
     }
 

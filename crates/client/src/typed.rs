@@ -56,6 +56,8 @@ pub struct BatchNodes {
     pub n_id: Buffer<i64>,
     /// Each of this type's groups that was asked for, with a row for each of `n_id`.
     pub features: Vec<(TableId, Buffer<u8>)>,
+    /// If a device caches rows, how to assemble each of those groups, which then have only the rows that it lacks.
+    pub assemblies: Vec<crate::Assembly>,
     /// If each seed has its own subgraph, the number of each node's.
     pub batch: Option<Buffer<i64>>,
     /// The number of seeds, and then the number of nodes that each hop was the first to reach.

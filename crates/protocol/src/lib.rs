@@ -16,6 +16,7 @@ pub mod limits;
 mod local_socket;
 mod map;
 mod names;
+pub mod packing;
 pub mod reads;
 pub mod status;
 pub mod suspension;

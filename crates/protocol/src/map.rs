@@ -49,8 +49,10 @@ pub struct ClusterMap {
     pub placement: Vec<Vec<ServerId>>,
     /// For each partition, the replicas that answer reads too, but count towards no majority.
     pub readers: Vec<Vec<ServerId>>,
+    /// Whether every server can return the rows of several tables in one call, as those of format version 12 can.
+    pub mixes_tables: bool,
 }
-shoal_wire::message! { ClusterMap { 1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers } }
+shoal_wire::message! { ClusterMap { 1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers, 30: mixes_tables } }
 
 impl ClusterMap {
     /// The servers that can answer for a partition: its voters, and then its readers.

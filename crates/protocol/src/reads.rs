@@ -36,6 +36,9 @@ pub const MAX_REPLY_BYTES: usize = 13 * MAX_BATCH_EDGES;
 /// The longest body of one frame of a reply. No server has the memory for a longer one.
 pub const MAX_FRAME_BYTES: usize = 2 << 30;
 
+/// The most arrays that one call has a server write rows into.
+pub const MAX_ARRAYS: usize = 8;
+
 /// The size of a chunk of rows. Rows are copied four times on their way, and a chunk this small
 /// stays in the CPU cache throughout. It is also just under the 64 KiB that the kernel sends in one
 /// piece.
@@ -80,8 +83,9 @@ pub struct Read {
     pub patience: Duration,
     /// What to do with the nodes.
     pub work: Work,
-    /// The table of each section, and its work, which may differ from `work` only in its arguments. Sections that
-    /// return rows have one table. With none, the call is about the only tables of a graph without types.
+    /// The table of each section, and its work, which may differ from `work` only in its arguments. But a call for
+    /// rows may also have sections of [`Work::Ids`], and a call for rows in place also of [`Work::Rows`].
+    /// With none, the call is about the only tables of a graph without types.
     pub sections: Vec<(TableId, Work)>,
     /// What follows the nodes of each piece, and how their times are used.
     pub per_node: PerNode,
@@ -93,15 +97,18 @@ pub struct Read {
     /// For the client's cache: the answer for each of these partitions begins with the
     /// [`Reply::Changes`] of a group since the given epoch.
     pub changes_since: Vec<(PartitionId, TableId, Epoch)>,
-    /// How far behind the client's trainer is.
-    pub urgency: Urgency,
     /// Clients before format 12 take every step of `--row-step` to be equally long, and leave this out.
     pub knows_rule_changes: bool,
+    /// How far behind the client's trainer is.
+    pub urgency: Urgency,
+    /// The usual row of some of the groups, in the type that is asked for. The server may then send [`Reply::PackedChunk`]s.
+    pub usual_rows: Vec<(TableId, Vec<u8>)>,
 }
 shoal_wire::message! {
     Read {
         1: graph, 2: map_version, 3: claim, 4: epoch, 5: patience, 6: work, 7: per_node, 8: dtype,
-        9: pieces, 10: changes_since, 11: urgency, 12: knows_rule_changes, 20: sections
+        9: pieces, 10: changes_since, 11: urgency, 12: knows_rule_changes, 20: sections,
+        30: usual_rows
     }
 }
 
@@ -145,8 +152,8 @@ pub enum Work {
     /// Each node's id, followed by its row.
     Rows,
     /// As [`Work::Rows`], but the server writes the rows straight into the client's array. The request
-    /// comes through a [`LocalSocket`], with the array's file descriptor. Each piece's nodes are
-    /// followed by their positions in the array, and a chunk holds only their ids.
+    /// comes through a [`LocalSocket`], with the file descriptor of each such section's array. Each piece's
+    /// nodes are followed by their positions in the array, and a chunk holds only their ids.
     RowsInPlace,
     /// Lists a range of the partition's nodes, encoded like a sample of one list with a fanout of
     /// `limit`. The piece has one placeholder node.
@@ -192,7 +199,7 @@ shoal_wire::oneof! {
 }
 
 impl Work {
-    /// The number of nodes in every chunk of a piece but the last.
+    /// The number of nodes in every chunk of a piece but the last, given the widest of the call's rows.
     pub fn chunk_nodes(self, row_bytes: usize) -> usize {
         match self {
             Self::Rows | Self::RowsInPlace => {
@@ -225,11 +232,14 @@ pub enum Reply {
     Unconfirmed(UnconfirmedMap),
     /// Answers a [`Request::Turn`], again and again until the turn is given.
     Turn(Standing),
+    /// As [`Reply::Chunk`], with each row of the groups in [`Read::usual_rows`] [packed](crate::packing).
+    PackedChunk(PartitionId),
 }
 shoal_wire::oneof! {
     Reply {
         1: Map(1: it), 2: Chunk(1: it), 3: Refused(1: a, 2: b), 4: Done(1: it),
         5: Unauthorized(1: it), 6: Changes(1: a, 2: b), 7: Unconfirmed(1: it), 8: Turn(1: it),
+        30: PackedChunk(1: it),
     }
 }
 

@@ -41,8 +41,7 @@ class BaseLoader:
         graph: Graph | Snapshot | None,
         subgraph_type: Any,
         transform: Callable[[Data], Any] | None,
-        pin_memory: bool,
-        device: Any,
+        delivery: _gpu.Delivery,
     ) -> None:
         data = data if graph is None else gathered(data)
         is_local = isinstance(data, Data | HeteroData)
@@ -66,7 +65,7 @@ class BaseLoader:
         if self._local is not None:
             _same_graph.check(self._local, self.graph)
         self._subgraph_type = subgraph_type
-        self._delivery = _gpu.Delivery(pin_memory, device)
+        self._delivery = delivery
 
     def _options(self, given: dict[str, Any], balance: Any, times: str) -> dict[str, Any]:
         """The arguments for the NumPy loader."""
@@ -85,6 +84,7 @@ class BaseLoader:
     def _wrap(self, loader: Loader, options: dict[str, Any], has_labels: bool = False) -> None:
         self._loader, plan, inputs = loader, loader.plan, loader.plan.inputs
         loader.fetcher.has_own_buffers = self._delivery.pins
+        loader.fetcher.device_cache_bytes = self._delivery.cache_bytes
         # Seeds cannot be listed anew if the script has given something for each by its position.
         is_positional = has_labels or plan.sampler is not None or not inputs.has_one_time()
         self._may_list_again = inputs.are_listed and not is_positional

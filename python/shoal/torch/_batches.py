@@ -8,6 +8,7 @@ import torch
 from torch_geometric.data import Data, HeteroData
 from torch_geometric.utils import coalesce
 
+from .._scattered import Scattered
 from .._schema import PLAIN_EDGES, EdgeType
 from .._seeds import EDGE_FIELDS
 from ..errors import InvalidArgument, warn
@@ -46,7 +47,7 @@ def to_data(batch: Loaded, local: Local | None, is_induced: bool) -> Local:
                 raise InvalidArgument(
                     f"each batch has a field {name}, so no group can be called so"
                 )
-            own[name] = rows_tensor(rows)
+            own[name] = rows_tensor(rows) if isinstance(rows, np.ndarray) else _stand_in(rows)
         if local is None or not node_type or "num_nodes" in node_stores(local).get(node_type, ()):
             own.num_nodes = len(part.n_id)
     for key, listed in edges.items():
@@ -54,6 +55,12 @@ def to_data(batch: Loaded, local: Local | None, is_induced: bool) -> Local:
     if is_induced:
         _forget_hops(data)
     return data
+
+
+def _stand_in(scattered: Scattered) -> torch.Tensor:
+    """Has the shape of a matrix that is assembled when the batch is delivered, and no memory."""
+    count = len(scattered.sources if scattered.order is None else scattered.order)
+    return torch.empty(count, scattered.rows.shape[1], device="meta")
 
 
 def put(target: Any, source: Any, names: tuple[str, ...]) -> None:
@@ -169,7 +176,7 @@ def _add(ours: Any, theirs: Any, local: Local, where: str, is_merged: bool) -> N
             )
         if name in ours and name not in REPLACEABLE:
             if name in ("x", "edge_index", "edge_attr") and isinstance(value, torch.Tensor):
-                ours[name] = ours[name].to(value.device)
+                ours[name] = ours[name] if ours[name].is_meta else ours[name].to(value.device)
         elif not (is_of_nodes or is_of_edges):
             ours.setdefault(name, value)
         elif (index := n_id if is_of_nodes else e_id) is not None:

@@ -17,6 +17,7 @@ import queue
 import threading
 import weakref
 from collections import deque
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -24,9 +25,12 @@ import numpy as np
 import torch
 from torch_geometric.data import Data
 
-from .. import _native
+from .. import _checks, _native
+from .._scattered import Scattered
 from ..errors import InvalidArgument, warn
 from ..results import Drawn
+from ._assembly import assemble
+from ._stores import store
 
 # Makes the memory count as pinned for every GPU of this process.
 CU_MEMHOSTREGISTER_PORTABLE = 1
@@ -39,7 +43,7 @@ SWEEP_SECONDS = 1.0
 class Delivery:
     """Puts the tensors of each batch where the loader's `pin_memory` and `device` say."""
 
-    def __init__(self, pin_memory: bool, device: Any) -> None:
+    def __init__(self, pin_memory: bool, device: Any, cache_bytes: int | None) -> None:
         try:
             self._device = None if device is None else torch.device(device)
         except (RuntimeError, TypeError) as error:
@@ -49,25 +53,34 @@ class Delivery:
             raise InvalidArgument(f"device={device!r} was asked for, but PyTorch finds no GPU")
         self._pin_memory = pin_memory and device is None and torch.cuda.is_available()
         self.pins = self._is_cuda or self._pin_memory
+        if cache_bytes is not None:
+            if device is None:
+                raise InvalidArgument("device_cache_bytes needs a device")
+            cache_bytes = _checks.integer("device_cache_bytes", cache_bytes)
+        self.cache_bytes = cache_bytes
         self._streams: dict[int, torch.cuda.Stream] = {}
+
+    def __getstate__(self) -> dict[str, Any]:
+        return vars(self) | {"_streams": {}}
 
     def deliver(self, data: Data, batch: Drawn) -> None:
         """Replaces the tensors of `data`, which was made from `batch`."""
         if self._is_cuda:
             self._copy_to_gpu(data, batch)
         elif self._device is not None:
+            _assemble(data, batch, lambda it: assemble(it, lambda rows: rows.to(self._device)))
             data.to(self._device)
         elif self._pin_memory:
-            _pinned().hold_once_dropped(self._pin(data, batch))
+            arrays = self._pin(batch)
+            data.apply(lambda tensor: tensor if tensor.is_cuda else tensor.pin_memory())
+            _pinned().hold_once_dropped(arrays)
 
-    def _pin(self, data: Data, batch: Drawn) -> list[Any]:
-        """Pins the tensors of `data`. Returns the arrays of `batch` that were pinned in place."""
+    def _pin(self, batch: Drawn) -> list[Any]:
+        """Pins those arrays of `batch` that can be pinned in place, and returns them."""
         _pinned().users.add(self)
         arrays = [_whole(value) for value in batch._arrays()]
         ours = [array for array in arrays if isinstance(array.base, _native.Buffer)]
-        in_place = [array for array in ours if _pinned().pin(array.base.region())]
-        data.apply(lambda tensor: tensor if tensor.is_cuda else tensor.pin_memory())
-        return in_place
+        return [array for array in ours if _pinned().pin(array.base.region())]
 
     def _copy_to_gpu(self, data: Data, batch: Drawn) -> None:
         """Copies on a side stream, so that the copy overlaps the training step that is running."""
@@ -76,19 +89,45 @@ class Delivery:
             if training.device_index not in self._streams:
                 self._streams[training.device_index] = torch.cuda.Stream()
             side = self._streams[training.device_index]
+            # The cached rows stay on the GPU that was the current one for the first batch.
+            home = next(iter(self._streams.values()))
 
             def copy(tensor: torch.Tensor) -> torch.Tensor:
                 if tensor.is_cuda:
                     return tensor.to(training.device)
                 with torch.cuda.stream(side):
-                    tensor = tensor.to(training.device, non_blocking=True)
+                    tensor = _send(tensor)
                 tensor.record_stream(training)
                 return tensor
 
-            arrays = self._pin(data, batch)
-            data.apply(copy)
+            def assemble_at_home(scattered: Scattered) -> torch.Tensor:
+                reader = torch.cuda.current_stream(home.device)
+                with torch.cuda.device(home.device), torch.cuda.stream(home):
+                    x = assemble(scattered, _send)
+                reader.wait_stream(home)
+                side.wait_stream(home)
+                x.record_stream(reader)
+                return x
+
+            arrays = self._pin(batch)
+            try:
+                _assemble(data, batch, assemble_at_home)
+                data.apply(copy)
+            finally:
+                # Even if the batch is lost, its rows may be on their way into the cache.
+                _pinned().hold_until(side.record_event(), arrays)
             training.wait_stream(side)
-            _pinned().hold_until(side.record_event(), arrays)
+
+
+def _send(tensor: torch.Tensor) -> torch.Tensor:
+    return tensor.pin_memory().cuda(non_blocking=True)
+
+
+def _assemble(data: Data, batch: Drawn, make: Callable[[Scattered], torch.Tensor]) -> None:
+    for node_type, part in batch._parts()[0].items():
+        for name, rows in part.features.items():
+            if isinstance(rows, Scattered):
+                store(data, node_type)[name] = make(rows)
 
 
 class _Pinned:

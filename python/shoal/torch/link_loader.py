@@ -21,6 +21,7 @@ from ..reader import Fanouts
 from ..results import Loaded
 from . import _arguments, _batches
 from ._base import BaseLoader
+from ._gpu import Delivery
 from ._stores import Local, edge_stores, node_stores, store
 from ._tensors import labels_tensor
 
@@ -32,7 +33,8 @@ class LinkNeighborLoader(BaseLoader):
     `src_index`, `dst_pos_index` and `dst_neg_index` instead. All of these are positions in `n_id`.
 
     Args:
-        data, num_neighbors, graph, subgraph_type, transform, pin_memory, device, balance, **kwargs:
+        data, num_neighbors, graph, subgraph_type, transform, pin_memory, device, device_cache_bytes,
+        balance, **kwargs:
             As for `NeighborLoader`.
         edge_label_index: `[2, pairs]`, the ids at the ends of each pair. With a `Data`, the default
             is its edges. With types, it is `(edge type, pairs)`.
@@ -66,13 +68,15 @@ class LinkNeighborLoader(BaseLoader):
         # if the GPU waits for its batches. See journal/gpu.md.
         pin_memory: bool = False,
         device: torch.device | str | int | None = None,
+        device_cache_bytes: int | None = None,
         # This keeps slow hosts from holding up the others. The gain was measured only for seeds
         # that are nodes: from 54% of the free-running rate to 64% and 74%. It is off because the
         # loss must then be scaled. Turn it on if some hosts are slower. See journal/balance.md.
         balance: bool = False,
         **kwargs: Any,
     ) -> None:
-        super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
+        delivery = Delivery(pin_memory, device, device_cache_bytes)
+        super().__init__(data, graph, subgraph_type, transform, delivery)
         if "labels" in kwargs:
             raise InvalidArgument("this loader has no argument labels: pass edge_label instead")
         if "input_time" in kwargs:

@@ -15,6 +15,7 @@ from ..reader import Fanouts
 from ..results import Loaded
 from . import _arguments, _batches
 from ._base import BaseLoader
+from ._gpu import Delivery
 from ._stores import Local, store
 from ._tensors import labels_tensor
 
@@ -44,6 +45,8 @@ class NeighborLoader(BaseLoader):
         pin_memory: Whether to receive the tensors in pinned memory, if there is a GPU.
         device: Where to put the tensors. A GPU gets them on a side stream, while the last training
             step is still running, and before `transform` is applied.
+        device_cache_bytes: How much of the device's memory this loader may keep hot rows in. Only
+            the other rows are then fetched and copied, and `x` is assembled on the device.
         balance: Whether ranks that get their batches slowly take fewer of each step's seeds. Each
             gets from a quarter to one and a half of `batch_size`. Multiply each batch's mean loss
             by `data.loss_scale`, and the step's gradient is the same as with equal batches.
@@ -69,13 +72,15 @@ class NeighborLoader(BaseLoader):
         # if the GPU waits for its batches. See journal/gpu.md.
         pin_memory: bool = False,
         device: torch.device | str | int | None = None,
+        device_cache_bytes: int | None = None,
         # With slow hosts, a job kept 64% and 74% of its free-running rate, and 54% without this. It
         # is off because batches then differ in size, and the loss must be scaled. Turn it on if
         # some hosts get their batches more slowly than others. See journal/balance.md.
         balance: bool = False,
         **kwargs: Any,
     ) -> None:
-        super().__init__(data, graph, subgraph_type, transform, pin_memory, device)
+        delivery = Delivery(pin_memory, device, device_cache_bytes)
+        super().__init__(data, graph, subgraph_type, transform, delivery)
         options = self._options(kwargs | {"input_time": input_time}, balance, "input_time")
         (_, self._type), seeds = _seeds.read_type(self.graph, input_nodes)
         if seeds is None and self._local is not None:

@@ -107,6 +107,7 @@ static LOCAL_SOCKET: LazyLock<SocketAddr> = LazyLock::new(|| {
         sections: Vec::new(),
         knows_rule_changes: true,
         changes_since: vec![],
+        usual_rows: Vec::new(),
         urgency: Default::default(),
         dtype: None,
     };

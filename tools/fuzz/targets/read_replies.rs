@@ -2,8 +2,9 @@
 #![no_main]
 
 use shoal_protocol::frames::Inbox;
+use shoal_protocol::packing::Packer;
 use shoal_protocol::reads::{self, MAX_REPLY_BYTES, Reply};
-use shoal_types::Fanout;
+use shoal_types::{Dtype, Fanout};
 
 libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let Some((&[step, count], bytes)) = input.split_first_chunk() else { return };
@@ -16,7 +17,19 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
                 reads::take_drawn(body, fanout, count.into(), &mut counts, &mut handles).ok();
             }
             reads::take_changes(body).ok();
+            Dtype::ALL.into_iter().for_each(|dtype| unpack(body, count.into(), dtype));
             shoal_protocol::handles::take(&mut body, count.into(), &mut handles).ok();
         }
     }
 });
+
+/// A row that can be unpacked must come back the same when it is packed and unpacked again.
+fn unpack(mut body: &[u8], dim: usize, dtype: Dtype) {
+    let usual = vec![7; dim * dtype.bytes()];
+    let (packer, mut packed) = (Packer::new(&usual, dtype), Vec::new());
+    let (mut row, mut again) = (usual.clone(), vec![0; usual.len()]);
+    if packer.unpack(&mut body, &mut row).is_ok() {
+        packer.pack(&row, &mut packed);
+        assert!(packer.unpack(&mut &packed[..], &mut again).is_ok() && row == again);
+    }
+}

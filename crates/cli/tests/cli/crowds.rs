@@ -48,6 +48,7 @@ fn readers_that_freeze_in_the_middle_of_an_answer_hold_no_thread() {
         sections: Vec::new(),
         knows_rule_changes: true,
         changes_since: vec![],
+        usual_rows: Vec::new(),
         urgency: Default::default(),
         dtype: None,
     });
@@ -76,6 +77,7 @@ fn ask_for_rows(stream: &mut TcpStream, client: &Client, epoch: Epoch, rows: usi
         sections: Vec::new(),
         knows_rule_changes: true,
         changes_since: vec![],
+        usual_rows: Vec::new(),
         urgency: Default::default(),
         dtype: None,
     });

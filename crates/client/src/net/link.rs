@@ -19,7 +19,7 @@ use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags};
 use shoal_protocol::Dialer;
 use shoal_protocol::access::Token;
 use shoal_protocol::frames::{self, Inbox};
-use shoal_protocol::reads::{LocalSocket, MAX_FRAME_BYTES, Pass, Request};
+use shoal_protocol::reads::{LocalSocket, MAX_ARRAYS, MAX_FRAME_BYTES, Pass, Request};
 use shoal_protocol::tls::TlsStream;
 use socket2::{Domain, SockAddr, Socket, Type};
 
@@ -63,8 +63,8 @@ pub struct Link {
     tls: Option<Box<TlsStream<Unsignalled>>>,
     /// Whether this is a Unix socket to a server on the same host.
     local: bool,
-    /// A file descriptor to send with the next bytes.
-    file: Option<Arc<OwnedFd>>,
+    /// The file descriptors to send with the next bytes.
+    files: Vec<Arc<OwnedFd>>,
     outbox: Vec<u8>,
     /// How much of `outbox` the socket has taken.
     sent: usize,
@@ -119,7 +119,7 @@ impl Link {
             socket: Arc::new(socket),
             tls: None,
             local,
-            file: None,
+            files: Vec::new(),
             outbox,
             sent: 0,
             request_start: None,
@@ -132,10 +132,10 @@ impl Link {
         self.local
     }
 
-    /// Attaches a file descriptor to the next request, if the link can carry one.
-    pub fn attach(&mut self, file: &Arc<OwnedFd>) -> bool {
-        self.file = self.local.then(|| file.clone());
-        self.file.is_some()
+    /// Attaches file descriptors to the next request, if the link can carry any. Returns how many it has.
+    pub fn attach<'a>(&mut self, files: impl Iterator<Item = &'a Arc<OwnedFd>>) -> usize {
+        self.files = files.take(if self.local { MAX_ARRAYS } else { 0 }).cloned().collect();
+        self.files.len()
     }
 
     /// Abandons the call in flight. The returned value can tell when the server has stopped working on
@@ -177,7 +177,7 @@ impl Link {
             let sent =
                 if let Some(tls) = &mut self.tls { tls.write(rest) } else { self.send(rest) };
             match if_ready(sent)? {
-                Some(bytes) => (self.sent, self.file) = (self.sent + bytes, None),
+                Some(bytes) => (self.sent, self.files) = (self.sent + bytes, Vec::new()),
                 None => return Ok(()),
             }
         }
@@ -201,11 +201,11 @@ impl Link {
     }
 
     fn send(&self, bytes: &[u8]) -> io::Result<usize> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_ARRAYS))];
         let mut beside = SendAncillaryBuffer::new(&mut space);
-        let file = self.file.as_ref().map(|file| [file.as_fd()]);
-        if let Some(file) = &file {
-            beside.push(SendAncillaryMessage::ScmRights(file));
+        let files = Vec::from_iter(self.files.iter().map(|file| file.as_fd()));
+        if !files.is_empty() {
+            beside.push(SendAncillaryMessage::ScmRights(&files));
         }
         Ok(rustix::net::sendmsg(
             &self.socket,
@@ -240,6 +240,7 @@ impl Write for Unsignalled {
 }
 
 /// The connection of a cancelled call, whose server may still be writing rows into the client's array.
+#[derive(Clone)]
 pub struct Straggler(Arc<Socket>);
 
 impl Straggler {

@@ -56,7 +56,7 @@ impl Spread {
 }
 
 /// Which rows of one request are hot.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Rule {
     /// A node is hot if it is wanted this many times, or if its handle is below `hot_below`.
     repeats: u8,

@@ -51,8 +51,15 @@ pub fn run_or_page(session: &mut Session, task: &Task, sink: &mut Sink) -> Resul
             let mut body = Vec::new();
             reads::put_drawn(&mut body, fanout, &[neighbors.len() as u32], &neighbors);
             columns.into_iter().for_each(|column| body.extend(column));
-            sink(Chunk { partition, section, nodes: 0..1, work: task.work, body: &body })
-                .expect("the body was made here");
+            sink(Chunk {
+                partition,
+                section,
+                nodes: 0..1,
+                work: task.work,
+                is_packed: false,
+                body: &body,
+            })
+            .expect("the body was made here");
         }
     }
     Ok(())

@@ -8,7 +8,7 @@
 //! the previous hop, along every relation at once.
 //!
 //! **Fetch** gets each node's id and row once, from the cache or an owner, straight into the arrays
-//! that the caller gets, in a round for each group of features. It also confirms the epoch with a majority of each partition that the
+//! that the caller gets, in one round for all groups of features. It also confirms the epoch with a majority of each partition that the
 //! batch touched.
 //!
 //! [`sample`] runs these steps for every kind of batch. The nodes are numbered by [`labels`], or by [`subgraphs`]
@@ -21,12 +21,14 @@
 mod convoy;
 mod crew;
 mod depot;
+mod device;
 mod draws;
 mod edge_values;
 mod edges;
 mod entries;
 mod existing;
 mod fetch;
+mod filling;
 mod hot;
 mod hubs;
 mod induced;
@@ -44,6 +46,7 @@ mod sample;
 mod session;
 mod steps;
 mod subgraphs;
+mod tables;
 mod task;
 mod times;
 mod turn;
@@ -52,4 +55,5 @@ pub use shoal_scheduler::Wanted;
 
 pub use self::depot::Depot;
 pub use self::known_seeds::KnownSeeds;
+pub use self::device::Assembly;
 pub use self::reader::{Reader, Workspaces};

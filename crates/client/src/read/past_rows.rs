@@ -11,36 +11,40 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
-use shoal_cache::{Version, VersionCache};
-use shoal_memory::Matrix;
+use shoal_cache::{Output, Version, VersionCache};
 use shoal_protocol::Error;
-use shoal_protocol::frames::take_array;
 use shoal_protocol::reads::Work;
-use shoal_types::{PartitionId, Time};
+use shoal_types::{Handle, PartitionId, Schema, Time};
 
-use super::hot::{Hot, Sieve, Spread};
+use super::hot::{Hot, Rule, Sieve, Spread};
 use super::pieces::Pieces;
-use super::session::{Session, Stop};
-use super::task::{Chunk, Task};
+use super::session::Session;
+use super::tables::Asked;
+use super::task::Section;
 use crate::options::Deadline;
 
 /// How many rows ahead memory is prefetched.
 const AHEAD: usize = 12;
+
+/// For each partition, when the version of each hot row starts.
+type Starts = Vec<Vec<Time>>;
 
 /// Working memory that is kept from one request to the next.
 #[derive(Default)]
 pub struct PastRows {
     /// The time as of which each row is wanted, grouped by partition as the nodes are.
     pub times: Vec<Vec<Time>>,
-    /// The graph's clock at the request's epoch.
-    pub clock: Time,
+    rule: Rule,
     sieve: Sieve,
     /// The hot rows of the remote partitions, and when their versions start.
     hot: Hot,
-    starts: Vec<Vec<Time>>,
+    starts: Starts,
+    /// What their owners have yet to be asked.
+    question: Option<Work>,
     /// Each partition's distinct versions, and where those of one are among them.
     seen: HashMap<Version, u32>,
     distinct: Vec<Vec<Distinct>>,
+    distinct_nodes: Vec<Vec<Handle>>,
     /// The rows that were fetched, and that may be cached.
     fetched: Vec<Distinct>,
     /// Pairs of positions in the batch that get the same row: a later one, and the first.
@@ -60,42 +64,83 @@ struct Distinct {
 const BEFORE_CREATION: Time = Time::MAX;
 
 impl PastRows {
-    /// Removes from the `remote` partitions' requests every hot row that appears earlier in the batch,
-    /// and every one that the cache can put in `x`.
+    /// Sets aside the hot rows of these `partitions`, given that the cache has room for `cached` rows.
+    pub fn pick_hot(
+        &mut self,
+        schema: &Schema,
+        (pieces, partitions): (&mut Pieces, &[PartitionId]),
+        cached: usize,
+        deadline: &Deadline,
+    ) -> Result<(), Error> {
+        let Self { times, sieve, hot, starts, .. } = self;
+        let spread = Spread::of(schema, partitions.iter().map(|it| &times[it.index()][..]));
+        self.rule = spread.rule(pieces.count(partitions), cached);
+        hot.reset(pieces.nodes.len());
+        for partition in partitions {
+            sieve.take_hot(self.rule, (pieces, times), hot, partition.index(), deadline)?;
+        }
+        starts.resize_with(hot.times.len(), Vec::new);
+        self.question = (!partitions.is_empty()).then_some(Work::RowStarts);
+        self.distinct.iter_mut().for_each(Vec::clear);
+        self.repeats.clear();
+        if let Some(step) = self.question.and(spread.naming_step()) {
+            for (starts, times) in starts.iter_mut().zip(&hot.times) {
+                starts.clear();
+                starts.extend(times.iter().map(|&time| step.floor(time)));
+            }
+            self.group(deadline)?;
+            let nodes = |rows: &Vec<Distinct>| rows.iter().map(|it| it.version.node).collect();
+            self.distinct_nodes = self.distinct.iter().map(nodes).collect();
+            self.question = Some(Work::Created);
+        }
+        Ok(())
+    }
+
+    /// If the owners of the hot rows must be asked for this `work`: the nodes and the times to ask about, and where the answers go.
+    pub fn question(&mut self, work: Work, of: &Section) -> Option<(Asked<'_>, &mut Starts)> {
+        let (nodes, times) = match self.question.filter(|&it| it == work)? {
+            Work::Created => (&self.distinct_nodes, None),
+            _ => (&self.hot.nodes, Some(&self.hot.times[..])),
+        };
+        self.starts.iter_mut().for_each(Vec::clear);
+        let section = Section::new(of.table, of.schema.clone(), work, Vec::new());
+        Some((Asked { section, nodes, places: &[], times }, &mut self.starts))
+    }
+
+    /// Takes in the answers to its question, if that was for this `work`.
+    pub fn answered(&mut self, work: Work, deadline: &Deadline) -> Result<(), Error> {
+        match self.question.take_if(|it| *it == work) {
+            None => {}
+            // A step names no version for a row that is wanted from before its node's creation, since that step has
+            // both zeros and the first row.
+            Some(Work::Created) => {
+                let mut rows = self.distinct.iter().flatten().zip(self.starts.iter().flatten());
+                let is_any_unborn = rows.any(|(row, &created)| row.time < created);
+                self.question = is_any_unborn.then_some(Work::RowStarts);
+            }
+            Some(_) => self.group(deadline)?,
+        }
+        Ok(())
+    }
+
+    /// Puts the hot rows back into the pieces, but for those that appear earlier in the batch, and those that
+    /// the cache can put in `x`. `clock` is the graph's at the request's epoch.
     pub fn reduce(
         &mut self,
         session: &mut Session,
         pieces: &mut Pieces,
-        remote: &[PartitionId],
-        cache: Option<&VersionCache>,
-        (ids, x): (&mut [i64], &Matrix),
-    ) -> Result<(), Stop> {
-        let Self { times, sieve, hot, fetched, repeats, .. } = self;
+        (cache, clock): (Option<&VersionCache>, Time),
+        (ids, x): (&mut [i64], &impl Output),
+    ) -> Result<(), Error> {
+        let (Self { times, rule, distinct, fetched, .. }, _turn) = (self, x.taking());
         fetched.clear();
-        repeats.clear();
-        if remote.is_empty() {
-            return Ok(());
-        }
-        let spread = Spread::of(&session.schema, remote.iter().map(|it| &times[it.index()][..]));
-        let rule = spread.rule(pieces.count(remote), cache.map_or(0, VersionCache::rows));
-        hot.reset(pieces.nodes.len());
-        for partition in remote.iter().map(|partition| partition.index()) {
-            sieve.take_hot(rule, (pieces, times), hot, partition, &session.deadline)?;
-        }
-        if !spread.naming_step().map_or(Ok(false), |step| self.group_by_step(session, step))? {
-            let Self { hot, starts, .. } = self;
-            row_starts(session, Task::new(Work::RowStarts, &hot.nodes), Some(&hot.times), starts)?;
-            self.group(&session.deadline)?;
-        }
-
-        let Self { times, clock, distinct, fetched, .. } = self;
         for (partition, distinct) in distinct.iter().enumerate() {
             let (places, times) = (&mut pieces.places[partition], &mut times[partition]);
             for (at, &row) in distinct.iter().enumerate() {
                 session.deadline.check_at(at)?;
                 // A version that starts at the graph's clock or later may yet be replaced by a write,
                 // so it is not cached.
-                if let Some(cache) = cache.filter(|_| row.version.start < *clock) {
+                if let Some(cache) = cache.filter(|_| row.version.start < clock) {
                     distinct.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
                     if let Some(id) = cache.get(row.version, row.uses, x, row.place as usize) {
                         ids[row.place as usize] = id;
@@ -114,31 +159,6 @@ impl PastRows {
         // on their way to `x`. Flush them now, so that they cannot overwrite the right row later.
         x.publish();
         Ok(())
-    }
-
-    /// Groups the hot rows by their steps. Returns false if one is wanted as of a time before its node's creation,
-    /// since a step then has both zeros and the first row.
-    fn group_by_step(
-        &mut self,
-        session: &mut Session,
-        step: &shoal_types::RowSteps,
-    ) -> Result<bool, Stop> {
-        self.starts.resize_with(self.hot.times.len(), Vec::new);
-        for (starts, times) in self.starts.iter_mut().zip(&self.hot.times) {
-            starts.clear();
-            starts.extend(times.iter().map(|&time| step.floor(time)));
-        }
-        self.group(&session.deadline)?;
-        let nodes =
-            self.distinct.iter().map(|rows| rows.iter().map(|it| it.version.node).collect());
-        let (nodes, created) = (Vec::from_iter(nodes), &mut self.starts);
-        row_starts(session, Task::new(Work::Created, &nodes), None, created)?;
-        Ok(self
-            .distinct
-            .iter()
-            .flatten()
-            .zip(created.iter().flatten())
-            .all(|(row, &at)| at <= row.time))
     }
 
     /// Finds the distinct versions among the hot rows, and their repeats, by their `starts`.
@@ -177,17 +197,17 @@ impl PastRows {
         &self,
         cache: Option<&VersionCache>,
         ids: &mut [i64],
-        x: &Matrix,
+        x: &impl Output,
         deadline: &Deadline,
     ) -> Result<(), Error> {
-        x.publish();
         for (at, &(place, first)) in self.repeats.iter().enumerate() {
             deadline.check_at(at)?;
-            self.repeats.get(at + AHEAD).inspect(|later| x.prefetch(later.1 as usize));
+            self.repeats.get(at + AHEAD).inspect(|later| x.prefetch_place(later.1 as usize));
             ids[place as usize] = ids[first as usize];
-            x.put_from(place as usize, x, first as usize);
+            x.repeat(place as usize, first as usize);
         }
         let Some(cache) = cache else { return Ok(()) };
+        let _turn = x.giving();
         for (at, row) in self.fetched.iter().enumerate() {
             deadline.check_at(at)?;
             self.fetched.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
@@ -196,20 +216,4 @@ impl PastRows {
         }
         Ok(())
     }
-}
-
-/// Asks when the version of each node's row that is valid at its time began, or when each node was created.
-fn row_starts(
-    session: &mut Session,
-    task: Task,
-    times: Option<&[Vec<Time>]>,
-    starts: &mut Vec<Vec<Time>>,
-) -> Result<(), Stop> {
-    starts.resize_with(session.schema.partitions as usize, Vec::new);
-    starts.iter_mut().for_each(Vec::clear);
-    session.round(Task { times, ..task }, &mut |Chunk { partition, nodes, mut body, .. }| {
-        let numbers = take_array(&mut body, 1 + nodes.len())?;
-        starts[partition.index()].extend(numbers[1..].iter().copied().map(Time::from_le_bytes));
-        Ok(())
-    })
 }

@@ -10,6 +10,7 @@ use shoal_scheduler::{Next, Wanted};
 use shoal_types::{Epoch, Group, Handle, PartitionId, TableId, Time};
 
 use super::depot::Role;
+use super::device::DeviceCaches;
 use super::plan::Plan;
 use super::session::{Session, Stop};
 use super::steps::{Given, Scratch, Steps};
@@ -38,11 +39,17 @@ pub struct Workspaces {
     idle: PerProcess<Mutex<Vec<Scratch>>>,
     /// The pool for these reads' results, if that is not the connection's.
     own_buffers: Option<PerProcess<Pool>>,
+    device_caches: Option<Arc<DeviceCaches>>,
 }
 
 impl Workspaces {
-    pub fn with_own_buffers() -> Self {
-        Self { idle: PerProcess::default(), own_buffers: Some(PerProcess::default()) }
+    pub fn with_own_buffers(device_cache_bytes: Option<usize>) -> Self {
+        let device_caches = device_cache_bytes.map(|bytes| DeviceCaches::new(bytes).into());
+        Self {
+            idle: PerProcess::default(),
+            own_buffers: Some(PerProcess::default()),
+            device_caches,
+        }
     }
 }
 
@@ -215,6 +222,7 @@ impl<'a> Reader<'a> {
         let mut session =
             Session::new(self.cluster, &self.process, self.focus, wanted, self.deadline);
         session.role = self.role;
+        scratch.device.caches.clone_from(&self.workspaces.device_caches);
         let mut steps = Steps { session, scratch: &mut scratch };
         let (mut outcome, mut fetched) = (Ok(()), None);
         let result = loop {

@@ -4,15 +4,15 @@ use std::ops::Range;
 
 use shoal_memory::fetched_ahead;
 use shoal_protocol::Error;
-use shoal_protocol::limits::{MAX_BATCH_NODES, MAX_BATCH_ROW_BYTES};
+use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, NodeId, Time, subgraph_seed};
 
-use super::fetch::Fetcher;
+use super::filling::{AsOf, Want};
 use super::invalidations::Invalidations;
 use super::labels::Labels;
 use super::plan::{Plan, Sampled};
-use super::session::{Session, Stop};
+use super::session::Stop;
 use super::steps::{Collected, Scratch, Steps};
 use super::subgraphs::Forest;
 use super::task::Task;
@@ -33,28 +33,11 @@ struct Disjoint {
 }
 
 impl Disjoint {
-    /// An end of a labelled edge may have been created at the label's time. This puts the first row of each such
-    /// seed in place of its zeros. The seeds come with their subgraphs.
-    fn put_first_rows(
-        &self,
-        fetcher: &mut Fetcher,
-        session: &mut Session,
-        (seeds, subgraphs): (&[Handle], &[u32]),
-        rows: &mut [u8],
-    ) -> Result<(), Stop> {
-        let Some(until) = &self.until else { return Ok(()) };
-        let (subgraph, width) = (|at: usize| subgraphs[at] as usize, session.schema.row_bytes());
-        let is_new = |&at: &usize| self.created[subgraph(at)] > until[subgraph(at)];
-        let places = Vec::from_iter((0..seeds.len()).filter(is_new));
-        if !places.is_empty() && width > 0 {
-            let nodes = Vec::from_iter(places.iter().map(|&at| seeds[at]));
-            let (_, first) =
-                fetcher.fetch_first(session, &nodes, |at| until[subgraph(places[at])])?;
-            for (at, row) in places.iter().zip(first.chunks(width)) {
-                rows[at * width..][..width].copy_from_slice(row);
-            }
-        }
-        Ok(())
+    /// An end of a labelled edge may have been created at the label's time, and then gets its first row. Returns
+    /// the places of such seeds, given the subgraph of each seed of their type.
+    fn newborn(&self, subgraphs: &[u32]) -> Vec<u32> {
+        let is_new = |at: usize| self.until.as_ref().is_some_and(|it| self.created[at] > it[at]);
+        (0..).zip(subgraphs).filter(|it| is_new(*it.1 as usize)).map(|it| it.0).collect()
     }
 }
 
@@ -279,49 +262,55 @@ impl Steps<'_> {
         disjoint: Option<&Disjoint>,
         counts: Vec<Vec<usize>>,
     ) -> Result<Vec<BatchNodes>, Stop> {
-        let Scratch { labels, forests, fetcher, .. } = &mut *self.scratch;
-        let (session, mut all, mut bytes) = (&mut self.session, Vec::new(), 0);
+        let Scratch { labels, forests, fetcher, device, clock, .. } = &mut *self.scratch;
+        let (session, mut wants, mut all) = (&mut self.session, Vec::new(), Vec::new());
         let (schema, until) = (session.tables.clone(), disjoint.and_then(|it| it.until.as_deref()));
-        // Each round confirms the epoch for the whole read, so one is made even for a batch without nodes.
-        let is_empty = counts.iter().flatten().all(|&count| count == 0);
+        let subgraph_of = |at: usize| disjoint.map(|_| forests[at].subgraph_of());
+        let newborn = Vec::from_iter(counts.iter().enumerate().map(|(at, counts)| {
+            disjoint
+                .map(|it| it.newborn(&forests[at].subgraph_of()[..counts[0]]))
+                .unwrap_or_default()
+        }));
+        let groups_of = |at| {
+            Vec::from_iter(
+                sample.groups.iter().copied().filter(|&it| schema.type_index(it) == Some(at)),
+            )
+        };
+        for (at, own) in schema.node_types.iter().enumerate() {
+            let (nodes, groups) = (nodes(labels, forests, disjoint, at), groups_of(at));
+            let as_of = until.map(|times| AsOf {
+                times,
+                which: subgraph_of(at),
+                clock: *clock,
+                newborn: &newborn[at],
+            });
+            let ids = Want { table: own.table, work: Work::Ids, nodes, as_of };
+            wants.extend(groups.is_empty().then_some(ids));
+            wants.extend(groups.into_iter().map(|table| Want { table, work: Work::Rows, ..ids }));
+        }
+        let (fetched, assemblies) =
+            device.fetch_all((session, fetcher), &wants, disjoint.is_some())?;
+        let (mut fetched, mut assemblies) = (fetched.into_iter(), assemblies.into_iter());
         for ((at, own), num_sampled_nodes) in schema.node_types.iter().enumerate().zip(counts) {
-            let nodes = nodes(labels, forests, disjoint, at);
-            let subgraph_of = disjoint.map(|_| forests[at].subgraph_of());
-            let (is_fetched, mut n_id, mut features) =
-                (is_empty || !nodes.is_empty(), None, Vec::new());
-            for &group in sample.groups.iter().filter(|&&it| schema.type_index(it) == Some(at)) {
-                session.look_at(group)?;
-                bytes += nodes.len().saturating_mul(session.schema.row_bytes());
-                let (ids, mut rows) = match until.zip(subgraph_of) {
-                    _ if bytes > MAX_BATCH_ROW_BYTES => Err(Error::too_large().into()),
-                    _ if !is_fetched => fetcher.nothing(),
-                    Some((until, of)) => {
-                        fetcher.fetch_as_of(session, nodes, |at| until[of[at] as usize])
-                    }
-                    None => fetcher.fetch(session, nodes, true),
-                }?;
-                if let Some((disjoint, of)) = disjoint.zip(subgraph_of) {
-                    let seeds = &nodes[..num_sampled_nodes[0]];
-                    disjoint.put_first_rows(fetcher, session, (seeds, of), &mut rows)?;
-                }
-                n_id = Some(ids);
-                features.push((group, rows));
-            }
-            let n_id = match n_id {
-                Some(ids) => ids,
-                None if !is_fetched => fetcher.nothing()?.0,
-                None => {
-                    session.look_at(own.table)?;
-                    fetcher.fetch(session, nodes, false)?.0
-                }
-            };
+            let groups = groups_of(at);
+            let assemblies = assemblies.by_ref().take(groups.len()).collect();
+            let (mut ids, rows): (Vec<_>, Vec<_>) =
+                fetched.by_ref().take(groups.len().max(1)).unzip();
+            let (n_id, features) = (ids.remove(0), groups.into_iter().zip(rows).collect());
             let widen = |narrow: &[u32]| {
                 let mut batch: Buffer<i64> = fetcher.buffers.take(narrow.len(), Writers::Client)?;
                 batch.iter_mut().zip(narrow).for_each(|(wide, &seed)| *wide = seed.into());
                 Ok::<_, Error>(batch)
             };
-            let batch = subgraph_of.map(widen).transpose()?;
-            all.push(BatchNodes { table: own.table, n_id, features, batch, num_sampled_nodes });
+            let batch = subgraph_of(at).map(widen).transpose()?;
+            all.push(BatchNodes {
+                table: own.table,
+                n_id,
+                features,
+                assemblies,
+                batch,
+                num_sampled_nodes,
+            });
         }
         // No server was asked for the groups of a type without nodes. The replies have brought word of any drop.
         let newest = session.cluster.newest_schema.load();

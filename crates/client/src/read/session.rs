@@ -20,7 +20,7 @@ use shoal_protocol::urgency::Urgency;
 use shoal_protocol::{ClusterMap, Error, edge_data};
 pub use shoal_scheduler::Stop;
 use shoal_scheduler::{Action, Ask, Context, Limits, Next, Read, Wanted};
-use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId};
+use shoal_types::{Dtype, Epoch, Handle, PartitionId, Schema, TableId};
 
 use super::depot::Role;
 use super::task::{Chunk, Parcel, Section, Sink, Task};
@@ -99,6 +99,8 @@ struct Call<'a> {
     /// call goes on with whichever connection answers first.
     doubted: Option<net::Link>,
     work: Work,
+    /// How many of the task's arrays its server was given.
+    arrays: usize,
     received_bytes: usize,
     /// How many of those have come since its last whole chunk.
     pending_bytes: usize,
@@ -204,16 +206,17 @@ impl<'a> Session<'a> {
         work: Work,
         nodes: Vec<Range<usize>>,
     ) -> Result<Section, Error> {
-        Ok(Section { table, schema: only(&self.tables, table)?, work, nodes })
+        Ok(Section::new(table, only(&self.tables, table)?, work, nodes))
     }
 
     /// The cache for the rows that it is looking at.
     pub fn caching(&self) -> Arc<Caching> {
-        self.process.caches.of(
-            (self.table, self.schema.dtype()),
-            &self.tables,
-            &self.cluster.options,
-        )
+        self.caching_of(self.table, self.schema.dtype())
+    }
+
+    /// The cache for a group's rows as this type.
+    pub fn caching_of(&self, group: TableId, dtype: Dtype) -> Arc<Caching> {
+        self.process.caches.of((group, dtype), &self.tables, &self.cluster.options)
     }
 
     /// When half of the time that the read has left will have passed.
@@ -297,6 +300,7 @@ impl<'a> Session<'a> {
                         asks,
                         doubted: None,
                         work: task.work,
+                        arrays: 0,
                         received_bytes: 0,
                         pending_bytes: 0,
                         sent,
@@ -352,11 +356,12 @@ impl<'a> Session<'a> {
 
     fn send(&mut self, call: &mut Call, task: &Task) -> io::Result<()> {
         let asks = &call.asks;
+        // A server that is short of descriptors closes a connection that brings several. The next one brings only one.
+        let arrays = task.arrays().take(if call.lease.reused { usize::MAX } else { 1 });
         let link = call.lease.open(&self.map, &self.cluster.dialer)?;
         let with_nodes = || asks.iter().filter(|ask| !ask.nodes.is_empty());
-        if task.in_place.is_some_and(|(file, _)| with_nodes().count() > 0 && link.attach(file)) {
-            call.work = Work::RowsInPlace;
-        }
+        call.arrays = link.attach(arrays.filter(|_| with_nodes().count() > 0));
+        call.work = if call.arrays > 0 { Work::RowsInPlace } else { task.work };
         let mut head = self.cluster.read(&self.map, self.epoch, call.work, self.deadline.left());
         let pace = lock(&self.process.health).pace();
         head.urgency = Urgency { age: self.deadline.began.elapsed(), pace };
@@ -364,8 +369,9 @@ impl<'a> Session<'a> {
         head.dtype = self.focus.dtype;
         head.sections = match task.sections {
             [] => vec![(self.table, call.work)],
-            sections => sections.iter().map(|section| (section.table, section.work)).collect(),
+            _ => task.works(call.arrays).collect(),
         };
+        head.usual_rows = if link.is_local() { Vec::new() } else { task.usual_rows(asks) };
         head.pieces = asks.iter().map(|ask| (ask.partition, ask.nodes.len() as u32)).collect();
         for cache in task.invalidations {
             let unheard = |ask: &Ask| {
@@ -413,7 +419,7 @@ impl<'a> Session<'a> {
         task: &Task,
         sink: &mut Sink,
     ) -> io::Result<Option<Report>> {
-        let (server, work) = (call.lease.server, call.work);
+        let (server, work, arrays) = (call.lease.server, call.work, call.arrays);
         let link = call.lease.link.as_mut().expect("a call in flight has a link");
         // A step of a TLS handshake delivers no bytes of the reply, but shows that the server is alive.
         self.read.round().heard(server, 0);
@@ -428,11 +434,14 @@ impl<'a> Session<'a> {
             *self.stats.bytes_by_server.entry(server).or_default() += bytes as u64;
             while let Some((reply, body)) = link.inbox.take()? {
                 match reply {
-                    Reply::Chunk(partition) => {
+                    Reply::Chunk(partition) | Reply::PackedChunk(partition) => {
+                        let is_packed = matches!(reply, Reply::PackedChunk(_));
                         (call.pending_bytes, self.has_new_answers) = (0, true);
                         let take = |nodes| {
                             self.taken_bytes += body.len();
-                            task.deliver(Chunk { partition, section: 0, nodes, work, body }, sink)
+                            let chunk =
+                                Chunk { partition, section: 0, nodes, work, is_packed, body };
+                            task.deliver(chunk, arrays, sink)
                         };
                         self.read.round().chunk(server, partition, take)?;
                     }

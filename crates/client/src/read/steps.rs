@@ -8,6 +8,7 @@ use shoal_protocol::reads::Work;
 use shoal_protocol::{Error, handles};
 use shoal_types::{Handle, NodeId, TableId, Time};
 
+use super::device::DeviceFetcher;
 use super::draws::Draws;
 use super::edge_values::EdgeCollector;
 use super::edges::Edges;
@@ -37,6 +38,9 @@ pub struct Scratch {
     unlocated: Vec<(u32, NodeId)>,
     pub pieces: Pieces,
     pub fetcher: Fetcher,
+    pub device: DeviceFetcher,
+    /// In a request as of a time, the graph's clock at its epoch.
+    pub clock: Time,
     /// If each seed node has a subgraph of its own: for each node in a hop's pieces, the random seed of
     /// its subgraph, and the time as of which that subgraph is read.
     pub seeds: Vec<Vec<u64>>,

@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::time::Instant;
 
 use shoal_protocol::frames::{Malformed, take_array};
+use shoal_protocol::packing::UsualRow;
 use shoal_protocol::reads::{PerNode, Report, Work};
 use shoal_protocol::{Error, edge_data, handles};
 use shoal_scheduler::{Ask, Step, Stop};
@@ -14,6 +15,9 @@ use zerocopy::IntoBytes;
 
 use super::invalidations::Invalidations;
 use crate::batch::TimeRules;
+
+/// The rows of a call are packed if it has at least this many for each section.
+const MIN_PACKED: usize = 16;
 
 /// The same work on a piece of each partition.
 pub struct Task<'a> {
@@ -24,9 +28,8 @@ pub struct Task<'a> {
     pub sections: &'a [Section],
     /// Whether the round also waits until a majority of every touched partition holds the epoch.
     pub confirm: bool,
-    /// The shared memory of the array that a server on this host may write rows into, and the position
-    /// in that array of each node of the pieces.
-    pub in_place: Option<(&'a Arc<OwnedFd>, &'a [Vec<u32>])>,
+    /// If any section has an array, the position of each node of the pieces in that of its own section.
+    pub places: Option<&'a [Vec<u32>]>,
     /// If set, the calls also ask which rows have changed in each partition that has a piece, and the
     /// answers go to these caches.
     pub invalidations: &'a [Invalidations<'a>],
@@ -43,10 +46,30 @@ pub struct Section {
     pub table: TableId,
     /// The schema as that table sees it.
     pub schema: Schema,
-    /// It may differ from the task's only in its arguments.
+    /// It may differ from the task's only in its arguments, or ask for ids alone in a task for rows.
     pub work: Work,
     /// For each partition, where its nodes are in the piece.
     pub nodes: Vec<Range<usize>>,
+    /// The shared memory that a server on this host may write its rows into.
+    pub array: Option<Arc<OwnedFd>>,
+    /// What other servers may pack its rows by.
+    pub usual: Option<Arc<UsualRow>>,
+}
+
+impl Section {
+    pub fn new(table: TableId, schema: Schema, work: Work, nodes: Vec<Range<usize>>) -> Self {
+        Self { table, schema, work, nodes, array: None, usual: None }
+    }
+
+    /// The width of the rows that it asks for, or 0.
+    pub fn row_bytes(&self) -> usize {
+        if self.work == Work::Rows { self.schema.row_bytes() } else { 0 }
+    }
+
+    fn size_of_node(&self) -> (usize, usize) {
+        let (bytes, cost) = Task::size_of_node(self.work, &self.schema);
+        (self.usual.as_ref().map_or(bytes, |it| size_of::<NodeId>() + it.packed_bytes), cost)
+    }
 }
 
 /// The answer for some nodes of a partition's piece, which are all of one section.
@@ -56,6 +79,8 @@ pub struct Chunk<'a> {
     pub nodes: Range<usize>,
     /// What the call that brought it asked for.
     pub work: Work,
+    /// Whether its rows are packed, if its section has a usual row.
+    pub is_packed: bool,
     pub body: &'a [u8],
 }
 
@@ -78,13 +103,13 @@ pub type Sink<'a> = dyn FnMut(Chunk) -> Result<(), Malformed> + 'a;
 
 impl<'a> Task<'a> {
     pub fn new(work: Work, pieces: &'a [Vec<Handle>]) -> Self {
-        let (sections, in_place, invalidations, seeds, times, time_rules) = Default::default();
+        let (sections, places, invalidations, seeds, times, time_rules) = Default::default();
         Self {
             work,
             pieces,
             sections,
             confirm: false,
-            in_place,
+            places,
             invalidations,
             seeds,
             times,
@@ -110,14 +135,14 @@ impl<'a> Task<'a> {
         let (mut node_bytes, mut node_cost) = Self::size_of_node(self.work, schema);
         let count = |section: &Section| section.nodes.iter().map(Range::len).sum::<usize>();
         if let nodes @ 1.. = self.sections.iter().map(count).sum::<usize>() {
-            let sizes =
-                self.sections.iter().map(|it| (count(it), Self::size_of_node(it.work, &it.schema)));
+            let sizes = self.sections.iter().map(|it| (count(it), it.size_of_node()));
             node_bytes = sizes.clone().map(|(count, size)| count * size.0).sum::<usize>() / nodes;
             node_cost = sizes.map(|(count, size)| count * size.1).sum::<usize>() / nodes;
         }
+        let widest = self.sections.iter().map(Section::row_bytes).max();
         Step {
             sizes: self.pieces.iter().map(Vec::len).collect(),
-            chunk_nodes: self.work.chunk_nodes(schema.row_bytes()),
+            chunk_nodes: self.work.chunk_nodes(widest.unwrap_or(0)),
             node_bytes,
             node_cost,
             confirm: self.confirm,
@@ -148,18 +173,41 @@ impl<'a> Task<'a> {
         }
     }
 
-    /// Passes a chunk of a reply to `sink`, in one part for each section of which it has nodes.
-    pub fn deliver(&self, chunk: Chunk, sink: &mut Sink) -> Result<(), Malformed> {
+    /// The arrays of the sections that have one.
+    pub fn arrays(&self) -> impl Iterator<Item = &Arc<OwnedFd>> {
+        self.sections.iter().filter_map(|it| it.array.as_ref())
+    }
+
+    /// What a call asks of each section, if it carries the first so many of the `arrays`.
+    pub fn works(&self, mut arrays: usize) -> impl Iterator<Item = (TableId, Work)> {
+        self.sections.iter().map(move |it| {
+            let is_in_place = arrays > 0 && it.array.is_some();
+            arrays -= usize::from(is_in_place);
+            (it.table, if is_in_place { Work::RowsInPlace } else { it.work })
+        })
+    }
+
+    /// The usual rows that a call with these `asks` carries. A small call would be no smaller with them.
+    pub fn usual_rows(&self, asks: &[Ask]) -> Vec<(TableId, Vec<u8>)> {
+        let nodes: usize = asks.iter().map(|ask| ask.nodes.len()).sum();
+        let sections = self.sections.iter().filter(|_| nodes >= MIN_PACKED * self.sections.len());
+        sections.filter_map(|it| Some((it.table, it.usual.as_ref()?.row.clone()))).collect()
+    }
+
+    /// Passes a chunk of a reply to `sink`, in one part for each section of which it has nodes. Its call
+    /// carried this many `arrays`.
+    pub fn deliver(&self, chunk: Chunk, arrays: usize, sink: &mut Sink) -> Result<(), Malformed> {
         if self.sections.len() <= 1 {
             return sink(chunk);
         }
         let mut rest = chunk.body;
-        for (section, nodes) in self.overlaps(chunk.partition, chunk.nodes.clone()).enumerate() {
+        let parts = self.overlaps(chunk.partition, chunk.nodes.clone()).zip(self.works(arrays));
+        for (section, (nodes, (_, work))) in parts.enumerate() {
             if !nodes.is_empty() {
                 let length = u32::from_le_bytes(take_array(&mut rest, 1)?[0]) as usize;
                 let body =
                     rest.split_off(..length).ok_or(Malformed("a section that is too short"))?;
-                sink(Chunk { section, nodes, body, ..chunk })?;
+                sink(Chunk { section, nodes, work, body, ..chunk })?;
             }
         }
         Ok(())
@@ -214,7 +262,7 @@ impl<'a> Task<'a> {
             return run(self, sink);
         }
         let pieces = slice(self.pieces, starts, most);
-        let places = self.in_place.map(|(file, places)| (file, slice(places, starts, most)));
+        let places = self.places.map(|places| slice(places, starts, most));
         let seeds = self.seeds.map(|seeds| slice(seeds, starts, most));
         let times = self.times.map(|times| slice(times, starts, most));
         let sections = Vec::from_iter(self.sections.iter().map(|section| {
@@ -228,7 +276,7 @@ impl<'a> Task<'a> {
         let task = Task {
             pieces: &pieces,
             sections: &sections,
-            in_place: places.as_ref().map(|(file, places)| (*file, &places[..])),
+            places: places.as_deref(),
             seeds: seeds.as_deref(),
             times: times.as_deref(),
             ..*self
@@ -248,7 +296,7 @@ impl<'a> Task<'a> {
                 body.extend(counts.flat_map(u32::to_le_bytes));
             }
             handles::put_piece(body, schema.owners(), &self.pieces[partition][nodes.clone()]);
-            if let (Work::RowsInPlace, Some((_, places))) = (work, self.in_place) {
+            if let (Work::RowsInPlace, Some(places)) = (work, self.places) {
                 body.extend_from_slice(places[partition][nodes.clone()].as_bytes());
             }
             if let Some(seeds) = self.seeds {
@@ -293,7 +341,15 @@ mod tests {
                 return Ok(());
             }
             let partition = PartitionId(0);
-            sink(Chunk { partition, section: 0, nodes: 0..4, work: Work::Ids, body: &[] }).unwrap();
+            sink(Chunk {
+                partition,
+                section: 0,
+                nodes: 0..4,
+                work: Work::Ids,
+                is_packed: false,
+                body: &[],
+            })
+            .unwrap();
             Err(Error::no_room().into())
         };
         assert!(Task::new(Work::Ids, &pieces).in_slices(vec![0], &mut |_| Ok(()), run).is_ok());

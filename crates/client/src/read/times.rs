@@ -10,6 +10,7 @@ use shoal_types::{
     Epoch, Handle, PartitionId, Schema, TableId, Time, Timed, format_span, format_time,
 };
 
+use super::filling::AsOf;
 use super::session::{Session, Stop};
 use super::steps::{Given, Scratch, Steps};
 use super::task::{Chunk, Task};
@@ -74,7 +75,7 @@ impl Steps<'_> {
         (rules, reach): (TimeRules, &[TableId]),
     ) -> Result<[Vec<Time>; 2], Stop> {
         let (clock, created) = self.given_creation(false)?;
-        self.scratch.fetcher.past.clock = clock;
+        self.scratch.clock = clock;
         // The clock comes with any change to the rules that its epoch has.
         self.session.tables = self.session.cluster.newest_schema.load_full();
         let until: Vec<Time> =
@@ -118,8 +119,9 @@ impl Steps<'_> {
     ) -> Result<Rows, Stop> {
         self.check_times(ids, times, (ROWS_ALONE, &[]))?;
         self.session.look_at(group)?;
-        let Scratch { given, fetcher, .. } = &mut *self.scratch;
-        let (_, x) = fetcher.fetch_as_of(&mut self.session, given, |at| times[at])?;
+        let Scratch { given, fetcher, clock, .. } = &mut *self.scratch;
+        let as_of = AsOf { times, clock: *clock, ..AsOf::default() };
+        let (_, x) = fetcher.fetch_as_of(&mut self.session, given, as_of)?;
         let stats = std::mem::take(&mut self.session.stats);
         Ok(Rows { x, epoch: self.session.epoch, lag: self.session.lag(), stats })
     }

@@ -240,6 +240,7 @@ fn map_of(state: &State) -> ClusterMap {
     let is_up = |id: &ServerId| layout.servers[id].silent_since.is_none();
     ClusterMap {
         version: layout.version,
+        mixes_tables: layout.uses(12),
         schema,
         lineage: layout.lineage.clone(),
         newest: state.newest(),

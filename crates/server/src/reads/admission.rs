@@ -291,13 +291,11 @@ pub fn call_bytes(read: &Read, body_bytes: usize, sections: &[Section]) -> usize
     if nodes == 0 && read.changes_since.is_empty() {
         return body_bytes;
     }
-    let (edges, schema) = (chunk_edges(sections, nodes), sections.first().map(|it| &it.schema));
+    let edges = chunk_edges(sections, nodes);
     let columns = usize::from(read.per_node.seeds) + usize::from(read.per_node.times);
     let piece = nodes * (size_of::<Handle>() + size_of::<u32>() + columns * size_of::<u64>());
-    let rows = match (read.work, schema) {
-        (Work::Rows | Work::RowsInPlace, Some(it)) => Rows::most_bytes(nodes, it.row_bytes()),
-        _ => 0,
-    };
+    let stored = sections.iter().filter(|it| it.row_bytes > 0).map(|it| it.schema.row_bytes());
+    let rows = stored.max().map_or(0, |widest| Rows::most_bytes(nodes, widest));
     body_bytes + piece + rows + edges * ENCODED_EDGE_BYTES + REPLY_BYTES
 }
 

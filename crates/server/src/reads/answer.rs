@@ -41,11 +41,10 @@ impl Call<'_> {
         let sections_in =
             |map: &ClusterMap| sections::of(read, map.schema.as_ref().ok_or(Refusal::NotServing)?);
         let early = newest_map().map_or(Err(Refusal::NotServing), |map| sections_in(&map));
-        let schema = early.as_ref().ok().map(|sections| &sections[0].schema);
         if self.stream.is_local() {
             read.urgency.pace.inspect(|&pace| shared.host_pace.lock().observe(pace, self.began));
-        } else if let Some(schema) = schema.filter(|_| is_bulk) {
-            let row_bytes = schema.row_bytes_as(read.dtype);
+        } else if let Some(sections) = early.as_ref().ok().filter(|_| is_bulk) {
+            let row_bytes = sections.iter().map(|it| it.row_bytes).sum::<usize>() / sections.len();
             let answer_bytes = nodes.saturating_mul(size_of::<NodeId>() + row_bytes);
             self.share = Some(shared.link.join(read.urgency, answer_bytes, self.began));
         } else {
@@ -57,8 +56,8 @@ impl Call<'_> {
         let mut buffers = shared.take_buffers();
         let mut body = std::mem::take(&mut buffers.body);
         self.receive(&mut body, body_bytes, admitted.is_ok()).await?;
-        let array =
-            self.stream.take_file().map(|file| shared.destinations.get(file)).transpose()?;
+        let arrays = self.stream.take_files().into_iter().map(|file| shared.destinations.get(file));
+        let arrays = arrays.collect::<io::Result<_>>()?;
 
         let until = self.began + read.patience.min(EPOCH_WAIT);
         let seen = shared.graphs.check_seen(read.graph, read.claim.seen, until).await;
@@ -77,6 +76,7 @@ impl Call<'_> {
         });
         let mut sections =
             early.or_else(|refusal| map.as_deref().map_or(Err(refusal), sections_in));
+        sections::equip(sections.as_deref_mut().unwrap_or_default(), read, arrays)?;
         let mut rest = &body[..body_bytes.min(body.len())];
         for &(partition, count) in &read.pieces {
             let refusal = match (&admitted, &graph, &seen, &mut sections) {
@@ -106,13 +106,11 @@ impl Call<'_> {
                     times.extend(
                         column(read.per_node.times)?.iter().map(|it| i64::from_le_bytes(*it)),
                     );
-                    let (holdings, array) = (&**holdings, array.as_deref());
                     let piece = Piece {
-                        holdings,
+                        holdings: &**holdings,
                         partition,
                         schema,
                         sections,
-                        array,
                         nodes,
                         places,
                         seeds,

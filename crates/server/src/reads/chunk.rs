@@ -7,6 +7,7 @@ use std::ops::Range;
 use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
 use shoal_memory::{Destination, fetched_ahead};
 use shoal_protocol::handles;
+use shoal_protocol::packing::Packer;
 use shoal_protocol::reads::{self, Refusal, Work};
 use shoal_types::{Dtype, Epoch, Fanout, Handle, NodeId, Schema, Time};
 use zerocopy::IntoBytes;
@@ -29,14 +30,14 @@ pub struct Answer {
     handles: Vec<Handle>,
     edges: EdgeData,
     changes: Vec<(Handle, Epoch)>,
-    /// One row, converted to the type that the client wants, on its way to the client's array.
+    /// One row, converted to the type that the client wants, before it is packed or put in place.
     converted: Vec<u8>,
 }
 
 /// What one chunk is about.
 pub struct Chunk<'a, 'p> {
     pub nodes: &'a [Handle],
-    /// A cursor over the rows of the whole piece. It stands at this chunk's first node.
+    /// A cursor over the rows of its section. It stands at this chunk's first node.
     pub rows: &'a mut Rows<'p>,
     /// For [`Work::RowsInPlace`], the position of each node's row in the client's array.
     pub places: &'a [u32],
@@ -44,6 +45,8 @@ pub struct Chunk<'a, 'p> {
     pub array: Option<(&'a Destination, usize)>,
     /// The type that the client wants its rows in.
     pub dtype: Dtype,
+    /// What packs the rows, if they are to be packed.
+    pub packer: Option<Packer<'a>>,
     /// An answer with more neighbors than this fails with [`ReadError::TooLarge`].
     pub max_edges: usize,
     /// The random seed of each node's subgraph, and the time as of which it is read. Either column is
@@ -96,6 +99,7 @@ impl Answer {
             places,
             array,
             dtype,
+            packer,
             max_edges: room,
             subgraphs,
             schema,
@@ -143,11 +147,25 @@ impl Answer {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
             }
-            Work::Rows if schema.dtype() == dtype => rows.append(nodes.len(), out)?,
-            Work::Rows => rows.for_each(nodes.len(), |id, row| {
-                out.extend_from_slice(&id.0.to_le_bytes());
-                schema.dtype().convert_onto(row, dtype, out);
-            })?,
+            Work::Rows => {
+                let stored = schema.dtype();
+                converted.resize(schema.row_bytes_as(Some(dtype)), 0);
+                rows.for_each(
+                    nodes.len(),
+                    #[inline(always)]
+                    |id, row| {
+                        out.extend_from_slice(&id.0.to_le_bytes());
+                        match &packer {
+                            None => stored.convert_onto(row, dtype, out),
+                            Some(packer) if stored == dtype => packer.pack(row, out),
+                            Some(packer) => {
+                                stored.convert(row, dtype, converted);
+                                packer.pack(converted, out);
+                            }
+                        }
+                    },
+                )?;
+            }
             Work::RowsInPlace => {
                 let Some((array, row_bytes)) = array else { return Ok(0) };
                 let (matrix, mut places) = (array.matrix(row_bytes), fetched_ahead(places));

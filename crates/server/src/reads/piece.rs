@@ -11,8 +11,8 @@ use std::ops::Range;
 use std::time::{Duration, Instant};
 
 use shoal_graph::{ReadError, Rows, Subgraphs, View};
-use shoal_memory::Destination;
 use shoal_protocol::frames::{self, Malformed};
+use shoal_protocol::packing::Packer;
 use shoal_protocol::reads::{Read, Refusal, Reply, Work};
 use shoal_types::{Epoch, Handle, PartitionId, Schema, TableId, Time};
 
@@ -20,7 +20,7 @@ use super::admission::{self, Reservation};
 use super::call::Call;
 use super::chunk::{Answer, Chunk, unknown};
 use super::holdings::{At, Holdings};
-use super::sections::{Section, view_of};
+use super::sections::{Section, view_of, widest};
 
 /// A call waits this long for a replica to reach its epoch. After that it says that the replica is
 /// behind, and the client tries another.
@@ -42,12 +42,18 @@ pub struct Piece<'a> {
     pub partition: PartitionId,
     pub schema: &'a Schema,
     pub sections: &'a [Section],
-    /// The client's array, if the rows are to go straight there.
-    pub array: Option<&'a Destination>,
     pub nodes: &'a [Handle],
     pub places: &'a [u32],
     pub seeds: &'a [u64],
     pub times: &'a [Time],
+}
+
+/// How far a stretch has got among its rows.
+struct Cursor<'v> {
+    /// The section that it has reached, and that section's rows.
+    rows: Option<(usize, Rows<'v>)>,
+    /// Where the stretch ends among the piece's nodes.
+    end: usize,
 }
 
 /// Why a stretch ended.
@@ -81,8 +87,7 @@ impl Piece<'_> {
         {
             return Ok(Err(Refusal::Expired));
         }
-        let array_rows = self.array.map_or(0, |array| array.matrix(self.row_bytes(read)).rows());
-        if self.places.iter().copied().max().is_some_and(|place| place as usize >= array_rows) {
+        if !self.sections.iter().all(|it| it.has_places(self.places)) {
             return Err(Malformed("a place outside the array").into());
         }
         for &(_, group, since) in read.changes_since.iter().filter(|one| one.0 == self.partition) {
@@ -154,11 +159,6 @@ impl Piece<'_> {
         Ok(view)
     }
 
-    /// The width of a row, in the type that the client wants.
-    fn row_bytes(&self, read: &Read) -> usize {
-        self.sections[0].schema.row_bytes_as(read.dtype)
-    }
-
     /// Answers one stretch of the nodes from index `next` on, and moves that index past them. If
     /// `max_edges` is given, the stretch is one chunk, which may have that many neighbors.
     async fn stretch(
@@ -169,22 +169,20 @@ impl Piece<'_> {
         max_edges: Option<usize>,
         out: &mut Vec<u8>,
     ) -> io::Result<End> {
-        let Read { work, patience, per_node, .. } = *call.read;
+        let Read { work, patience, .. } = *call.read;
         let views =
             match self.sections.iter().map(|it| it.view(&view)).collect::<Result<Vec<_>, _>>() {
                 Ok(views) => views,
                 Err(refusal) => return Ok(End::Refused(refusal)),
             };
-        let view = &views[0];
-        let (row_bytes, until) = (self.row_bytes(call.read), Instant::now() + STRETCH_TIME);
+        let (row_bytes, until) = (widest(self.sections), Instant::now() + STRETCH_TIME);
         let chunk_nodes = work.chunk_nodes(row_bytes);
         let chunks = if max_edges.is_some() { 1 } else { (STRETCH_NODES / chunk_nodes).max(1) };
         let stretch = *next..self.nodes.len().min(*next + chunks * chunk_nodes);
-        let mut rows = match per_node.times {
-            true => view
-                .rows_as_of(&self.nodes[stretch.clone()], &self.times[stretch.clone()])
-                .zeros_before_creation(per_node.zeros_before_creation),
-            false => view.rows(&self.nodes[stretch.clone()]),
+        let mut cursor = Cursor { rows: None, end: stretch.end };
+        let head = match self.sections.iter().any(|it| it.usual.is_some()) {
+            true => Reply::PackedChunk(self.partition),
+            false => Reply::Chunk(self.partition),
         };
         let flush_bytes =
             if work == Work::RowsInPlace { FLUSH_IN_PLACE_BYTES } else { FLUSH_BYTES };
@@ -203,9 +201,9 @@ impl Piece<'_> {
             let max_edges =
                 max_edges.unwrap_or_else(|| admission::chunk_edges(self.sections, range.len()));
             let put = |out: &mut _| {
-                self.put_chunk(call.read, (&views, &mut rows), range.clone(), max_edges, out)
+                self.put_chunk(call.read, (&views, &mut cursor), range.clone(), max_edges, out)
             };
-            let written = frames::try_put(out, &Reply::Chunk(self.partition), put);
+            let written = frames::try_put(out, &head, put);
             call.disk_reads += shoal_graph::take_disk_reads();
             let Err((at, error)) = written else {
                 *next = range.end;
@@ -228,26 +226,41 @@ impl Piece<'_> {
 
     /// Appends the body of the chunk for a `range` of the nodes, given each section's view and the cursor over the
     /// rows. An error comes with the section that met it.
-    fn put_chunk(
-        &self,
+    fn put_chunk<'v>(
+        &'v self,
         read: &Read,
-        (views, rows): (&[View], &mut Rows),
+        (views, cursor): (&'v [View], &mut Cursor<'v>),
         range: Range<usize>,
         mut max_edges: usize,
         out: &mut Vec<u8>,
     ) -> Result<(), (usize, ReadError)> {
         let length_bytes = if self.sections.len() > 1 { size_of::<u32>() } else { 0 };
-        for (at, Section { schema, work, nodes, .. }) in self.sections.iter().enumerate() {
+        for (at, section) in self.sections.iter().enumerate() {
+            let Section { schema, work, nodes, dtype, usual, array, .. } = section;
             let range = range.start.max(nodes.start)..range.end.min(nodes.end);
             if range.is_empty() {
                 continue;
             }
+            cursor.rows.take_if(|it| it.0 != at);
+            let (_, rows) = cursor.rows.get_or_insert_with(|| {
+                let own = range.start..nodes.end.min(cursor.end);
+                match read.per_node.times {
+                    true => (
+                        at,
+                        views[at]
+                            .rows_as_of(&self.nodes[own.clone()], &self.times[own])
+                            .zeros_before_creation(read.per_node.zeros_before_creation),
+                    ),
+                    false => (at, views[at].rows(&self.nodes[own])),
+                }
+            });
             let chunk = Chunk {
                 nodes: &self.nodes[range.clone()],
                 rows: &mut *rows,
                 places: self.places.get(range.clone()).unwrap_or_default(),
-                array: self.array.map(|array| (array, self.row_bytes(read))),
-                dtype: read.dtype.map_or(schema.dtype(), |wanted| schema.dtype().read_as(wanted)),
+                array: array.as_deref().map(|array| (array, section.row_bytes)),
+                dtype: *dtype,
+                packer: usual.map(|at| Packer::new(&read.usual_rows[at].1, *dtype)),
                 max_edges,
                 subgraphs: Subgraphs {
                     seeds: self.seeds.get(range.clone()).unwrap_or_default(),

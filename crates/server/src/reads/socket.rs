@@ -3,20 +3,23 @@
 //! A client on this host sends shared memory through its Unix socket, but it could send any descriptor.
 //! Closing the last descriptor of a socket can block for as long as its sender likes, and so can closing
 //! a Unix socket in which such a descriptor is waiting. So a read first peeks, and takes bytes only if
-//! they come with nothing but one piece of shared memory. Everything else is left to the [`Closer`].
+//! they come with nothing but shared memory. Everything else is left to the [`Closer`].
 
 use std::io::{self, BufReader, IoSlice, IoSliceMut, Read, Write};
 use std::mem::MaybeUninit;
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, OwnedFd, RawFd};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
 use rustix::net::{
     RecvAncillaryBuffer, RecvAncillaryMessage, RecvFlags, ReturnFlags, SendFlags, Shutdown,
 };
 use shoal_protocol::frames::Malformed;
+use shoal_protocol::reads::MAX_ARRAYS;
 use tokio::io::unix::AsyncFd;
 
 use super::closer::Closer;
+use crate::rooms::max_descriptors;
 
 /// The size of the read buffer, which takes a small request in one system call. Larger reads bypass
 /// it.
@@ -59,7 +62,7 @@ pub struct Socket(BufReader<Receiver>);
 struct Receiver {
     socket: Arc<Descriptor>,
     /// The shared memory that the client sent, until a call takes it.
-    file: Option<OwnedFd>,
+    files: Files,
     /// How many more bytes the client may send, if there is a limit.
     allowed_bytes: Option<usize>,
 }
@@ -72,7 +75,7 @@ impl Socket {
             // A read would otherwise discard an out-of-band byte, and close what came with it.
             rustix::net::sockopt::set_socket_oobinline(&socket, true)?;
         }
-        let receiver = Receiver { socket, file: None, allowed_bytes: None };
+        let receiver = Receiver { socket, files: Files::default(), allowed_bytes: None };
         Ok(Self(BufReader::with_capacity(BUFFER_BYTES, receiver)))
     }
 
@@ -101,15 +104,46 @@ impl Socket {
         !self.0.buffer().is_empty()
     }
 
-    pub fn take_file(&mut self) -> Option<OwnedFd> {
-        self.0.get_mut().file.take()
+    pub fn take_files(&mut self) -> Vec<OwnedFd> {
+        self.0.get_mut().files.take()
+    }
+}
+
+/// The arrays of one call. A connection's share of the descriptors has room for one, and the rest are counted here.
+#[derive(Default)]
+struct Files(Vec<OwnedFd>);
+
+static MORE_FILES: AtomicUsize = AtomicUsize::new(0);
+
+impl Files {
+    /// The rest may be the process's descriptors divided by this.
+    const DESCRIPTORS_SHARE: u64 = 32;
+
+    /// Takes these files, unless it has some already, or there is no room for them.
+    fn keep(&mut self, files: &mut Vec<OwnedFd>) -> bool {
+        let Some(more) = files.len().checked_sub(1) else { return true };
+        let fits = |all: &usize| *all as u64 <= max_descriptors() / Self::DESCRIPTORS_SHARE;
+        let count =
+            || MORE_FILES.fetch_update(Relaxed, Relaxed, |all| Some(all + more).filter(fits));
+        let has_room = self.0.is_empty() && (more == 0 || count().is_ok());
+        if has_room {
+            self.0.append(files);
+        }
+        has_room
+    }
+
+    fn take(&mut self) -> Vec<OwnedFd> {
+        if self.0.len() > 1 {
+            MORE_FILES.fetch_sub(self.0.len() - 1, Relaxed);
+        }
+        std::mem::take(&mut self.0)
     }
 }
 
 impl Receiver {
     /// Says how many bytes can safely be read, and keeps the shared memory that comes with them.
     fn peek(&mut self, buffer: &mut [u8], closer: &Closer) -> io::Result<usize> {
-        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+        let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(MAX_ARRAYS))];
         let mut beside = RecvAncillaryBuffer::new(&mut space);
         let (buffers, flags) = (&mut [IoSliceMut::new(buffer)], RecvFlags::CMSG_CLOEXEC);
         let peeked =
@@ -123,13 +157,12 @@ impl Receiver {
         // Only shared memory has seals.
         let is_memory = |file| rustix::fs::fcntl_get_seals(file).is_ok();
         if peeked.flags.contains(ReturnFlags::CTRUNC)
-            || files.len() > usize::from(self.file.is_none())
             || !files.iter().all(is_memory)
+            || !self.files.keep(&mut files)
         {
             closer.close(files);
-            return Err(Malformed("a descriptor that is not one shared array").into());
+            return Err(Malformed("descriptors that are not one call's arrays").into());
         }
-        self.file = self.file.take().or(files.pop());
         Ok(peeked.bytes)
     }
 }
@@ -154,8 +187,8 @@ impl Read for Receiver {
 impl Drop for Receiver {
     fn drop(&mut self) {
         // Freeing gigabytes of shared memory takes a while.
-        if let Some((file, closer)) = self.file.take().zip(self.socket.closer.as_ref()) {
-            closer.close(file);
+        if let Some(closer) = self.socket.closer.as_ref().filter(|_| !self.files.0.is_empty()) {
+            closer.close(self.files.take());
         }
     }
 }

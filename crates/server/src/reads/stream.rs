@@ -85,9 +85,9 @@ impl Stream {
         Ok(set_socket_send_buffer_size(self.watch.socket(), bytes)?)
     }
 
-    /// The file descriptor that came with the last request, if one did.
-    pub fn take_file(&mut self) -> Option<OwnedFd> {
-        self.transport.socket_mut().take_file()
+    /// The file descriptors that came with the last request.
+    pub fn take_files(&mut self) -> Vec<OwnedFd> {
+        self.transport.socket_mut().take_files()
     }
 
     /// Whether the client has closed its end, which is how it cancels a call.

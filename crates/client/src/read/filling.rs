@@ -1,0 +1,232 @@
+//! Fills in the rows of a request that need not be fetched: those that a cache has, and the repeats of past rows.
+//!
+//! The same steps serve a matrix in this host's memory and one that a [device](super::device) will assemble.
+//! A node's *place* is its row in that matrix.
+
+use std::sync::Arc;
+
+use shoal_cache::{Cache, DeviceSlots, Output, Piece, Price, VersionCache, Visit};
+use shoal_memory::fetched_ahead;
+use shoal_protocol::Error;
+use shoal_protocol::frames::take_array;
+use shoal_protocol::limits::MAX_BATCH_ROW_BYTES;
+use shoal_protocol::reads::Work;
+use shoal_types::{Handle, PartitionId, TableId, Time};
+
+use super::invalidations::Invalidations;
+use super::past_rows::PastRows;
+use super::pieces::Pieces;
+use super::session::{Session, Stop};
+use super::tables;
+use super::task::{Chunk, Section, Task};
+use crate::caching::Caching;
+use crate::process::lock;
+
+/// The ids of some nodes of one type, and perhaps their rows in one group.
+#[derive(Clone, Copy)]
+pub struct Want<'a> {
+    /// The group, or the type if only the ids are wanted.
+    pub table: TableId,
+    /// [`Work::Rows`] or [`Work::Ids`].
+    pub work: Work,
+    pub nodes: &'a [Handle],
+    /// Either all of a request's wants have times, or none.
+    pub as_of: Option<AsOf<'a>>,
+}
+
+/// The time as of which each node's row is wanted. A node that did not exist by then has zeros.
+#[derive(Clone, Copy, Default)]
+pub struct AsOf<'a> {
+    pub times: &'a [Time],
+    /// For each node, which of the times is its own. Without this there is a time for each node.
+    pub which: Option<&'a [u32]>,
+    /// The graph's clock at the request's epoch.
+    pub clock: Time,
+    /// The places, in ascending order, whose nodes get their first rows instead of zeros.
+    pub newborn: &'a [u32],
+}
+
+impl AsOf<'_> {
+    pub fn time_at(&self, place: usize) -> Time {
+        self.times[self.which.map_or(place, |which| which[place] as usize)]
+    }
+}
+
+/// Working memory for one [`Want`], which is kept from one request to the next.
+#[derive(Default)]
+pub struct Workspace {
+    /// The nodes that have not been filled in yet.
+    pub pieces: Pieces,
+    visit: Visit,
+    pub past: PastRows,
+}
+
+/// Deals the nodes of each want into the pieces of a workspace, and returns the section that would ask for them.
+pub fn deal(
+    session: &mut Session,
+    wants: &[Want],
+    spaces: &mut Vec<Workspace>,
+) -> Result<Vec<Section>, Error> {
+    spaces.resize_with(spaces.len().max(wants.len()), Workspace::default);
+    let (mut sections, mut bytes) = (Vec::new(), 0_usize);
+    for (want, Workspace { pieces, past, .. }) in wants.iter().zip(spaces) {
+        session.look_at(want.table)?;
+        let section = Section::new(want.table, session.schema.clone(), want.work, Vec::new());
+        bytes = bytes.saturating_add(want.nodes.len().saturating_mul(section.row_bytes()));
+        if bytes > MAX_BATCH_ROW_BYTES {
+            return Err(Error::too_large());
+        }
+        let (nodes, deadline) = ((0..).zip(fetched_ahead(want.nodes)), &session.deadline);
+        pieces.deal(session.schema.partitions, nodes, deadline)?;
+        // A server reads its disk for only a few hundred rows at a time. In this order, rows that lie
+        // close together are among the same few hundred, and one read fetches them all.
+        if want.work == Work::Rows && session.is_any_server_short_of_memory() {
+            pieces.sort(deadline)?;
+        }
+        if let Some(as_of) = want.as_of {
+            pieces.fill_beside(&mut past.times, |at| as_of.time_at(at), deadline)?;
+        }
+        // A partition must confirm the epoch even if all its rows come from a cache.
+        session.touch(&pieces.nodes);
+        sections.push(section);
+    }
+    Ok(sections)
+}
+
+/// Where some partitions' rows are looked for before they are fetched.
+pub struct Lookout {
+    pub caching: Option<Arc<Caching>>,
+    /// In ascending order.
+    pub partitions: Vec<PartitionId>,
+    newest: Option<Arc<Cache>>,
+    past: Option<Arc<VersionCache>>,
+}
+
+impl Lookout {
+    /// Opens the cache that suits a want, if it has rows in any of these `partitions`.
+    pub fn new(
+        session: &Session,
+        (want, section, pieces): (&Want, &Section, &Pieces),
+        mut partitions: Vec<PartitionId>,
+        caching: impl FnOnce() -> Arc<Caching>,
+    ) -> Self {
+        partitions.retain(|it| want.work == Work::Rows && !pieces.nodes[it.index()].is_empty());
+        let (map, options) = (session.cluster.map.load(), &session.cluster.options);
+        let (reading, lookups) = ((&map.lineage, session.epoch), pieces.count(&partitions));
+        let (caching, schema) = ((lookups > 0).then(caching), &section.schema);
+        let (newest, past) = match (&caching, want.as_of) {
+            (None, _) => (None, None),
+            (Some(it), None) => (it.for_request(schema, options, reading, lookups), None),
+            (Some(it), Some(_)) => (None, it.for_past_rows(schema, options, reading)),
+        };
+        Self { caching, partitions, newest, past }
+    }
+
+    /// The cache's slots, if its rows are on a device.
+    pub fn device_slots(&self) -> Option<Arc<DeviceSlots>> {
+        let of_past = || self.past.as_ref()?.device_slots();
+        self.newest.as_ref().map_or_else(of_past, |it| it.device_slots())
+    }
+}
+
+/// The arrays of one want, while they are being filled.
+pub struct Filling<'f, X> {
+    pub want: &'f Want<'f>,
+    pub section: &'f Section,
+    pub lookout: &'f Lookout,
+    pub space: &'f mut Workspace,
+    pub ids: &'f mut [i64],
+    pub x: X,
+}
+
+/// Fills in what the caches have, and leaves in the pieces only what must be fetched.
+pub fn reduce(session: &mut Session, all: &mut [Filling<impl Output>]) -> Result<(), Stop> {
+    let caches = all.iter().filter_map(|Filling { want, lookout, .. }| {
+        let (cache, partitions) = (lookout.newest.as_deref()?, &lookout.partitions);
+        Some(Invalidations { group: want.table, cache, partitions })
+    });
+    for caches in Vec::from_iter(caches).chunks(Invalidations::MOST_IN_A_CALL) {
+        catch_up(caches, session)?;
+    }
+    find_versions(session, all)?;
+    for filling in all {
+        filling.take_cached(session)?;
+    }
+    Ok(())
+}
+
+impl<X: Output> Filling<'_, X> {
+    fn take_cached(&mut self, session: &mut Session) -> Result<(), Error> {
+        let Self { want, lookout, space: Workspace { pieces, visit, past }, ids, x, .. } = self;
+        if let Some(AsOf { clock, .. }) = want.as_of {
+            return past.reduce(session, pieces, (lookout.past.as_deref(), clock), (ids, x));
+        }
+        let Some((cache, caching)) = lookout.newest.as_ref().zip(lookout.caching.as_ref()) else {
+            return Ok(());
+        };
+        let lookups = pieces.count(&lookout.partitions);
+        cache.begin(visit, session.epoch, lookups);
+        let map = session.cluster.map.load();
+        for &partition in &lookout.partitions {
+            session.deadline.check()?;
+            let nodes = &mut pieces.nodes[partition.index()];
+            let places = &mut pieces.places[partition.index()];
+            let crowding = lock(&session.process.health).crowding(map.replicas(partition));
+            let piece = Piece { partition, price: Price::of_crowding(crowding), nodes, places };
+            cache.serve(visit, piece, ids, x);
+        }
+        let hits = lookups - pieces.count(&lookout.partitions);
+        session.stats.rows_from_cache += hits as u64;
+        caching.observe(lookups, hits);
+        Ok(())
+    }
+
+    /// Once the rest has been fetched, fills in the repeats, and offers the new rows to the cache.
+    pub fn complete(&mut self, session: &Session) -> Result<(), Error> {
+        let Self { want, lookout, space, ids, x, .. } = self;
+        x.publish();
+        if want.as_of.is_some() {
+            space.past.complete(lookout.past.as_deref(), ids, x, &session.deadline)?;
+        } else if let Some(cache) = &lookout.newest {
+            cache.keep(&space.visit, ids, x);
+        }
+        Ok(())
+    }
+}
+
+/// Learns which rows have changed, for each partition whose changes a cache still lacks. Only a call
+/// with nodes asks for changes, so each call looks up one placeholder node.
+fn catch_up(invalidations: &[Invalidations], session: &mut Session) -> Result<(), Stop> {
+    let mut pieces = vec![Vec::new(); session.cluster.schema.partitions as usize];
+    for cache in invalidations {
+        for &partition in cache.partitions {
+            if cache.unheard(partition, session.epoch).is_some() {
+                pieces[partition.index()] = vec![Handle::imported(0)];
+            }
+        }
+    }
+    let task = Task { invalidations, ..Task::new(Work::Locate { or_newer: false }, &pieces) };
+    session.round(task, &mut |_| Ok(()))
+}
+
+/// Picks the hot ones of the rows that are wanted as of a time, and learns when the version of each starts.
+fn find_versions<X>(session: &mut Session, all: &mut [Filling<X>]) -> Result<(), Stop> {
+    let mut timed = Vec::from_iter(all.iter_mut().filter(|it| it.want.as_of.is_some()));
+    for Filling { section, lookout, space: Workspace { pieces, past, .. }, .. } in &mut timed {
+        let cached = lookout.past.as_deref().map_or(0, VersionCache::rows);
+        past.pick_hot(&section.schema, (pieces, &lookout.partitions), cached, &session.deadline)?;
+    }
+    for work in [Work::Created, Work::RowStarts] {
+        let (asked, mut answers): (Vec<_>, Vec<_>) =
+            timed.iter_mut().filter_map(|it| it.space.past.question(work, it.section)).unzip();
+        let sink = |Chunk { section, partition, nodes, mut body, .. }: Chunk| {
+            let after_clock = &take_array(&mut body, 1 + nodes.len())?[1..];
+            answers[section][partition.index()]
+                .extend(after_clock.iter().copied().map(Time::from_le_bytes));
+            Ok(())
+        };
+        tables::ask(session, &Task::new(work, &[]), &asked, sink)?;
+        timed.iter_mut().try_for_each(|it| it.space.past.answered(work, &session.deadline))?;
+    }
+    Ok(())
+}

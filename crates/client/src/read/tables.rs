@@ -1,0 +1,69 @@
+//! Asks about the nodes of several tables in one round of calls, with a section for each.
+
+use shoal_protocol::frames::Malformed;
+use shoal_protocol::reads::{MAX_ARRAYS, Work};
+use shoal_types::{Handle, Time};
+
+use super::session::{Session, Stop};
+use super::task::{Chunk, Section, Task};
+
+/// What is asked of one table. The columns are grouped by partition.
+pub struct Asked<'a> {
+    /// Where its nodes are is left empty.
+    pub section: Section,
+    pub nodes: &'a [Vec<Handle>],
+    pub places: &'a [Vec<u32>],
+    /// Either all tables have times, or none.
+    pub times: Option<&'a [Vec<Time>]>,
+}
+
+/// Asks about them all, in tasks `like` this one. A chunk's section is an index into `asked`, and its nodes are counted within that table's.
+pub fn ask(
+    session: &mut Session,
+    like: &Task,
+    asked: &[Asked],
+    mut sink: impl FnMut(Chunk) -> Result<(), Malformed>,
+) -> Result<(), Stop> {
+    let in_a_round = if session.cluster.map.load().mixes_tables { MAX_ARRAYS } else { 1 };
+    for (first, asked) in (0..).step_by(in_a_round).zip(asked.chunks(in_a_round)) {
+        let mut ends = vec![0; asked[0].nodes.len()];
+        let sections = Vec::from_iter(asked.iter().map(|it| {
+            let follow =
+                |(end, own): (&mut usize, &Vec<_>)| std::mem::replace(end, *end + own.len())..*end;
+            Section {
+                nodes: ends.iter_mut().zip(it.nodes).map(follow).collect(),
+                ..it.section.clone()
+            }
+        }));
+        let work = sections.iter().map(|it| it.work).find(|&it| it != Work::Ids);
+        let nodes = joined(asked.iter().map(|it| it.nodes)).unwrap_or_default();
+        let times = joined(asked.iter().filter_map(|it| work.and(it.times)));
+        let is_in_place = sections.iter().any(|it| it.array.is_some());
+        let places = joined(asked.iter().filter(|_| is_in_place).map(|it| it.places));
+        let task = Task {
+            work: work.unwrap_or(Work::Ids),
+            pieces: &nodes,
+            sections: &sections,
+            times: times.as_deref(),
+            places: places.as_deref(),
+            ..*like
+        };
+        session.round(task, &mut |chunk| {
+            let start = sections[chunk.section].nodes[chunk.partition.index()].start;
+            let nodes = chunk.nodes.start - start..chunk.nodes.end - start;
+            sink(Chunk { section: first + chunk.section, nodes, ..chunk })
+        })?;
+    }
+    Ok(())
+}
+
+/// For each partition, the values of these tables one after another. A lone table's are not copied.
+fn joined<'a, T: Clone + 'a>(
+    mut tables: impl Iterator<Item = &'a [Vec<T>]>,
+) -> Option<std::borrow::Cow<'a, [Vec<T>]>> {
+    let mut all = std::borrow::Cow::Borrowed(tables.next()?);
+    for table in tables {
+        all.to_mut().iter_mut().zip(table).for_each(|(all, own)| all.extend_from_slice(own));
+    }
+    Some(all)
+}
