@@ -20,6 +20,8 @@ WAIT_SECONDS = 0.001
 # A batch counts as stale after this long in the queue. That is well under the lag that gives a
 # `LagWarning`.
 STALE_SECONDS = 1.0
+# If the cluster is the limit, more batches in flight would only each take longer.
+MOST_IF_STALE = 8
 
 
 class Depth:
@@ -39,9 +41,10 @@ class Depth:
         """
         if self._is_fixed:
             return
-        if waited >= WAIT_SECONDS:
+        is_stale = queued > STALE_SECONDS
+        if waited >= WAIT_SECONDS and not (is_stale and self.batches >= MOST_IF_STALE):
             self.batches += 1
-        elif queued > STALE_SECONDS:
+        elif is_stale:
             self.batches -= 1
         fit = self._bytes // max(batch_bytes, 1)
         self.batches = max(LEAST, min(self.batches, MOST, self._cores, fit))

@@ -33,10 +33,19 @@ def test_the_depth_follows_the_trainer_within_cores_and_memory(
     monkeypatch.setenv("LOCAL_WORLD_SIZE", ranks)
     chosen, fixed = _prefetch.Depth(None), _prefetch.Depth(12)
     for waited, queued, expected in [(0, 0.1, 2), (0.01, 0.1, depth), (0, 0.1, depth), (0, 3, 2)]:
-        for _ in range(20):
+        for _ in range(70):
             chosen.observe(waited, queued, batch_bytes)
             fixed.observe(waited, queued, batch_bytes)
         assert (chosen.batches, fixed.batches) == (expected, 12)
+
+
+def test_a_slow_cluster_does_not_make_the_queue_so_long_that_batches_grow_stale(monkeypatch):
+    monkeypatch.setattr(_native, "cores", lambda: 64)
+    depth = _prefetch.Depth(None)
+    for per_second, expected in [(1000, {64}), (20, {20, 21}), (1, {7, 8})]:
+        for _ in range(70):
+            depth.observe(1 / per_second, depth.batches / per_second, 1000)
+        assert depth.batches in expected
 
 
 def test_the_cores_are_those_that_the_process_may_use():
