@@ -1,9 +1,9 @@
 """How long a GPU waits for its batches: python gpu_idle.py DIM
 
 It puts graph M on five local servers and trains a three-layer GraphSAGE of width 256 in bfloat16.
-There are no writes, and the batches are not checked. Each line of JSON is one way of delivering
-batches, and the ways alternate three times. `idle` compares a step with the same step on a batch
-that is already on the GPU.
+There are no writes, and only the last batch of each run is checked. Each line of JSON is one way of
+delivering batches, and the ways alternate twice. The limit is the same step on batches that are
+already on the GPU, and `idle` compares each way with that. A cache's size is a share of all rows.
 """
 
 import itertools
@@ -21,10 +21,10 @@ import shoal
 from shoal.torch import NeighborLoader
 
 NODES, BATCH_SIZE = 5_000_000, 1024
-WAYS = {"plain": {}, "pin_memory": {"pin_memory": True}, "device": {"device": "cuda"}}
+CACHE_PERCENTS = (2, 20, 110)
 
 
-def milliseconds(work, times=60, warm_up=20):
+def milliseconds(work, times=150, warm_up=100):
     for _ in range(warm_up):
         work()
     torch.cuda.synchronize()
@@ -61,20 +61,27 @@ def measure(graph):
 
     def train(**options):
         loader = batches(**options)
-        return milliseconds(lambda: step(next(loader)))
+        took, data = milliseconds(lambda: step(next(loader))), next(loader)
+        assert np.array_equal(data.x.cpu(), graph.features(data.n_id.cpu()).x)
+        return took, data.stats["rows_from_cache"] / data.num_nodes
 
-    on_gpu = next(batches(device="cuda"))
-    busy = milliseconds(lambda: step(on_gpu))
-    for _, prefetch, way in itertools.product(range(3), (2, 6), WAYS):
-        took = train(prefetch=prefetch, **WAYS[way])
-        line = {"dim": graph.dim, "way": way, "prefetch": prefetch, "step_alone_ms": round(busy, 1)}
+    on_gpu = itertools.cycle(list(itertools.islice(batches(device="cuda"), 8)))
+    busy = milliseconds(lambda: step(next(on_gpu)))
+    ways = {"plain": {}, "pin_memory": {"pin_memory": True}, "device": {"device": "cuda"}}
+    for percent in CACHE_PERCENTS:
+        size = NODES * graph.dim * 4 * percent // 100
+        ways[f"cache of {percent}%"] = {"device": "cuda", "device_cache_bytes": size}
+    for _, way in itertools.product(range(2), ways):
+        took, cached = train(**ways[way])
+        line = {"dim": graph.dim, "way": way, "limit_per_s": round(1000 / busy, 1)}
         line |= {"steps_per_s": round(1000 / took, 1), "idle": round(1 - busy / took, 2)}
-        print(json.dumps(line), flush=True)
+        print(json.dumps(line | {"cached": round(cached, 2)}), flush=True)
 
 
 if __name__ == "__main__":
     with shoal.local(servers=5) as cluster:
         command = [Path(sys.executable).with_name("shoal"), "import", "--cluster", cluster.address]
         command += f"--generate payments --nodes {NODES} --edges {20 * NODES} --seed 1".split()
-        subprocess.run([*command, "--dim", sys.argv[1]], check=True, stdout=sys.stderr)
+        command += ["--rows", "normal", "--dim", sys.argv[1]]
+        subprocess.run(command, check=True, stdout=sys.stderr)
         measure(shoal.connect(cluster.address, timeout=30))

@@ -106,7 +106,7 @@ def test_every_kind_of_batch_is_the_same(server, device, sent, size):
             for data, right in zip(ours, plain, strict=True):
                 assert_same(data, right, device)
                 assert "disjoint" not in options or sent[-1][0] <= len(right.n_id.unique())
-        assert_same(*(copy.deepcopy(it)([0, 1]) for it in (ours, plain)), device)
+        assert_same(*(next(iter(copy.deepcopy(it))) for it in (ours, plain)), device)
 
 
 @pytest.mark.parametrize(("step", "size"), [(1, 1 << 20), (60, 1 << 20), (1, 4000)])
