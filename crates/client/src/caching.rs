@@ -136,7 +136,9 @@ impl Caches {
 /// The imported size of each group that `counts`.
 fn sizes(schema: &Schema, counts: impl Fn(&Group) -> bool) -> BTreeMap<TableId, u64> {
     let groups = schema.groups().filter(|(_, it)| counts(it));
-    groups.map(|(nodes, it)| (it.table, nodes.imported_nodes.max(1) * it.row_bytes() as u64)).collect()
+    groups
+        .map(|(nodes, it)| (it.table, nodes.imported_nodes.max(1) * it.row_bytes() as u64))
+        .collect()
 }
 
 /// A group's share of `bytes`, in proportion to its size.

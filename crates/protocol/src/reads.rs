@@ -101,8 +101,8 @@ pub struct Read {
     pub knows_rule_changes: bool,
     /// How far behind the client's trainer is.
     pub urgency: Urgency,
-    /// The usual row of some of the groups, in the type that is asked for. The server may then send [`Reply::PackedChunk`]s.
-    pub usual_rows: Vec<(TableId, Vec<u8>)>,
+    /// Some sections, by number, each with its usual row in the type that is asked for. The server may then send [`Reply::PackedChunk`]s.
+    pub usual_rows: Vec<(u32, Vec<u8>)>,
 }
 shoal_wire::message! {
     Read {
@@ -232,7 +232,7 @@ pub enum Reply {
     Unconfirmed(UnconfirmedMap),
     /// Answers a [`Request::Turn`], again and again until the turn is given.
     Turn(Standing),
-    /// As [`Reply::Chunk`], with each row of the groups in [`Read::usual_rows`] [packed](crate::packing).
+    /// As [`Reply::Chunk`], with each row of the sections in [`Read::usual_rows`] [packed](crate::packing).
     PackedChunk(PartitionId),
 }
 shoal_wire::oneof! {

@@ -62,7 +62,7 @@ impl Session<'_> {
         let joint = Task {
             pieces: &all.pieces,
             sections: &all.sections,
-            in_place: None,
+            places: None,
             seeds: task.seeds.and(Some(&all.seeds)),
             times: task.times.and(Some(&all.times)),
             ..*task
@@ -96,7 +96,7 @@ impl Session<'_> {
         if sections.is_empty() {
             let (table, schema) = (self.table, self.schema.clone());
             let nodes = task.pieces.iter().map(|piece| 0..piece.len()).collect();
-            sections.push(Section { table, schema, work: task.work, nodes });
+            sections.push(Section::new(table, schema, task.work, nodes));
         }
         Load {
             kind: (discriminant(&task.work), self.epoch, task.per_node(), self.table, task.confirm),

@@ -46,7 +46,7 @@ impl Session<'_> {
             };
             let run = |slice: &Task, sink: &mut Sink| session.one_round(slice, false, sink);
             // The read meets any failure again, as it asks for the rest.
-            Task { confirm: false, in_place: None, ..*task }
+            Task { confirm: false, places: None, ..*task }
                 .slice(&starts, usize::MAX, sink, run)
                 .ok();
             session.stats

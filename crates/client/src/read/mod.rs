@@ -54,6 +54,6 @@ mod turn;
 pub use shoal_scheduler::Wanted;
 
 pub use self::depot::Depot;
-pub use self::known_seeds::KnownSeeds;
 pub use self::device::Assembly;
+pub use self::known_seeds::KnownSeeds;
 pub use self::reader::{Reader, Workspaces};

@@ -28,7 +28,7 @@ pub struct Task<'a> {
     pub sections: &'a [Section],
     /// Whether the round also waits until a majority of every touched partition holds the epoch.
     pub confirm: bool,
-    /// If any section has an array, the position of each node of the pieces in that of its own section.
+    /// The position of each node of the pieces in its section's array. Without these, no array is used.
     pub places: Option<&'a [Vec<u32>]>,
     /// If set, the calls also ask which rows have changed in each partition that has a piece, and the
     /// answers go to these caches.
@@ -93,8 +93,8 @@ pub enum Parcel {
 }
 
 impl Parcel {
-    pub fn of(Chunk { partition, section, nodes, work, body }: Chunk) -> Self {
-        Self::Chunk(Chunk { partition, section, nodes, work, body: &[] }, body.to_vec())
+    pub fn of(Chunk { partition, section, nodes, work, is_packed, body }: Chunk) -> Self {
+        Self::Chunk(Chunk { partition, section, nodes, work, is_packed, body: &[] }, body.to_vec())
     }
 }
 
@@ -175,7 +175,7 @@ impl<'a> Task<'a> {
 
     /// The arrays of the sections that have one.
     pub fn arrays(&self) -> impl Iterator<Item = &Arc<OwnedFd>> {
-        self.sections.iter().filter_map(|it| it.array.as_ref())
+        self.sections.iter().filter_map(|it| self.places.and(it.array.as_ref()))
     }
 
     /// What a call asks of each section, if it carries the first so many of the `arrays`.
@@ -188,10 +188,11 @@ impl<'a> Task<'a> {
     }
 
     /// The usual rows that a call with these `asks` carries. A small call would be no smaller with them.
-    pub fn usual_rows(&self, asks: &[Ask]) -> Vec<(TableId, Vec<u8>)> {
+    pub fn usual_rows(&self, asks: &[Ask]) -> Vec<(u32, Vec<u8>)> {
         let nodes: usize = asks.iter().map(|ask| ask.nodes.len()).sum();
-        let sections = self.sections.iter().filter(|_| nodes >= MIN_PACKED * self.sections.len());
-        sections.filter_map(|it| Some((it.table, it.usual.as_ref()?.row.clone()))).collect()
+        let sections =
+            (0..).zip(self.sections).filter(|_| nodes >= MIN_PACKED * self.sections.len());
+        sections.filter_map(|(at, it)| Some((at, it.usual.as_ref()?.row.clone()))).collect()
     }
 
     /// Passes a chunk of a reply to `sink`, in one part for each section of which it has nodes. Its call

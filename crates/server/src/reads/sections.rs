@@ -45,12 +45,12 @@ pub fn check(read: &Read) -> Result<(), Malformed> {
 
 /// A call's sections, of which there is at least one. This server may not have heard yet of a new group.
 pub fn of(read: &Read, schema: &Schema) -> Result<Vec<Section>, Refusal> {
-    let section = |&(table, work): &(TableId, Work)| {
+    let section = |(at, &(table, work)): (u32, &(TableId, Work))| {
         let schema = schema.only(table).ok_or(Refusal::Behind)?;
         let dtype = read.dtype.map_or(schema.dtype(), |wanted| schema.dtype().read_as(wanted));
         let has_rows = matches!(work, Work::Rows | Work::RowsInPlace);
         let row_bytes = if has_rows { schema.row_bytes_as(read.dtype) } else { 0 };
-        let usual = read.usual_rows.iter().position(|it| it.0 == table && work == Work::Rows);
+        let usual = read.usual_rows.iter().position(|it| it.0 == at && work == Work::Rows);
         Ok(Section { table, schema, work, nodes: 0..0, dtype, row_bytes, usual, array: None })
     };
     if read.sections.is_empty() {
@@ -61,9 +61,9 @@ pub fn of(read: &Read, schema: &Schema) -> Result<Vec<Section>, Refusal> {
             }
             _ => schema.node_type().table,
         };
-        return Ok(vec![section(&(table, read.work))?]);
+        return Ok(vec![section((0, &(table, read.work)))?]);
     }
-    read.sections.iter().map(section).collect()
+    (0..).zip(&read.sections).map(section).collect()
 }
 
 /// Gives the client's `arrays` to the sections whose rows go there, and checks the widths of the usual rows.
