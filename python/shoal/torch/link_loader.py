@@ -33,8 +33,8 @@ class LinkNeighborLoader(BaseLoader):
     `src_index`, `dst_pos_index` and `dst_neg_index` instead. All of these are positions in `n_id`.
 
     Args:
-        data, num_neighbors, graph, subgraph_type, transform, pin_memory, device, device_cache_bytes,
-        balance, **kwargs:
+        data, num_neighbors, graph, subgraph_type, transform, pin_memory, device,
+        device_cache_bytes, balance, **kwargs:
             As for `NeighborLoader`.
         edge_label_index: `[2, pairs]`, the ids at the ends of each pair. With a `Data`, the default
             is its edges. With types, it is `(edge type, pairs)`.
