@@ -49,6 +49,7 @@ in the history, at the commit that its entry names.
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
 | [sealed-rows](sealed-rows.md) | Old versions of rows lie in files for the step in which they ended, and are found by bitmaps. |
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
+| [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |
 | [lasting](lasting.md) | jemalloc, rows that move together after a peak, and the bug that the first long run found. |
 | [settling](settling.md), [checksums](checksums.md) | Two earlier designs for mapped files, which the row store replaced. |
 | [applying](applying.md) | A committed write cannot be refused, a replica that meets a bug halts, and a model draws every option together. |

@@ -45,7 +45,20 @@ The random histories of `graph/tests` now check rows as of a time, their starts 
 | The id beside each frame, to skip the head | *Reasoned about.* It saves one miss in four, about 1% of a batch, and doubles the tables. |
 | Looking at two entries without a branch, and fetching heads later | **Tried, and an eighth slower** (112 ns against 100, side by side). The profile had blamed those loads, but they were waiting for memory. It is commit d6113536. |
 
+## Short steps, in spans
+
+A step costs files, and two bits for every node. So at first short steps were never sealed, and with the default step a partition still stopped at 2^30 versions. Now they wait until there is a version for one node in eight, and are sealed together as a *span*.
+A span counts as one step in the planes. It adds a bit for each version, which marks each node's first, and each version's end in as few bytes as the span's length needs. Spans grow to a 256th of what is sealed, so a history has some hundreds at most.
+An import does not make spans. The servers do, after the first write.
+
+| option | bytes a version, computed for 180 days in milliseconds | |
+| --- | --- | --- |
+| the index, as before | 28 | It stops at 2^30. |
+| a default step of one day | 1 | It changes what existing programs read, and integers have no unit. |
+| a start for each node in a span, in place of the bit | about 8.5 | Most nodes have one version there. |
+| **a bit and an exact end** | about 5.5 | Chosen. |
+| ends of 16 bits, with the exact ones on disk | about 3.5 | Naming a version for a client's cache would read the disk. |
+
 ## Not done
 
-Short steps are not sealed, since each costs files and two bits a node. That includes the default step, which keeps every version, so such a graph still has the limit of 2^30. Files that span many steps, with a time for each version, would lift it.
-The window and the step still cannot be changed on a live graph. An import still counts versions in 32 bits. Nothing was run at terabytes, and installing a copy verifies every file again, which may then outlast the log.
+An import still counts versions in 32 bits, so an export with more than 4 billion of them cannot be imported. A span's ends are read as a replica opens, which at 180 days of the default step is about 20 GB a replica.

@@ -116,6 +116,12 @@ def test_time():
     run(sys.executable, "-W", "error::UserWarning", "-c", feeds)
 
 
+@pytest.mark.parametrize("page", ["long-history", "window"])
+def test_a_page_with_one_example(page):
+    ((_, program),) = code_blocks(f"docs/{page}.md")
+    run(sys.executable, "-c", program)
+
+
 @pytest.mark.parametrize("has_cell_ids", [True, False])
 def test_a_cell_that_runs_again_stops_the_servers_of_its_last_run(has_cell_ids):
     """JupyterLab and VS Code send each cell's id. Other clients send only its text."""

@@ -1,0 +1,214 @@
+"""Measures H on three servers, each in a control group with an eighth of its data as memory.
+
+It needs root, and 17 GB of a real disk in FOLDER. Writes go on, and every batch is checked.
+"""
+
+import argparse
+import ctypes
+import json
+import mmap
+import os
+import random
+import shutil
+import struct
+import subprocess
+import time
+import urllib.request
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+SLICED = "--time-slice 4s --time-window"
+SHUFFLED = "--hops 2 --time-window 30"
+# The paced reader asks for half of this many batches a second.
+PACED = f"{SHUFFLED} --trainers 1 --edges-per-second 0 --phases waits --throughput 0.4"
+STEPS = ["sliced-7", "sliced-30", "shuffled", "newest", "restart", "wipe", "ample"]
+
+
+class Group:
+    """A control group that limits memory, of either version."""
+
+    def __init__(self, name: str) -> None:
+        lines = Path("/proc/self/cgroup").read_text().split()
+        own = dict(line.split(":", 2)[1:] for line in lines)
+        if "memory" in own:
+            self.path = Path(f"/sys/fs/cgroup/memory{own['memory']}") / name
+            self.limit = self.path / "memory.limit_in_bytes"
+        else:
+            self.path = Path("/sys/fs/cgroup") / name
+            self.limit = self.path / "memory.max"
+        self.path.mkdir()
+
+
+class Cluster:
+    def __init__(self, options: argparse.Namespace) -> None:
+        self.options, self.folder = options, options.folder
+        self.addresses = [f"127.0.0.1:{options.port + server}" for server in range(3)]
+        self.address = ",".join(self.addresses)
+        self.groups = [Group(f"shoal-history-{os.getpid()}-{server}") for server in range(3)]
+        self.servers: dict[int, subprocess.Popen[bytes]] = {}
+        self.benches: list[subprocess.Popen[bytes]] = []
+        nodes, edges = 100_000 // options.divisor, 180 * 580_000 // options.divisor
+        self.graph = f"--nodes {nodes} --edges {edges} --dim 256 --seed {options.seed}"
+
+    def shoal(self, words: str) -> list[str]:
+        return [self.options.shoal, *words.split()]
+
+    def start(self, server: int) -> None:
+        words = f"--listen {self.addresses[server]} --data {self.folder / str(server)}"
+        enter = f'echo $$ > {self.groups[server].path}/cgroup.procs && exec "$@"'
+        command = ["sh", "-c", enter, "-", *self.shoal(f"serve --cluster {self.address} {words}")]
+        with (self.options.out / f"server-{server}.log").open("a") as log:
+            self.servers[server] = subprocess.Popen(command, stderr=log)
+
+    def kill(self, server: int) -> None:
+        self.servers[server].kill()
+        self.servers[server].wait()
+
+    def close(self) -> None:
+        for process in *self.benches, *self.servers.values():
+            process.kill()
+            process.wait()
+        shutil.rmtree(self.folder)
+        for group in self.groups:
+            group.path.rmdir()
+
+    def limit(self, memory: int) -> None:
+        for group in self.groups:
+            group.limit.write_text(str(memory))
+
+    def wait_until_ready(self, server: int) -> float:
+        began = time.monotonic()
+        while time.monotonic() < began + 600:
+            assert self.servers[server].poll() is None, f"server {server} has died"
+            try:
+                urllib.request.urlopen(f"http://{self.addresses[server]}/ready", timeout=5).close()
+                break
+            except OSError:
+                time.sleep(0.05)
+        return round(time.monotonic() - began, 1)
+
+    def files(self, server: int) -> list[Path]:
+        return [path for path in (self.folder / str(server)).rglob("*") if path.is_file()]
+
+    def bench(self, label: str, words: str) -> subprocess.Popen[bytes]:
+        assert all(it.poll() is None for it in self.servers.values()), "a server has died"
+        phases = "" if "--phases" in words else "--phases throughput"
+        words += f" --size H {self.graph} --cluster {self.address} {phases} --sockets-only"
+        words += f" --warm-up {self.options.warm_up}s --duration {self.options.seconds}s"
+        words += f" --timeout 30s --label {label} --logs {self.folder / 'logs'} --check-later"
+        self.benches.append(subprocess.Popen(self.shoal(f"bench {words}")))
+        return self.benches[-1]
+
+
+def random_reads(paths: list[Path], depth: int = 128, seconds: float = 3) -> float:
+    """Random direct reads of 4 KiB a second, with so many under way. The calls are x86-64's."""
+    call, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
+    files = [(os.open(it, os.O_RDONLY | os.O_DIRECT), it.stat().st_size >> 12) for it in paths]
+    memory, events = mmap.mmap(-1, depth << 12), ctypes.create_string_buffer(32 * depth)
+    start, count = ctypes.addressof(ctypes.c_char.from_buffer(memory)), 1 << 19
+    requests = ctypes.create_string_buffer(64 * count)
+    for at in range(count):
+        (file, pages), place = random.choice(files), start + (at % depth << 12)
+        struct.pack_into(
+            "<20xIQQq", requests, 64 * at, file, place, 4096, random.randrange(pages) << 12
+        )
+    first = ctypes.addressof(requests)
+    pointers = (ctypes.c_ulong * count)(*range(first, first + 64 * count, 64))
+    assert call(206, depth, ctypes.byref(context)) == 0
+    began, sent, done = time.monotonic(), 0, 0
+    while time.monotonic() < began + seconds and sent + depth < count:
+        sent += call(209, context, depth - sent + done, ctypes.byref(pointers, 8 * sent))
+        done += call(208, context, depth // 4, depth, events, None)
+    rate = done / (time.monotonic() - began)
+    call(207, context)
+    return rate
+
+
+def disk_reads(cluster: Cluster) -> int:
+    """The most reads a second that one, three or six processes get from the sealed files."""
+    paths = [it for it in cluster.files(0) if it.name.startswith(("sealed.", "segment."))]
+    with ProcessPoolExecutor(6) as pool:
+        return round(max(sum(pool.map(random_reads, [paths] * count)) for count in (1, 3, 6)))
+
+
+def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
+    cluster.limit(options.memory << 20)
+    for server in range(3):
+        cluster.start(server)
+    for server in range(3):
+        cluster.wait_until_ready(server)
+    words = f"import --cluster {cluster.address} --generate payments {cluster.graph} --partitions 3"
+    subprocess.run(cluster.shoal(f"{words} --with-times=history --row-step=86400000"), check=True)
+    data = sum(path.stat().st_size for path in cluster.files(0))
+    figures: dict[str, float] = {"data over memory": round(data / (options.memory << 20), 1)}
+    steps = options.steps.split(",")
+    sliced = [days for days in (7, 30) if f"sliced-{days}" in steps]
+    for days in sliced:
+        cluster.bench(f"sliced-{days}", f"{SLICED} {days}").wait()
+    if "shuffled" in steps:
+        figures["reads/s that the disk can do"] = disk_reads(cluster)
+        cluster.bench("shuffled", SHUFFLED).wait()
+    if "newest" in steps:
+        cluster.bench("newest", "--newest").wait()
+        paced = cluster.bench("paced", PACED)
+        cluster.bench("newest-beside-paced", "--newest").wait()
+        paced.wait()
+    for server, fault in enumerate(["restart", "wipe"]):
+        if fault in steps:
+            load = cluster.bench(fault, f"{SLICED} 7")
+            time.sleep(options.warm_up)
+            cluster.kill(server)
+            if fault == "wipe":
+                shutil.rmtree(cluster.folder / str(server))
+            cluster.start(server)
+            figures[f"seconds until ready after a {fault}"] = cluster.wait_until_ready(server)
+            load.wait()
+    if "ample" in steps:
+        cluster.limit(2 * data + (1 << 30))
+        time.sleep(3 * options.warm_up)
+        for days in sliced:
+            cluster.bench(f"ample-{days}", f"{SLICED} {days}").wait()
+    return figures
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("shoal", help="the `shoal` program")
+    parser.add_argument("folder", type=Path, help="a new folder for the servers' data")
+    parser.add_argument("out", type=Path, help="a new folder for the reports")
+    parser.add_argument("--steps", default=",".join(STEPS))
+    parser.add_argument("--memory", type=int, default=660, help="MiB for each server")
+    parser.add_argument("--divisor", type=int, default=1, help="of the nodes and edges")
+    parser.add_argument("--seconds", type=int, default=30, help="for each figure")
+    parser.add_argument("--warm-up", type=int, default=10, help="seconds before each")
+    parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
+    parser.add_argument("--port", type=int, default=7400)
+    options = parser.parse_args()
+    options.folder.mkdir(parents=True)
+    options.out.mkdir(parents=True)
+    cluster = Cluster(options)
+    try:
+        figures = measure(cluster, options)
+        for server in range(3):
+            cluster.kill(server)
+        words = f"bench report --logs {options.folder / 'logs'} --out {options.out}"
+        checked = subprocess.run(cluster.shoal(words), stdout=subprocess.DEVNULL, check=False)
+    finally:
+        cluster.close()
+    print("run: batches/s, p99 ms; rows, reads and hedges a batch; checked, wrong, failed")
+    for path in sorted(options.out.glob("*.json")):
+        report = json.loads(path.read_text())
+        phase = report["phases"][0]
+        batch = [
+            round((phase["per_batch"] or {}).get(it, 0), 1)
+            for it in ("nodes", "disk_reads", "hedges")
+        ]
+        counts = [report[it] for it in ("batches_checked", "batches_wrong", "read_errors")]
+        speed = f"{phase['delivered_per_s']:.2f}, {(phase['wait_ms'] or {}).get('p99', 0):.0f}"
+        print(f"{path.stem}: {speed};", batch, counts, *(it[:60] for it in report["flaws"]))
+    print(figures)
+    raise SystemExit(checked.returncode)
+
+
+if __name__ == "__main__":
+    main()
