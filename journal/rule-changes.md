@@ -22,3 +22,5 @@ unless the schema that it has just offered has the epoch's rules. Clients of for
 
 **Tests.** The random histories of a replica change both rules among restarts, pins and sealing. The oracle works the rules out for itself, and `shoal check --long-history` changes them every few seconds under faults.
 Its first run with types reported 972 violations. They were the checker's: it knew relations by their middle names, and two are called `pays`.
+Its second run reported two reads of rows that should have expired. The oracle took the earliest of the relations' horizons for the rows', and the service takes the horizon of the longest window. Those differ after a short window has become the longest.
+No document said which was meant, and the service's keeps more, so that is now documented and the oracle has it.

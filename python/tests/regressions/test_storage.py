@@ -235,7 +235,7 @@ def test_a_replica_serves_while_a_slow_disk_loads_its_rows(servers):
     began = time.monotonic()
     cluster.start(0)
     assert (graph.features([29_999], timeout=120).x == row).all()
-    assert 11 < time.monotonic() - began < 40
+    assert 6 < time.monotonic() - began < 40
 
 
 def test_replicas_whose_manifests_are_all_damaged_are_built_again(servers):

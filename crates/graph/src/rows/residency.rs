@@ -38,6 +38,8 @@ const LISTED_VERSIONS: usize = 1 << 14;
 pub struct RowMemory {
     /// The rows that are in memory take this much.
     pub used_bytes: u64,
+    /// The sealed versions take this much of it.
+    pub past_bytes: u64,
     /// The rows would take this much with no limit, so that no read of a recent epoch needs the disk.
     pub wanted_bytes: u64,
     /// The sealed versions would take this much more, if all of them were in memory.
@@ -57,6 +59,7 @@ impl std::iter::Sum for RowMemory {
         let (mut all, mut rows) = (Self::default(), 0);
         for group in groups {
             all.used_bytes += group.used_bytes;
+            all.past_bytes += group.past_bytes;
             all.wanted_bytes += group.wanted_bytes;
             all.wanted_past_bytes += group.wanted_past_bytes;
             all.index_bytes += group.index_bytes;
@@ -99,6 +102,7 @@ impl RowStore {
         let [past_row, row] = self.frame_costs();
         RowMemory {
             used_bytes: all_frames * row_bytes,
+            past_bytes: frames[1] * row_bytes,
             wanted_bytes: wanted.max(self.arena.frames.used().into()) * row_bytes,
             wanted_past_bytes: (sealed.versions() * past_row).div_ceil(row) * row_bytes,
             index_bytes: index + sealed.index_bytes() + all_frames * CHECKSUM_BYTES + table_bytes,

@@ -259,6 +259,11 @@ impl Budget {
         }
     }
 
+    /// The memory that sealed data takes.
+    pub(crate) fn history_bytes(&self) -> u64 {
+        self.replicas().iter().map(|it| it.row_memory().past_bytes).sum()
+    }
+
     /// Grants a merge its room and evicts the rows that are in its way, or says why not. Blocks.
     pub(crate) fn grant_merge(&self, disk: &dyn Disk, room: &Arc<MergeRoom>) -> Result<(), String> {
         let bytes = room.pending();

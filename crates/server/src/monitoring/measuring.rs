@@ -52,7 +52,10 @@ impl Server {
             if now != held {
                 (memory, disk, held) = (Forecast::default(), Forecast::default(), now);
             }
-            memory.record(report.memory_limit_bytes.saturating_sub(report.memory_bytes));
+            // History fills whatever memory is left, and gives way to everything else.
+            let history = self.serving.get().map_or(0, |it| it.graphs.budget().history_bytes());
+            memory
+                .record((report.memory_limit_bytes + history).saturating_sub(report.memory_bytes));
             disk.record(report.free_bytes.saturating_sub(report.reserve_bytes));
             let days_left = DaysLeft { memory: memory.days_left(), disk: disk.days_left() };
             self.vitals.lock().days_left = days_left;

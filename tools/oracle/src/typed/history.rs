@@ -121,7 +121,10 @@ impl History {
             nodes: vec![NodeTable::default(); rules.types.len()],
             edges: vec![EdgeTable::default(); rules.relations.len()],
             rows: vec![RowTable::default(); rules.groups.len()],
-            eras: Eras::new(rules.relations.iter().map(|it| it.window).collect(), rules.row_step),
+            eras: Eras::new(
+                rules.with_own_window(rules.relations.iter().map(|it| it.window).collect()),
+                rules.row_step,
+            ),
             rules,
             extents: Vec::new(),
             feeds: Vec::new(),
@@ -139,7 +142,8 @@ impl History {
         let edges =
             self.edges.iter().zip(edges).flat_map(|(it, n)| it.known_at.iter().take(n as usize));
         let latest = rows.map(|it| it.time).chain(edges.copied()).max();
-        self.eras.add(rules, clock, latest.unwrap_or(clock));
+        let windows = self.rules.with_own_window(rules.windows);
+        self.eras.add(NewRules { windows, ..rules }, clock, latest.unwrap_or(clock));
     }
 
     /// The clock so far: what the next write's acknowledgement must report.

@@ -59,4 +59,13 @@ impl Rules {
     pub fn type_named(&self, name: &str) -> usize {
         self.types.iter().position(|&it| it == name).expect("the rules have the type")
     }
+
+    /// Adds to the relations' windows the graph's own, which is the longest of those with times. Rows can be read
+    /// as far back as that reaches.
+    pub(super) fn with_own_window(&self, mut windows: Vec<Option<i64>>) -> Vec<Option<i64>> {
+        let timed = windows.iter().zip(&self.relations).filter(|(_, it)| it.timed);
+        let all: Option<Vec<_>> = timed.map(|(&window, _)| window).collect();
+        windows.push(all.and_then(|all| all.into_iter().max()));
+        windows
+    }
 }

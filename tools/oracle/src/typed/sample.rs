@@ -124,9 +124,7 @@ impl Oracle {
         };
         let is_sampled = |it: &&Direction| request.fanouts_of(it).iter().any(|&it| it != 0);
         let mut sampled = self.directions.iter().filter(is_sampled);
-        // Rows can be read as far back as any relation with times keeps its edges.
-        let timed = self.rules().relations.iter().enumerate().filter(|(_, it)| it.timed);
-        Some(first) < timed.map(|(at, _)| self.horizon(extent, at)).min()
+        first < self.horizon(extent, self.rules().relations.len())
             || sampled.any(|it| request.earliest(first) < self.horizon(extent, it.relation))
     }
 
