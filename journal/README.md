@@ -14,6 +14,7 @@ in the history, at the commit that its entry names.
 | [epochs](epochs.md) | An epoch is the writes that one entry of that group accepts. |
 | [format-11](format-11.md) | One format for types, named features, a long history, removal and backups. |
 | [format-11-scripts](format-11-scripts.md) | Which of the review's scripts no longer fit, and which tests took their place. |
+| [format-11-tests](format-11-tests.md) | Two tests of the graph and the catalog had been weakened, and are restored. |
 | [protobuf](protobuf.md) | Metadata is protobuf, by a tag for each field of the types themselves. |
 | [conversion](conversion.md) | An old log is replayed by the old rules, and its uncommitted entries state their results. |
 | [input-forms](input-forms.md) | A table as people save it gives the same graph as a clean one, or an error that names the cause. |

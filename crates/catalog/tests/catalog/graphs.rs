@@ -252,6 +252,8 @@ fn a_graph_that_is_swapped_out_takes_no_write_until_it_is_swapped_back() {
     assert!(cluster.swaps("b", "a"));
     assert!(cluster.write_anew(2, None).is_err() && cluster.write_anew(1, None).is_ok());
     assert!(!cluster.swaps("a", "b"));
+    cluster.send(swap_if(99, Conditions { force: true, ..Conditions::default() })).unwrap();
+    assert_eq!(cluster.names(), [("a", 2), ("b", 1)]);
 }
 
 #[test]

@@ -234,6 +234,18 @@ fn check_history(
         }
     }
     run.check();
+    // Every history ends with several small checkpoints between two full compactions.
+    run.take(Step::Write { skipped: 0, parts: 1, created: 2, rows: 5, entries: 20 });
+    run.take(Step::CompactFully);
+    run.check();
+    for rows in [1, 7, 3].repeat(2) {
+        run.take(Step::Write { skipped: 0, parts: 1, created: rows % 3, rows, entries: 3 });
+        run.take(Step::Checkpoint);
+    }
+    run.take(Step::Write { skipped: 0, parts: 2, created: 5, rows: 5, entries: 20 });
+    run.check();
+    run.take(Step::CompactFully);
+    run.check();
     run.pair.replica.scrub_memory(&mut |_| ()).unwrap();
     run.pair.replica.scrub(&mut |_| ()).unwrap();
 }
