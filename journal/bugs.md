@@ -7,8 +7,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
-| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late | yes |
-| [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrows its memory as it catches up | yes |
 
 ## Shown impossible
 
@@ -171,6 +169,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
 | [labels_follow_the_callers_array](bug-labels_follow_the_callers_array.md) | A loader copied its seeds but not their labels | yes |
+| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers were refused one by one | no |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [last_founder_cannot_be_replaced_as_documented](bug-last_founder_cannot_be_replaced_as_documented.md) | The documented steps could not replace the last founder | no |
@@ -211,6 +210,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [mangled_cli_error_in_python](input-forms.md) | Python garbled the command's error | no |
 | [many_partitions_stall_every_server](bug-many_partitions_stall_every_server.md) | Importing thousands of partitions stalled every server | yes |
 | [many_rows_in_one_epoch_halt](bug-many_rows_in_one_epoch_halt.md) | Three large writes to one node halted a partition | yes |
+| [member_that_catches_up_outgrows_memory](bug-member_that_catches_up_outgrows_memory.md) | A small member of the catalog outgrew its memory as it caught up | no |
 | [member_with_a_tiny_graph_outgrows_memory](bug-member_with_a_tiny_graph_outgrows_memory.md) | A needed member that held a tiny graph outgrew its memory | yes |
 | [merging_a_hub_kills_every_replica](bug-merging_a_hub_kills_every_replica.md) | Compacting a hub's list got all three replicas killed for memory | yes |
 | [most_disks_go_back_and_a_write_is_given_up](forks.md) | When four of five disks went back, the fifth gave up its writes | no |

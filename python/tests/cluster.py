@@ -56,6 +56,12 @@ def eventually(condition):
     return result
 
 
+def assert_no_panic(log: str) -> None:
+    """A server may go on after one of its tasks has panicked, so only its log tells."""
+    _, found, rest = log.partition("panicked at")
+    assert not found, f"a server panicked at{rest[:1000]}"
+
+
 class Cluster:
     def __init__(self, folder, servers, *options):
         self.folder = folder
@@ -66,6 +72,8 @@ class Cluster:
 
     def __exit__(self, *_):
         run(BIN / "shoal", "down", "--dir", self.folder)
+        for log in self.folder.glob("*.log"):
+            assert_no_panic(log.read_text(errors="replace"))
 
     def _up(self, *options):
         run(BIN / "shoal", "up", "--dir", self.folder, *options)

@@ -1,10 +1,13 @@
 """A plugin for pytest that starts the longest tests first, so that no run ends waiting for one.
 
 `long_tests.json` has their seconds. `make test TEST_OPTIONS=--record-long-tests` writes it again.
+With `--junitxml`, each test reports its CPU seconds, without those of `shoal up`'s servers.
 """
 
 import itertools
 import json
+import os
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Any
 
@@ -16,6 +19,13 @@ LONG_SECONDS = 20
 
 def pytest_addoption(parser: pytest.Parser) -> None:
     parser.addoption("--record-long-tests", action="store_true", help=f"rewrite {RECORD.name}")
+
+
+@pytest.fixture(autouse=True)
+def _cpu_seconds(request: pytest.FixtureRequest) -> Iterator[None]:
+    before = sum(os.times()[:4])
+    yield
+    request.node.user_properties.append(("cpu_seconds", round(sum(os.times()[:4]) - before, 2)))
 
 
 def pytest_collection_modifyitems(items: list[pytest.Item]) -> None:

@@ -43,6 +43,10 @@ const MEMORY: Duration = LONGEST_WRITE.saturating_add(Duration::from_secs(10));
 /// The most nodes that are remembered. A write that looked up its nodes before a forgotten one was listed
 /// must look them up again.
 const MOST_IDS: usize = 1 << 22;
+/// Any server may have to hold them, with a few copies. So beyond the first number, only one is remembered for
+/// so many bytes of the smallest server's memory.
+const LEAST_IDS: usize = 1 << 17;
+const SERVER_BYTES_PER_ID: u64 = 512;
 
 /// A node that may or may not exist when a write is committed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -316,7 +320,12 @@ impl Arbiter {
 
     /// Forgets old commits and claims, and the attempts that can no longer commit. Those are the ones
     /// that began before the state's `fence`.
-    pub fn expire(&mut self, &State { now, fence, .. }: &State) {
+    pub fn expire(&mut self, &State { now, fence, ref layout, .. }: &State) {
+        let fitting =
+            || Some(layout.least_memory_bytes().filter(|_| layout.uses(12))? / SERVER_BYTES_PER_ID);
+        let are_too_many = |ids| {
+            ids > MOST_IDS || (ids > LEAST_IDS && fitting().is_some_and(|most| ids as u64 > most))
+        };
         while self.pieces.get_min().is_some_and(|((write, _), _)| write.begun < fence) {
             self.pieces = self.pieces.without_min().1;
         }
@@ -324,7 +333,7 @@ impl Arbiter {
             self.refused.remove_min();
         }
         while let Some(oldest) = self.recent.front()
-            && (now.since(oldest.at) > MEMORY || self.recent_nodes > MOST_IDS)
+            && (now.since(oldest.at) > MEMORY || are_too_many(self.recent_nodes))
         {
             self.recent_nodes -= oldest.nodes.len();
             self.forgotten = oldest.epoch;

@@ -192,5 +192,15 @@ impl Cluster {
 impl Drop for Cluster {
     fn drop(&mut self) {
         self.kill_all();
+        // A server may go on after one of its tasks has panicked, and no test must overlook that.
+        for server in self
+            .layout
+            .servers
+            .iter()
+            .filter(|_| cfg!(debug_assertions) && !std::thread::panicking())
+        {
+            let log = fs::read_to_string(&server.log).unwrap_or_default();
+            assert_eq!(log.lines().find(|line| line.contains("panicked at")), None);
+        }
     }
 }

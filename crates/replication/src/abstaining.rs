@@ -6,7 +6,8 @@
 //!
 //! The group comes first. A member that is short keeps asking the other voters how long their logs are.
 //! Unless a majority without it has logs that grow, and the leader commits them, it takes whatever it is
-//! sent. The group's user must therefore propose a command about twice a second.
+//! sent. The group's user must therefore propose a command about twice a second. If the member has fallen
+//! far behind by then, the leader sends it a new snapshot in place of the entries.
 //!
 //! Such a member is *overburdened*, unless there are enough others with room that could take its place. It
 //! then shortens its log (see `trimming`), and the group's user should hold back the large commands that
@@ -47,22 +48,23 @@ pub fn note_commit(member: &Member, request: &AppendEntriesRequest<Types>) {
     }
 }
 
-/// Fails if the member is to take no more entries for now.
-pub fn check_entries(member: &Member) -> Result<(), String> {
+/// Fails if the member is to take no more entries for now. Otherwise it returns whether it is short.
+pub fn check_entries(member: &Member) -> Result<bool, String> {
     check(member, copy_bytes(&member.store))
 }
 
 /// Fails if the member is to take no snapshot whose first part has this size. That is decoded, and copied
 /// to be written. A small one is always taken, since it frees what the member holds.
 pub fn check_snapshot(member: &Member, first_part_bytes: usize) -> Result<(), String> {
-    check(member, 3 * first_part_bytes as u64)
+    check(member, 3 * first_part_bytes as u64).map(drop)
 }
 
-fn check(member: &Member, copy_bytes: u64) -> Result<(), String> {
-    if is_short(member, copy_bytes) && !member.memory.lock().abstention.is_needed {
+fn check(member: &Member, copy_bytes: u64) -> Result<bool, String> {
+    let is_short = is_short(member, copy_bytes);
+    if is_short && !member.memory.lock().abstention.is_needed {
         return Err("it is short of memory".into());
     }
-    Ok(())
+    Ok(is_short)
 }
 
 /// If the member is overburdened, what it lacks and for how long the group has relied on it.

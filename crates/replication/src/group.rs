@@ -7,7 +7,7 @@ use openraft::{EntryPayload, ReadPolicy};
 use tokio::sync::{mpsc, watch};
 
 use crate::error::decide;
-use crate::member::Member;
+use crate::member::{AdmissionRequest, Member};
 use crate::seats::MembershipChange;
 use crate::store::{Machine, Store};
 use crate::types::{Command, Runtime};
@@ -45,7 +45,11 @@ impl Group {
     ) -> Self {
         let (admit, admissions) = mpsc::channel(1);
         let member = Member::new(config, Store::new(disk), transport, Machine::new(machine), admit);
-        let member = Arc::new(member);
+        Self::run(Arc::new(member), admissions)
+    }
+
+    /// This is not generic, or all of Raft would be compiled again for each caller.
+    fn run(member: Arc<Member>, admissions: mpsc::Receiver<AdmissionRequest>) -> Self {
         let (stop, mut stopped) = watch::channel(());
         let stopped = async move { stopped.changed().await.unwrap_or(()) };
         let running = lifecycle::run(member.clone(), admissions, stopped);

@@ -66,8 +66,9 @@ async fn serve(member: &Arc<Member>, envelope: Envelope, call: Call) -> Result<R
     }
     if let Call::Append(request) = &call {
         abstaining::note_commit(member, request);
-        if !request.entries.is_empty() {
-            abstaining::check_entries(member)?;
+        let is_short = !request.entries.is_empty() && abstaining::check_entries(member)?;
+        if is_short && envelope.offers_snapshot {
+            return Ok(Response::WantsSnapshot);
         }
     }
     let reply = match call {

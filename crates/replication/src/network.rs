@@ -17,6 +17,7 @@ use openraft::raft::{
 use openraft::{BasicNode, LogIdOptionExt, RaftNetworkFactory, RaftNetworkV2};
 
 use crate::member::Member;
+use crate::room;
 use crate::timing::{HEARTBEAT_CALL, write_call};
 use crate::token::{FirstSeen, Token};
 use crate::types::{Ballot, GroupId, MemberId, Snapshot, Types, Vote};
@@ -62,10 +63,31 @@ impl Peer {
         let is_heartbeat = matches!(&call, Call::Append(append) if append.entries.is_empty());
         let limit = |bytes| if is_heartbeat { HEARTBEAT_CALL } else { write_call(bytes) };
         let from_address = member.config.address.clone();
-        let envelope = Envelope { group: *group, from: *own_id, from_address, to: self.id };
+        let offer = if let Call::Append(append) = &call {
+            room::offer(&member.store, append)
+        } else {
+            None
+        };
+        let envelope = Envelope {
+            group: *group,
+            from: *own_id,
+            from_address,
+            to: self.id,
+            offers_snapshot: offer.is_some(),
+        };
         let request = Request::Raft { envelope, call };
         match member.call(&self.address, &request, limit).await.map_err(failure)? {
             Response::Raft { token, reply } => Ok((reply, self.note_token(token))),
+            Response::WantsSnapshot => {
+                member
+                    .store
+                    .hurry()
+                    .send_modify(|entries| *entries = offer.unwrap_or(0).max(*entries));
+                Err(failure(format!(
+                    "{} is short of memory, and waits for a snapshot",
+                    self.address
+                )))
+            }
             _ => {
                 member.memory.lock().replaced.insert(self.id);
                 Err(failure(format!("{} has lost its disk", self.address)))
@@ -103,6 +125,9 @@ impl Peer {
     }
 
     async fn send_snapshot(&self, vote: Vote, snapshot: Snapshot) -> Result<Vote, Failure> {
+        if snapshot.meta.last_log_id.next_index() < *self.from.member.store.hurry().borrow() {
+            return Err(failure("a newer snapshot is being taken"));
+        }
         let mut pieces = Vec::new();
         for (part, bytes) in snapshot.snapshot.iter().enumerate() {
             for offset in (0..bytes.len().max(1)).step_by(SNAPSHOT_PIECE_BYTES) {

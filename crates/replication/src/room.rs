@@ -1,11 +1,12 @@
 //! Whether a member has the memory for a longer log, and what it remembers of being short of it.
 
-use openraft::EntryPayload;
+use openraft::raft::AppendEntriesRequest;
+use openraft::{EntryPayload, LogIdOptionExt};
 use tokio::time::Instant;
 
 use crate::config::Config;
 use crate::store::Store;
-use crate::types::{Entry, LogId};
+use crate::types::{Entry, LogId, Types};
 
 /// The memory that must stay free besides the copies.
 const SPARE_BYTES: u64 = 32 << 20;
@@ -45,6 +46,20 @@ pub fn shortfall(config: &Config, copy_bytes: u64) -> Option<Shortfall> {
     let measure = config.free_memory.filter(|_| copy_bytes > HARMLESS_BYTES)?;
     let (free_bytes, needed_bytes) = (measure(), copy_bytes + SPARE_BYTES);
     (free_bytes < needed_bytes).then_some(Shortfall { free_bytes, needed_bytes })
+}
+
+/// If a member that is sent this `request` lacks committed entries that are much larger than a snapshot, how many
+/// entries a snapshot must hold to stand in for them.
+pub fn offer(store: &Store, request: &AppendEntriesRequest<Types>) -> Option<u64> {
+    let (first, contents) = (request.entries.first()?.log_id.index, store.contents());
+    // A new leader's requests call nothing committed yet.
+    let end = contents.committed.next_index();
+    let (most, mut lacking) = (contents.snapshot_bytes() + HARMLESS_BYTES as usize, 0);
+    let is_far_behind = contents.entries.range(first..end.max(first)).any(|(_, entry)| {
+        lacking += bytes(entry);
+        lacking > most
+    });
+    is_far_behind.then_some(end)
 }
 
 pub fn bytes(entry: &Entry) -> usize {

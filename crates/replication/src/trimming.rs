@@ -4,13 +4,13 @@
 //! can be a megabyte long, so a few thousand of them could fill the server, and then keep it from starting.
 //!
 //! A member that is [overburdened](crate::abstaining) does not wait for its log to reach any size, since large
-//! commands are held back until it has room again.
+//! commands are held back until it has room again. Nor does a leader whose snapshot such a member waits for.
 
 use std::time::Duration;
 
 use openraft::LogIdOptionExt;
 use openraft::async_runtime::WatchReceiver;
-use tokio::time::sleep;
+use tokio::time::timeout;
 
 use crate::abstaining;
 use crate::member::{Member, Raft};
@@ -31,22 +31,26 @@ const LASTING_BURDEN: Duration = Duration::from_secs(45);
 
 /// Has Raft take snapshots and drop entries whenever their size calls for it. It never returns.
 pub async fn trim(member: &Member, raft: &Raft) {
+    let mut hurry = member.store.hurry().subscribe();
     loop {
-        sleep(TICK).await;
+        let is_awaited = *hurry.borrow() > member.store.contents().purged.next_index();
+        timeout(if is_awaited { TICK / 10 } else { TICK }, hurry.changed()).await.ok();
+        let wanted = *hurry.borrow();
         let unapplied = raft.metrics().borrow_watched().last_applied.next_index();
         let is_pressed = abstaining::burden(member).is_some_and(|(_, time)| time > LASTING_BURDEN);
         let (is_snapshot_due, last_needless) = {
             let contents = member.store.contents();
             let unsaved = contents.snapshot_end().next_index();
-            let saved_bytes = contents.snapshot.iter().flat_map(|it| &it.state).map(|it| it.len());
             let newer = contents.entries.range(unsaved..unapplied.max(unsaved));
             let newer_bytes: usize = newer.map(|(_, entry)| bytes(entry)).sum();
             let mut kept_bytes = 0;
-            let last_needless = contents.entries.range(..unsaved).rev().find(|(_, entry)| {
+            let last_needless = contents.entries.range(..unsaved).rev().find(|&(&index, entry)| {
                 kept_bytes += bytes(entry);
-                is_pressed || kept_bytes > KEPT_BYTES
+                is_pressed || index < wanted || kept_bytes > KEPT_BYTES
             });
-            let is_due = is_pressed || newer_bytes > SNAPSHOT_EVERY_BYTES.max(saved_bytes.sum());
+            let is_due = is_pressed
+                || unsaved < wanted
+                || newer_bytes > SNAPSHOT_EVERY_BYTES.max(contents.snapshot_bytes());
             (is_due, last_needless.map(|(&index, _)| index))
         };
         // These fail only if Raft has stopped. It ignores the first while a snapshot is under way.

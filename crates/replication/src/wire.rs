@@ -53,8 +53,10 @@ pub struct Envelope {
     pub from: MemberId,
     pub from_address: String,
     pub to: MemberId,
+    /// Whether the leader would [send a new snapshot](crate::room::offer) in place of the entries that the member lacks.
+    pub offers_snapshot: bool,
 }
-shoal_wire::message! { Envelope { 1: group, 2: from, 3: from_address, 4: to } }
+shoal_wire::message! { Envelope { 1: group, 2: from, 3: from_address, 4: to, 5: offers_snapshot } }
 
 #[derive(Debug)]
 pub enum Call {
@@ -106,12 +108,14 @@ pub enum Response {
     Piece { bytes: Bytes, checksum: u64 },
     /// The [transport](crate::Transport::call) has found the server to be in another history of the group.
     Astray,
+    /// The member takes the snapshot that was offered, and not the entries.
+    WantsSnapshot,
 }
 shoal_wire::oneof! {
     Response {
         1: Founder { 1: member, 2: founders }, 2: Member(1: it), 3: NotMember, 4: Admitted(1: it),
         5: Raft { 1: token, 2: reply }, 6: Declined(1: it), 7: Piece { 1: bytes, 2: checksum },
-        8: Astray,
+        8: Astray, 9: WantsSnapshot,
     }
 }
 

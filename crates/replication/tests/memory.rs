@@ -1,4 +1,5 @@
 //! A member that is short of memory, in a group of three on real folders.
+#![allow(clippy::unwrap_used)]
 
 use std::collections::BTreeMap;
 use std::io;
@@ -56,9 +57,19 @@ impl Members {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_member_that_is_short_of_memory_falls_behind_until_it_is_needed() {
+    fall_behind_and_catch_up(12).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_member_that_is_short_of_memory_skips_the_entries_that_it_has_missed() {
+    assert!(fall_behind_and_catch_up(80).await < 20_000_000);
+}
+
+/// Commits this many large commands, and returns the size of the small member's log once it has caught up.
+async fn fall_behind_and_catch_up(commands: usize) -> u64 {
     let (members, folder) = (Members::default(), TempDir::new().unwrap());
     let names = ["small", "second", "third"].map(String::from);
-    let [small, _, third] = names.clone().map(|name| {
+    let [small, second, third] = names.clone().map(|name| {
         let mut config = Config::new(&name, names.to_vec());
         config.snapshot_delay = Duration::from_secs(3600);
         config.free_memory = Some(if name == "small" { || 0 } else { || u64::MAX });
@@ -74,10 +85,17 @@ async fn a_member_that_is_short_of_memory_falls_behind_until_it_is_needed() {
         while members.commit(0).await.0 < small.last_entry().map_or(0, |it| it.1.0) + 50 {
             sleep(Duration::from_millis(20)).await;
         }
-        members.0.lock().remove("third");
-        third.shutdown().await;
+        for _ in 12..commands {
+            members.commit(500_000).await;
+        }
+        // After many commands the leader is lost, since the next one knows least of what is committed.
+        let is_second = commands > 12 && second.status().role == Role::Leader;
+        let (name, lost) = if is_second { ("second", second) } else { ("third", third) };
+        members.0.lock().remove(name);
+        lost.shutdown().await;
         let index = members.commit(500_000).await;
         assert!(small.last_entry().unwrap().1 >= index);
     };
     timeout(Duration::from_secs(60), story).await.unwrap();
+    folder.path().join("small/log").metadata().unwrap().len()
 }

@@ -22,6 +22,11 @@ pub enum Shortage {
     /// The replicas have it. The text says how much is free and how much is needed.
     #[error("{0} is nearly full: {1}")]
     Full(Resource, String),
+    /// A write that was no larger has just been refused in its turn.
+    #[error(
+        "the memory is nearly full: a write of this size has just been refused, and others wait ahead of this one"
+    )]
+    AsBefore,
     /// The server is too small.
     #[error(
         "{resource} is too small for this write, which needs {} MiB where {} MiB can be had: split the write",
@@ -52,7 +57,7 @@ pub enum Declined {
 shoal_wire::oneof! {
     Shortage {
         1: Busy, 2: Queue, 3: Rows, 4: Full(1: resource, 2: figures),
-        5: Never { 1: resource, 2: needed, 3: most }
+        5: Never { 1: resource, 2: needed, 3: most }, 6: AsBefore
     }
     Declined { 1: Short(1: shortage), 2: Failed(1: why) }
 }
@@ -68,7 +73,11 @@ pub(crate) struct Problem {
 impl Shortage {
     /// What the replicas have filled, if that is the cause.
     pub(crate) fn full(&self) -> Option<Resource> {
-        if let Self::Full(resource, _) = self { Some(*resource) } else { None }
+        match self {
+            Self::Full(resource, _) => Some(*resource),
+            Self::AsBefore => Some(Resource::Memory),
+            _ => None,
+        }
     }
 
     /// What a client is told besides the message. `is_everywhere` means that no other gateway would do better.

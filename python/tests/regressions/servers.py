@@ -10,7 +10,7 @@ from contextlib import ExitStack
 import numpy as np
 
 import shoal
-from cluster import BIN, PATIENCE, eventually, free_ports
+from cluster import BIN, PATIENCE, assert_no_panic, eventually, free_ports
 from reference import write_parquet
 
 
@@ -45,10 +45,12 @@ class Servers:
 
     def __exit__(self, *_):
         self.kill(*self.processes)
-        for server in self.processes:
-            print(f"--- the end of server {server}'s log\n{self.log(server)[-3000:]}")
+        logs = {server: self.log(server) for server in self.processes}
+        for server, log in logs.items():
+            print(f"--- the end of server {server}'s log\n{log[-3000:]}")
         self.cleanup.close()
         shutil.rmtree(self.folder, ignore_errors=True)
+        assert_no_panic("".join(logs.values()))
 
     def data(self, server):
         """A server's data folder."""

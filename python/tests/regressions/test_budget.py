@@ -12,6 +12,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import suppress
 from pathlib import Path
+from typing import Any
 
 import grpc
 import numpy as np
@@ -178,6 +179,34 @@ def test_new_nodes_are_refused_while_the_catalog_needs_a_member_that_is_short(
     eventually(lambda: is_acknowledged(graph, src=[1], dst=[2]))
     resource.prlimit(cluster.processes[small[0]].pid, resource.RLIMIT_RSS, (4000 * MIB, -1))
     eventually(lambda: is_acknowledged(graph, **new_nodes()))
+
+
+def test_a_small_member_catches_up_within_its_memory_after_millions_of_new_nodes(
+    servers: Any,
+) -> None:
+    cluster = servers(5).up().load(1000, 1000, 1, "--partitions", 1)
+    graph = cluster.connect()
+    replicas = {it["address"]: it["replicas"] for it in cluster.status()["servers"]}
+    small = [server for server in cluster.all if not replicas[cluster.addresses[server]]]
+    for server in small:
+        resource.prlimit(cluster.processes[server].pid, resource.RLIMIT_RSS, (100 * MIB, -1))
+    end, written = time.monotonic() + 60, []
+
+    def feed(seed: int) -> None:
+        rng = np.random.default_rng(seed)
+        while time.monotonic() < end and sum(written) < 5_000_000:
+            src, dst = rng.integers(1 << 62, size=(2, 10_000))
+            written.append(20_000 * is_acknowledged(graph, src=src, dst=dst, create_missing=True))
+
+    with ThreadPoolExecutor(4) as pool:
+        list(pool.map(feed, range(4)))
+    assert sum(written)
+    cluster.kill(min(set(cluster.all) - set(small)))
+    eventually(lambda: is_acknowledged(graph, src=[1], dst=[2]))
+    time.sleep(15)
+    peaks = [peak_mib(cluster, server) for server in small]
+    print(f"After {sum(written)} new nodes, the small members peaked at {peaks} MiB.")
+    assert max(peaks) <= 100
 
 
 def test_versions_that_all_double_in_one_write_have_their_room(servers):

@@ -8,13 +8,14 @@ import time
 import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
+from typing import Any
 
 import grpc
 
 import shoal
 from attacks import frame, http2_gets, tcp, varints
 from cluster import eventually
-from test_budget import MIB, edges, is_acknowledged, limited, peak_mib, rows
+from test_budget import MIB, edges, fill, is_acknowledged, limited, peak_mib, rows
 
 # The kinds, flags and size of frames in HTTP/2.
 DATA, HEADERS, END_STREAM, END_HEADERS, FRAME_BYTES = 0, 1, 1, 4, 1 << 14
@@ -168,3 +169,33 @@ def test_the_new_nodes_of_a_refused_write_are_looked_up_by_one_gateway_only(serv
         return False
 
     eventually(is_looked_up_and_refused)
+
+
+def test_a_write_like_one_that_full_replicas_have_refused_does_not_wait_for_its_turn(
+    servers: Any,
+) -> None:
+    """Its gateway has room, so each such write took a whole turn to be refused."""
+    cluster = limited(servers(3), 400, 200, 200).load(1000, 1000, 1, "--partitions", 1)
+    graph, options = cluster.connect(), [("grpc.enable_http_proxy", 0)]
+    fill(lambda number: graph.write(**rows(number << 20, 30_000)), 200)
+
+    def refusal() -> str:
+        with grpc.insecure_channel(cluster.addresses[0], options) as channel:
+            write, counts = (
+                channel.unary_unary("/shoal.v1.Graph/Write"),
+                ("shoal-counts", "400000,0"),
+            )
+            return str(write.future(loops(400_000), timeout=30, metadata=[counts]).exception())
+
+    def is_shared() -> bool:
+        if "no majority of replicas" not in refusal():
+            return False
+        with (
+            begun(cluster.addresses[0], loops(1_500_000), 9) as finish,
+            ThreadPoolExecutor(1) as pool,
+        ):
+            pool.submit(finish, bytes_per_s=12 * MIB)
+            time.sleep(0.2)
+            return "a write of this size has just been refused" in refusal()
+
+    eventually(is_shared)

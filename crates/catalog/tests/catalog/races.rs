@@ -82,6 +82,23 @@ fn a_write_that_takes_as_long_as_it_may_commits_while_others_create_nodes() {
 }
 
 #[test]
+fn no_more_new_nodes_are_remembered_than_the_smallest_server_can_hold() {
+    for (bytes, is_remembered) in [(64 << 20, false), (128 << 20, true)] {
+        let mut rig = import(Rig::founded(3), 10, false);
+        rig.must(Command::SetMemory { by: rig.receipt(0), bytes });
+        let node = |at: u32| {
+            let (id, unborn) = (NodeId(at.into()), Some((PartitionId(0), at)));
+            Unsettled { table: TableId::NODES, id, unborn, found: None, is_refreshed: true }
+        };
+        let large =
+            settling(rig.stored(&[0], &[0, 1, 2]), (0..200_000).map(node).collect(), Epoch::IMPORT);
+        let slow = creating(&mut rig, &[(0, 0)], Epoch::IMPORT);
+        rig.must(large);
+        assert_eq!(handles(&mut rig, &slow).ok(), is_remembered.then_some(vec![20]));
+    }
+}
+
+#[test]
 fn a_claim_follows_earlier_choices_and_binds_later_ones() {
     let mut rig = import(Rig::founded(3), 10, false);
     let [early, large, follower, stray] =

@@ -6,7 +6,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::{Stream, TryStreamExt};
 use openraft::storage::{EntryResponder, RaftStateMachine};
-use openraft::{EntryPayload, RaftSnapshotBuilder};
+use openraft::{EntryPayload, LogIdOptionExt, RaftSnapshotBuilder};
 use tokio::sync::{OwnedMutexGuard, watch};
 
 use super::contents::SavedSnapshot;
@@ -119,7 +119,9 @@ impl RaftSnapshotBuilder<Types> for Saver {
 
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         if !self.delay.is_zero() {
-            tokio::time::sleep(self.delay).await;
+            let (saved, mut hurry) =
+                (self.store.contents().snapshot_end().next_index(), self.store.hurry().subscribe());
+            tokio::time::timeout(self.delay, hurry.wait_for(|&wanted| wanted > saved)).await.ok();
         }
         self.store.save_snapshot(self.snapshot.clone()).await?;
         Ok(self.snapshot.clone().into())

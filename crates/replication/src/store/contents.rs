@@ -96,6 +96,10 @@ impl Contents {
         self.snapshot.as_ref()?.meta.last_log_id
     }
 
+    pub fn snapshot_bytes(&self) -> usize {
+        self.snapshot.iter().flat_map(|it| &it.state).map(Bytes::len).sum()
+    }
+
     pub fn last_log_id(&self) -> Option<LogId> {
         self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
     }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
-use tokio::sync::{Notify, oneshot};
+use tokio::sync::{Notify, oneshot, watch};
 use tokio::time::Instant;
 
 use super::contents::{Contents, Record, SavedSnapshot};
@@ -29,6 +29,7 @@ pub(super) struct Shared {
     pub disk: Box<dyn Disk>,
     pub state: Mutex<State>,
     pub work: Notify,
+    hurry: watch::Sender<u64>,
     /// Held while the snapshot's files are in use.
     pub snapshot_files: tokio::sync::Mutex<SnapshotFiles>,
 }
@@ -68,6 +69,7 @@ impl Store {
             disk: Box::new(disk),
             state: Mutex::default(),
             work: Notify::new(),
+            hurry: watch::Sender::default(),
             snapshot_files: tokio::sync::Mutex::default(),
         }))
     }
@@ -143,6 +145,11 @@ impl Store {
 
     pub fn contents(&self) -> MappedMutexGuard<'_, Contents> {
         MutexGuard::map(self.0.state.lock(), |state| &mut state.contents)
+    }
+
+    /// How many of the first entries a snapshot is to replace without delay, since another member waits for it.
+    pub fn hurry(&self) -> &watch::Sender<u64> {
+        &self.0.hurry
     }
 
     pub fn disk_id(&self) -> u64 {

@@ -232,7 +232,7 @@ impl Gateway {
                 let lack = shortage.lack(are_full && 2 * answers.len() >= asked);
                 Error::Unavailable { partitions: Vec::new(), message, lack }
             }
-            _ => Error::unavailable(message),
+            _ => Error::Unavailable { partitions: Vec::new(), message, lack: shortage.lack(true) },
         }
     }
 

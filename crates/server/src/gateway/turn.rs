@@ -11,7 +11,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_catalog::WriteId;
 use shoal_protocol::ServerId;
 use shoal_protocol::limits::LONGEST_WRITE;
 use shoal_types::GraphId;
@@ -31,7 +30,14 @@ const ASK_EVERY: Duration = Duration::from_millis(25);
 
 /// A write's place in the queue, and then its turn. Dropping this ends either.
 pub(crate) struct Place {
-    _end: oneshot::Sender<()>,
+    end: oneshot::Sender<bool>,
+}
+
+impl Place {
+    /// Ends the turn of a write that was committed, or that has found the memory full.
+    pub fn end(self, has_fitted: bool) {
+        self.end.send(has_fitted).ok();
+    }
 }
 
 /// What is known of a write that has not been read.
@@ -45,28 +51,34 @@ struct Asker {
     replicas: Arc<Replicas>,
     graph: GraphId,
     giver: ServerId,
-    write: WriteId,
-    share: f32,
+    question: Turn,
     put_off: Arc<Mutex<Option<Instant>>>,
 }
 
 impl Gateway {
-    /// Waits until a write that needs this `share` of the free memory may go ahead. It gets no `Place` if
-    /// there is no server to ask.
+    /// Waits until a write may go ahead. Its `size` is its length, and the share of the free memory that it
+    /// needs. It gets no `Place` if there is no server to ask.
     pub(crate) async fn turn(
         &self,
-        share: f32,
+        size: (usize, f32),
         outline: Option<&Outline>,
         deadline: Instant,
     ) -> Result<Option<Place>, Shortage> {
-        let place = self.queue(share, deadline).await?;
-        let Some(outline) = outline else { return Ok(place) };
-        let Some(shortage) = self.lack_of_room(outline).await else { return Ok(place) };
-        drop(place);
+        // Without a length, a write is never refused for another's sake.
+        let patient = (0, size.1);
+        let Some(outline) = outline else { return self.queue(patient, deadline).await };
+        let shortage = match self.queue(size, deadline).await {
+            Ok(place) => match self.lack_of_room(outline).await {
+                Some(shortage) => shortage,
+                None => return Ok(place),
+            },
+            Err(Shortage::AsBefore) => Shortage::AsBefore,
+            Err(shortage) => return Err(shortage),
+        };
         match self.is_committed(&outline.key, deadline).await {
             Some(false) => Err(shortage),
             // A write that is sent again must be read to be acknowledged, but need not be split.
-            _ => self.queue(share, deadline).await,
+            _ => self.queue(patient, deadline).await,
         }
     }
 
@@ -87,50 +99,64 @@ impl Gateway {
         room.err().filter(|shortage| matches!(shortage, Shortage::Full(..)))
     }
 
-    async fn queue(&self, share: f32, deadline: Instant) -> Result<Option<Place>, Shortage> {
-        let Some(asker) = self.asker(share) else { return Ok(None) };
-        let ((_end, ended), (give, given)) = (oneshot::channel(), oneshot::channel());
+    async fn queue(
+        &self,
+        size: (usize, f32),
+        deadline: Instant,
+    ) -> Result<Option<Place>, Shortage> {
+        let Some(asker) = self.asker(size) else { return Ok(None) };
+        let ((end, ended), (give, given)) = (oneshot::channel(), oneshot::channel());
         tokio::spawn(async move {
-            tokio::select! {
-                _ = ended => {}
-                () = asker.keep_asking(give, deadline) => {}
-            }
-            asker.ask(Duration::ZERO).await;
+            let has_fitted = tokio::select! {
+                has_fitted = ended => has_fitted.ok(),
+                () = asker.keep_asking(give, deadline) => None,
+            };
+            asker.ask(Turn { has_fitted, ..asker.question }).await.ok();
         });
         let left = deadline.saturating_duration_since(Instant::now()).min(LONGEST_WRITE);
         match timeout(left - left / LAST_SHARE, given).await {
-            Ok(Ok(())) => Ok(Some(Place { _end })),
+            Ok(Ok(given)) => given.map(|()| Some(Place { end })),
             _ if left > HASTY => Err(Shortage::Queue),
             _ => Err(Shortage::Busy),
         }
     }
 
-    fn asker(&self, share: f32) -> Option<Asker> {
+    fn asker(&self, (length, share): (usize, f32)) -> Option<Asker> {
         let state = self.ports().state();
         let (giver, _) = state.layout.roster().find(|(_, server)| server.is_available())?;
         let graph = state.schema()?.graph;
         let (replicas, write) = (self.replicas.clone(), self.name(&state));
-        Some(Asker { replicas, graph, giver, write, share, put_off: self.put_off.clone() })
+        let question =
+            Turn { write, share, left: Duration::ZERO, length: length as u64, has_fitted: None };
+        Some(Asker { replicas, graph, giver, question, put_off: self.put_off.clone() })
     }
 }
 
 impl Asker {
-    /// Says through `give` when the write may go ahead, and keeps its turn until the deadline.
-    async fn keep_asking(&self, give: oneshot::Sender<()>, deadline: Instant) {
+    /// Says through `give` when the write may go ahead or is refused, and keeps its turn until the deadline.
+    async fn keep_asking(&self, give: oneshot::Sender<Result<(), Shortage>>, deadline: Instant) {
         let left = || deadline.saturating_duration_since(Instant::now());
-        while self.ask(left()).await == Some(false) {
+        let ask = || self.ask(Turn { left: left(), ..self.question });
+        let mut answer = ask().await;
+        while answer == Ok(false) {
             *self.put_off.lock() = Some(Instant::now());
             sleep(ASK_EVERY).await;
+            answer = ask().await;
         }
-        give.send(()).ok();
+        give.send(answer.map(drop)).ok();
         while !left().is_zero() {
             sleep(LEASE / 5).await;
-            self.ask(left()).await;
+            ask().await.ok();
         }
     }
 
-    async fn ask(&self, left: Duration) -> Option<bool> {
-        let question = Turn { write: self.write, share: self.share, left };
-        timeout(LEASE, self.replicas.ask(self.graph, self.giver, question)).await.ok()?.ok()
+    async fn ask(&self, question: Turn) -> Result<bool, Shortage> {
+        match timeout(LEASE, self.replicas.ask(self.graph, self.giver, question)).await {
+            Ok(Ok(answer)) => Ok(answer),
+            Ok(Err(problem)) if problem.shortage() == Some(&Shortage::AsBefore) => {
+                Err(Shortage::AsBefore)
+            }
+            _ => Ok(true),
+        }
     }
 }

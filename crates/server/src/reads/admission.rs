@@ -214,7 +214,9 @@ impl Admission {
         match self.budget.promise(&threads, bytes as u64, until.into()).await {
             Ok(promise) => Ok(Reservation { promise: Some(promise), ..reservation }),
             Err(Shortage::Busy | Shortage::Queue | Shortage::Rows) => Err(Refusal::Overloaded),
-            Err(Shortage::Full(..) | Shortage::Never { .. }) => Err(Refusal::NoRoom),
+            Err(Shortage::Full(..) | Shortage::AsBefore | Shortage::Never { .. }) => {
+                Err(Refusal::NoRoom)
+            }
         }
     }
 

@@ -133,7 +133,7 @@ impl Replicas {
             Request::Superseded(question) => self.reply(self.superseded(question).await),
             Request::Fits(Fits { bytes }) => self.reply(self.room(bytes as usize).await.map(drop)?),
             Request::Turn(question) => {
-                self.reply(self.budget.turns.lock().ask(graph, question, Instant::now()))
+                self.reply(self.budget.turns.lock().ask(graph, question, Instant::now())?)
             }
             Request::Fetch(question) => {
                 if let Some(slot) = self.slot(question.partition) {

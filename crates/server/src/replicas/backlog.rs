@@ -24,7 +24,7 @@ use super::Replicas;
 
 const TICK: Duration = Duration::from_millis(500);
 const CUT_TIMEOUT: Duration = Duration::from_secs(5);
-const LOOK_AT_MEMORY_EVERY: Duration = Duration::from_secs(10);
+const LOOK_AT_MEMORY_EVERY: Duration = Duration::from_secs(2);
 /// The logs may take one byte in this many of a server's memory.
 const SHARE: u64 = 8;
 /// They may take this much however full the server is.

@@ -10,7 +10,7 @@ use axum::http::HeaderMap;
 use axum::middleware::Next;
 use axum::response::Response;
 use http_body_util::BodyExt;
-use shoal_protocol::COUNTS_HEADER;
+use shoal_protocol::{COUNTS_HEADER, Error, Resource};
 use tokio::time::{Instant, sleep, timeout};
 use tonic::Status;
 use tonic::body::Body;
@@ -43,15 +43,15 @@ pub(super) fn call_of<T>(request: &tonic::Request<T>, deadline: Instant) -> Call
 
 /// The turn of a write of this length.
 struct Turn {
-    place: Place,
+    place: Option<Place>,
     length: usize,
 }
 
 impl Turn {
     /// Keeps the turn for ever, unless the write's sender is slow or frozen. That one would hold up the
     /// large writes of the whole cluster, so its write goes on without a turn.
-    async fn keep(self, arrived: &AtomicUsize) -> std::convert::Infallible {
-        let (mut place, mut due) = (Some(self.place), 0);
+    async fn keep(&mut self, arrived: &AtomicUsize) -> std::convert::Infallible {
+        let (place, mut due) = (&mut self.place, 0);
         while place.is_some() && due < self.length {
             due = self.length.min(arrived.load(Relaxed) + LEAST_PACE.0);
             sleep(LEAST_PACE.1).await;
@@ -83,17 +83,25 @@ pub(super) async fn admit(
         Err(refusal) => return refusal.into_http(),
     };
     let run = |body| next.run(Request::from_parts(head, body));
-    let Some(turn) = turn else { return run(axum::body::Body::new(body)).await };
+    let Some(mut turn) = turn else { return run(axum::body::Body::new(body)).await };
     let arrived = Arc::new(AtomicUsize::new(0));
     let counter = arrived.clone();
     let body = body.map_frame(move |frame| {
         counter.fetch_add(frame.data_ref().map_or(0, |data| data.len()), Relaxed);
         frame
     });
-    tokio::select! {
+    let answer = tokio::select! {
         answer = run(axum::body::Body::new(body)) => answer,
         never = turn.keep(&arrived) => match never {},
+    };
+    // A failure is in the answer's headers.
+    let status = Status::from_header_map(answer.headers());
+    let full = status.as_ref().and_then(|it| Error::from_status(it)?.full());
+    let is_full = full.is_some_and(|it| it.resource == Resource::Memory && it.is_everywhere);
+    if let Some(place) = turn.place.filter(|_| is_full || status.is_none()) {
+        place.end(!is_full);
     }
+    answer
 }
 
 async fn admitted(
@@ -126,13 +134,15 @@ async fn admitted(
         };
         let _waiting = intake.let_wait()?;
         let place = match timeout(PATIENCE, hosted()).await {
-            Ok(Ok(hosted)) => hosted.gateway.turn(share, outline.as_ref(), deadline).await?,
+            Ok(Ok(hosted)) => {
+                hosted.gateway.turn((length, share), outline.as_ref(), deadline).await?
+            }
             // The write is read and charged like any other, and is then told what is wrong.
             _ => None,
         };
         // The write that had the turn before may not have been applied yet.
         let room = intake.admit_write(length, deadline.min(Instant::now() + PATIENCE)).await?;
-        Ok((room, place.map(|place| Turn { place, length })))
+        Ok((room, place.map(|place| Turn { place: Some(place), length })))
     };
     let (shortage, key) = match room.await {
         Ok((room, turn)) => return Ok((write.accept(room), turn)),

@@ -21,6 +21,10 @@ const ALLOWANCE_BYTES: u64 = 16 << 20;
 /// The allocator may keep what a step frees, so that the step takes more than it holds at any moment.
 /// Unless this many times the promised memory is free, it is told to give freed memory back at once.
 const SLACK: u64 = 4;
+/// The limit may have been lowered since the last measurement. So a step of the first size waits for a new one, if
+/// the second size has been promised since.
+const LARGE_STEP_BYTES: u64 = 4 << 20;
+const MOST_UNMEASURED_BYTES: u64 = 32 << 20;
 /// Rows leave room for a step that they were in the way of for this long, so that it fits when it is
 /// tried again.
 const WANTED_FOR: Duration = Duration::from_secs(3);
@@ -182,9 +186,11 @@ impl Headroom {
         if let Err(shortage) = estimate.check_disk(need.disk) {
             return Some(Err(shortage));
         }
+        let is_stale = need.memory >= LARGE_STEP_BYTES
+            && need.memory + estimate.ledger.unmeasured() > MOST_UNMEASURED_BYTES;
         let account = match estimate.allowance(need.memory) {
             Some(allowance) if purpose == Purpose::Request => allowance,
-            _ if estimate.is_tight(need.memory) => return None,
+            _ if is_stale || estimate.is_tight(need.memory) => return None,
             _ => estimate.check_memory(need.memory, purpose).ok()?,
         };
         Some(Ok(self.record(estimate, need, account)))
