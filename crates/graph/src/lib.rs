@@ -14,7 +14,7 @@
 //! | `state` | the lists and the nodes, as readers see them |
 //! | `archive` | the string ids of a graph that drops idle nodes, on disk |
 //! | `rows` | every version of the feature rows, in managed memory and on disk |
-//! | `lists` | the neighbor lists with their times and edge data, in stripes |
+//! | `lists` | the neighbor lists with their times and edge data, in stripes and sealed segments |
 //! | `nodes` | the ids, the directory, and which nodes exist at each epoch |
 //! | `disk` | immutable files, the log of recent changes, and the manifest that names them |
 //! | `part`, `record`, `sections` | what a write or an epoch changes, with a section for each table |
@@ -63,7 +63,7 @@ pub use machine::Memory;
 pub use part::{ListsPart, NodesPart, Part, RowsPart};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
-pub use replica::{Checkpoint, MergeRoom, NextStep, Order, Replica, Round, Stats, Work};
+pub use replica::{Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, Stats, Work};
 pub use rows::RowMemory;
 pub use rows::price::History;
 pub use sections::Sections;

@@ -11,6 +11,10 @@ use crate::disk::folder::{FileEntry, FileSet, FileWriter, Folder, Kind};
 use crate::disk::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use crate::lists::count::EntryCount;
 use crate::lists::merge::width_for;
+use crate::lists::sealed::layout::{ShelfLayout, shelf_of};
+use crate::lists::sealed::rule::Rule;
+use crate::lists::sealed::spool::{Importer, Spool};
+use crate::lists::sealing;
 use crate::lists::stripe::entry_bytes;
 use crate::lists::writer::{ListsWriter, Plan};
 use crate::nodes::created::CreatedWriter;
@@ -24,10 +28,6 @@ use crate::sections::Sections;
 use crate::{
     EdgeData, Epoch, Handle, Manifest, NodeId, PartitionId, Repeats, Schema, TableId, Time,
 };
-
-/// The target size of a stripe. Merging one takes a fraction of a second, and its columns still
-/// fill huge pages.
-const STRIPE_BYTES: u64 = 32 << 20;
 
 /// Writes the files of one partition of an import.
 ///
@@ -43,7 +43,6 @@ pub struct SegmentWriter {
     rows: Vec<RowsStream>,
     lists: Vec<ListsStream>,
     stripe_bytes: u64,
-    sorted: Vec<Handle>,
 }
 
 struct NodesStream {
@@ -73,9 +72,59 @@ struct ListsStream {
     entries: EntryCount,
     /// The entries that are later than the clock.
     ahead: NewEntries,
+    partition: PartitionId,
+    /// If its lists are sealed, the rule for that. The lists of the present shelf then wait in the spool.
+    rule: Option<Rule>,
+    spool: Spool,
+    shelves: Vec<ShelfLayout>,
+    sorted: Vec<Handle>,
+}
+
+impl ListsStream {
+    /// How many lists it has been given.
+    fn count(&self) -> u32 {
+        self.writer.slot() + self.spool.lists()
+    }
+
+    fn end_shelf(&mut self, clock: Time, files: &mut Vec<FileEntry>) -> io::Result<()> {
+        let Some(rule) = self.rule else { return Ok(()) };
+        let (spool, schema) = (std::mem::take(&mut self.spool), self.schema.clone());
+        spool.finish(rule, (&schema, clock), self, files).map(|shelf| self.shelves.extend(shelf))
+    }
+}
+
+impl Importer for ListsStream {
+    fn next_files(&mut self) -> FileSet {
+        self.set.serial += 1;
+        self.set.clone()
+    }
+
+    fn next_node(&self) -> (u32, Handle) {
+        (self.writer.slot(), self.schema.owners().handle(self.partition, self.writer.slot().into()))
+    }
+
+    fn push_unsealed(&mut self, neighbors: &[Handle], edges: &EdgeData) -> io::Result<()> {
+        let Self { schema, set, writer, sorted, .. } = self;
+        writer.begin_list(|| {
+            set.serial += 1;
+            set.clone()
+        })?;
+        writer.push(neighbors.iter().copied(), edges)?;
+        edges.known().first().into_iter().for_each(|&time| writer.note_oldest(time));
+        if schema.repeats() == Repeats::Merge {
+            neighbors.clone_into(sorted);
+            sorted.sort_unstable();
+            writer.push_members(sorted.iter().copied())?;
+        }
+        Ok(writer.end_list(&[], &[])?)
+    }
 }
 
 impl SegmentWriter {
+    /// The usual size of a stripe. Merging one takes a fraction of a second, and its columns still
+    /// fill huge pages.
+    pub const STRIPE_BYTES: u64 = 32 << 20;
+
     /// The size of a partition's files, assuming that its share of the directory has as many ids as it
     /// has nodes.
     pub fn expected_bytes(schema: &Schema, nodes: u64, entries: u64) -> u64 {
@@ -90,7 +139,7 @@ impl SegmentWriter {
 
     /// Starts a partition in `dir`, which is made if need be.
     pub fn create(dir: &Path, schema: &Schema, partition: PartitionId) -> io::Result<Self> {
-        Self::with_stripes_of(STRIPE_BYTES, dir, schema, partition)
+        Self::with_stripes_of(Self::STRIPE_BYTES, dir, schema, partition)
     }
 
     /// As [`SegmentWriter::create`], for a partition whose lists are compacted this many bytes at a time.
@@ -133,8 +182,20 @@ impl SegmentWriter {
             };
             let source = schema.type_index(relation.source).ok_or_else(no_table)?;
             let writer = ListsWriter::new(plan, 0, &set)?;
-            let (entries, ahead) = Default::default();
-            Ok(ListsStream { schema: own, source, set, writer, entries, ahead })
+            let (entries, ahead, rule, spool, shelves, sorted) = Default::default();
+            Ok(ListsStream {
+                schema: own,
+                source,
+                set,
+                writer,
+                entries,
+ ahead,
+                partition,
+                rule,
+                spool,
+                shelves,
+                sorted,
+            })
         });
         Ok(Self {
             schema: schema.clone(),
@@ -144,9 +205,14 @@ impl SegmentWriter {
             rows: rows.collect::<io::Result<_>>()?,
             lists: lists.collect::<io::Result<_>>()?,
             stripe_bytes,
-            sorted: Vec::new(),
             set,
         })
+    }
+
+    /// Seals the lists that have times, so that they need not be in memory. Call it before the first list, if all
+    /// servers can read such files.
+    pub fn seal_lists(&mut self) {
+        self.lists.iter_mut().for_each(|it| it.rule = sealing::rule(&it.schema, self.stripe_bytes));
     }
 
     /// Gives the greatest handle of any node of a type, from which the width of a neighbor follows. Call
@@ -205,34 +271,28 @@ impl SegmentWriter {
     ) -> io::Result<()> {
         let clock = self.clock();
         let lists = self.lists.iter_mut().find(|it| it.schema.relation().table == relation);
-        let ListsStream { schema, source, set, writer, entries, ahead } =
-            lists.ok_or_else(no_table)?;
-        let (own, largest) = (
-            schema.owners().handle(self.partition, writer.slot().into()),
-            self.nodes[*source].largest,
-        );
+        let lists = lists.ok_or_else(no_table)?;
+        let (schema, slot, largest) =
+            (&lists.schema, lists.count(), self.nodes[lists.source].largest);
+        let own = schema.owners().handle(self.partition, slot.into());
         require(neighbors.iter().max() <= Some(&largest), "a neighbor's handle is too large")?;
         require(edges.fits(neighbors.len(), schema), "a list's edge data do not fit the schema")?;
         let last = self.schema.timed.and_then(|it| it.last_edge_ahead).unwrap_or(clock);
         let times = edges.known().iter().copied().chain([last]);
         require(times.is_sorted(), "a list is not in order of time, or is ahead of the clock")?;
         let self_loops = neighbors.iter().filter(|&&neighbor| neighbor == own).count() as u64;
-        *entries += EntryCount { entries: neighbors.len() as u64, self_loops };
-        let due = ahead.take_later(clock, (writer.slot(), neighbors, edges), schema);
+        lists.entries += EntryCount { entries: neighbors.len() as u64, self_loops };
+        let due = lists.ahead.take_later(clock, (slot, neighbors, edges), schema);
         let (neighbors, edges) = due.as_ref().map_or((neighbors, edges), |it| (it.0, &it.1));
-
-        writer.begin_list(|| {
-            set.serial += 1;
-            set.clone()
-        })?;
-        writer.push(neighbors.iter().copied(), edges)?;
-        edges.known().first().into_iter().for_each(|&time| writer.note_oldest(time));
-        if schema.repeats() == Repeats::Merge {
-            neighbors.clone_into(&mut self.sorted);
-            self.sorted.sort_unstable();
-            writer.push_members(self.sorted.iter().copied())?;
+        if lists.rule.is_none() {
+            return lists.push_unsealed(neighbors, edges);
         }
-        Ok(writer.end_list(&[], &[])?)
+        lists.spool.push(&self.set.folder.dir, (neighbors, edges), (schema, clock))?;
+        if shelf_of(slot + 1) == shelf_of(slot) {
+            Ok(())
+        } else {
+            lists.end_shelf(clock, &mut self.files)
+        }
     }
 
     /// Adds the partition's share of a type's directory, which is each id with its node's handle. Call it
@@ -319,9 +379,11 @@ impl SegmentWriter {
             save_timeline(&[first], &set.of_table(own.table), &mut files)?;
             nodes[own.table] = NodesLayout { imported: stream.count, slots: stream.count };
         }
-        for (own, ListsStream { schema: only, set, writer, entries, ahead, .. }) in
-            schema.relations.iter().zip(self.lists)
-        {
+        for (own, mut stream) in schema.relations.iter().zip(self.lists) {
+            stream.end_shelf(clock, &mut files)?;
+            let ListsStream { schema: only, set, writer, entries, ahead, shelves, .. } = stream;
+            let mut expired = EntryCount::default();
+            shelves.iter().flat_map(|it| &it.segments).for_each(|it| expired += it.count);
             require(
                 nodes[own.target].slots == writer.slot(),
                 "there are not as many lists as nodes",
@@ -336,7 +398,7 @@ impl SegmentWriter {
                 )?;
             }
             let stripes = writer.finish(&mut files)?.into_iter().map(|it| (it, progress)).collect();
-            lists[own.table] = ListsLayout { entries, expired: EntryCount::default(), stripes };
+            lists[own.table] = ListsLayout { entries, expired, stripes, shelves };
             serial = serial.max(set.serial);
         }
         for ((own, _), stream) in schema.groups().zip(self.rows) {

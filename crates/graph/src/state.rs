@@ -9,13 +9,15 @@ use crate::archive::Archive;
 use crate::disk::layout::Layout;
 use crate::lists::Lists;
 use crate::lists::count::EntryCount;
+use crate::lists::sealed::rule::Backlog;
+use crate::lists::sealed::shelf::Shelves;
 use crate::lists::tails::Filled;
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
 use crate::nodes::timeline::Timeline;
 use crate::pile::Pile;
 use crate::rows::RowStore;
-use crate::{Epoch, Handle, Schema, TableId};
+use crate::{Epoch, Handle, Schema, TableId, Time};
 
 #[derive(Clone)]
 pub(crate) struct State {
@@ -51,9 +53,11 @@ pub(crate) struct ListsState {
     pub of_type: usize,
     /// Their tails are shared with later states, and may already hold later epochs.
     pub lists: Arc<Lists>,
+    pub shelves: Shelves,
+    pub backlog: Arc<Backlog>,
     /// The entries that it has been given, up to the epoch `applied`.
     pub entries: EntryCount,
-    /// Those that the epoch holds, without the ones that have left the window.
+    /// Those that the epoch holds, without the ones that have left the window or are sealed.
     pub held: EntryCount,
     /// How far each stripe's tails are filled.
     pub filled: Arc<[Filled]>,
@@ -88,6 +92,18 @@ impl State {
     pub fn stored_nodes(&self) -> u64 {
         let slots: u64 = self.nodes.iter().map(|nodes| u64::from(nodes.slot_count)).sum();
         slots - self.vacant + self.archive.nodes
+    }
+
+    /// The start of a relation's window at the epoch `applied`.
+    pub fn horizon_of(&self, lists: &ListsState) -> Time {
+        lists.schema.horizon(self.applied, self.timeline().last().clock)
+    }
+
+    /// The entries of a relation that the epoch `applied` holds.
+    pub fn held(&self, lists: &ListsState) -> EntryCount {
+        let mut held = lists.held;
+        held += lists.shelves.count_since(self.horizon_of(lists));
+        held
     }
 
     /// The place of a relation in `lists`.

@@ -41,12 +41,16 @@ pub(crate) enum Kind {
     Members,
     PastStarts,
     PastDegrees,
+    Segment,
+    Tally,
+    Runs,
+    Ties,
     Log,
     Strings,
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 29] = [
+const KINDS: [(Kind, &str); 33] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -73,6 +77,10 @@ const KINDS: [(Kind, &str); 29] = [
     (Kind::Members, "members"),
     (Kind::PastStarts, "past-starts"),
     (Kind::PastDegrees, "past-degrees"),
+    (Kind::Segment, "segment"),
+    (Kind::Tally, "tally"),
+    (Kind::Runs, "runs"),
+    (Kind::Ties, "ties"),
     (Kind::Log, "log"),
     (Kind::Strings, "strings"),
     (Kind::NewStrings, "new-strings"),
@@ -92,6 +100,9 @@ impl Kind {
         Self::PastDegrees,
     ];
 
+    /// The files of a shelf of sealed lists that are always in memory.
+    pub const OF_SHELF: [Self; 2] = [Self::Runs, Self::Ties];
+
     /// The table that has this kind of file in a graph without types. The log belongs to none.
     fn plain_table(self) -> Option<TableId> {
         match self {
@@ -99,6 +110,7 @@ impl Kind {
             Self::Rows | Self::Versions | Self::RowTimes => Some(TableId::ROWS),
             Self::Sealed | Self::SealedSlots | Self::SealedSteps => Some(TableId::ROWS),
             Self::SealedFirsts | Self::SealedEnds => Some(TableId::ROWS),
+            Self::Segment | Self::Tally | Self::Runs | Self::Ties => Some(TableId::LISTS),
             kind if kind == Self::Ahead || Self::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
             _ => Some(TableId::NODES),
         }
@@ -129,6 +141,12 @@ impl FileSetName {
             Some(table) => format!("{word}.{}.{}.{table}", self.epoch, self.serial),
             None => format!("{word}.{}.{}", self.epoch, self.serial),
         }
+    }
+
+    /// Whether its files were written before those of another set.
+    #[inline(always)]
+    pub fn is_before(self, other: Self) -> bool {
+        (self.epoch, self.serial) < (other.epoch, other.serial)
     }
 
     /// That file among `files`, unless it was left out.
@@ -172,7 +190,7 @@ shoal_wire::message! { FileEntry { 1: name, 2: bytes, 3: checksum, 4: salt } }
 impl FileEntry {
     /// Whether it holds history, which is never rewritten and is checked piece by piece as it is read.
     pub fn is_sealed(&self) -> bool {
-        self.is(Kind::Sealed)
+        matches!(Kind::of(&self.name), Some(Kind::Sealed | Kind::Segment | Kind::Tally))
     }
 
     /// Reads the file in `dir` to see that it is whole.

@@ -7,6 +7,7 @@
 use super::folder::FileSetName;
 use crate::lists::begins_bucket;
 use crate::lists::count::EntryCount;
+use crate::lists::sealed::layout::ShelfLayout;
 use crate::lists::stripe::StripeLayout;
 use crate::retention::Retention;
 use crate::sections::{Sections, sections};
@@ -54,10 +55,12 @@ pub(crate) struct NodesLayout {
 pub(crate) struct ListsLayout {
     /// The entries that were imported or written, including those that have left the window.
     pub entries: EntryCount,
-    /// The entries that compaction has found to have left the window.
+    /// The entries that compaction has sealed, or has found to have left the window.
     pub expired: EntryCount,
     /// The stripes in order of slot, each with how much of the log it includes.
     pub stripes: Vec<(StripeLayout, Progress)>,
+    /// The shelves that have ever been sealed, in order.
+    pub shelves: Vec<ShelfLayout>,
 }
 sections!(NodesLayout, ListsLayout);
 
@@ -83,11 +86,14 @@ impl Layout {
             |it: &NodesLayout| (it.imported..=Schema::MAX_PARTITION_NODES).contains(&it.slots);
         self.nodes.values().all(fits)
             && schema.relations.iter().all(|it| {
-                self.has_sound_stripes(
-                    &self.lists[it.table].stripes,
-                    self.nodes[it.target].slots,
-                    epoch,
-                )
+                let shelves = &self.lists[it.table].shelves;
+                shelves.iter().all(|shelf| shelf.is_sound(self.nodes[it.target].slots))
+                    && (shelves.is_empty() || (schema.timed.is_some() && !it.is_untimed))
+                    && self.has_sound_stripes(
+                        &self.lists[it.table].stripes,
+                        self.nodes[it.target].slots,
+                        epoch,
+                    )
             })
             && self.logged < 1 << 60
             && self.stripe_bytes > 0

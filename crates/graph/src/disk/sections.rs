@@ -12,6 +12,7 @@ use super::entry::{FileEntry, FileSetName};
 use super::layout::{Layout, ListsLayout, NodesLayout, Progress};
 use super::manifest::Manifest;
 use crate::lists::count::EntryCount;
+use crate::lists::sealed::layout::ShelfLayout;
 use crate::lists::stripe::StripeLayout;
 use crate::sections::Sections;
 use crate::{Schema, Time};
@@ -23,9 +24,19 @@ struct Section {
 }
 
 enum Contents {
-    Nodes { imported: u32, slots: u32, progress: Progress, dropped_before: Time },
+    Nodes {
+        imported: u32,
+        slots: u32,
+        progress: Progress,
+        dropped_before: Time,
+    },
     Rows,
-    Lists { entries: EntryCount, expired: EntryCount, stripes: Vec<(StripeLayout, Progress)> },
+    Lists {
+        entries: EntryCount,
+        expired: EntryCount,
+        stripes: Vec<(StripeLayout, Progress)>,
+        shelves: Vec<ShelfLayout>,
+    },
 }
 
 shoal_wire::message! {
@@ -39,7 +50,7 @@ shoal_wire::oneof! {
     Contents {
         1: Nodes { 1: imported, 2: slots, 3: progress, 4: dropped_before },
         2: Rows,
-        3: Lists { 1: entries, 2: expired, 3: stripes },
+        3: Lists { 1: entries, 2: expired, 3: stripes, 4: shelves },
     }
 }
 
@@ -53,8 +64,9 @@ impl Wire for Manifest {
         let contents = |table| match (schema.group_of(table), schema.relation_of(table)) {
             (Some(_), _) => Contents::Rows,
             (_, Some(_)) => {
-                let ListsLayout { entries, expired, stripes } = layout.lists[table].clone();
-                Contents::Lists { entries, expired, stripes }
+                let ListsLayout { entries, expired, stripes, shelves } =
+                    layout.lists[table].clone();
+                Contents::Lists { entries, expired, stripes, shelves }
             }
             _ => {
                 let NodesLayout { imported, slots } = layout.nodes[table];
@@ -105,8 +117,8 @@ impl Wire for Manifest {
                     saved = Some((progress, dropped_before));
                 }
                 (Contents::Rows, Some(_), _) => {}
-                (Contents::Lists { entries, expired, stripes }, _, Some(_)) => {
-                    lists[table] = ListsLayout { entries, expired, stripes };
+                (Contents::Lists { entries, expired, stripes, shelves }, _, Some(_)) => {
+                    lists[table] = ListsLayout { entries, expired, stripes, shelves };
                 }
                 _ => return Err(Malformed::new(unfit)),
             }

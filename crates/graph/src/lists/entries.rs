@@ -14,7 +14,7 @@ use crate::{Handle, Time};
 
 const WORD_BYTES: usize = size_of::<u64>();
 /// A step of a search reads this many entries.
-pub(super) const WINDOW: u64 = 8;
+pub(crate) const WINDOW: u64 = 8;
 
 pub(crate) struct Entries {
     memory: Loaded,

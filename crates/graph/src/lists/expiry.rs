@@ -3,10 +3,11 @@
 //! No write marks the moment at which an entry leaves the window, and compaction removes it much later.
 //! So an [`Expiry`] keeps the time of the oldest entry that each list has in the window, and the earliest
 //! of those times in each block of slots. When the window moves, only the lists that lose an entry are
-//! searched, in order of slot.
+//! searched, in order of slot. Sealed entries are counted [elsewhere](Shelves::count_since), so this never reads the disk.
 
 use super::Lists;
 use super::count::EntryCount;
+use super::sealed::shelf::Shelves;
 use crate::nodes::Nodes;
 use crate::record::Record;
 use crate::{Epoch, Schema, Time};
@@ -18,8 +19,8 @@ const GROWTH: usize = 2;
 #[derive(Default)]
 pub(crate) struct Expiry {
     /// The start of the window that `held` is for.
-    horizon: Time,
-    /// The entries whose time is `horizon` or later.
+    pub horizon: Time,
+    /// The unsealed entries whose time is `horizon` or later.
     pub held: EntryCount,
     blocks: Vec<Block>,
     /// The least time in each block, or `Time::MAX` if it has none.
@@ -44,7 +45,7 @@ impl Expiry {
     }
 
     /// Counts the lists of a replica whose last epoch is this one, unless the graph has no window.
-    pub fn new(lists: &Lists, nodes: &Nodes, schema: &Schema, epoch: Epoch) -> Option<Self> {
+    pub fn new(lists: &Lists, shelves: &Shelves, nodes: &Nodes, schema: &Schema, epoch: Epoch) -> Option<Self> {
         if !has_window(schema) {
             return None;
         }
@@ -52,7 +53,7 @@ impl Expiry {
         let mut expiry = Self { horizon, ..Self::default() };
         for slot in 0..nodes.slot_count {
             let list = lists.place(slot).newest();
-            let first = list.count_before(horizon);
+            let first = list.count_before(horizon.max(shelves.through(slot)));
             if first < list.len {
                 expiry.held += list.count(first..list.len, nodes.handle(slot));
                 expiry.note(slot, list.time(first));
@@ -73,7 +74,7 @@ impl Expiry {
     pub fn advance(
         &mut self,
         (record, added): (&Record, EntryCount),
-        lists: &Lists,
+        (lists, shelves): (&Lists, &Shelves),
         nodes: &Nodes,
         schema: &Schema,
     ) {
@@ -95,7 +96,9 @@ impl Expiry {
                     return true;
                 }
                 let list = lists.place(first + place).newest();
-                let gone = list.count_before(before)..list.count_before(horizon);
+                let sealed = shelves.through(first + place);
+                let gone =
+                    list.count_before(before.max(sealed))..list.count_before(horizon.max(sealed));
                 self.held =
                     self.held.without(list.count(gone.clone(), nodes.handle(first + place)));
                 match gone.end < list.len {

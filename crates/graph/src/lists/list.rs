@@ -59,6 +59,20 @@ impl LiveStripe {
         self.place(node).at(epoch)
     }
 
+    /// The epoch of each entry of the `node`th list that was written after a retained epoch.
+    #[inline]
+    pub fn epochs_after(
+        &self,
+        node: u32,
+        list: &List,
+        epoch: Epoch,
+    ) -> impl Iterator<Item = Epoch> {
+        let (stripe, in_tail) =
+            (&*self.stripe, list.tail.count_at(epoch)..list.len - list.in_stripe);
+        let of_stripe = stripe.past.of(stripe.starts.rank(node)).after(epoch, &stripe.layout.kept);
+        of_stripe.chain(in_tail.map(|position| self.tails.epoch(list.tail.address(position))))
+    }
+
     /// Clears each [cut](super::cuts) that its list does not bear out. Cuts change as they are used, so
     /// no checksum covers them. The lists themselves must be intact.
     pub fn forget_wrong_cuts(&self) {
@@ -243,13 +257,16 @@ impl<'a> List<'a> {
     #[inline(always)]
     pub fn finish(&self, search: &Search) -> u64 {
         let (mut low, mut high) = (search.found() - self.start, self.len);
-        if low < self.in_stripe || low == high || self.time(low) >= search.time {
+        if low < self.in_stripe || low == high || self.time(low) >= search.bracket.time {
             return low;
         }
         while low < high {
             let probe = low.midpoint(high);
-            (low, high) =
-                if self.time(probe) < search.time { (probe + 1, high) } else { (low, probe) };
+            (low, high) = if self.time(probe) < search.bracket.time {
+                (probe + 1, high)
+            } else {
+                (low, probe)
+            };
         }
         low
     }

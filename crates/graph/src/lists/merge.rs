@@ -1,5 +1,5 @@
-//! Merging the tails of some stripes into new stripes, without the entries that no readable epoch
-//! holds.
+//! Merging the tails of some stripes into new stripes, without the entries that are sealed or that no readable
+//! epoch holds.
 //!
 //! A merge reads the lists at one epoch, as any reader would, while later epochs are being applied.
 //!
@@ -12,6 +12,7 @@ use std::ops::Range;
 use super::LiveStripe;
 use super::count::EntryCount;
 use super::list::List;
+use super::sealed::shelf::Shelves;
 use super::stripe::{NARROW_BYTES, data_bytes};
 use super::writer::{ListsWriter, Plan};
 use crate::disk::folder::FileSet;
@@ -36,6 +37,8 @@ pub(crate) struct Merge<'a> {
     plan: &'a Plan,
     /// The epochs that must stay readable, each with the start of its window.
     readable: &'a Readable,
+    /// What they have is left out.
+    shelves: &'a Shelves,
     /// The entries that have left the window since the old stripes were made.
     pub expired: EntryCount,
     marks: Vec<(u32, u64)>,
@@ -55,14 +58,21 @@ pub(crate) trait Merger {
 }
 
 /// The most entries that a merge at `epoch` keeps of the first `nodes` lists of a stripe.
-pub(crate) fn most_kept(old: &LiveStripe, nodes: u32, epoch: Epoch, readable: &Readable) -> u64 {
+pub(crate) fn most_kept(
+    old: &LiveStripe,
+    nodes: u32,
+    epoch: Epoch,
+    readable: &Readable,
+    shelves: &Shelves,
+) -> u64 {
     let kept = |node| {
         let list = old.list(node, epoch);
-        let expired = list.count_before(readable.at_oldest);
+        let sealed = shelves.through(old.stripe.layout.first + node);
+        let expired = list.count_before(readable.at_oldest.max(sealed));
         let pins = readable.epochs.pins().iter().zip(readable.at_pins.iter());
         let held = pins.filter(|_| expired > 0).map(|(&pin, &start)| {
             let then = old.list(node, pin);
-            then.len.min(expired).saturating_sub(then.count_before(start))
+            then.len.min(expired).saturating_sub(then.count_before(start.max(sealed)))
         });
         list.len - expired + held.sum::<u64>().min(expired)
     };
@@ -70,11 +80,12 @@ pub(crate) fn most_kept(old: &LiveStripe, nodes: u32, epoch: Epoch, readable: &R
 }
 
 impl<'a> Merge<'a> {
-    pub fn new(epoch: Epoch, plan: &'a Plan, readable: &'a Readable) -> Self {
+    pub fn new(epoch: Epoch, plan: &'a Plan, readable: &'a Readable, shelves: &'a Shelves) -> Self {
         Self {
             epoch,
             plan,
             readable,
+            shelves,
             expired: EntryCount::default(),
             marks: Vec::new(),
             recent: Vec::new(),
@@ -116,7 +127,7 @@ impl<'a> Merge<'a> {
         if self.plan.schema.repeats() == Repeats::Merge {
             self.write_members(list, writer)?;
         }
-        self.count_expired(list, || merger.handle(writer.slot()));
+        self.count_expired(list, writer.slot(), || merger.handle(writer.slot()));
         writer.end_list(&self.marks, &self.recent)?;
         merger.pace(16 + 4 * self.recent.len());
         Ok(())
@@ -137,13 +148,13 @@ impl<'a> Merge<'a> {
         if list.len == 0 {
             return Ok(());
         }
-        let (kept, stripe) = (&self.plan.kept, &*old.stripe);
-        let live = list.count_before(self.readable.at_oldest);
+        let (kept, sealed) = (&self.plan.kept, self.shelves.through(writer.slot()));
+        let live = list.count_before(self.readable.at_oldest.max(sealed));
         // The old positions below `passed` have been dealt with, and `count` of them were kept.
         let (mut passed, mut count) = (0, 0);
         for (index, &pin) in kept.pins().iter().enumerate() {
             let then = old.list(node, pin);
-            let start = then.count_before(self.readable.at_pins[index]);
+            let start = then.count_before(self.readable.at_pins[index].max(sealed));
             writer.note_held(index, then.len.min(live).saturating_sub(start));
             let range = start.max(passed)..then.len.max(passed);
             (passed, count) = (range.end, count + range.end - range.start);
@@ -158,12 +169,9 @@ impl<'a> Merge<'a> {
         }
 
         let horizon = kept.horizon();
-        let in_tail = list.tail.count_at(horizon)..list.len - list.in_stripe;
-        let of_tail = in_tail.map(|position| old.tails.epoch(list.tail.address(position)));
-        let of_stripe =
-            stripe.past.of(stripe.starts.rank(node)).after(horizon, &stripe.layout.kept);
-        let of_stripe = of_stripe.take_while(|&epoch| epoch <= self.epoch);
-        self.recent.extend(of_stripe.chain(of_tail).map(|epoch| (epoch.0 - horizon.0) as u32));
+        let epochs = old.epochs_after(node, list, horizon).take_while(|&epoch| epoch <= self.epoch);
+        self.recent.extend(epochs.map(|epoch| (epoch.0 - horizon.0) as u32));
+        self.recent.drain(..self.recent.len().saturating_sub(count as usize));
         // A *mark* stores the list's degree at a pin. For a pin with no mark at or after it, a reader
         // uses the degree at the oldest retained epoch that is not a pin. So a last mark with that same
         // degree can be left out.
@@ -233,10 +241,11 @@ impl<'a> Merge<'a> {
         }))
     }
 
-    fn count_expired(&mut self, list: &List, own: impl FnOnce() -> Handle) {
+    fn count_expired(&mut self, list: &List, slot: u32, own: impl FnOnce() -> Handle) {
         let end = list.count_before(self.plan.horizon);
         if end > 0 {
-            self.expired += list.count(list.count_before(list.stripe.layout.horizon)..end, own());
+            let counted = list.stripe.layout.horizon.max(self.shelves.through(slot));
+            self.expired += list.count(list.count_before(counted)..end, own());
         }
     }
 }

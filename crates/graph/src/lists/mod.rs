@@ -6,13 +6,15 @@
 //! of one stripe at a time into new columns, and leaves out the entries that no readable epoch holds.
 //!
 //! In a graph with times, a list is in the order in which its edges became known. An entry's *time* here
-//! is that `known_at`, and the time that the edge was written with is its *own time*.
+//! is that `known_at`, and the time that the edge was written with is its *own time*. A list's older entries
+//! are [`sealed`], and come before both of these pieces.
 //!
 //! | module | holds |
 //! | --- | --- |
 //! | `appender` | adding entries to the tails, and dropping repeated edges |
 //! | `count`, `expiry` | counting the entries, and those that are in the window |
 //! | `merge` | merging tails into stripes |
+//! | `sealing`, `sealed` | moving old entries into segments, which need not be in memory |
 //! | `writer` | writing stripes, for an import or a merge |
 //! | `list` | one node's list at one epoch |
 //! | `stripe`, `past` | a stripe's columns, and its degrees at earlier epochs |
@@ -33,6 +35,8 @@ pub(crate) mod list;
 pub(crate) mod merge;
 mod past;
 pub(crate) mod price;
+pub(crate) mod sealed;
+pub(crate) mod sealing;
 pub(crate) mod search;
 mod starts;
 pub(crate) mod stripe;

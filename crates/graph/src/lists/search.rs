@@ -10,16 +10,17 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use super::entries::{Entries, WINDOW};
+use super::entries::Entries;
+pub(crate) use super::entries::WINDOW;
 use crate::Time;
 use crate::machine::Prefetcher;
 
 /// A search interpolates for this many steps. After that, every second step halves the range.
 const GUESSES: u32 = 4;
 
+/// What a search knows, wherever the times are.
 #[derive(Clone, Copy)]
-pub(crate) struct Search<'a> {
-    entries: &'a Entries,
+pub(crate) struct Bracket {
     pub time: Time,
     /// The times before `low` are earlier than the one sought, and those from `high` on are not.
     low: u64,
@@ -39,28 +40,23 @@ fn gap(from: Time, to: Time) -> f32 {
     to.saturating_sub(from) as f32
 }
 
-impl<'a> Search<'a> {
-    /// Begins a search for a time that may be anywhere. It reads no entry.
+impl Bracket {
+    /// Begins a search among positions whose times are all from `earliest` to `latest`.
     #[inline(always)]
-    pub fn new(entries: &'a Entries, Range { start, end }: Range<u64>, time: Time) -> Self {
-        let (earliest, latest) = entries.times();
+    pub fn new(
+        (earliest, latest): (Time, Time),
+        Range { start, end }: Range<u64>,
+        time: Time,
+    ) -> Self {
         let (low, high) = (
             select_unpredictable(time > latest, end, start),
             select_unpredictable(time <= earliest && time <= latest, start, end),
         );
         let gaps = [gap(earliest, time) - 0.5, gap(time, latest) + 0.5];
-        let mut search =
-            Self { entries, time, low, high, probe: start, gaps, are_read: [false; 2], steps: 0 };
-        search.aim(gaps[0] / (gaps[0] + gaps[1]));
-        search
-    }
-
-    /// Begins a search for a time that is probably near the start, and takes its first step there.
-    #[inline(always)]
-    pub fn near_start(entries: &'a Entries, positions: Range<u64>, time: Time) -> Self {
-        let mut search = Self { probe: positions.start, ..Self::new(entries, positions, time) };
-        search.step();
-        search
+        let mut bracket =
+            Self { time, low, high, probe: start, gaps, are_read: [false; 2], steps: 0 };
+        bracket.aim(gaps[0] / (gaps[0] + gaps[1]));
+        bracket
     }
 
     /// The position of the first time that is not earlier than the one sought, once no step is left.
@@ -69,28 +65,33 @@ impl<'a> Search<'a> {
         self.low
     }
 
+    /// The positions that are still in doubt.
+    pub fn open(&self) -> Range<u64> {
+        self.low..self.high
+    }
+
     /// Whether a step is left.
     #[inline(always)]
     pub fn is_open(&self) -> bool {
         self.low < self.high
     }
 
-    /// Prefetches what the next step reads.
+    /// The first of the entries that the next step should read, and how many they are.
     #[inline(always)]
-    pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
-        let entry_at = self.entries.finder();
-        fetch.add(Some(entry_at(self.probe).first_byte()));
-        fetch.add(Some(entry_at(self.probe + WINDOW - 1).last_byte()));
+    pub fn window(&self) -> (u64, u64) {
+        (self.probe, WINDOW.min(self.high - self.probe))
     }
 
-    /// Takes a step, if there is one, and says whether another is left.
+    /// Takes a step that has read `count` entries from `first` on, of which so many were `earlier` than the time
+    /// sought. `time_of` gives the time of each, counted from that first. Returns whether another step is left.
     #[inline(always)]
-    pub fn step(&mut self) -> bool {
-        if !self.is_open() {
-            return false;
-        }
-        let (first, count) = (self.probe, WINDOW.min(self.high - self.probe));
-        let earlier = self.entries.count_earlier(first, count, self.time);
+    pub fn narrow(
+        &mut self,
+        first: u64,
+        count: u64,
+        earlier: u64,
+        time_of: impl FnOnce(u64) -> Time,
+    ) -> bool {
         self.low = select_unpredictable(earlier > 0, first + earlier, self.low);
         self.high = select_unpredictable(earlier < count, first + earlier, self.high);
         self.steps += 1;
@@ -99,7 +100,7 @@ impl<'a> Search<'a> {
         }
         // All that it read lie on one side.
         let side = usize::from(earlier == 0);
-        let nearest = self.entries.at(first + earlier - u64::from(earlier > 0)).time();
+        let nearest = time_of(earlier - u64::from(earlier > 0));
         let distance = (gap(nearest, self.time) - 0.5).abs();
         let is_stuck = 2.0 * distance > self.gaps[side] && self.are_read[side];
         (self.gaps[side], self.are_read[side]) = (distance, true);
@@ -122,6 +123,56 @@ impl<'a> Search<'a> {
     }
 }
 
+/// A search among the entries of a stripe.
+#[derive(Clone, Copy)]
+pub(crate) struct Search<'a> {
+    entries: &'a Entries,
+    pub bracket: Bracket,
+}
+
+impl<'a> Search<'a> {
+    /// Begins a search for a time that may be anywhere. It reads no entry.
+    #[inline(always)]
+    pub fn new(entries: &'a Entries, positions: Range<u64>, time: Time) -> Self {
+        Self { entries, bracket: Bracket::new(entries.times(), positions, time) }
+    }
+
+    /// Begins a search for a time that is probably near the start, and takes its first step there.
+    #[inline(always)]
+    pub fn near_start(entries: &'a Entries, positions: Range<u64>, time: Time) -> Self {
+        let mut search = Self::new(entries, positions.clone(), time);
+        search.bracket.probe = positions.start;
+        search.step();
+        search
+    }
+
+    /// See [`Bracket::found`].
+    #[inline(always)]
+    pub fn found(&self) -> u64 {
+        self.bracket.found()
+    }
+
+    /// Prefetches what the next step reads.
+    #[inline(always)]
+    pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
+        let entry_at = self.entries.finder();
+        fetch.add(Some(entry_at(self.bracket.probe).first_byte()));
+        fetch.add(Some(entry_at(self.bracket.probe + WINDOW - 1).last_byte()));
+    }
+
+    /// Takes a step, if there is one, and says whether another is left.
+    #[inline(always)]
+    pub fn step(&mut self) -> bool {
+        let Self { entries, bracket } = self;
+        if !bracket.is_open() {
+            return false;
+        }
+        let (first, count) = bracket.window();
+        let earlier = entries.count_earlier(first, count, bracket.time);
+        bracket.narrow(first, count, earlier, |at| entries.at(first + at).time())
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use proptest::prelude::*;
@@ -135,7 +186,7 @@ mod tests {
         let mut other = Search::near_start(&entries, 0..times.len() as u64, time);
         while search.step() | other.step() {}
         assert_eq!(search.found(), other.found());
-        (search.found(), search.steps)
+        (search.found(), search.bracket.steps)
     }
 
     proptest! {

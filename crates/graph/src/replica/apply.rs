@@ -93,8 +93,17 @@ impl Replica {
                     EntryCount { entries: new.lists.len() as u64, self_loops: self_loops as u64 };
             }
             appender.append(&record);
+            if lists.schema.timed.is_some() {
+                let new = record.lists.get(table).into_iter().flat_map(|it| &it.appended.lists);
+                lists.backlog.add(new.map(|&slot| (slot, 1)));
+            }
             if let Some(expiry) = expiry {
-                expiry.advance((&record, *added), &appender.lists, nodes, &lists.schema);
+                expiry.advance(
+                    (&record, *added),
+                    (&appender.lists, &lists.shelves),
+                    nodes,
+                    &lists.schema,
+                );
             }
         }
         let (mut logged, mut unsaved_bytes) = (0, archived.bytes);

@@ -5,16 +5,22 @@
 //! Each reads its own stripes and then goes through the whole log, taking the entries that are for
 //! them.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::path::Path;
+use std::sync::Arc;
 
 use parking_lot::Mutex;
 
 use super::parallel;
 use crate::disk::folder::Kind;
 use crate::disk::log::LogFile;
+use crate::lists::Lists;
 use crate::lists::appender::Appender;
-use crate::lists::stripe::Stripe;
+use crate::lists::sealed::cache::PageCache;
+use crate::lists::sealed::rule::Backlog;
+use crate::lists::sealed::shelf::{Shelf, Shelves};
+use crate::lists::stripe::{Stripe, data_bytes};
 use crate::nodes::Nodes;
 use crate::record::Record;
 use crate::{Damage, Epoch, Manifest, Schema, StoreError, TableId};
@@ -46,6 +52,29 @@ pub(super) fn load(
         loaded.by_ref().take(shares_of(table).count()).collect::<Result<_, _>>().map(Appender::join)
     };
     Ok((nodes?, tables.map(join).collect::<Result<_, _>>()?))
+}
+
+/// The shelves of the relation that sees this `schema`. It reads none of their segments.
+pub(super) fn shelves(
+    dir: &Path,
+    manifest: &Manifest,
+    schema: &Schema,
+    cache: &Arc<PageCache>,
+) -> Result<Shelves, StoreError> {
+    let files = HashMap::from_iter(manifest.files.iter().map(|it| (&*it.name, it)));
+    let layouts = &manifest.layout.lists[schema.relation().table].shelves;
+    let bytes = layouts.iter().map(|it| 4 * u64::from(it.nodes) * it.segments.len() as u64).sum();
+    let opened = parallel::map(layouts, bytes, |it| {
+        Shelf::open(dir, it.clone(), data_bytes(schema), &files, None).map(Arc::new)
+    });
+    Ok(Shelves::new(opened.into_iter().collect::<Result<Vec<_>, _>>()?, cache.clone()))
+}
+
+/// At least as many entries as each shelf has unsealed.
+pub(super) fn backlog(lists: &Lists, nodes: &Nodes, schema: &Schema) -> Backlog {
+    let (backlog, slots) = (Backlog::default(), schema.timed.map_or(0, |_| nodes.slot_count));
+    backlog.add((0..slots).map(|slot| (slot, lists.place(slot).newest().len)));
+    backlog
 }
 
 /// The schema as one of its tables sees it, and the place of that table's type.

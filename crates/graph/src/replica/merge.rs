@@ -20,6 +20,7 @@ use crate::lists::appender::Appender;
 use crate::lists::count::EntryCount;
 use crate::lists::late::Late;
 use crate::lists::merge::{Merge, Merger, most_kept, width_for};
+use crate::lists::sealed::shelf::Shelves;
 use crate::lists::stripe::{LOADING_NODE_BYTES, Stripe, StripeLayout, entry_bytes, loading_bytes};
 use crate::lists::tails::Filled;
 use crate::lists::writer::{ListsWriter, Plan};
@@ -27,7 +28,7 @@ use crate::lists::{Lists, LiveStripe};
 use crate::nodes::Nodes;
 use crate::nodes::life::Readable;
 use crate::state::{ListsState, State};
-use crate::{FileEntry, Handle, Schema, StoreError, TableId};
+use crate::{Epoch, FileEntry, Handle, Schema, StoreError, TableId};
 
 /// The new tails catch up with recent writes at most this many times while applying goes on. Then
 /// applying is paused for the rest.
@@ -39,6 +40,7 @@ struct Source {
     schema: Schema,
     progress: Progress,
     lists: Arc<Lists>,
+    shelves: Shelves,
     /// How far each stripe's tails were filled then.
     filled: Vec<Filled>,
     nodes: Nodes,
@@ -67,7 +69,7 @@ impl Source {
             let nodes = self.end_of(index) - live.stripe.layout.first;
             // An entry of a tail may also need four bytes for its epoch.
             let past = live.stripe.past.bytes() + 4 * self.filled[index].entries;
-            let kept = most_kept(live, nodes, epoch, readable);
+            let kept = most_kept(live, nodes, epoch, readable, &self.shelves);
             let late = live.stripe.late.count() + self.filled[index].late;
             kept * entry_bytes
                 + Late::most_bytes(late.min(kept), kept)
@@ -78,20 +80,22 @@ impl Source {
     }
 }
 
-/// Gives a merge of stripes the files, node handles and rate limit that it needs.
-struct Writing<'a, 'p> {
-    saver: &'a mut Saver,
-    source: &'a Source,
-    pacer: &'a mut Pacer<'p>,
+/// Gives a step that writes a relation's lists the files, node handles and rate limit that it needs.
+pub(super) struct Writing<'a, 'p> {
+    pub saver: &'a mut Saver,
+    pub table: TableId,
+    pub nodes: &'a Nodes,
+    pub epoch: Epoch,
+    pub pacer: &'a mut Pacer<'p>,
 }
 
 impl Merger for Writing<'_, '_> {
     fn next_files(&mut self) -> FileSet {
-        self.saver.next_files().of_table(self.source.schema.relation().table)
+        self.saver.next_files().of_table(self.table)
     }
 
     fn handle(&self, slot: u32) -> Handle {
-        self.source.nodes.handle_since(slot, self.source.progress.epoch).unwrap_or(Handle(u64::MAX))
+        self.nodes.handle_since(slot, self.epoch).unwrap_or(Handle(u64::MAX))
     }
 
     #[inline]
@@ -113,9 +117,17 @@ impl Replica {
             return self.commit(saver, self.manifest_after(order));
         };
         let run = self.schedule(|it| it.run_from(at, slot));
-        let ListsState { schema, of_type, lists, .. } = self.state.load().lists[at].clone();
+        let ListsState { schema, of_type, lists, shelves, .. } =
+            self.state.load().lists[at].clone();
         let (filled, nodes) = (order.filled[at].clone(), order.nodes[of_type].clone());
-        let source = &Source { schema, progress: order.progress(), lists, filled, nodes };
+        let source = &Source {
+            schema,
+            progress: order.progress(),
+            lists,
+            shelves: shelves.without_memory(),
+            filled,
+            nodes,
+        };
         let schema = &source.schema;
         let mut manifest = self.manifest_after(order);
         let (old, epoch) = (&source.lists.stripes[run.clone()], source.progress.epoch);
@@ -124,6 +136,8 @@ impl Replica {
         if let [only] = old
             && source.filled[run.start].entries == 0
             && !only.stripe.has_needless(&readable)
+            && let StripeLayout { files, first, .. } = only.stripe.layout
+            && source.shelves.copies_in(files, first..source.end_of(run.start)).is_none()
         {
             manifest.layout.lists[table].stripes[run.start].1 = source.progress;
             let layout = self.commit_layout(saver, manifest)?;
@@ -133,7 +147,7 @@ impl Replica {
 
         let end = source.lists.stripes.get(run.end).map(|next| next.stripe.layout.first);
         let mut files = Vec::new();
-        let work = &mut Writing { saver, source, pacer };
+        let work = &mut Writing { saver, table, nodes: &source.nodes, epoch, pacer };
         // The first check keeps the merge from following damaged positions. The second finds what was
         // damaged while it ran.
         let slots = source.nodes.slot_count;
@@ -144,7 +158,7 @@ impl Replica {
         let bytes = source.merged_bytes(run.clone(), &readable, schema);
         drop(self.room(bytes)?);
         let (new_layouts, expired) =
-            self.write_stripes(run.clone(), &readable, work, &mut files)?;
+            self.write_stripes(source, run.clone(), &readable, work, &mut files)?;
         check()?;
         let room = self.room(bytes)?;
         let load = |layout| {
@@ -175,12 +189,13 @@ impl Replica {
     /// Writes a run of stripes afresh.
     fn write_stripes(
         &self,
+        source: &Source,
         run: Range<usize>,
         readable: &Readable,
         work: &mut Writing,
         files: &mut Vec<FileEntry>,
     ) -> Result<(Vec<StripeLayout>, EntryCount), StoreError> {
-        let source @ Source { schema, progress, lists, filled, .. } = work.source;
+        let Source { schema, progress, lists, shelves, filled, .. } = source;
         let (old, filled) = (&lists.stripes[run.clone()], &filled[run.clone()]);
         let width = source.width(run.clone());
         let bytes = old.iter().map(|live| live.stripe.bytes).sum::<u64>()
@@ -196,7 +211,7 @@ impl Replica {
         };
         let mut writer = ListsWriter::new(plan(), old[0].stripe.layout.first, &work.next_files())?;
         let plan = plan();
-        let mut merge = Merge::new(progress.epoch, &plan, readable);
+        let mut merge = Merge::new(progress.epoch, &plan, readable, shelves);
         for index in run {
             merge.add(&lists.stripes[index], source.end_of(index), &mut writer, work)?;
         }
@@ -245,7 +260,8 @@ impl Replica {
             lists.filled = appender.filled();
             lists.tail_bytes = appender.bytes();
             lists.expiry_bytes = expiry.as_ref().map_or(0, |expiry| expiry.bytes());
-            lists.held = expiry.as_ref().map_or(lists.entries, |expiry| expiry.held);
+            let unsealed = lists.entries.without(state.layout.lists[lists.table()].expired);
+            lists.held = expiry.as_ref().map_or(unsealed, |expiry| expiry.held);
         }
         state.vacant = applier.free.iter().map(super::FreeSlots::count).sum();
         self.state.store(Arc::new(state));

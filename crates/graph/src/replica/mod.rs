@@ -26,6 +26,8 @@ mod rows;
 mod saver;
 mod schedule;
 mod scrub;
+mod sealed_memory;
+mod sealing;
 
 use std::fs::File;
 use std::path::{Path, PathBuf};
@@ -41,6 +43,8 @@ pub use self::room::MergeRoom;
 pub use self::round::Round;
 use self::saver::{Leftovers, Saver};
 pub use self::schedule::Work;
+pub use self::sealed_memory::ListMemory;
+use self::sealed_memory::SealedMemory;
 use crate::archive::Archive;
 use crate::disk::folder::Folder;
 use crate::lists::appender::Appender;
@@ -74,6 +78,9 @@ pub struct Replica {
     grant: room::Grant,
     /// Whether [`Replica::archive_names`] has been called.
     archives: AtomicBool,
+    /// Whether [`Replica::seal_lists`] has been called.
+    seals_lists: AtomicBool,
+    sealed: SealedMemory,
     leftovers: Mutex<Leftovers>,
 }
 
@@ -183,17 +190,24 @@ impl Replica {
         let readable = Arc::new(Readable::new(layout.kept.clone(), &nodes[0].timeline, &schema));
         let mut leftovers = Leftovers::default();
         leftovers.readable.push(Arc::downgrade(&readable));
-        let (mut lists, mut writers) = (Vec::new(), Vec::new());
+        let (mut lists, mut writers, sealed) = (Vec::new(), Vec::new(), SealedMemory::default());
         for (relation, appender) in schema.relations.iter().zip(appenders) {
             let (own, of_type) = load::own_schema(&schema, relation.table);
-            let expiry = Expiry::new(&appender.lists, &nodes[of_type], &own, epoch);
+            let shelves = load::shelves(dir, &manifest, &own, &sealed.cache)?;
+            let expiry = Expiry::new(&appender.lists, &shelves, &nodes[of_type], &own, epoch);
             let entries = layout.lists[relation.table].entries;
             lists.push(ListsState {
+                backlog: load::backlog(&appender.lists, &nodes[of_type], &own).into(),
                 schema: own,
+                shelves,
                 of_type,
                 lists: appender.lists.clone(),
                 entries,
-                held: expiry.as_ref().map_or(entries, |expiry| expiry.held),
+                held: expiry
+                    .as_ref()
+                    .map_or(entries.without(layout.lists[relation.table].expired), |expiry| {
+                        expiry.held
+                    }),
                 filled: appender.filled(),
                 tail_bytes: appender.bytes(),
                 expiry_bytes: expiry.as_ref().map_or(0, Expiry::bytes),
@@ -232,9 +246,13 @@ impl Replica {
             recent_saves: Mutex::new(vec![(manifest.save, manifest.digest())]),
             grant: Box::new(|_| Ok(())),
             archives: false.into(),
+            seals_lists: false.into(),
+            sealed,
             leftovers: Mutex::new(leftovers),
             manifest: ArcSwap::new(manifest),
         };
+        replica.plan_segments();
+        replica.recount()?;
         replica.sweep(&replica.saver.lock())?;
         Ok(replica)
     }
@@ -259,16 +277,20 @@ impl Replica {
         self.manifest.load().epoch
     }
 
-    /// How much it holds.
+    /// How much it holds. See also [`Replica::recount`].
     pub fn stats(&self) -> Stats {
         let (state, manifest) = (self.state.load(), self.manifest.load());
         let stored = |it: &ListsState| it.entries.without(state.layout.lists[it.table()].expired);
+        let lists = Vec::from_iter(state.lists.iter().map(|it| (it, state.held(it))));
         Stats {
             nodes: state.stored_nodes(),
             existing_nodes: state.nodes.iter().map(|it| it.count).sum::<u64>()
                 + state.archive.nodes,
-            entries: state.lists.iter().map(|it| stored(it).entries).sum(),
-            edge_ends: state.lists.iter().map(|it| it.held.edge_ends(it.schema.relation())).sum(),
+            entries: lists
+                .iter()
+                .map(|(it, all)| stored(it).entries + all.without(it.held).entries)
+                .sum(),
+            edge_ends: lists.iter().map(|(it, all)| all.edge_ends(it.schema.relation())).sum(),
             memory_bytes: self.fixed_bytes() + self.row_memory().wanted_bytes,
             disk_bytes: manifest.bytes(),
         }
@@ -279,7 +301,7 @@ impl Replica {
         let state = self.state.load();
         let types =
             state.schema.node_types.iter().zip(&state.nodes).map(|(of, it)| (of.table, it.count));
-        types.chain(state.lists.iter().map(|it| (it.table(), it.held.entries))).collect()
+        types.chain(state.lists.iter().map(|it| (it.table(), state.held(it).entries))).collect()
     }
 
     /// An estimate of the memory that it cannot do without: all but the feature rows.
@@ -296,7 +318,11 @@ impl Replica {
     /// saved and compacted, and versions of rows when their epochs expire.
     pub fn settled_bytes(&self) -> u64 {
         let state = self.state.load();
-        state.lists.iter().map(|it| it.lists.stripe_bytes() + it.expiry_bytes).sum::<u64>()
+        state
+            .lists
+            .iter()
+            .map(|it| it.lists.stripe_bytes() + it.shelves.resident_bytes + it.expiry_bytes)
+            .sum::<u64>()
             + state.nodes.iter().map(|it| it.bytes()).sum::<u64>()
             + state.archive.memory_bytes()
     }
@@ -311,7 +337,10 @@ impl Replica {
             it.store.held_by_pins().into_iter().chain(it.store.sealed_for_pins(kept, horizon_at))
         });
         let of_lists = state.layout.stripes().flat_map(|(stripe, _)| stripe.held.iter().copied());
-        of_rows.chain(of_lists).for_each(|(pin, bytes)| *held.entry(pin).or_default() += bytes);
+        of_rows
+            .chain(of_lists)
+            .chain(self.segments_for_pins(&state))
+            .for_each(|(pin, bytes)| *held.entry(pin).or_default() += bytes);
         held.into_iter().collect()
     }
 

@@ -127,6 +127,9 @@ impl Replica {
             Some(Work::Stripes { table, slot }) => {
                 self.merge_stripes(saver, &order, (*table, *slot), pacer)
             }
+            Some(Work::Shelf { table, shelf }) => {
+                self.seal_shelf(saver, &order, (*table, *shelf), pacer)
+            }
             Some(Work::Nodes) => self.save_nodes(saver, &order, pacer),
             Some(Work::Rows { files }) => self.rewrite_rows(saver, &order, files, pacer),
             Some(Work::Seal { table, through }) => {

@@ -4,8 +4,11 @@ use super::Replica;
 use super::saver::Pacer;
 use super::schedule::Work;
 
+/// A round seals at most this many times, so that it ends even while writes go on.
+const MOST_SHELVES: usize = 1024;
+
 /// A place in a full compaction. Afterwards the only data of expired epochs on disk are the imported rows of a
-/// graph without times. Each piece needs spare room for only one stripe, or one file of rows.
+/// graph without times, and the segments in which a window begins. Each piece needs spare room for only one stripe, or one file of rows.
 #[derive(Clone, Copy, Default)]
 pub struct Round(Stage);
 
@@ -17,6 +20,9 @@ enum Stage {
     Rows {
         left: usize,
         is_last: bool,
+    },
+    Shelves {
+        left: usize,
     },
     Stripes {
         /// The relation's place in the schema.
@@ -43,7 +49,11 @@ impl Round {
                 Stage::Rows { left, is_last } => match replica.rows_to_rewrite(true) {
                     Some(work) if left > 0 => (Some(work), Stage::Rows { left: left - 1, is_last }),
                     _ if is_last => (None, Stage::Done),
-                    _ => (replica.due_strings(), Stage::Stripes { at: 0, slot: 0 }),
+                    _ => (replica.due_strings(), Stage::Shelves { left: MOST_SHELVES }),
+                },
+                Stage::Shelves { left } => match replica.due_shelf() {
+                    Some(work) if left > 0 => (Some(work), Stage::Shelves { left: left - 1 }),
+                    _ => (None, Stage::Stripes { at: 0, slot: 0 }),
                 },
                 Stage::Stripes { at, slot } => match replica.schema.relations.get(at) {
                     None => (None, Stage::Nodes),

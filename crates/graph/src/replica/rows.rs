@@ -49,6 +49,7 @@ impl Replica {
     /// Whether its sealed versions do not all fit in the memory that they may take.
     pub fn has_old_rows_on_disk(&self) -> bool {
         self.state.load().rows.iter().any(|rows| rows.store.is_past_short())
+            || self.has_lists_on_disk()
     }
 
     /// How much its sealed versions have been read lately. It compares with that of other replicas.
@@ -87,25 +88,27 @@ impl Replica {
             store.evict(in_use, &self.wanted.load());
             store.pack();
         }
+        self.evict_lists();
     }
 
     /// Whether some rows have not been loaded since the replica was opened, and there is room for them.
     /// [`Replica::warm`] loads them.
     pub fn is_cold(&self) -> bool {
-        self.stores().any(|store| store.is_cold())
+        self.stores().any(|store| store.is_cold()) || self.are_lists_cold()
     }
 
     /// Whether it is cold, apart from sealed versions that will never all fit. It need not wait for those.
     pub fn is_too_cold_to_serve(&self) -> bool {
         self.stores().any(|store| {
             if store.is_past_short() { store.are_others_cold() } else { store.is_cold() }
-        })
+        }) || (self.are_lists_cold() && !self.has_lists_on_disk())
     }
 
     /// Loads rows into memory, so that reads need not fetch them one by one. It stops when
     /// [`Replica::is_cold`] is false, or after reading about `bytes`. Several threads may call it at
     /// once.
     pub fn warm(&self, bytes: u64) -> Result<(), Damage> {
+        self.warm_lists(bytes)?;
         self.stores().try_for_each(|store| store.warm(bytes))
     }
 

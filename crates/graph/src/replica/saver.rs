@@ -218,7 +218,7 @@ impl Replica {
         swept
     }
 
-    fn free_unused_memory(&self) {
+    pub(super) fn free_unused_memory(&self) {
         let unused: Vec<_> =
             self.leftovers.lock().memory.extract_if(.., |it| Arc::strong_count(it) == 1).collect();
         drop(unused);

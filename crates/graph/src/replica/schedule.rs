@@ -7,7 +7,7 @@
 //! replays no more than one round's writes from its log. A small partition may grow by more during a
 //! round, because its tails cost little.
 //!
-//! A stripe is also rewritten when much of it has left the window, or was needed only by a pin that has
+//! A stripe is also rewritten when much of it has left the window, has been sealed, or was needed only by a pin that has
 //! been removed.
 
 use std::ops::Range;
@@ -59,6 +59,13 @@ pub enum Work {
         /// One of its slots.
         slot: u32,
     },
+    /// Sealing the oldest unsealed entries of a shelf of lists, and deleting its segments that have left the window.
+    Shelf {
+        /// Its relation.
+        table: TableId,
+        /// Its number.
+        shelf: u32,
+    },
     /// Saving the nodes, and dropping the idle ones.
     Nodes,
     /// Copying the rows that are still needed out of some files.
@@ -86,7 +93,7 @@ pub enum Work {
 shoal_wire::oneof! {
     Work {
         1: Stripes { 1: slot, 2: table }, 2: Nodes, 3: Rows { 1: files }, 4: Strings,
-        9: Seal { 1: through, 2: table }, 19: SealSpan { 1: through, 2: table },
+        9: Seal { 1: through, 2: table }, 12: Shelf { 1: shelf, 2: table }, 19: SealSpan { 1: through, 2: table },
     }
 }
 
@@ -109,7 +116,10 @@ impl Replica {
 
     /// The work on the lists or the nodes that is due. If memory is short, so is any that would free much of it.
     pub fn due_merge(&self, is_memory_short: bool) -> Option<Work> {
-        self.schedule(|it| it.due().or_else(|| it.early().filter(|_| is_memory_short)))
+        self.schedule(|it| {
+            let sealing = || self.due_shelf().or_else(|| it.mostly_sealed());
+            it.due().or_else(sealing).or_else(|| it.early().filter(|_| is_memory_short))
+        })
     }
 
     /// The work on the rows or the archived strings that is due, in a cluster that `has_spans` or not.
@@ -138,6 +148,7 @@ impl Replica {
                     .map(bytes)
                     .sum()
             }),
+            Work::Shelf { .. } => manifest.layout.stripe_bytes.min(manifest.bytes()) / 4,
             Work::Nodes => state.nodes.iter().map(|nodes| nodes.saved_bytes()).sum(),
             Work::Rows { files } => {
                 manifest.files.iter().filter(|it| files.contains(&it.name)).map(|it| it.bytes).sum()
@@ -185,6 +196,21 @@ impl<'a> Schedule<'a> {
         let least = LEAST_EARLY_BYTES / entry_bytes(&self.state.schema, 4);
         (self.since(oldest.progress) >= least.max(size / EARLY_SHARE))
             .then(|| self.step(oldest.stripe))
+    }
+
+    /// A step for a stripe of which a quarter or more may be copies of sealed entries.
+    pub fn mostly_sealed(&self) -> Option<Work> {
+        self.find_stripe(|it| {
+            let firsts = it.lists.stripes.iter().skip(1).map(|live| live.stripe.layout.first);
+            let ends = firsts.chain([self.state.nodes[it.of_type].slot_count]);
+            it.lists.stripes.iter().zip(&*it.filled).zip(ends).position(|((live, filled), end)| {
+                let copies =
+                    it.shelves.copies_in(live.stripe.layout.files, live.stripe.layout.first..end);
+                copies.is_some_and(|copies| {
+                    4 * copies >= live.stripe.entries.count() + filled.entries
+                })
+            })
+        })
     }
 
     /// A step without which the entries of `epoch` cannot be applied.

@@ -5,6 +5,7 @@
 
 use std::ops::Range;
 use std::path::Path;
+use std::sync::{Arc, Weak};
 
 use super::{Checkpoint, Replica};
 use crate::lists::Lists;
@@ -83,10 +84,12 @@ impl Replica {
             let nodes = self.state.load().nodes[at].clone();
             self.check_nodes(&nodes, pace)?;
         }
+        self.sealed.cache.scrub(pace);
         (0..self.schema.relations.len()).try_for_each(|at| self.scrub_lists(at, pace))
     }
 
     fn scrub_lists(&self, relation: usize, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
+        self.scrub_shelves(relation, pace)?;
         // Stripes may be replaced while `pace` sleeps, so each is found by a slot, and none is held.
         let mut next = Some(0);
         while let Some(slot) = next {
@@ -100,6 +103,19 @@ impl Replica {
             next = lists.stripes.get(index + 1).map(|next| next.stripe.layout.first);
             drop(state);
             pace(bytes);
+        }
+        Ok(())
+    }
+
+    /// Nothing is held while `pace` sleeps, so that segments can be freed meanwhile.
+    fn scrub_shelves(&self, relation: usize, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
+        let shelves = self.state.load().lists[relation].shelves.clone();
+        let all = Vec::from_iter(shelves.iter().flat_map(|it| it.in_memory()).map(Arc::downgrade));
+        drop(shelves);
+        for memory in all.iter().filter_map(Weak::upgrade) {
+            let bytes = memory.is_intact().then(|| memory.bytes().len() as u64);
+            drop(memory);
+            pace(bytes.ok_or_else(|| changed_in_memory(&self.folder.dir))?);
         }
         Ok(())
     }

@@ -2,13 +2,15 @@
 //!
 //! Nodes are taken a block at a time, and each block goes through three stages. [`Spans`] finds each
 //! list's *span*, the range of it that may be drawn from. The positions are then drawn, which is only
-//! arithmetic. Last, [`Picks`] reads the entries at those positions.
+//! arithmetic. Last, [`Picks`] reads the entries at those positions. A relation with sealed entries goes through
+//! the same stages in [`sealed`](super::sealed).
 
 use std::sync::Arc;
 
 use super::View;
-use super::picks::Picks;
-use super::spans::{BLOCK, Span, Spans};
+use super::picks::{Picker, Picks};
+use super::sealed::{Answer, Wholes};
+use super::spans::{BLOCK, Spans};
 use crate::ahead::Waiting;
 use crate::draw::{self, LANES};
 use crate::state::ListsState;
@@ -84,21 +86,25 @@ impl View {
         let expected = nodes.len().saturating_mul(fanout.0 as usize);
         let waiting = self.waiting(lists, until);
         let waiting = waiting.as_deref();
+        let mut choice = Choice { seed, seeds, fanout, last, room: limit, counts };
+        if !lists.shelves.is_empty() {
+            let mut wholes = Wholes::new(self, lists, waiting, until, window)?;
+            let mut answer = Answer::new(neighbors, edges, false);
+            return self.with_slots(nodes, |slots| {
+                (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)).try_for_each(|(first, slots)| {
+                    wholes.find(first, slots)?;
+                    let total = choice.count(wholes.found.iter().map(|it| it.len))?;
+                    answer.append(&wholes, total, |picks| choice.pick(first, &wholes.found, picks))
+                })
+            });
+        }
         let mut picks = Picks::new(lists, waiting, expected, neighbors, edges);
-        let (mut spans, mut room) = (Spans::new(self, lists, waiting, until, window)?, limit);
+        let mut spans = Spans::new(self, lists, waiting, until, window)?;
         self.with_slots(nodes, |slots| {
             for (first, slots) in (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)) {
-                let (block, start) = (spans.find(first, slots), counts.len());
-                counts.extend(block.iter().map(|span| span.len.min(fanout.0.into()) as u32));
-                let counts = &counts[start..];
-                let total = counts.iter().map(|&count| count as usize).sum();
-                room = room.checked_sub(total).ok_or(ReadError::TooLarge)?;
-                if last {
-                    pick_last(block, counts, &mut picks);
-                } else {
-                    let seed_of = |at| seeds.get(first + at).copied().unwrap_or(seed);
-                    pick_uniformly(block, counts, seed_of, &mut picks);
-                }
+                let block = spans.find(first, slots);
+                choice.count(block.iter().map(|span| span.len))?;
+                choice.pick(first, block, &mut picks);
                 picks.read(block);
             }
             Ok(())
@@ -112,6 +118,16 @@ impl View {
             return Ok(());
         };
         let waiting = self.waiting(lists, &[]);
+        if !lists.shelves.is_empty() {
+            let mut wholes = Wholes::new(self, lists, waiting.as_deref(), &[], None)?;
+            return self.with_slots(nodes, |slots| {
+                for slots in slots.chunks(BLOCK) {
+                    wholes.find(0, slots)?;
+                    degrees.extend(wholes.found.iter().map(|it| it.len));
+                }
+                Ok(())
+            });
+        }
         let mut spans = Spans::new(self, lists, waiting.as_deref(), &[], None)?;
         self.with_slots(nodes, |slots| {
             for slots in slots.chunks(BLOCK) {
@@ -145,20 +161,31 @@ impl View {
         let Some(lists) = self.lists() else { return Ok(0) };
         let waiting = self.waiting(lists, &[]);
         let waiting = waiting.as_deref();
-        let (mut spans, mut degree) = (Spans::new(self, lists, waiting, &[], None)?, 0);
+        let count_of = |degree: u64| degree.saturating_sub(from).min(limit as u64) as usize;
+        let mut degree = 0;
         self.with_slots(&[node], |slots| {
+            if !lists.shelves.is_empty() {
+                let mut wholes = Wholes::new(self, lists, waiting, &[], None)?.for_listing();
+                wholes.find(0, slots)?;
+                degree = wholes.found[0].len;
+                return Answer::new(neighbors, edges, true).append(
+                    &wholes,
+                    count_of(degree),
+                    |picks| {
+                        picks.pick(&wholes.found, 0, 0..count_of(degree), |at| from + at as u64);
+                    },
+                );
+            }
+            let mut spans = Spans::new(self, lists, waiting, &[], None)?;
             let block = spans.find(0, slots);
             degree = block[0].len;
-            let count = degree.saturating_sub(from).min(limit as u64) as usize;
+            let count = count_of(degree);
             let mut picks = Picks::new(lists, waiting, count, neighbors, edges.as_deref_mut());
             let position = |at| block[0].first + from + at as u64;
             picks.add(block, 0, count, position);
             picks.read(block);
             if let Some(edges) = edges.as_mut().filter(|_| lists.schema.timed.is_some()) {
-                let known_at = |position| match block[0].waiting(position, waiting) {
-                    Some((run, at)) => run.edges.known()[at],
-                    None => block[0].list.time(position),
-                };
+                let known_at = |position| block[0].known_at(position, waiting);
                 edges.known_at.extend((0..count).map(position).map(known_at));
             }
             Ok(())
@@ -178,50 +205,87 @@ impl View {
     }
 }
 
-/// Picks the last entries of each span, as many as `counts` says.
-fn pick_last<'a>(block: &[Span<'a>], counts: &[u32], picks: &mut Picks<'a>) {
-    for (at, (span, &count)) in block.iter().zip(counts).enumerate() {
-        let first = span.first + span.len - u64::from(count);
-        picks.add(block, at, count as usize, |pick| first + pick as u64);
+/// Chooses the entries of one request.
+struct Choice<'a> {
+    seed: u64,
+    seeds: &'a [u64],
+    fanout: Fanout,
+    last: bool,
+    /// How many more entries it may give.
+    room: usize,
+    counts: &'a mut Vec<u32>,
+}
+
+impl Choice<'_> {
+    /// Appends how many entries it takes of each list of a block, given their lengths. Returns the sum.
+    #[inline(always)]
+    fn count(&mut self, lengths: impl Iterator<Item = u64>) -> Result<usize, ReadError> {
+        let (start, fanout) = (self.counts.len(), self.fanout.0.into());
+        self.counts.extend(lengths.map(|len| len.min(fanout) as u32));
+        let total = self.counts[start..].iter().map(|&count| count as usize).sum();
+        self.room = self.room.checked_sub(total).ok_or(ReadError::TooLarge)?;
+        Ok(total)
+    }
+
+    /// Picks from the block that was counted last, which begins at the request's node number `first`.
+    #[inline(always)]
+    fn pick<L, P: Picker<L>>(&self, first: usize, block: &[L], picks: &mut P) {
+        let counts = &self.counts[self.counts.len() - block.len()..];
+        let seed_of = |at| self.seeds.get(first + at).copied().unwrap_or(self.seed);
+        if self.last {
+            pick_last(block, counts, picks)
+        } else {
+            pick_uniformly(block, counts, seed_of, picks)
+        }
     }
 }
 
-/// Picks a uniform sample of each span, of the size that `counts` says.
+/// Picks the last entries of each list, as many as `counts` says.
+fn pick_last<L, P: Picker<L>>(block: &[L], counts: &[u32], picks: &mut P) {
+    let mut places = 0..0;
+    for (at, (list, &count)) in block.iter().zip(counts).enumerate() {
+        let first = P::describe(list).1 - u64::from(count);
+        places = places.end..places.end + count as usize;
+        picks.pick(block, at, places.clone(), |pick| first + pick as u64);
+    }
+}
+
+/// Picks a uniform sample of each list, of the size that `counts` says.
 #[inline(never)]
-fn pick_uniformly<'a>(
-    block: &[Span<'a>],
+fn pick_uniformly<L, P: Picker<L>>(
+    block: &[L],
     counts: &[u32],
     seed_of: impl Fn(usize) -> u64,
-    picks: &mut Picks<'a>,
+    picks: &mut P,
 ) {
-    let (mut side_by_side, mut alone) = ([[0; LANES]; SMALL_FANOUT], Vec::new());
+    let (mut side_by_side, mut alone, mut places) = ([[0; LANES]; SMALL_FANOUT], Vec::new(), 0..0);
     for (first, group) in (0..).step_by(LANES).zip(block.chunks(LANES)) {
         let counts = &counts[first..][..group.len()];
         let (mut seeds, mut ids, mut degrees) = ([0; LANES], [0; LANES], [0; LANES]);
         let (mut fanout, mut longest) = (0, 0);
-        for (lane, (span, &count)) in group.iter().zip(counts).enumerate() {
-            (seeds[lane], ids[lane]) = (seed_of(first + lane), span.id.0 as u64);
-            (fanout, longest) = (fanout.max(count as usize), longest.max(span.len));
-            degrees[lane] = span.len as u32;
+        let lists = group.iter().map(P::describe).zip(counts).enumerate();
+        for (lane, ((id, len), &count)) in lists.clone() {
+            (seeds[lane], ids[lane]) = (seed_of(first + lane), id.0 as u64);
+            (fanout, longest) = (fanout.max(count as usize), longest.max(len));
+            degrees[lane] = len as u32;
         }
-        let spans = group.iter().zip(counts).enumerate();
         if fanout <= SMALL_FANOUT && longest <= u32::MAX.into() {
             draw::fill_side_by_side(&seeds, &ids, &degrees, &mut side_by_side[..fanout]);
-            for (lane, (span, &count)) in spans {
-                let position = |pick: usize| side_by_side[pick % SMALL_FANOUT][lane % LANES];
-                picks.add(block, first + lane, count as usize, |pick| {
-                    span.first + u64::from(position(pick))
-                });
+            for (lane, &count) in counts.iter().enumerate() {
+                let entry = |pick: usize| side_by_side[pick % SMALL_FANOUT][lane % LANES].into();
+                places = places.end..places.end + count as usize;
+                picks.pick(block, first + lane, places.clone(), entry);
             }
             continue;
         }
-        for (lane, (span, &count)) in spans {
-            if u64::from(count) == span.len {
-                picks.add(block, first + lane, count as usize, |pick| span.first + pick as u64);
+        for (lane, ((id, len), &count)) in lists {
+            places = places.end..places.end + count as usize;
+            if u64::from(count) == len {
+                picks.pick(block, first + lane, places.clone(), |pick| pick as u64);
             } else {
                 alone.clear();
-                draw::positions(seeds[lane], span.id, span.len, Fanout(count), &mut alone);
-                picks.add(block, first + lane, alone.len(), |pick| span.first + alone[pick]);
+                draw::positions(seeds[lane], id, len, Fanout(count), &mut alone);
+                picks.pick(block, first + lane, places.clone(), |pick| alone[pick]);
             }
         }
     }

@@ -11,6 +11,8 @@ mod archived;
 mod lists;
 mod picks;
 mod rows;
+mod runs;
+mod sealed;
 mod spans;
 
 use std::cell::Cell;

@@ -6,6 +6,7 @@
 //! first entry, which therefore stays in the cache.
 
 use std::hint::select_unpredictable;
+use std::ops::Range;
 
 use super::spans::Span;
 use crate::ahead::Waiting;
@@ -14,11 +15,11 @@ use crate::lists::stripe::data_bytes;
 use crate::lists::tails::Tails;
 use crate::machine::{prefetch, prefetch_all};
 use crate::state::ListsState;
-use crate::{EdgeData, Handle, Schema, Time};
+use crate::{EdgeData, Handle, NodeId, Schema, Time};
 
 /// The most picks that are collected before they are read. Their cache lines then fit in the core's own
 /// cache.
-const CAPACITY: usize = 2048;
+pub(super) const CAPACITY: usize = 2048;
 /// How many picks lie between the prefetch of a neighbor and its use.
 const AHEAD: usize = 64;
 
@@ -29,6 +30,35 @@ struct Pick {
     place: u16,
     span: u16,
     position: u64,
+}
+
+/// Takes the picks from a block of lists, each of which is an `L`.
+pub(super) trait Picker<L> {
+    /// The id of a list's node, and how many of its entries the read may see.
+    fn describe(list: &L) -> (NodeId, u64);
+
+    /// Picks entries of `block[at]`, for these places among the block's picks. The `i`th is number `entry(i)` of
+    /// those that the read may see.
+    fn pick(&mut self, block: &[L], at: usize, places: Range<usize>, entry: impl Fn(usize) -> u64);
+}
+
+impl<'a> Picker<Span<'a>> for Picks<'a> {
+    #[inline(always)]
+    fn describe(span: &Span<'a>) -> (NodeId, u64) {
+        (span.id, span.len)
+    }
+
+    #[inline(always)]
+    fn pick(
+        &mut self,
+        block: &[Span<'a>],
+        at: usize,
+        places: Range<usize>,
+        entry: impl Fn(usize) -> u64,
+    ) {
+        let first = block[at].first;
+        self.add(block, at, places.end - places.start, |pick| first + entry(pick));
+    }
 }
 
 pub(super) struct Picks<'a> {

@@ -10,6 +10,8 @@ use super::View;
 use crate::ahead::{NewEntries, Waiting};
 use crate::lists::Lists;
 use crate::lists::list::{List, Place};
+use crate::lists::sealed::layout::shelf_of;
+use crate::lists::sealed::shelf::Shelves;
 use crate::lists::search::Search;
 use crate::lists::tails::TailRecord;
 use crate::machine::{Subset, prefetch_all};
@@ -41,6 +43,14 @@ impl Span<'_> {
         Some(all?.entry(self.ahead + position.checked_sub(self.list.len)? as u32))
     }
 
+    /// When the entry at a position became known.
+    pub fn known_at(&self, position: u64, all: Option<&Waiting>) -> Time {
+        match self.waiting(position, all) {
+            Some((run, at)) => run.edges.known()[at],
+            None => self.list.time(position),
+        }
+    }
+
     /// Makes it the rest of its list, from a position on.
     #[inline(always)]
     fn begin_at(&mut self, first: u64) {
@@ -52,8 +62,9 @@ impl Span<'_> {
 pub(super) struct Spans<'a> {
     view: &'a View,
     lists: &'a Lists,
+    shelves: &'a Shelves,
     /// The start of the relation's window.
-    horizon: Time,
+    pub horizon: Time,
     waiting: Option<&'a Waiting>,
     /// For each node of the request, the latest time that an entry may have. Empty if there is no bound.
     until: &'a [Time],
@@ -71,7 +82,7 @@ impl<'a> Spans<'a> {
     /// Fails if the bounds reach below the horizon. A relation without times ignores them.
     pub fn new(
         view: &'a View,
-        ListsState { schema, lists, .. }: &'a ListsState,
+        ListsState { schema, lists, shelves, .. }: &'a ListsState,
         waiting: Option<&'a Waiting>,
         until: &'a [Time],
         window: Option<i64>,
@@ -79,23 +90,48 @@ impl<'a> Spans<'a> {
         let until = if schema.timed.is_some() { until } else { &[] };
         let (places, records, found, searches) = Default::default();
         let horizon = schema.horizon(view.when.epoch, view.when.clock);
-        let spans =
-            Self { view, lists, horizon, waiting, until, window, places, records, found, searches };
+        let spans = Self {
+            view,
+            lists,
+            shelves,
+            horizon,
+            waiting,
+            until,
+            window,
+            places,
+            records,
+            found,
+            searches,
+        };
         let has_expired = until.iter().any(|&until| spans.since(until) < horizon);
         if has_expired { Err(ReadError::TimeExpired) } else { Ok(spans) }
     }
 
     /// The spans of up to [`BLOCK`] slots, which begin at the request's node number `first`.
     pub fn find(&mut self, first: usize, slots: &[u32]) -> &[Span<'a>] {
+        self.find_with(slots, self.until.get(first..).unwrap_or_default())
+    }
+
+    /// The same for any slots of the request, with their bounds.
+    pub fn find_with(&mut self, slots: &[u32], until: &[Time]) -> &[Span<'a>] {
         self.find_lists(slots);
-        if !self.until.is_empty() {
-            self.cut_to_times(first);
+        if !until.is_empty() {
+            self.cut_to_times(until);
         } else if self.horizon > Time::MIN {
             self.cut_to_window();
         }
-        if let Some(waiting) = self.waiting {
-            self.add_waiting(waiting, first, slots);
+        if !self.shelves.is_empty() {
+            self.skip_sealed(slots);
         }
+        if let Some(waiting) = self.waiting {
+            self.add_waiting(waiting, slots, until);
+        }
+        &self.found
+    }
+
+    /// The spans that were found last.
+    #[inline(always)]
+    pub fn found(&self) -> &[Span<'a>] {
         &self.found
     }
 
@@ -170,9 +206,8 @@ impl<'a> Spans<'a> {
 
     /// Cuts each span down to the entries within its bounds on time.
     #[inline(never)]
-    fn cut_to_times(&mut self, first: usize) {
+    fn cut_to_times(&mut self, until: &[Time]) {
         let count = self.found.len();
-        let until = &self.until[first..first + count];
         self.searches.clear();
         for (span, &until) in self.found.iter().zip(until) {
             self.searches.push(span.list.search_all(self.since(until)));
@@ -193,18 +228,41 @@ impl<'a> Spans<'a> {
         }
     }
 
+    /// Makes each span begin after the copies that its stripe still has of sealed entries.
+    #[inline(never)]
+    fn skip_sealed(&mut self, slots: &[u32]) {
+        let mut doubtful = Subset::<BLOCK>::default();
+        self.searches.clear();
+        for (at, (span, &slot)) in self.found.iter().zip(slots).enumerate() {
+            if let Some(shelf) = self.shelves.get(shelf_of(slot))
+                && shelf.layout.has_copies_in(span.list.stripe.layout.files)
+            {
+                doubtful.add_if(true, at);
+                self.searches.push(span.list.search_all(shelf.layout.through));
+            }
+        }
+        take_steps(&mut self.searches);
+        for (at, search) in doubtful.iter().zip(&self.searches) {
+            let span = &mut self.found[at];
+            let skipped = span.list.finish(search).saturating_sub(span.first).min(span.len);
+            (span.first, span.len) = (span.first + skipped, span.len - skipped);
+        }
+    }
+
     /// Lengthens each span by its node's entries that are ahead of the clock.
     #[inline(never)]
-    fn add_waiting(&mut self, waiting: &Waiting, first: usize, slots: &[u32]) {
+    fn add_waiting(&mut self, waiting: &Waiting, slots: &[u32], until: &[Time]) {
         for (at, &slot) in slots.iter().enumerate() {
-            let until = self.until.get(first + at);
+            let until = until.get(at);
             let times = until.map_or(Time::MIN..=Time::MAX, |&until| self.since(until)..=until);
             let (entries, span) = (waiting.find(slot, times), &mut self.found[at]);
             (span.ahead, span.len) = (entries.start, span.len + entries.len() as u64);
         }
     }
 
-    fn since(&self, until: Time) -> Time {
+    /// The earliest time that an entry may have, given the latest.
+    #[inline(always)]
+    pub fn since(&self, until: Time) -> Time {
         self.window.map_or(Time::MIN, |window| until.saturating_sub(window))
     }
 }
@@ -213,7 +271,7 @@ impl<'a> Spans<'a> {
 #[inline(always)]
 fn take_steps(searches: &mut [Search]) {
     let mut open = Subset::<{ 2 * BLOCK }>::default();
-    searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.is_open(), at));
+    searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.bracket.is_open(), at));
     while !open.is_empty() {
         prefetch_all(open.iter(), |at, fetch| searches[at].prefetch(fetch));
         open.retain(|at| searches[at].step());

@@ -46,7 +46,7 @@ impl Follower {
 }
 
 /// Makes a random log. The pair carries out each order at once, and the manifest of each step is returned too.
-fn lead(pair: &mut Pair) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
+fn lead(pair: &mut Pair, seals_lists: bool) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
     let (mut log, mut horizon, mut pins) = (Vec::new(), Epoch::IMPORT, Vec::new());
     let mut manifests = vec![pair.replica.checkpoint().manifest().clone()];
     for _ in 0..90 {
@@ -79,6 +79,10 @@ fn lead(pair: &mut Pair) -> (Vec<(Epoch, Logged)>, Vec<Manifest>) {
                             Work::SealSpan { table, through }
                         })
                     }
+                    _ if seals_lists && random.below(2) == 0 => Some(Work::Shelf {
+                        table: shoal_graph::TableId::LISTS,
+                        shelf: random.skewed(4) as u32,
+                    }),
                     0 => None,
                     1 => Some(Work::Nodes),
                     2 => {
@@ -128,6 +132,10 @@ fn disturb(follower: &mut Follower, log: &[(Epoch, Logged)], random: &mut Random
 }
 
 fn check(schema: Schema) {
+    check_with(schema, false);
+}
+
+fn check_with(schema: Schema, seals_lists: bool) {
     let seeds = std::env::var("PROPTEST_CASES").map_or(3, |cases| cases.parse().unwrap());
     for seed in 0..seeds {
         let mut pair = Pair::with_stripes_of(
@@ -138,7 +146,10 @@ fn check(schema: Schema) {
         );
         pair.model.lead = [0, 0, 5][seed as usize % 3];
         let followers = [(); 2].map(|()| Follower::at(&pair.replica.checkpoint()));
-        let (log, manifests) = lead(&mut pair);
+        let (log, manifests) = lead(&mut pair, seals_lists);
+        let has_segments =
+            manifests.iter().flat_map(|it| &it.files).any(|it| it.name.starts_with("segment."));
+        assert!(has_segments || !seals_lists || seed % 2 == 1);
         for mut follower in followers {
             while disturb(&mut follower, &log, &mut pair.random) {
                 let own = follower.replica.checkpoint().manifest().clone();
@@ -172,6 +183,11 @@ fn replicas_with_a_window_write_the_same_files() {
 fn replicas_that_seal_steps_write_the_same_files() {
     check(with_step(timed_schema(Some(40), false), 7));
     check(with_step(timed_schema(Some(25), true), 4));
+}
+
+#[test]
+fn replicas_that_seal_lists_write_the_same_files() {
+    check_with(timed_schema(Some(60), true), true);
 }
 
 #[test]

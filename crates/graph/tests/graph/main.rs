@@ -18,6 +18,7 @@ mod reclaiming;
 mod row_memory;
 mod row_times;
 mod sealed;
+mod sealed_lists;
 mod tables;
 mod upkeep;
 mod window;

@@ -110,7 +110,7 @@ impl Model {
         dir: &Path,
         schema: Schema,
         degrees: &[usize],
-        stripe_bytes: u64,
+        (stripe_bytes, is_sealed): (u64, bool),
         random: &mut Random,
     ) -> Self {
         let clocks = vec![(Epoch::IMPORT, schema.timed.map_or(Time::MIN, |it| it.first_clock))];
@@ -146,6 +146,9 @@ impl Model {
         let mut writer =
             SegmentWriter::with_stripes_of(stripe_bytes, dir, &schema, PARTITION).unwrap();
         writer.set_activity(activity.into());
+        if is_sealed {
+            writer.seal_lists();
+        }
         for node in model.nodes.values() {
             let list = Vec::from_iter(node.list.iter().map(|entry| entry.1));
             writer.push_list_with(&list, &node.edges).unwrap();
@@ -321,6 +324,7 @@ impl Model {
 
     /// Compares the counts of nodes and edges, which must be exact whatever has been compacted.
     pub fn check_count(&self, replica: &Replica) {
+        replica.recount().unwrap();
         let nodes = self.handles.iter().filter(|&&node| self.exists(node, replica.applied()));
         assert_eq!(replica.stats().existing_nodes, nodes.count() as u64);
         let ends = self.handles.iter().flat_map(|&own| {
@@ -480,11 +484,16 @@ impl Model {
             assert!(left.is_empty());
         }
         if let Some(whole) = lists.first() {
-            let mut paged = Vec::new();
+            let (mut paged, mut edges, mut expected) = <(Vec<_>, EdgeData, EdgeData)>::default();
             for from in (0..whole.len() as u64 + 1).step_by(33) {
+                view.list_with(nodes[0], from, 33, &mut Vec::new(), Some(&mut edges))?;
                 assert_eq!(view.list(nodes[0], from, 33, &mut paged)?, whole.len() as u64);
             }
             assert_eq!(&paged, whole);
+            for entry in self.entries(nodes[0], epoch, Time::MIN..=Time::MAX) {
+                expected.push_from(&self.nodes[&nodes[0]].edges, entry, &self.schema);
+            }
+            assert_eq!(edges, EdgeData { known_at: expected.known().to_vec(), ..expected });
         }
         Ok(())
     }
@@ -558,8 +567,18 @@ impl Pair {
         seed: u64,
     ) -> Self {
         let (dir, mut random) = (tempfile::tempdir().unwrap(), Random(seed));
-        let model = Model::import(dir.path(), schema, degrees, stripe_bytes, &mut random);
+        let model = Model::import(dir.path(), schema, degrees, (stripe_bytes, false), &mut random);
         Self { replica: Replica::open(dir.path()).unwrap(), model, random, dir }
+    }
+
+    /// A pair that seals its lists. For some seeds the import does not, as before an upgrade.
+    pub fn sealing(stripe_bytes: u64, schema: Schema, degrees: &[usize], seed: u64) -> Self {
+        let (dir, mut random) = (tempfile::tempdir().unwrap(), Random(seed));
+        let model =
+            Model::import(dir.path(), schema, degrees, (stripe_bytes, seed % 3 > 0), &mut random);
+        let replica = Replica::open(dir.path()).unwrap();
+        replica.seal_lists();
+        Self { replica, model, random, dir }
     }
 
     /// Applies one random part as the next epoch, and returns it.
@@ -607,6 +626,7 @@ impl Pair {
 }
 
 pub fn check_all(model: &Model, replica: &Replica) -> Result<(), ReadError> {
+    replica.recount()?;
     model.check_count(replica);
     let views = (1..=replica.applied().0).filter_map(|epoch| replica.view(Epoch(epoch)).ok());
     views.into_iter().try_for_each(|view| model.check(&view))

@@ -27,7 +27,7 @@ enum Step {
     ChangeRules(Option<i64>, Option<i64>),
     /// Evicts the rows that were replaced this many epochs ago.
     Evict(u64),
-    /// Gives the rows memory for this many.
+    /// Gives the rows memory for this many, and the sealed lists as many KiB.
     LimitMemory(u64),
     Warm,
     /// Moves the horizon on. It may pass what has been applied, as when a replica is behind.
@@ -87,6 +87,7 @@ struct Run {
     pins: Vec<Epoch>,
     held: Vec<View>,
     opened_at: Epoch,
+    seals_lists: bool,
 }
 
 impl Run {
@@ -130,7 +131,8 @@ impl Run {
             Step::CompactFully => replica.compact_fully(&mut |_| ()).unwrap(),
             Step::Evict(ago) => replica.evict(Epoch(applied.0.saturating_sub(ago))),
             Step::LimitMemory(rows) => {
-                replica.limit_row_memory(rows * model.schema.row_bytes() as u64)
+                replica.limit_row_memory(rows * model.schema.row_bytes() as u64);
+                replica.limit_list_memory(rows << 10);
             }
             Step::Warm => replica.warm(u64::MAX).unwrap(),
             Step::DropViews => self.held.clear(),
@@ -152,6 +154,9 @@ impl Run {
 
     fn reopen(&mut self) {
         let replica = Replica::open(self.pair.dir.path()).unwrap();
+        if self.seals_lists {
+            replica.seal_lists();
+        }
         assert_eq!(replica.applied(), self.pair.replica.checkpointed());
         self.opened_at = replica.applied();
         replica.learn(&self.pair.model.schema).unwrap();
@@ -213,10 +218,13 @@ fn check_history(
     seed: u64,
     steps: Vec<Step>,
 ) {
-    let mut pair = Pair::with_stripes_of(stripe_bytes, schema.clone(), degrees, seed);
+    let seals_lists = seed % 5 > 1;
+    let new = if seals_lists { Pair::sealing } else { Pair::with_stripes_of };
+    let mut pair = new(stripe_bytes, schema.clone(), degrees, seed);
     pair.model.lead = [0, 0, 5, 40][seed as usize % 4];
     let (horizon, opened_at) = (Epoch::IMPORT, Epoch::IMPORT);
-    let mut run = Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at };
+    let mut run =
+        Run { pair, log: vec![], horizon, pins: vec![], held: vec![], opened_at, seals_lists };
     for step in steps {
         let checks = matches!(
             step,

@@ -77,6 +77,9 @@ impl Server {
     pub(crate) async fn report_at(&self, wanted: Option<(GraphId, Epoch)>) -> Report {
         let deadline = Instant::now() + SETTLE;
         loop {
+            for graph in self.serving.get().map(|it| it.graphs.all()).iter().flatten() {
+                let _ = tokio::time::timeout_at(deadline, graph.replicas.recount()).await;
+            }
             let report = self.report();
             let lacks = |it: &ReplicaReport| {
                 wanted.is_some_and(|(graph, epoch)| it.graph == graph && it.applied < epoch)

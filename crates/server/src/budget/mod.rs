@@ -325,20 +325,25 @@ impl Budget {
         self.unsaved_bytes.store(unsaved.clamp(UNSAVED_BYTES.start, UNSAVED_BYTES.end), Relaxed);
 
         let rows: Vec<_> = replicas.iter().map(|replica| replica.row_memory()).collect();
-        let used: u64 = rows.iter().map(|rows| rows.used_bytes).sum();
+        let lists = Vec::from_iter(replicas.iter().map(|replica| replica.list_memory()));
+        let used: u64 = rows.iter().zip(&lists).map(|it| it.0.used_bytes + it.1.used_bytes).sum();
         // What is free for writes must not depend on how many rows happen to be in memory.
         let checksums: u64 = rows.iter().map(|rows| rows.checksum_bytes).sum();
         let spare = available_bytes.saturating_add(used + checksums);
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
-        let wanted: Vec<_> = rows.iter().map(|it| it.with_checksums(it.wanted_bytes)).collect();
+        let wanted = rows.iter().map(|it| it.with_checksums(it.wanted_bytes));
+        let wanted = Vec::from_iter(wanted.chain(lists.iter().map(|_| 0)));
         let past = rows.iter().map(|it| it.with_checksums(it.wanted_past_bytes));
-        let past = Vec::from_iter(past.zip(replicas.iter().map(|it| it.demand_for_old_rows())));
-        for ((replica, rows), bytes) in
-            replicas.iter().zip(&rows).zip(shares_with_past(budget, &wanted, &past))
-        {
-            replica.limit_row_memory(rows.fitting(bytes));
+        let demand =
+            replicas.iter().zip(&lists).map(|(it, lists)| it.demand_for_old_rows() + lists.demand);
+        let past =
+            Vec::from_iter(past.chain(lists.iter().map(|it| it.all_bytes)).zip(demand.cycle()));
+        let shares = shares_with_past(budget, &wanted, &past);
+        for (at, (replica, rows)) in replicas.iter().zip(&rows).enumerate() {
+            replica.limit_row_memory(rows.fitting(shares[at]));
+            replica.limit_list_memory(shares[replicas.len() + at]);
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();

@@ -35,6 +35,7 @@ impl Replicas {
             let replicas = self.clone();
             let job = move || replicas.evict();
             self.ports.disk.run(job).await;
+            self.recount().await;
             for slot in self.slots() {
                 if let Some(replica) = slot.replica()
                     && let Err(damage) =
@@ -42,6 +43,19 @@ impl Replicas {
                 {
                     slot.condemn(&replica, &damage);
                 }
+            }
+        }
+    }
+
+    /// Brings the replicas' counts of edges up to date.
+    pub(crate) async fn recount(&self) {
+        for slot in self.slots() {
+            let Some(replica) = slot.replica().filter(|it| it.list_memory().all_bytes > 0) else {
+                continue;
+            };
+            let counted = replica.clone();
+            if let Err(damage) = self.ports.disk.run(move || counted.recount()).await {
+                slot.condemn(&replica, &damage);
             }
         }
     }

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use shoal_catalog::Command;
-use shoal_graph::{Manifest, SegmentWriter};
+use shoal_graph::{EdgeData, Manifest, SegmentWriter};
 use shoal_protocol::Error;
 use shoal_protocol::proto::UploadChunk;
 use shoal_types::{Epoch, NodeId, PartitionId};
@@ -67,9 +67,10 @@ impl World {
         let (nodes, owners) = (self.model.lock().at(Epoch::IMPORT), self.schema.owners());
         for (&id, node) in nodes.iter().filter(|(id, _)| owners.of(imported(**id)) == partition) {
             writer.push_node(NodeId(id), &node.row).unwrap();
-            writer
-                .push_list(&node.list.iter().map(|&id| imported(id)).collect::<Vec<_>>())
-                .unwrap();
+            let list = Vec::from_iter(node.list.iter().map(|&id| imported(id)));
+            let times =
+                self.schema.timed.map_or(Vec::new(), |it| vec![it.first_clock - 1; list.len()]);
+            writer.push_list_with(&list, &EdgeData { times, ..EdgeData::default() }).unwrap();
         }
         let shard = nodes.keys().map(|&id| (NodeId(id), imported(id)));
         let shard: Vec<_> = shard.filter(|&(id, _)| owners.shard_of(id) == partition).collect();
@@ -82,7 +83,12 @@ impl World {
         fill: impl Fn(PartitionId, &mut SegmentWriter),
     ) -> Built {
         let dir = tempfile::tempdir().unwrap();
-        let mut writer = SegmentWriter::create(dir.path(), &self.schema, partition).unwrap();
+        // With so small stripes, a few entries with times are enough to be sealed.
+        let stripe_bytes = self.schema.timed.map_or(SegmentWriter::STRIPE_BYTES, |_| 256);
+        let mut writer =
+            SegmentWriter::with_stripes_of(stripe_bytes, dir.path(), &self.schema, partition)
+                .unwrap();
+        writer.seal_lists();
         fill(partition, &mut writer);
         let manifest = writer.finish().unwrap();
         let read = |name: &str| std::fs::read(Path::join(dir.path(), name)).unwrap();

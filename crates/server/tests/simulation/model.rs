@@ -48,6 +48,7 @@ impl Model {
         let key = format!("write {number}");
         let write = WriteRequest {
             key,
+            time: self.schema.timed.map_or(Vec::new(), |_| vec![number; edges.len()]),
             src,
             dst,
             ids: ids.to_vec(),

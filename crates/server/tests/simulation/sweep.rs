@@ -8,11 +8,15 @@
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
+use shoal_graph::FileEntry;
+use shoal_types::{Schema, Timed};
 use tokio::time::{Instant, sleep};
 
 use crate::calls::Call;
@@ -46,46 +50,56 @@ struct Fault {
 /// Plays a script, in which the call of this number fails. Returns the most calls that a server made.
 fn play(
     (victims, number, outage): (Victims, usize, Duration),
-    faults: &[Arc<Mutex<Fault>>; 3],
+    (schema, faults): (&Schema, &[Arc<Mutex<Fault>>; 3]),
     script: &impl AsyncFn(&Arc<World>),
 ) -> usize {
-    simulate(0, if victims == Victims::TheOnlyServer { 1 } else { 3 }, schema(1), async |world| {
-        world.import(None).await;
-        world.write_scarce_copies().await;
-        if victims == Victims::TheOnlyHolder {
-            world.wipe(B);
-        }
-        for id in world.ids().filter(|&id| id == A || victims == Victims::All) {
-            let fault = faults[id].clone();
-            world.fail(id, move |call: Call, path: &Path| {
-                let mut fault = fault.lock();
-                fault.calls += 1;
-                if fault.calls - 1 == number {
-                    fault.first = Some((format!("{call:?} {}", path.display()), Instant::now()));
-                    return true;
-                }
-                fault.first.as_ref().is_some_and(|(_, since)| since.elapsed() < outage)
-            });
-        }
-        script(world).await;
-        sleep(AFTERMATH).await;
-        world.stop_failing();
-        world.heal().await;
-        world.ids().for_each(|id| world.cut_power(id));
-        world.heal().await;
-    });
+    simulate(
+        0,
+        if victims == Victims::TheOnlyServer { 1 } else { 3 },
+        schema.clone(),
+        async |world| {
+            world.import(None).await;
+            world.write_scarce_copies().await;
+            if victims == Victims::TheOnlyHolder {
+                world.wipe(B);
+            }
+            for id in world.ids().filter(|&id| id == A || victims == Victims::All) {
+                let fault = faults[id].clone();
+                world.fail(id, move |call: Call, path: &Path| {
+                    let mut fault = fault.lock();
+                    fault.calls += 1;
+                    if fault.calls - 1 == number {
+                        fault.first =
+                            Some((format!("{call:?} {}", path.display()), Instant::now()));
+                        return true;
+                    }
+                    fault.first.as_ref().is_some_and(|(_, since)| since.elapsed() < outage)
+                });
+            }
+            script(world).await;
+            sleep(AFTERMATH).await;
+            world.stop_failing();
+            world.heal().await;
+            world.ids().for_each(|id| world.cut_power(id));
+            world.heal().await;
+        },
+    );
     faults.iter().map(|fault| fault.lock().calls).max().unwrap()
 }
 
 fn sweep(everyone: &[Victims], script: impl AsyncFn(&Arc<World>) + Sync) {
+    sweep_graph(&schema(1), everyone, script);
+}
+
+fn sweep_graph(schema: &Schema, everyone: &[Victims], script: impl AsyncFn(&Arc<World>) + Sync) {
     let failures = Mutex::new(Vec::new());
     let sweep_one = |victims, outage| {
-        let calls = play((victims, usize::MAX, outage), &Default::default(), &script);
+        let calls = play((victims, usize::MAX, outage), (schema, &Default::default()), &script);
         println!("{victims:?}: {calls} calls");
         assert!(calls >= 20, "only {calls} calls were intercepted");
         for number in 0..calls {
             let (case, faults) = ((victims, number, outage), Default::default());
-            if catch_unwind(AssertUnwindSafe(|| play(case, &faults, &script))).is_err() {
+            if catch_unwind(AssertUnwindSafe(|| play(case, (schema, &faults), &script))).is_err() {
                 let first = faults[A].lock().first.clone().map(|(call, _)| call);
                 failures.lock().push(format!("{case:?}: {first:?}"));
             }
@@ -162,6 +176,30 @@ fn any_call_may_fail_while_a_file_is_mended_from_its_parity() {
         world.harm(A, "log", |it| it[0] ^= 1);
         world.start(A);
     });
+}
+
+#[test]
+fn any_call_may_fail_while_lists_are_sealed_joined_and_loaded_again() {
+    let timed = Timed { first_clock: 0, ..Timed::default() };
+    let has_sealed = AtomicBool::new(false);
+    sweep_graph(
+        &Schema { timed: Some(timed), ..schema(1) },
+        &[Victims::TheOnlyServer],
+        async |world| {
+            for _ in 0..3 {
+                let _ = world.write(A, &world.compose(&[(1, 2)], &[])).await;
+                sleep(2 * SECOND).await;
+            }
+            let Some(replica) = world.serving(A, ONLY) else { return };
+            let is_new = |file: &FileEntry| {
+                file.name.starts_with("segment.") && !file.name.starts_with("segment.1.")
+            };
+            has_sealed.fetch_or(replica.checkpoint().manifest().files.iter().any(is_new), Relaxed);
+            replica.limit_list_memory(0);
+            replica.evict(replica.applied());
+        },
+    );
+    assert!(has_sealed.into_inner());
 }
 
 /// Some dangers need several calls to fail, of which there are too many combinations to try in turn.

@@ -70,6 +70,9 @@ impl Replicas {
         let replica = slot.compactable().filter(|_| may_propose)?;
         let number = next_save(state, slot, &replica, None)?.number;
         let saving = *slot.saving.lock();
+        if state.layout.uses(12) {
+            replica.seal_lists();
+        }
         // Merging early frees the room that tails take. The two kinds take turns, so that neither starves.
         let mut due = [
             replica.due_merge(self.headroom.is_memory_short()),

@@ -260,7 +260,10 @@ impl<G: Subject> Run<G> {
             self.world.note(format_args!("upkeep {kind} of {} on {server}", replica.partition()));
             match kind {
                 0 => replica.compact(&mut |_| ()).unwrap(),
-                1 => replica.limit_row_memory(self.dice.pick(&[0, 40])),
+                1 => {
+                    replica.limit_row_memory(self.dice.pick(&[0, 40]));
+                    replica.limit_list_memory(0);
+                }
                 _ => replica.compact_fully(&mut |_| ()).unwrap(),
             }
             replica.evict(replica.applied());
@@ -286,6 +289,10 @@ impl<G: Subject> Run<G> {
         for nth in 0..world.machines.len().min(3) {
             let nth_of = |partition| world.serving(world.replicas_of(partition)[nth], partition);
             let replicas: Vec<Arc<Replica>> = world.partitions().filter_map(nth_of).collect();
+            for replica in replicas.iter().filter(|_| (nth + between).is_multiple_of(2)) {
+                replica.limit_list_memory(0);
+                replica.evict(Epoch::IMPORT);
+            }
             for epoch in epochs.into_iter().chain(state.pinned()) {
                 let views = Vec::from_iter(replicas.iter().map(|it| it.view(epoch).unwrap()));
                 self.epochs[&epoch].assert_held_by(&views);

@@ -1,0 +1,35 @@
+//! The old entries of a relation with times, which need not be in memory.
+//!
+//! The slots are divided into fixed ranges, the *shelves*. Each shelf is *sealed* up to some time: all earlier
+//! entries of its lists are in immutable *segments*, each of which is one file for one range of times. So a list is
+//! a *run* in each of its shelf's segments, then its part of a stripe, and then its tail. The order of its entries
+//! does not change, so neither does any draw. A segment that has left the window is deleted.
+//!
+//! A stripe goes on holding a copy of what was sealed until its next merge, and readers skip that copy.
+//! `journal/sealed-lists.md` has the reasons for this layout.
+//!
+//! | module | holds |
+//! | --- | --- |
+//! | `spool` | sealing the shelves of an import |
+//! | `writer` | writing a shelf's files |
+//! | `rule` | when a shelf is sealed, and where its segments end |
+//! | `residency` | which segments are in memory |
+//! | `shelf` | the shelves, as readers find them |
+//! | `cache` | single pages of the other segments |
+//! | `segment` | one segment and its file |
+//! | `tally` | counting a segment's entries that are in the window |
+//! | `ties` | which sealed entries an earlier epoch lacks |
+//! | `format` | the bytes of a page |
+//! | `layout` | what the manifest says |
+
+pub(crate) mod cache;
+pub(crate) mod format;
+pub(crate) mod layout;
+pub(crate) mod residency;
+pub(crate) mod rule;
+pub(crate) mod segment;
+pub(crate) mod shelf;
+pub(crate) mod spool;
+mod tally;
+pub(crate) mod ties;
+pub(crate) mod writer;

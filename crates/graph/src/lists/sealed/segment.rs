@@ -1,0 +1,154 @@
+//! One segment: the entries that a shelf's lists have in one range of times, in order of slot.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+
+use super::format::{Edge, Format, is_intact};
+use super::layout::SegmentLayout;
+use super::tally::Tally;
+use crate::disk::folder::{FileEntry, Kind};
+use crate::disk::loaded::Loaded;
+use crate::disk::scattered::{self, ScatteredFile};
+use crate::lists::count::EntryCount;
+use crate::{Damage, StoreError, Time};
+
+/// A [`Scan`] reads this many pages at a time.
+const SCAN_PAGES: usize = 64;
+
+/// Whom a read is for. A read of the past never takes memory from those of the newest graph.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Reader {
+    Newest,
+    Past,
+}
+
+/// A segment as one state of the replica has it.
+#[derive(Clone)]
+pub(crate) struct Segment {
+    pub format: Format,
+    /// All of its file, if that is in memory.
+    pub memory: Option<Arc<Loaded>>,
+    pub stored: Arc<Stored>,
+}
+
+/// What all states share of a segment.
+pub(crate) struct Stored {
+    /// No other segment in the process has the same.
+    pub id: u64,
+    pub entry: FileEntry,
+    pub file: ScatteredFile,
+    dir: PathBuf,
+    count: EntryCount,
+    tally: Tally,
+    /// For each kind of [`Reader`], about how many entries it has read since the heat was last worked out.
+    pub(super) reads: [AtomicU64; 2],
+    /// Those numbers, added up as they fade.
+    pub(super) heat: Mutex<[f64; 2]>,
+}
+
+impl Segment {
+    /// Opens its files, which `find` gives by name, and reads nothing.
+    pub fn open<'a>(
+        dir: &Path,
+        layout: &SegmentLayout,
+        data_bytes: usize,
+        find: impl Fn(&str) -> Option<&'a FileEntry>,
+    ) -> Result<Self, StoreError> {
+        static OPENED: AtomicU64 = AtomicU64::new(0);
+        let (format, name) = (Format::new(layout, data_bytes), layout.files.of(Kind::Segment));
+        let entry = find(&name).filter(|it| it.bytes == format.bytes(layout.count.entries));
+        let Some((entry, tally)) = entry.zip(find(&layout.files.of(Kind::Tally))) else {
+            return Err(Damage::new(&dir.join(name), "it does not agree with its manifest").into());
+        };
+        tally.open(dir)?;
+        let stored = Stored {
+            id: OPENED.fetch_add(1, Relaxed),
+            entry: entry.clone(),
+            file: ScatteredFile::new(entry.open(dir)?, dir.join(name)),
+            dir: dir.to_owned(),
+            count: layout.count,
+            tally: Tally::new(tally.clone()),
+            reads: Default::default(),
+            heat: Mutex::default(),
+        };
+        Ok(Self { format, memory: None, stored: Arc::new(stored) })
+    }
+
+    /// If it is in memory, its bytes from the entry at a position on, and how many entries that page has from there.
+    #[inline(always)]
+    pub fn in_memory(&self, position: u32) -> Option<(&[u8], u32)> {
+        let (format, (page, index)) = (&self.format, self.format.place(position));
+        let offset = page as usize * format.page_bytes() + index as usize * format.stride();
+        Some((&self.memory.as_ref()?.padded()[offset..], format.page_entries - index))
+    }
+
+    /// See [`Shelves::count_since`](super::shelf::Shelves::count_since).
+    pub(super) fn count_since(&self, time: Time) -> EntryCount {
+        let Stored { count, tally, .. } = &*self.stored;
+        match time {
+            _ if time <= self.format.first => *count,
+            _ if time > self.format.last => EntryCount::default(),
+            _ => count.without(tally.before(time).unwrap_or_else(|nearest| nearest)),
+        }
+    }
+
+    /// Reads what it takes to count its entries from a time on, which is a few pages at most.
+    pub fn prepare_count(&self, time: Time) -> Result<(), StoreError> {
+        let is_within = self.format.first < time && time <= self.format.last;
+        if is_within { self.stored.tally.prepare(&self.stored.dir, time) } else { Ok(()) }
+    }
+}
+
+impl Stored {
+    /// Reads and checks all of it.
+    pub fn load(&self) -> Result<Arc<Loaded>, StoreError> {
+        Loaded::read(&self.dir, Some(&self.entry)).map(Arc::new)
+    }
+
+    /// Checks a page that has come from the disk.
+    pub fn check(&self, page: &[u8], number: u32) -> Result<(), Damage> {
+        let damage = || {
+            Damage::new(
+                &self.dir.join(&self.entry.name),
+                format!("page {number} fails its checksum"),
+            )
+        };
+        is_intact(page, self.entry.salt, number).then_some(()).ok_or_else(damage)
+    }
+
+    pub fn count_reads(&self, reader: Reader, entries: usize) {
+        self.reads[reader as usize].fetch_add(entries as u64, Relaxed);
+    }
+}
+
+/// Reads all of a segment's entries from the disk, in order.
+pub(crate) struct Scan<'a> {
+    segment: &'a Segment,
+    position: u32,
+    pages: Vec<u8>,
+}
+
+impl<'a> Scan<'a> {
+    pub fn new(segment: &'a Segment) -> Self {
+        Self { segment, position: 0, pages: Vec::new() }
+    }
+
+    /// The next entry, which must exist.
+    pub fn next(&mut self) -> Result<Edge<'_>, Damage> {
+        let Segment { format, stored, .. } = self.segment;
+        let ((page, index), size) = (format.place(self.position), format.page_bytes());
+        let within = page as usize % SCAN_PAGES * size + index as usize * format.stride();
+        if within == 0 {
+            let offset = u64::from(page) * size as u64;
+            self.pages.resize((SCAN_PAGES * size).min((stored.entry.bytes - offset) as usize), 0);
+            scattered::read(vec![(&stored.file, offset, &mut self.pages[..])], true, 1)?;
+            self.pages.chunks(size).zip(page..).try_for_each(|(it, at)| stored.check(it, at))?;
+        }
+        self.position += 1;
+        Ok(format.edge(&self.pages[within..]))
+    }
+}

@@ -1,0 +1,199 @@
+//! A relation's shelves, as one state of the replica has them.
+//!
+//! A shelf's *index* is always in memory. It has a row for each list, which says where the list's run begins in each
+//! segment. The next row says where they end. So one or two cache misses find all of a list, however many
+//! segments it spans.
+
+use std::collections::HashMap;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+
+use super::cache::PageCache;
+use super::layout::{SegmentLayout, ShelfLayout, shelf_of};
+use super::segment::Segment;
+use super::ties::Ties;
+use crate::disk::folder::{FileEntry, FileSetName, Kind};
+use crate::disk::loaded::Loaded;
+use crate::lists::count::EntryCount;
+use crate::{Damage, StoreError, Time};
+
+/// A position in a segment, as the index has it.
+pub(crate) type Start = [u8; 4];
+
+#[derive(Clone)]
+pub(crate) struct Shelf {
+    pub layout: ShelfLayout,
+    pub segments: Vec<Segment>,
+    pub ties: Ties,
+    index: Arc<Loaded>,
+    /// The first and the last time of each segment.
+    times: Vec<[Time; 2]>,
+}
+
+impl Shelf {
+    /// Reads a shelf's index and ties, which are among `files`. It takes over the segments of `old` that it still has.
+    pub fn open(
+        dir: &Path,
+        layout: ShelfLayout,
+        data_bytes: usize,
+        files: &HashMap<&str, &FileEntry>,
+        old: Option<&Self>,
+    ) -> Result<Self, StoreError> {
+        let find = |name: &str| files.get(name).copied();
+        let open = |segment: &SegmentLayout| {
+            let mut old = old.iter().flat_map(|it| it.layout.segments.iter().zip(&it.segments));
+            match old.find(|it| it.0 == segment) {
+                Some((_, open)) => Ok(open.clone()),
+                None => Segment::open(dir, segment, data_bytes, find),
+            }
+        };
+        let load = |kind| Loaded::read(dir, find(&layout.files.of(kind)));
+        let shelf = Self {
+            segments: layout.segments.iter().map(open).collect::<Result<_, _>>()?,
+            ties: Ties(Arc::new(load(Kind::Ties)?)),
+            index: Arc::new(load(Kind::Runs)?),
+            times: layout.segments.iter().map(|it| [it.first, it.last]).collect(),
+            layout,
+        };
+        let path = dir.join(shelf.layout.files.of(Kind::Runs));
+        match shelf.is_sound() {
+            true => Ok(shelf),
+            false => Err(Damage::new(&path, "it does not agree with its segments").into()),
+        }
+    }
+
+    /// Whether every run lies inside its segment, so that no read can fail.
+    fn is_sound(&self) -> bool {
+        let (starts, width) = (self.index.numbers(), self.segments.len());
+        let number = |start: &Start| u64::from(u32::from_le_bytes(*start));
+        let counts = self.layout.segments.iter().map(|it| it.count.entries);
+        starts.len() == (self.layout.nodes as usize + 1) * width
+            && starts[starts.len() - width..].iter().map(number).eq(counts)
+            && starts
+                .iter()
+                .zip(&starts[width..])
+                .fold(true, |all, it| all & (number(it.0) <= number(it.1)))
+    }
+
+    /// The segments that may have entries from `since` to `until`.
+    #[inline(always)]
+    pub fn between(&self, since: Time, until: Time) -> Range<usize> {
+        let end = self.times.partition_point(|&[first, _]| first <= until);
+        self.times.partition_point(|&[_, last]| last < since).min(end)..end
+    }
+
+    /// Where the runs of its `node`th list begin and end in some segments. This does not read them. Both are empty
+    /// for a list that is newer than the index.
+    #[inline(always)]
+    pub fn runs(&self, node: u32, Range { start, end }: Range<usize>) -> [&[Start]; 2] {
+        let (starts, width) = (self.index.numbers(), self.segments.len());
+        let row = node as usize * width;
+        match starts.get(row + width + start..row + width + end) {
+            Some(ends) => [&starts[row + start..row + end], ends],
+            None => [&[]; 2],
+        }
+    }
+
+    /// Gives the segments that it shares with another shelf the memory that they have there.
+    pub fn keep_memory_of(&mut self, other: &Self) {
+        for segment in &mut self.segments {
+            let same = other.segments.iter().find(|it| it.stored.id == segment.stored.id);
+            same.inspect(|it| segment.memory.clone_from(&it.memory));
+        }
+    }
+
+    /// Its index and its ties, which are always in memory.
+    fn resident(&self) -> [&Arc<Loaded>; 2] {
+        [&self.index, &self.ties.0]
+    }
+
+    /// All that it has in memory.
+    pub fn in_memory(&self) -> impl Iterator<Item = &Arc<Loaded>> {
+        self.segments.iter().flat_map(|it| &it.memory).chain(self.resident())
+    }
+}
+
+/// A clone is cheap.
+#[derive(Clone)]
+pub(crate) struct Shelves {
+    /// By number. One that has never been sealed is `None`, or beyond the end.
+    all: Arc<[Option<Arc<Shelf>>]>,
+    pub cache: Arc<PageCache>,
+    /// No sealed entry is earlier.
+    pub earliest: Time,
+    /// The memory that they cannot do without.
+    pub resident_bytes: u64,
+}
+
+impl Shelves {
+    pub fn new(shelves: impl IntoIterator<Item = Arc<Shelf>>, cache: Arc<PageCache>) -> Self {
+        let mut all = Vec::new();
+        for shelf in shelves {
+            let at = shelf.layout.number as usize;
+            all.resize(all.len().max(at + 1), None);
+            all[at] = Some(shelf);
+        }
+        let firsts = all.iter().flatten().filter_map(|it| Some(it.times.first()?[0]));
+        let resident = all.iter().flatten().flat_map(|it| it.resident());
+        Self {
+            earliest: firsts.min().unwrap_or(Time::MAX),
+            resident_bytes: resident.map(|it| it.bytes().len() as u64).sum(),
+            all: all.into(),
+            cache,
+        }
+    }
+
+    /// The same, with some shelves added or replaced.
+    pub fn with(&self, new: impl IntoIterator<Item = Shelf>) -> Self {
+        Self::new(self.iter().cloned().chain(new.into_iter().map(Arc::new)), self.cache.clone())
+    }
+
+    /// The same, for work that takes long and must not keep evicted segments from being freed.
+    pub fn without_memory(self) -> Self {
+        self.with(self.iter().map(|shelf| {
+            let mut shelf = Shelf::clone(shelf);
+            shelf.segments.iter_mut().for_each(|it| it.memory = None);
+            shelf
+        }))
+    }
+
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.all.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<Shelf>> {
+        self.all.iter().flatten()
+    }
+
+    #[inline(always)]
+    pub fn get(&self, number: u32) -> Option<&Arc<Shelf>> {
+        self.all.get(number as usize)?.as_ref()
+    }
+
+    /// The time before which a slot's entries are sealed.
+    #[inline(always)]
+    pub fn through(&self, slot: u32) -> Time {
+        self.get(shelf_of(slot)).map_or(Time::MIN, |it| it.layout.through)
+    }
+
+    /// If the stripe with these files and `slots` may have copies of sealed entries, a bound on how many.
+    pub fn copies_in(&self, stripe: FileSetName, slots: Range<u32>) -> Option<u64> {
+        let numbers = shelf_of(slots.start)..=shelf_of(slots.last()?);
+        let layouts = numbers.filter_map(|it| self.get(it)).map(|it| &it.layout);
+        let copies = layouts.filter(|it| it.has_copies_in(stripe)).map(|shelf| {
+            let later = shelf.segments.iter().filter(|it| stripe.is_before(it.files));
+            later.map(|it| it.count.entries).sum()
+        });
+        copies.reduce(u64::saturating_add)
+    }
+
+    /// Counts the entries from a time on, without reading the disk. Unless the segments have been
+    /// [prepared](Segment::prepare_count) for that time, some of the count may be for the time of their last preparation.
+    pub fn count_since(&self, time: Time) -> EntryCount {
+        let mut count = EntryCount::default();
+        self.iter().flat_map(|it| &it.segments).for_each(|it| count += it.count_since(time));
+        count
+    }
+}

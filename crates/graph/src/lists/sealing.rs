@@ -1,0 +1,258 @@
+//! Seals a live shelf: copies its oldest unsealed entries into a segment, and leaves out what no epoch needs any more.
+//!
+//! Like a merge, it reads the lists at one epoch while later ones are being applied. One step writes one segment at
+//! most, which may take in the small ones just before it.
+
+use std::ops::Range;
+
+use zerocopy::IntoBytes;
+
+use super::Lists;
+use super::count::EntryCount;
+use super::list::List;
+use super::merge::Merger;
+use super::sealed::format::Edge;
+use super::sealed::layout::{SegmentLayout, ShelfLayout, shelf_of};
+use super::sealed::rule::{Rule, Survey};
+use super::sealed::segment::Scan;
+use super::sealed::shelf::Shelf;
+use super::sealed::ties::Tie;
+use super::sealed::writer::{ShelfWriter, Times};
+use super::stripe::data_bytes;
+use crate::disk::folder::{FileEntry, Kind};
+use crate::nodes::life::Readable;
+use crate::nodes::timeline::Timeline;
+use crate::{EdgeData, Epoch, Schema, StoreError, Time};
+
+/// The rule for a relation, unless it has no times.
+pub(crate) fn rule(schema: &Schema, stripe_bytes: u64) -> Option<Rule> {
+    Some(Rule { stripe_bytes, data_bytes: data_bytes(schema), window: schema.timed?.window })
+}
+
+/// What the readable epochs need of the shelves.
+pub(crate) struct Needs<'a> {
+    pub readable: Readable,
+    pub timeline: &'a Timeline,
+}
+
+impl Needs<'_> {
+    /// The pins that need a segment which has left the window.
+    pub fn pins_of(&self, segment: &SegmentLayout) -> impl Iterator<Item = Epoch> {
+        let pins = self.readable.epochs.pins().iter().zip(&self.readable.at_pins);
+        let needs = |&(&pin, &horizon): &(&Epoch, &Time)| {
+            (horizon..self.readable.at_oldest).contains(&segment.last)
+                && segment.first <= self.clock(pin)
+        };
+        pins.filter(needs).map(|it| *it.0)
+    }
+
+    /// Whether a shelf has a segment or ties that can go.
+    pub fn has_needless(&self, Shelf { layout, ties, .. }: &Shelf) -> bool {
+        let (then, now, sealed) = (&layout.kept, &self.readable.epochs, layout.sealed_by.epoch);
+        let has_expired = (then.horizon() < sealed && sealed <= now.horizon())
+            || then.pins().iter().any(|&pin| !now.holds(pin));
+        (ties.iter().len() > 0 && has_expired) || !layout.segments.iter().all(|it| self.segment(it))
+    }
+
+    fn segment(&self, segment: &SegmentLayout) -> bool {
+        segment.last >= self.readable.at_oldest || self.pins_of(segment).next().is_some()
+    }
+
+    fn tie(&self, tie: &Tie) -> bool {
+        let epochs = &self.readable.epochs;
+        let pin = || epochs.pins().iter().rfind(|&&pin| pin <= tie.epoch);
+        tie.epoch >= epochs.horizon() || pin().is_some_and(|&pin| self.clock(pin) == tie.time)
+    }
+
+    fn clock(&self, epoch: Epoch) -> Time {
+        self.timeline.at(epoch).clock
+    }
+}
+
+/// One step of sealing.
+pub(crate) struct Sealing<'a> {
+    pub schema: &'a Schema,
+    pub rule: Rule,
+    pub lists: &'a Lists,
+    pub epoch: Epoch,
+    pub needs: Needs<'a>,
+    /// The shelf's slots, and the shelf as it is.
+    pub slots: Range<u32>,
+    pub old: Option<&'a Shelf>,
+}
+
+/// What a step is to write.
+pub(crate) struct Step<'a> {
+    /// The old segments that stay, and those that go into the new one.
+    kept: Vec<(&'a Shelf, usize)>,
+    absorbed: Vec<(&'a Shelf, usize)>,
+    new: Option<SegmentLayout>,
+    /// About how many entries it leaves for further steps.
+    pub left: u64,
+}
+
+/// What a step has written.
+pub(crate) struct Sealed {
+    pub layout: ShelfLayout,
+    /// The times in the new segment.
+    pub times: Times,
+    /// The entries that it has taken over from the stripes, without those that a merge has counted as expired.
+    pub moved: EntryCount,
+}
+
+impl Step<'_> {
+    /// The memory that it takes, for a shelf with this many lists.
+    pub fn bytes(&self, lists: u32) -> u64 {
+        let index = (u64::from(lists) + 1) * (self.kept.len() as u64 + 1) * 4;
+        index + self.new.map_or(0, |it| it.count.entries) * size_of::<Time>() as u64
+    }
+}
+
+impl<'a> Sealing<'a> {
+    /// The time before which the shelf is sealed already.
+    pub fn through(&self) -> Time {
+        self.old.map_or(Time::MIN, |it| it.layout.through)
+    }
+
+    /// Decides what to write, if anything.
+    pub fn plan(&self, merger: &mut impl Merger) -> Result<Option<Step<'a>>, StoreError> {
+        let (clock, lists) = (self.needs.clock(self.epoch), self.slots.len() as u32);
+        let (mut survey, mut scratch) = (Survey::default(), Default::default());
+        for slot in self.slots.clone() {
+            let (list, positions) = self.unsealed(slot, clock);
+            merger.pace(16);
+            self.for_each(&list, positions, &mut scratch, |edge| {
+                survey.add(edge);
+                Ok(())
+            })?;
+        }
+        let old =
+            self.old.iter().flat_map(|&shelf| (0..shelf.segments.len()).map(move |at| (shelf, at)));
+        let layout_of = |&(shelf, at): &(&Shelf, usize)| shelf.layout.segments[at];
+        let mut kept = Vec::from_iter(old.filter(|it| self.needs.segment(&layout_of(it))));
+        let layouts = Vec::from_iter(kept.iter().map(layout_of));
+        let earliest = layouts.first().map_or(survey.earliest, |it| it.first);
+        let history = self.rule.window.map_or(clock.abs_diff(earliest), |window| window as u64);
+        let new = self.rule.divide(lists, &survey, history).into_iter().next();
+        let mut new = new.filter(|_| 2 * survey.entries >= self.rule.least(lists));
+        let left = new.map_or(0, |it| survey.entries - it.count.entries);
+        let absorbed =
+            new.as_mut().map_or(0, |new| self.rule.absorb(lists, &layouts, new, history));
+        let absorbed = kept.split_off(kept.len() - absorbed);
+        let is_due = new.is_some() || self.old.is_some_and(|it| self.needs.has_needless(it));
+        Ok(is_due.then_some(Step { kept, absorbed, new, left }))
+    }
+
+    /// Writes the shelf's new files, and adds them to `files`.
+    pub fn write(
+        &self,
+        Step { kept, absorbed, new, .. }: Step,
+        merger: &mut impl Merger,
+        files: &mut Vec<FileEntry>,
+    ) -> Result<Sealed, StoreError> {
+        let (set, through) = (merger.next_files(), new.map_or(self.through(), |it| it.last + 1));
+        let mut writer =
+            ShelfWriter::new(&set, kept, new.map(|it| (it, set.clone())), self.rule.data_bytes)?;
+        let mut scans =
+            Vec::from_iter(absorbed.iter().map(|&(shelf, at)| Scan::new(&shelf.segments[at])));
+        let old_ties = self.old.iter().flat_map(|it| it.ties.iter());
+        let mut ties = Vec::from_iter(old_ties.filter(|it| self.needs.tie(it)));
+        let (mut moved, mut scratch) = (EntryCount::default(), Default::default());
+        for (node, slot) in (0..).zip(self.slots.clone()) {
+            let own = merger.handle(slot);
+            let mut push = |edge: Edge| {
+                merger.pace(8 + edge.data.len());
+                writer.push(edge, own)
+            };
+            for (&(shelf, at), scan) in absorbed.iter().zip(&mut scans) {
+                let [start, end] = shelf
+                    .runs(node, at..at + 1)
+                    .map(|it| it.first().copied().map_or(0, u32::from_le_bytes));
+                (start..end).try_for_each(|_| push(scan.next()?))?;
+            }
+            let (list, positions) = self.unsealed(slot, through);
+            if !positions.is_empty() {
+                self.for_each(&list, positions.clone(), &mut scratch, push)?;
+                let counted = list.count_before(list.stripe.layout.horizon);
+                moved += list.count(counted.max(positions.start)..positions.end, own);
+                self.find_ties(slot, &list, positions, &mut ties);
+            }
+            writer.end_list()?;
+        }
+        let (segments, times) = writer.finish(files)?;
+        ties.sort_unstable_by_key(|it| (it.slot, it.epoch));
+        let mut file = set.create(Kind::Ties);
+        file.write(ties.as_bytes())?;
+        file.finish(files)?;
+        let layout = ShelfLayout {
+            number: shelf_of(self.slots.start),
+            files: set.name(),
+            nodes: self.slots.len() as u32,
+            through,
+            sealed_by: self
+                .old
+                .filter(|_| new.is_none())
+                .map_or(set.name(), |it| it.layout.sealed_by),
+            kept: self.needs.readable.epochs.clone(),
+            segments,
+        };
+        Ok(Sealed { layout, times, moved })
+    }
+
+    /// A slot's list, and the positions of its unsealed entries before a time.
+    fn unsealed(&self, slot: u32, before: Time) -> (List<'a>, Range<u64>) {
+        let list = self.lists.place(slot).at(self.epoch);
+        (list, list.count_before(self.through())..list.count_before(before))
+    }
+
+    fn for_each(
+        &self,
+        list: &List,
+        Range { start, end }: Range<u64>,
+        (edges, data): &mut (EdgeData, Vec<u8>),
+        mut each: impl FnMut(Edge) -> Result<(), StoreError>,
+    ) -> Result<(), StoreError> {
+        let (stripe, tails) = (list.stripe, list.tail.tails);
+        for at in list.start + start..list.start + end.min(list.in_stripe) {
+            let (entry, own) =
+                (stripe.entries.at(at), stripe.late.mark(at).and_then(|it| it.time()));
+            let (known_at, data) = (entry.time(), stripe.data(at..at + 1));
+            let delay = own.map_or(0, |&own| known_at.abs_diff(Time::from_le_bytes(own)));
+            each(Edge { neighbor: entry.neighbor(), known_at, delay, data })?;
+        }
+        for position in start.max(list.in_stripe)..end {
+            let address = list.tail.address(position - list.in_stripe);
+            edges.clear();
+            edges.push_time(tails.own_time(address), tails.time(address));
+            tails.values(address, self.schema, edges);
+            each(Edge::of(tails.neighbor(address), (edges, 0), self.schema, data))?;
+        }
+        Ok(())
+    }
+
+    /// Adds a tie for each readable epoch whose first missing entry is at one of these positions, and has its clock's time.
+    fn find_ties(&self, slot: u32, list: &List, positions: Range<u64>, ties: &mut Vec<Tie>) {
+        let ((live, node), kept) = (self.lists.find(slot), &self.needs.readable.epochs);
+        let mut note = |epoch: Epoch, position: u64| {
+            if let Some(time) = positions.contains(&position).then(|| list.time(position))
+                && time == self.needs.clock(epoch)
+            {
+                ties.push(Tie {
+                    slot,
+                    count: (position - list.count_before(time)) as u32,
+                    epoch,
+                    time,
+                });
+            }
+        };
+        kept.pins().iter().for_each(|&pin| note(pin, live.list(node, pin).len));
+        let mut last = kept.horizon();
+        for (position, epoch) in
+            (live.list(node, last).len..positions.end).zip(live.epochs_after(node, list, last))
+        {
+            if std::mem::replace(&mut last, epoch) != epoch {
+                note(Epoch(epoch.0 - 1), position);
+            }
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Keeps a replica's sealed neighbor lists within the memory that they are given, and loads those that
+//! [deserve it](crate::lists::sealed::residency).
+//!
+//! Which segments are in memory is part of the replica's state, so readers pay nothing for that changing.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use parking_lot::Mutex;
+
+use super::Replica;
+use crate::disk::loaded::Loaded;
+use crate::lists::sealed::cache::PageCache;
+use crate::lists::sealed::residency::{self, Claim};
+use crate::lists::sealed::segment::{Reader, Segment, Stored};
+use crate::lists::sealed::shelf::Shelf;
+use crate::state::{ListsState, State};
+use crate::{Damage, StoreError};
+
+/// While segments are being read from the disk, their pages may take this much beyond the limit. A pick can then
+/// use the page that its search has read.
+const LEAST_CACHE_BYTES: u64 = 6 << 20;
+/// The demand fades to this share each half second.
+const FADING: f64 = 31.0 / 32.0;
+
+/// The memory of a replica's sealed neighbor lists.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct ListMemory {
+    /// What they take.
+    pub used_bytes: u64,
+    /// What they would take if all were in memory.
+    pub all_bytes: u64,
+    /// With this much, those that readers of the newest graph keep busy are in memory.
+    pub newest_bytes: u64,
+    /// With this much more, so are those of the times that are being read, and the next. It is zero if those
+    /// times are scattered.
+    pub focus_bytes: u64,
+    /// About how many sealed entries have been read lately, unless all fit.
+    pub demand: f64,
+}
+
+#[derive(Default)]
+pub(super) struct SealedMemory {
+    pub cache: Arc<PageCache>,
+    plan: Mutex<Plan>,
+}
+
+#[derive(Default)]
+struct Plan {
+    limit: Option<u64>,
+    /// Its `used_bytes` are only those of the whole segments.
+    memory: ListMemory,
+    /// The segments that are to be loaded, from the last on.
+    cold: Vec<Arc<Stored>>,
+    /// Those that are being loaded.
+    loading: Vec<Arc<Stored>>,
+}
+
+impl Plan {
+    fn has_room_for(&self, segment: &Stored, cached: u64) -> bool {
+        let loading: u64 = self.loading.iter().map(|it| it.entry.bytes).sum();
+        let taken = self.memory.used_bytes + loading + cached.saturating_sub(LEAST_CACHE_BYTES);
+        self.limit.is_none_or(|limit| taken + segment.entry.bytes <= limit)
+    }
+}
+
+/// Holds the room for a segment that is not in the replica's state yet.
+pub(super) struct Loading<'a>(&'a Mutex<Plan>, Arc<Stored>);
+
+impl Drop for Loading<'_> {
+    fn drop(&mut self) {
+        self.0.lock().loading.retain(|it| it.id != self.1.id);
+    }
+}
+
+fn shelves(state: &State) -> impl Iterator<Item = &Shelf> {
+    state.lists.iter().flat_map(|it| it.shelves.iter()).map(|it| &**it)
+}
+
+impl Replica {
+    /// The memory that the sealed lists use, and what they would like to.
+    pub fn list_memory(&self) -> ListMemory {
+        let memory = self.sealed.plan.lock().memory;
+        ListMemory { used_bytes: memory.used_bytes + self.sealed.cache.bytes(), ..memory }
+    }
+
+    /// Sets how much memory the sealed lists may take. Until this is called there is no limit. A lower limit takes
+    /// effect through [`Replica::evict`].
+    pub fn limit_list_memory(&self, bytes: u64) {
+        let mut plan = self.sealed.plan.lock();
+        plan.limit = Some(bytes);
+        if (bytes < plan.memory.all_bytes) != self.has_lists_on_disk() {
+            drop(plan);
+            self.plan_segments();
+        }
+    }
+
+    /// Whether its sealed lists do not all fit in the memory that they may take.
+    pub fn has_lists_on_disk(&self) -> bool {
+        self.sealed.cache.is_short.load(Relaxed)
+    }
+
+    /// Works out which segments should be in memory. Returns the ids of those, and their size.
+    pub(super) fn plan_segments(&self) -> (HashSet<u64>, u64) {
+        let mut plan = self.sealed.plan.lock();
+        let (state, limit) = (self.state.load(), plan.limit.unwrap_or(u64::MAX));
+        let mut claims = Vec::from_iter(shelves(&state).flat_map(residency::claims));
+        let bytes = |claims: &[Claim], is_counted: fn(&Claim) -> bool| -> u64 {
+            claims.iter().filter(|it| is_counted(it)).map(Claim::bytes).sum()
+        };
+        let all_bytes = bytes(&claims, |_| true);
+        let newest = bytes(&claims, |it| it.busy_for == Some(Reader::Newest));
+        let focus = bytes(&claims, |it| it.busy_for == Some(Reader::Past));
+        let newest_bytes = residency::room_for(newest).min(all_bytes);
+        let focus_bytes = if 2 * focus <= all_bytes { residency::room_for(focus) } else { 0 };
+        plan.memory = ListMemory {
+            used_bytes: bytes(&claims, |it| it.segment.memory.is_some()),
+            all_bytes,
+            newest_bytes,
+            focus_bytes: focus_bytes.min(all_bytes - newest_bytes),
+            demand: plan.memory.demand,
+        };
+        self.sealed.cache.is_short.store(limit < all_bytes, Relaxed);
+        residency::choose(&mut claims, limit);
+        let cold = claims
+            .iter()
+            .rev()
+            .filter(|it| it.segment.memory.is_none())
+            .map(|it| &it.segment.stored);
+        plan.cold =
+            cold.filter(|it| plan.loading.iter().all(|other| other.id != it.id)).cloned().collect();
+        (claims.iter().map(|it| it.segment.stored.id).collect(), bytes(&claims, |_| true))
+    }
+
+    /// Frees what is over the limit, or less read than something that it keeps out.
+    pub(super) fn evict_lists(&self) {
+        let reads: u64 = shelves(&self.state.load()).map(residency::fade).sum();
+        let (chosen, bytes) = self.plan_segments();
+        self.set_memory(|it| {
+            (it.memory.is_some() && !chosen.contains(&it.stored.id)).then_some(None)
+        });
+        let mut plan = self.sealed.plan.lock();
+        plan.memory.demand = FADING * plan.memory.demand + reads as f64;
+        let least = if plan.memory.demand >= 1.0 { LEAST_CACHE_BYTES } else { 0 };
+        let room = plan.limit.unwrap_or(u64::MAX).saturating_sub(bytes).max(least);
+        let on_disk = plan.memory.all_bytes - plan.memory.used_bytes;
+        drop(plan);
+        self.sealed.cache.trim(room.min(2 * on_disk));
+        self.free_unused_memory();
+    }
+
+    pub(super) fn are_lists_cold(&self) -> bool {
+        let plan = self.sealed.plan.lock();
+        plan.cold.last().is_some_and(|it| plan.has_room_for(it, self.sealed.cache.bytes()))
+    }
+
+    /// Loads segments until none is cold, or it has read about `bytes`.
+    pub(super) fn warm_lists(&self, mut bytes: u64) -> Result<(), Damage> {
+        while bytes > 0
+            && let Some(loading) = self.begin_loading(|plan| plan.cold.last().cloned())
+        {
+            let Some(memory) = self.unless_damaged(loading.1.load())? else { break };
+            self.set_memory(|it| (it.stored.id == loading.1.id).then(|| Some(memory.clone())));
+            bytes = bytes.saturating_sub(loading.1.entry.bytes);
+        }
+        Ok(())
+    }
+
+    /// Loads the segment that a step has just given a shelf, if its entries' readers would otherwise be new to the disk.
+    pub(super) fn load_if_wanted(
+        &self,
+        relation: usize,
+        new: &mut Shelf,
+    ) -> Result<Option<Loading<'_>>, StoreError> {
+        let is_new = new.layout.segments.last().is_some_and(|it| it.files == new.layout.files);
+        let Some(segment) = new.segments.last_mut().filter(|_| is_new) else { return Ok(None) };
+        let old = self.state.load().lists[relation].shelves.get(new.layout.number).cloned();
+        let before = old.as_ref().and_then(|it| it.segments.last());
+        before.inspect(|it| residency::inherit(it, segment));
+        let is_wanted = !self.has_lists_on_disk() || before.is_some_and(|it| it.memory.is_some());
+        let loading = self.begin_loading(|_| is_wanted.then(|| segment.stored.clone()));
+        segment.memory = loading.as_ref().map(|it| it.1.load()).transpose()?;
+        Ok(loading)
+    }
+
+    /// Gives a relation new shelves. The memory of the old ones is not left for a reader to free.
+    pub(super) fn replace_shelves(
+        &self,
+        lists: &mut ListsState,
+        new: impl IntoIterator<Item = Shelf>,
+    ) {
+        let leave = |new: &Shelf| {
+            lists.shelves.get(new.layout.number).into_iter().for_each(|old| self.leave(old.clone()))
+        };
+        lists.shelves = lists.shelves.with(new.into_iter().inspect(leave));
+    }
+
+    /// Ignores an error that a later attempt may not meet, and damage to a file that has been replaced meanwhile.
+    pub(super) fn unless_damaged<T>(
+        &self,
+        read: Result<T, StoreError>,
+    ) -> Result<Option<T>, Damage> {
+        let is_current = |it: &Damage| {
+            self.manifest.load().files.iter().any(|file| it.path.ends_with(&file.name))
+        };
+        match read {
+            Err(StoreError::Damaged(damage)) if is_current(&damage) => Err(damage),
+            read => Ok(read.ok()),
+        }
+    }
+
+    fn begin_loading(
+        &self,
+        choose: impl FnOnce(&Plan) -> Option<Arc<Stored>>,
+    ) -> Option<Loading<'_>> {
+        let mut plan = self.sealed.plan.lock();
+        let chosen = choose(&plan).filter(|it| plan.has_room_for(it, self.sealed.cache.bytes()))?;
+        plan.cold.retain(|it| it.id != chosen.id);
+        plan.loading.push(chosen.clone());
+        Some(Loading(&self.sealed.plan, chosen))
+    }
+
+    /// Publishes a state in which the segments have the memory that `change` gives them, if it gives any.
+    fn set_memory(&self, change: impl Fn(&Segment) -> Option<Option<Arc<Loaded>>>) {
+        let is_changed = |shelf: &Shelf| shelf.segments.iter().any(|it| change(it).is_some());
+        let changed = |shelf: &Arc<Shelf>| {
+            let mut shelf = Shelf::clone(shelf);
+            shelf
+                .segments
+                .iter_mut()
+                .for_each(|it| it.memory = change(it).unwrap_or(it.memory.clone()));
+            shelf
+        };
+        if shelves(&self.state.load()).any(is_changed) {
+            self.publish(&mut self.applier.lock(), |state| {
+                for lists in &mut state.lists {
+                    let new = Vec::from_iter(
+                        lists.shelves.iter().filter(|it| is_changed(it)).map(changed),
+                    );
+                    self.replace_shelves(lists, new);
+                }
+            });
+            self.plan_segments();
+        }
+    }
+}

@@ -1,0 +1,167 @@
+//! Neighbor lists whose history is on disk: what they take, what they read, and damage to them. `random_histories`
+//! compares their answers with the model's.
+
+use shoal_graph::*;
+
+use crate::damage::flip;
+use crate::model::{Pair, check_all, timed_schema};
+
+const SEALED_IMPORT: u64 = 1;
+const OLD_IMPORT: u64 = 3;
+
+fn files(replica: &Replica, kind: &str) -> Vec<FileEntry> {
+    let mut files = replica.checkpoint().manifest().files.clone();
+    files.retain(|file| file.name.split('.').next() == Some(kind));
+    files
+}
+
+fn limit(replica: &Replica, bytes: u64) {
+    replica.limit_list_memory(bytes);
+    replica.evict(Epoch::IMPORT);
+    replica.warm(u64::MAX).unwrap();
+}
+
+/// Draws from every list within a range of times, and returns how many reads of the disk that took.
+fn reads(pair: &Pair, since: Time, until: Time) -> u64 {
+    let (view, nodes) = (pair.replica.view(pair.replica.applied()).unwrap(), &pair.model.handles);
+    let (seeds, window) = (&vec![7; nodes.len()], Some(until - since));
+    let subgraphs =
+        Some(Subgraphs { seeds, until: &vec![until; nodes.len()], window, last: false });
+    take_disk_reads();
+    let draw = Draw { seed: 0, fanout: Fanout::ALL, limit: usize::MAX, subgraphs };
+    view.draw_with(nodes, draw, &mut vec![], &mut vec![], None).unwrap();
+    take_disk_reads()
+}
+
+/// About 12 MB of entries, with times from 0 to 100.
+fn long_history() -> Pair {
+    Pair::sealing(1 << 19, timed_schema(None, false), &[60_000; 8], SEALED_IMPORT)
+}
+
+#[test]
+fn an_import_opens_without_its_history_and_an_older_one_is_sealed_once_that_is_allowed() {
+    let pairs = [SEALED_IMPORT, OLD_IMPORT]
+        .map(|seed| Pair::sealing(1 << 17, timed_schema(None, false), &[300; 100], seed));
+    let unsealed = pairs[1].replica.fixed_bytes();
+    assert!(Replica::open(pairs[1].dir.path()).unwrap().due_merge(false).is_none());
+    pairs[1].keep_up();
+    for pair in pairs {
+        limit(&pair.replica, 0);
+        assert!(pair.replica.fixed_bytes() + pair.replica.list_memory().used_bytes < unsealed / 10);
+        pair.check_all();
+    }
+}
+
+#[test]
+fn a_reader_that_goes_slice_by_slice_finds_the_next_one_loaded() {
+    let pair = long_history();
+    let room = pair.replica.list_memory().all_bytes / 3;
+    for until in 10..90 {
+        limit(&pair.replica, room);
+        assert_eq!(reads(&pair, until - 5, until) > 0, until == 10, "as of {until}");
+        assert!(pair.replica.list_memory().focus_bytes < 2 * room);
+    }
+}
+
+#[test]
+fn a_reader_of_the_past_evicts_nothing_that_the_newest_graph_needs() {
+    // With no room for whole segments, the newest graph has single pages.
+    for room in [0, 3 << 20] {
+        let pair = long_history();
+        for round in 0..6 {
+            limit(&pair.replica, room);
+            assert!(reads(&pair, 92, 100) == 0 || round < 2, "{room} bytes");
+            assert!((0..3).map(|_| reads(&pair, 0, 85)).min() > Some(0));
+        }
+    }
+}
+
+#[test]
+fn applying_reads_no_segment_and_the_window_deletes_them_but_for_pins() {
+    let mut pair = Pair::sealing(8000, timed_schema(Some(100), false), &[100; 20], SEALED_IMPORT);
+    let imported = files(&pair.replica, "segment");
+    limit(&pair.replica, 0);
+    let all = [imported.clone(), files(&pair.replica, "tally")].concat();
+    let paths = Vec::from_iter(all.iter().map(|it| pair.dir.path().join(&it.name)));
+    paths.iter().for_each(|path| flip(path, 0));
+    take_disk_reads();
+    (0..5).for_each(|_| drop(pair.write(1, 1, 50)));
+    assert_eq!(take_disk_reads(), 0);
+    paths.iter().for_each(|path| flip(path, 0));
+
+    let pin = pair.replica.applied();
+    while pair.model.clock(pair.replica.applied()) < 600 {
+        pair.write(0, 0, 100);
+        pair.replica.retain(pair.replica.applied(), &[pin]);
+        pair.keep_up();
+    }
+    pair.check_all();
+    let (with_pin, held) = (pair.replica.list_memory().all_bytes, pair.replica.held_by_pins()[0].1);
+    pair.replica.retain(pair.replica.applied(), &[]);
+    pair.keep_up();
+    let left = pair.replica.list_memory().all_bytes;
+    assert!(with_pin - left <= held && held < 3 * left, "{with_pin}, {held}, {left}");
+    assert!(files(&pair.replica, "segment").iter().all(|it| !imported.contains(it)));
+    assert_eq!((pair.replica.held_by_pins(), files(&pair.replica, "ties")), (vec![], vec![]));
+}
+
+#[test]
+fn the_count_of_edges_is_exact_wherever_the_window_begins_in_a_long_segment() {
+    let mut pair =
+        Pair::sealing(1 << 21, timed_schema(Some(200_000), false), &[0; 4], SEALED_IMPORT);
+    let mut part = pair.model.part(&mut pair.random, 0, 0, 20_000);
+    let edges = &mut part.lists[TableId::LISTS].edges;
+    (edges.times, edges.known_at) =
+        ((0..20_000).map(|at| 100 + at * at / 15_000).collect(), vec![]);
+    pair.apply(&part);
+    pair.keep_up();
+    assert!(files(&pair.replica, "tally")[0].bytes > 4 * PAGE_BYTES as u64);
+    pair.wait(173_000);
+    for step in 0..240 {
+        pair.wait(step);
+        pair.model.check_count(&pair.replica);
+    }
+}
+
+#[test]
+fn a_flipped_bit_is_never_served_loaded_or_sealed_again() {
+    let mut pair = Pair::sealing(40_000, timed_schema(Some(90), false), &[60; 7], SEALED_IMPORT);
+    (0..3).for_each(|_| drop(pair.write(0, 0, 40)));
+    pair.keep_up();
+    let open = |pair: &Pair| Replica::open(pair.dir.path()).inspect(|it| it.limit_list_memory(0));
+    for kind in ["segment", "tally", "runs", "ties"] {
+        let mut met = 0;
+        for file in files(&pair.replica, kind) {
+            let (path, bit) =
+                (pair.dir.path().join(&file.name), pair.random.next() % (8 * file.bytes));
+            flip(&path, bit);
+            assert!(matches!(pair.replica.scrub(&mut |_| ()), Err(StoreError::Damaged(_))));
+            match open(&pair).map(|it| (check_all(&pair.model, &it), it)) {
+                Err(StoreError::Damaged(_)) => met += 1,
+                Ok((Err(ReadError::Damaged(_)), replica)) => {
+                    met += 1;
+                    replica.limit_list_memory(u64::MAX);
+                    assert!(replica.warm(u64::MAX).is_err());
+                }
+                other => other.unwrap().0.unwrap(),
+            }
+            flip(&path, bit);
+        }
+        assert!(met > 0, "{kind}");
+    }
+    let last = pair.dir.path().join(&files(&pair.replica, "segment").last().unwrap().name);
+    (0..2).for_each(|_| drop(pair.write(0, 0, 1)));
+    let mut part = pair.model.part(&mut pair.random, 0, 0, 200);
+    let edges = &mut part.lists[TableId::LISTS].edges;
+    (edges.times, edges.known_at) = (vec![pair.model.clock(pair.replica.applied()); 200], vec![]);
+    pair.apply(&part);
+    pair.wait(1);
+    let seal = || {
+        pair.replica.save_alone(Some(Work::Shelf { table: TableId::LISTS, shelf: 0 }), &mut |_| ())
+    };
+    flip(&last, 0);
+    assert!(matches!(seal(), Err(StoreError::Damaged(_))));
+    flip(&last, 0);
+    seal().unwrap();
+    pair.check_all();
+}
