@@ -44,6 +44,8 @@ pub struct Options {
     pub may_be_empty: bool,
     /// The files may have nothing that needs a later format version than this.
     pub format: u32,
+    /// The size of the stripes of neighbor lists, which that of sealed segments follows. Tests make it small.
+    pub stripe_bytes: u64,
     /// How nodes are given their partitions.
     pub partitioner: Partitioner,
     /// What the partitioner keeps even.
@@ -74,6 +76,7 @@ impl Default for Options {
             time: TimeOptions::default(),
             may_be_empty: false,
             format: u32::MAX,
+            stripe_bytes: shoal_graph::SegmentWriter::STRIPE_BYTES,
             partitioner: Partitioner::default(),
             balanced: Balanced::All,
             batch_edges: Self::USUAL_BATCH_EDGES,

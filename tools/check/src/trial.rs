@@ -235,6 +235,8 @@ fn import(
     };
     if let Some(TimeRules { row_step, .. }) = import.time {
         options.build.time.row_step = Some(Span::Ticks(row_step));
+        // So small a graph would otherwise have no sealed lists.
+        options.build.stripe_bytes = 4 * edges;
         // The load's time goes on while its writes fail.
         options.build.time.max_jump = Some(Span::Ticks(i64::MAX));
     }

@@ -82,7 +82,10 @@ impl Machine {
 
     /// The variables that put a process on this machine.
     pub fn environment(&self) -> Vec<(OsString, OsString)> {
+        // Two servers in three have no memory for sealed lists, or little, so that they read them from disk.
+        let list_bytes = [0, 64 << 10, u64::MAX][self.id % 3];
         vec![
+            ("SHOAL_MOST_LIST_BYTES".into(), list_bytes.to_string().into()),
             ("LD_PRELOAD".into(), self.dir.join("shim.so").into()),
             ("SHOAL_SHIM_SWITCHES".into(), self.dir.join("switches").into()),
             ("SHOAL_SHIM_DATA".into(), self.synced_copy.data.clone().into()),

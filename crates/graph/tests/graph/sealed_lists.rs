@@ -100,7 +100,11 @@ fn applying_reads_no_segment_and_the_window_deletes_them_but_for_pins() {
     pair.replica.retain(pair.replica.applied(), &[]);
     pair.keep_up();
     let left = pair.replica.list_memory().all_bytes;
-    assert!(with_pin - left <= held && held < 3 * left, "{with_pin}, {held}, {left}");
+    // The steps that delete them may also join small segments, which changes their padding.
+    assert!(
+        (with_pin - left).abs_diff(held) <= 2 * PAGE_BYTES as u64 && held < 3 * left,
+        "{with_pin}, {held}, {left}"
+    );
     assert!(files(&pair.replica, "segment").iter().all(|it| !imported.contains(it)));
     assert_eq!((pair.replica.held_by_pins(), files(&pair.replica, "ties")), (vec![], vec![]));
 }

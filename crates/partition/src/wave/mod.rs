@@ -60,7 +60,13 @@ impl<'a> Wave<'a> {
     ) -> Result<Manifest> {
         let failed = Error::scratch(dir);
         fs::create_dir_all(dir).map_err(&failed)?;
-        let mut segment = SegmentWriter::create(dir, &self.schema, partition).map_err(&failed)?;
+        let crate::Options { stripe_bytes, format, .. } = *self.plan.options;
+        let mut segment =
+            SegmentWriter::with_stripes_of(stripe_bytes, dir, &self.schema, partition)
+                .map_err(&failed)?;
+        if format >= 12 {
+            segment.seal_lists();
+        }
         for (at, of_type) in self.schema.node_types.iter().enumerate() {
             let activity = Arc::clone(&self.activity[at]);
             segment.set_activity_of(of_type.table, activity).map_err(&failed)?;

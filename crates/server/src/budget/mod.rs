@@ -84,6 +84,13 @@ fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
     wanted.iter().map(share).collect()
 }
 
+// This lets a test reach sealed lists on disk with a graph that fits in memory, and gains nothing else. It is off
+// because it only makes reads slower. Set it only in tests. See journal/sealed-lists.md.
+/// The most memory for each replica's sealed lists, from an environment variable.
+static MOST_LIST_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
+    std::env::var("SHOAL_MOST_LIST_BYTES").ok().and_then(|it| it.parse().ok()).unwrap_or(u64::MAX)
+});
+
 /// Divides a budget among replicas whose sealed versions want more, and are in some demand. Those get only what
 /// the other rows of all replicas leave. The replicas that are in demand come first, since clients ask only one
 /// replica of a partition for sealed versions that do not fit.
@@ -343,7 +350,7 @@ impl Budget {
         let shares = shares_with_past(budget, &wanted, &past);
         for (at, (replica, rows)) in replicas.iter().zip(&rows).enumerate() {
             replica.limit_row_memory(rows.fitting(shares[at]));
-            replica.limit_list_memory(shares[replicas.len() + at]);
+            replica.limit_list_memory(shares[replicas.len() + at].min(*MOST_LIST_BYTES));
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
