@@ -63,7 +63,9 @@ pub use machine::Memory;
 pub use part::{ListsPart, NodesPart, Part, RowsPart};
 pub use price::{Cost, Counts, Owed};
 pub use record::{ListChanges, NodeChanges, Record};
-pub use replica::{Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, Stats, Work};
+pub use replica::{
+    Checkpoint, ListMemory, MergeRoom, NextStep, Order, Replica, Round, Stats, Work,
+};
 pub use rows::RowMemory;
 pub use rows::price::History;
 pub use sections::Sections;

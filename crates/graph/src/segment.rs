@@ -189,7 +189,7 @@ impl SegmentWriter {
                 set,
                 writer,
                 entries,
- ahead,
+                ahead,
                 partition,
                 rule,
                 spool,

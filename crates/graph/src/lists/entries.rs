@@ -6,6 +6,7 @@
 //! a time takes at least eight bytes, so that its neighbor can be read from its first eight and its
 //! time from its last eight.
 
+use std::hint::select_unpredictable;
 use std::io;
 use std::ops::Range;
 
@@ -76,6 +77,42 @@ impl<'a> Entry<'a> {
     }
 }
 
+/// The ascending times of some entries. Each is its distance from `earliest`, in the high bits of a word.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct PackedTimes<'a> {
+    /// They begin with the first time's word, and the others follow after each `stride`.
+    pub bytes: &'a [u8],
+    pub stride: usize,
+    /// How many low bits of a word are something else.
+    pub shift: u32,
+    pub earliest: Time,
+}
+
+impl PackedTimes<'_> {
+    #[inline(always)]
+    pub fn get(&self, index: u64) -> Time {
+        self.earliest.wrapping_add_unsigned(self.word(index) >> self.shift)
+    }
+
+    /// How many of the first `count`, which are at most a [`WINDOW`], are before a time that they could have. It does not
+    /// branch on a time, and reads no other entry.
+    #[inline(always)]
+    pub fn count_earlier(&self, count: u64, time: Time) -> u64 {
+        let (sought, mut earlier) = ((time.wrapping_sub(self.earliest) as u64) << self.shift, 0);
+        for step in [WINDOW / 2, WINDOW / 4, WINDOW / 8, 1] {
+            let further = count.min(earlier + step);
+            earlier = select_unpredictable(self.word(further - 1) < sought, further, earlier);
+        }
+        earlier
+    }
+
+    #[inline(always)]
+    fn word(&self, index: u64) -> u64 {
+        let at = index as usize * self.stride;
+        u64::from_le_bytes(self.bytes[at..at + WORD_BYTES].try_into().expect("it is a word"))
+    }
+}
+
 impl Packing {
     const fn untimed(width: usize) -> Self {
         let mask = u64::MAX >> (64 - 8 * width);
@@ -121,31 +158,12 @@ impl Entries {
         (self.packing.earliest, self.latest.unwrap_or(Time::MIN))
     }
 
-    /// How many of `count` entries from `first` on, which are at most a [`WINDOW`], are before a `time`. That must
-    /// be later than the earliest of all. It does not branch on a time.
+    /// Their times, from a position on.
     #[inline(always)]
-    pub fn count_earlier(&self, first: u64, count: u64, time: Time) -> u64 {
+    pub fn times_from(&self, position: u64) -> PackedTimes<'_> {
         let Packing { stride, last_word, time_shift, earliest, .. } = self.packing;
-        let (sought, start) = (time.abs_diff(earliest), first as usize * stride + last_word);
-        let counted = |at: usize, word: &[u8; WORD_BYTES]| {
-            u64::from((u64::from_le_bytes(*word) >> time_shift < sought) & ((at as u64) < count))
-        };
-        match self
-            .memory
-            .padded()
-            .get(start..)
-            .and_then(<[_]>::first_chunk::<{ 16 * WINDOW as usize }>)
-        {
-            Some(bytes) if stride == WORD_BYTES => {
-                let words = bytes.as_chunks().0.iter().take(WINDOW as usize);
-                words.enumerate().map(|(at, word)| counted(at, word)).sum()
-            }
-            Some(bytes) => {
-                let word = |at: usize| bytes[at * stride.min(16)..].first_chunk().expect("it fits");
-                (0..WINDOW as usize).map(|at| counted(at, word(at))).sum()
-            }
-            None => (first..first + count).filter(|&at| self.at(at).time() < time).count() as u64,
-        }
+        let bytes = &self.memory.padded()[position as usize * stride + last_word..];
+        PackedTimes { bytes, stride, shift: time_shift, earliest }
     }
 
     /// The bytes from one entry to the next.

@@ -45,7 +45,13 @@ impl Expiry {
     }
 
     /// Counts the lists of a replica whose last epoch is this one, unless the graph has no window.
-    pub fn new(lists: &Lists, shelves: &Shelves, nodes: &Nodes, schema: &Schema, epoch: Epoch) -> Option<Self> {
+    pub fn new(
+        lists: &Lists,
+        shelves: &Shelves,
+        nodes: &Nodes,
+        schema: &Schema,
+        epoch: Epoch,
+    ) -> Option<Self> {
         if !has_window(schema) {
             return None;
         }

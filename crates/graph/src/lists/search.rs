@@ -10,34 +10,40 @@
 use std::hint::select_unpredictable;
 use std::ops::Range;
 
-use super::entries::Entries;
-pub(crate) use super::entries::WINDOW;
+use super::entries::{Entries, WINDOW};
 use crate::Time;
-use crate::machine::Prefetcher;
+use crate::machine::prefetch;
 
 /// A search interpolates for this many steps. After that, every second step halves the range.
 const GUESSES: u32 = 4;
 
-/// What a search knows, wherever the times are.
+/// A step reads only one entry if its guess is likely to be off by more than the root of this. That tells nearly as
+/// much, for fewer cache lines.
+const FAR_VARIANCE: f32 = 64.0;
+
+/// What a search knows, wherever the times are. No step branches on what it reads.
 #[derive(Clone, Copy)]
 pub(crate) struct Bracket {
     pub time: Time,
     /// The times before `low` are earlier than the one sought, and those from `high` on are not.
     low: u64,
     high: u64,
-    /// The first entry that the next step reads.
+    /// The first entry that the next step reads, and how many it reads.
     probe: u64,
+    count: u8,
     /// How far the time sought is from the times on either side of the range. They are only for guessing.
     gaps: [f32; 2],
-    /// Whether each of those was read from the list.
-    are_read: [bool; 2],
+    /// A bit for each of those that was read from the list.
+    read_sides: u8,
+    /// Whether the last step came little closer than the one before it on that side.
+    is_stuck: bool,
     steps: u32,
 }
 
 /// The distance from one time to a later one.
 #[inline(always)]
 fn gap(from: Time, to: Time) -> f32 {
-    to.saturating_sub(from) as f32
+    (to.wrapping_sub(from) as f32).abs()
 }
 
 impl Bracket {
@@ -50,13 +56,20 @@ impl Bracket {
     ) -> Self {
         let (low, high) = (
             select_unpredictable(time > latest, end, start),
-            select_unpredictable(time <= earliest && time <= latest, start, end),
+            select_unpredictable((time <= earliest) & (time <= latest), start, end),
         );
         let gaps = [gap(earliest, time) - 0.5, gap(time, latest) + 0.5];
-        let mut bracket =
-            Self { time, low, high, probe: start, gaps, are_read: [false; 2], steps: 0 };
-        bracket.aim(gaps[0] / (gaps[0] + gaps[1]));
-        bracket
+        Self {
+            time,
+            low,
+            high,
+            probe: start,
+            count: 0,
+            gaps,
+            read_sides: 0,
+            is_stuck: false,
+            steps: 0,
+        }
     }
 
     /// The position of the first time that is not earlier than the one sought, once no step is left.
@@ -76,10 +89,25 @@ impl Bracket {
         self.low < self.high
     }
 
-    /// The first of the entries that the next step should read, and how many they are.
+    /// Chooses the entries that the next step reads.
+    #[inline(always)]
+    pub fn aim(&mut self) {
+        let mut share = self.gaps[0] / (self.gaps[0] + self.gaps[1]);
+        if self.is_stuck | (self.steps > GUESSES) {
+            share = match (self.is_stuck, self.read_sides) {
+                (true, 1) => 1.0,
+                (true, 2) => 0.0,
+                _ if self.steps > GUESSES && self.steps % 2 == 1 => 0.5,
+                _ => share,
+            };
+        }
+        self.aim_at(share);
+    }
+
+    /// The first of those entries, and how many they are.
     #[inline(always)]
     pub fn window(&self) -> (u64, u64) {
-        (self.probe, WINDOW.min(self.high - self.probe))
+        (self.probe, self.count.into())
     }
 
     /// Takes a step that has read `count` entries from `first` on, of which so many were `earlier` than the time
@@ -95,31 +123,28 @@ impl Bracket {
         self.low = select_unpredictable(earlier > 0, first + earlier, self.low);
         self.high = select_unpredictable(earlier < count, first + earlier, self.high);
         self.steps += 1;
-        if !self.is_open() {
-            return false;
-        }
-        // All that it read lie on one side.
+        // If another step is left, all that this one read lie on one side.
         let side = usize::from(earlier == 0);
-        let nearest = time_of(earlier - u64::from(earlier > 0));
-        let distance = (gap(nearest, self.time) - 0.5).abs();
-        let is_stuck = 2.0 * distance > self.gaps[side] && self.are_read[side];
-        (self.gaps[side], self.are_read[side]) = (distance, true);
-        self.aim(if is_stuck && !self.are_read[1 - side] {
-            (1 - side) as f32
-        } else if self.steps > GUESSES && self.steps % 2 == 1 {
-            0.5
-        } else {
-            self.gaps[0] / (self.gaps[0] + self.gaps[1])
-        });
-        true
+        let distance =
+            (self.time.wrapping_sub(time_of(earlier.saturating_sub(1))) as f32 - 0.5).abs();
+        self.is_stuck = (2.0 * distance > self.gaps[side]) & (self.read_sides == 1 << side);
+        self.gaps[side] = distance;
+        self.read_sides |= 1 << side;
+        self.is_open()
     }
 
     /// Has the next step read the entries around this share of the range.
     #[inline(always)]
-    fn aim(&mut self, share: f32) {
+    fn aim_at(&mut self, share: f32) {
         let length = (self.high - self.low) as i64;
-        let first = ((length as f32 * share) as i64).saturating_sub(WINDOW as i64 / 2);
-        self.probe = self.low + first.min(length - WINDOW as i64).max(0) as u64;
+        let guess = length as f32 * share;
+        let count = select_unpredictable(
+            guess * (1.0 - share) > FAR_VARIANCE,
+            1,
+            length.min(WINDOW as i64),
+        );
+        let first = (guess as i64).wrapping_sub(count / 2).min(length - count).max(0);
+        (self.probe, self.count) = (self.low + first as u64, count as u8);
     }
 }
 
@@ -140,9 +165,11 @@ impl<'a> Search<'a> {
     /// Begins a search for a time that is probably near the start, and takes its first step there.
     #[inline(always)]
     pub fn near_start(entries: &'a Entries, positions: Range<u64>, time: Time) -> Self {
-        let mut search = Self::new(entries, positions.clone(), time);
-        search.bracket.probe = positions.start;
-        search.step();
+        let mut search = Self::new(entries, positions, time);
+        if search.bracket.is_open() {
+            search.bracket.aim_at(0.0);
+            search.read();
+        }
         search
     }
 
@@ -152,24 +179,31 @@ impl<'a> Search<'a> {
         self.bracket.found()
     }
 
-    /// Prefetches what the next step reads.
+    /// The first half of a step, which must be left. It chooses some entries, and prefetches them.
     #[inline(always)]
-    pub fn prefetch(&self, fetch: &mut Prefetcher<'_, 'a>) {
-        let entry_at = self.entries.finder();
-        fetch.add(Some(entry_at(self.bracket.probe).first_byte()));
-        fetch.add(Some(entry_at(self.bracket.probe + WINDOW - 1).last_byte()));
+    pub fn aim(&mut self) {
+        self.bracket.aim();
+        let ((first, count), entry_at) = (self.bracket.window(), self.entries.finder());
+        prefetch(entry_at(first).first_byte());
+        prefetch(entry_at(first + count - 1).last_byte());
     }
 
-    /// Takes a step, if there is one, and says whether another is left.
+    /// The second half, which says whether another step is left.
+    #[inline(always)]
+    pub fn read(&mut self) -> bool {
+        let Self { entries, bracket } = self;
+        let (first, count) = bracket.window();
+        let (times, time) = (entries.times_from(first), bracket.time);
+        bracket.narrow(first, count, times.count_earlier(count, time), |at| times.get(at))
+    }
+
+    /// Takes a whole step, if there is one, and says whether another is left.
     #[inline(always)]
     pub fn step(&mut self) -> bool {
-        let Self { entries, bracket } = self;
-        if !bracket.is_open() {
-            return false;
+        self.bracket.is_open() && {
+            self.bracket.aim();
+            self.read()
         }
-        let (first, count) = bracket.window();
-        let earlier = entries.count_earlier(first, count, bracket.time);
-        bracket.narrow(first, count, earlier, |at| entries.at(first + at).time())
     }
 }
 

@@ -28,7 +28,13 @@ impl Replica {
         for (lists, (appender, expiry)) in old.lists.iter().zip(&mut applier.lists) {
             if expiry.is_none() {
                 let (own, of_type) = own_schema(schema, lists.table());
-                *expiry = Expiry::new(&appender.lists, &lists.shelves, &old.nodes[of_type], &own, old.applied);
+                *expiry = Expiry::new(
+                    &appender.lists,
+                    &lists.shelves,
+                    &old.nodes[of_type],
+                    &own,
+                    old.applied,
+                );
             }
         }
         old.rows.iter().for_each(|rows| rows.store.learn(schema));

@@ -111,6 +111,7 @@ impl Replica {
     fn scrub_shelves(&self, relation: usize, pace: &mut dyn FnMut(u64)) -> Result<(), Damage> {
         let shelves = self.state.load().lists[relation].shelves.clone();
         let all = Vec::from_iter(shelves.iter().flat_map(|it| it.in_memory()).map(Arc::downgrade));
+        shelves.iter().flat_map(|it| &it.segments).for_each(|it| it.stored.forget_cuts());
         drop(shelves);
         for memory in all.iter().filter_map(Weak::upgrade) {
             let bytes = memory.is_intact().then(|| memory.bytes().len() as u64);

@@ -80,8 +80,7 @@ impl Replica {
             return self.commit(saver, manifest);
         };
         let (schema, of_type) = own_schema(&manifest.schema, table);
- let ListsState { lists, shelves, backlog, .. } =
-            self.state.load().lists[at].clone();
+        let ListsState { lists, shelves, backlog, .. } = self.state.load().lists[at].clone();
         let (nodes, timeline, epoch) = (&order.nodes[of_type], order.timeline(), order.epoch);
         let (slots, shelves) = (slots_of(number, nodes.slot_count), shelves.without_memory());
         let Some(rule) = rule(&schema, manifest.layout.stripe_bytes).filter(|_| !slots.is_empty())

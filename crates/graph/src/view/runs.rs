@@ -3,13 +3,17 @@
 //! Those are a list's runs in some consecutive segments, of which only the first and the last may need a search. As in
 //! [`spans`](super::spans), each step runs over the whole block, so that its cache misses overlap. So do its reads of the disk.
 
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
 use super::spans::BLOCK;
+use crate::lists::cuts::Cut;
 use crate::lists::sealed::cache::Wanted;
-use crate::lists::sealed::layout::{shelf_of, slots_of};
+use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::segment::{Reader, Segment};
 use crate::lists::sealed::shelf::{Shelves, Start};
-use crate::lists::search::{Bracket, WINDOW};
-use crate::machine::{LINE_BYTES, Subset, prefetch_all};
+use crate::lists::search::Bracket;
+use crate::machine::{Subset, prefetch};
 use crate::nodes::When;
 use crate::{Damage, Time};
 
@@ -25,7 +29,12 @@ pub(super) struct Reach<'a> {
     starts: &'a [Start],
     ends: &'a [Start],
     /// Where in [`Runs::sums`] the runs' lengths are, added up.
-    sums: usize,
+    sums: u32,
+    /// Its earliest time, and the time before which it ends.
+    since: Time,
+    before: Time,
+    /// It has this many entries with that last time too. See [ties](crate::lists::sealed::ties).
+    tied: u32,
     /// How many entries of the first run are too early.
     skipped: u64,
     pub len: u64,
@@ -35,22 +44,22 @@ pub(super) struct Reach<'a> {
 struct Cutting<'a> {
     bracket: Bracket,
     segment: &'a Segment,
-    /// The position of the run's entry that is furthest inside the reach.
-    inmost: u32,
-    /// This many entries from the place that is found are within the reach too. See [ties](crate::lists::sealed::ties).
-    tied: u32,
-    reach: u16,
+    /// What its next step reads, if the segment is in memory, and how many entries that is.
+    bytes: &'a [u8],
+    count: u8,
     is_end: bool,
+    reach: u16,
 }
 
 pub(super) struct Runs<'a> {
     shelves: &'a Shelves,
     when: &'a When,
-    reader: Reader,
+    pub reader: Reader,
+    /// The start of the window at the newest epoch, if the read begins at that of its own.
+    newest_horizon: Option<Time>,
     pub found: Vec<Reach<'a>>,
     sums: Vec<u64>,
-    /// For each reach, its earliest time, the time before which it ends, and how many entries it has with that time.
-    bounds: Vec<(Time, Time, u32)>,
+    cuts: Vec<Option<Cut<'a>>>,
     cuttings: Vec<Cutting<'a>>,
     wanted: Vec<Wanted<'a, Option<usize>>>,
 }
@@ -60,10 +69,24 @@ fn number(start: &Start) -> u64 {
     u32::from_le_bytes(*start).into()
 }
 
+impl Reach<'_> {
+    /// The positions of its first run or its last.
+    #[inline(always)]
+    fn run(&self, is_last: bool) -> Range<u64> {
+        let run = if is_last { self.ends.len() - 1 } else { 0 };
+        number(&self.starts[run])..number(&self.ends[run])
+    }
+}
+
 impl<'a> Runs<'a> {
-    pub fn new(shelves: &'a Shelves, when: &'a When, reader: Reader) -> Self {
-        let (found, sums, bounds, cuttings, wanted) = Default::default();
-        Self { shelves, when, reader, found, sums, bounds, cuttings, wanted }
+    pub fn new(
+        shelves: &'a Shelves,
+        when: &'a When,
+        reader: Reader,
+        newest_horizon: Option<Time>,
+    ) -> Self {
+        let (found, sums, cuts, cuttings, wanted) = Default::default();
+        Self { shelves, when, reader, newest_horizon, found, sums, cuts, cuttings, wanted }
     }
 
     /// Finds the reaches of up to [`BLOCK`] slots. `times` gives the earliest and the latest time for each.
@@ -73,35 +96,33 @@ impl<'a> Runs<'a> {
         times: impl Fn(usize) -> (Time, Time),
     ) -> Result<(), Damage> {
         self.find_segments(slots, times);
-        prefetch_all(&self.found, |Reach { starts, ends, .. }, fetch| {
-            fetch.add(starts.first());
-            fetch.add(starts.get(LINE_BYTES / 8..).and_then(<[_]>::last));
-            fetch.add(ends.first().filter(|_| ends.len() > LINE_BYTES / 8));
-            fetch.add(ends.last());
-        });
         self.add_up();
         self.search()?;
-        for &Cutting { ref bracket, tied, reach, is_end, .. } in &self.cuttings {
+        for &Cutting { ref bracket, reach, is_end, .. } in &self.cuttings {
             let reach = &mut self.found[usize::from(reach)];
             let outside = match is_end {
-                true => number(&reach.ends[reach.ends.len() - 1])
-                    .saturating_sub(bracket.found() + u64::from(tied)),
-                false => bracket.found() - number(&reach.starts[0]),
+                true => reach.run(true).end.saturating_sub(bracket.found() + u64::from(reach.tied)),
+                false => bracket.found() - reach.run(false).start,
             };
             reach.skipped += if is_end { 0 } else { outside };
             reach.len = reach.len.saturating_sub(outside);
         }
-        Ok(())
+        if self.cuts.is_empty() { Ok(()) } else { self.leave_cuts() }
     }
 
     /// Returns a function that gives the segment and the position of each entry of a reach.
     #[inline(always)]
     pub fn locator(&self, at: usize) -> impl Fn(u64) -> (&'a Segment, u32) {
         let Reach { segments, ends, sums, skipped, .. } = self.found[at];
-        let sums = &self.sums[sums..][..ends.len()];
+        let (sums, segments) = (&self.sums[sums as usize..][..ends.len()], &segments[..ends.len()]);
+        #[inline(always)]
         move |entry| {
-            let run = sums[..sums.len() - 1].partition_point(|&sum| sum <= entry + skipped);
-            (&segments[run], (number(&ends[run]) + entry + skipped - sums[run]) as u32)
+            let (entry, mut run, mut left) = (entry + skipped, 0, sums.len());
+            while left > 1 {
+                run = select_unpredictable(sums[run + left / 2 - 1] <= entry, run + left / 2, run);
+                left -= left / 2;
+            }
+            (&segments[run], (number(&ends[run]) + entry - sums[run]) as u32)
         }
     }
 
@@ -109,23 +130,34 @@ impl<'a> Runs<'a> {
     fn find_segments(&mut self, slots: &[u32], times: impl Fn(usize) -> (Time, Time)) {
         let When { epoch, clock, .. } = *self.when;
         self.found.clear();
-        self.bounds.resize(slots.len(), (0, 0, 0));
-        self.found.extend(slots.iter().zip(&mut self.bounds).enumerate().map(
-            |(at, (&slot, bounds))| {
+        self.cuts.clear();
+        self.cuts.resize(self.newest_horizon.map_or(0, |_| slots.len()), None);
+        self.found.extend(slots.iter().enumerate().map(
+            #[inline(always)]
+            |(at, &slot)| {
                 let Some(shelf) = self.shelves.get(shelf_of(slot)) else { return Reach::default() };
                 let (since, until) = times(at);
                 let is_tied = clock < shelf.layout.through && until >= clock;
-                let until = until.min(clock);
-                *bounds = match is_tied.then(|| shelf.ties.at(slot, epoch, clock)).flatten() {
-                    Some(tied) => (since, clock, tied),
-                    None => (since, until.saturating_add(1), 0),
-                };
-                let (node, within) = (
-                    slot - slots_of(shelf.layout.number, u32::MAX).start,
-                    shelf.between(since, until),
-                );
-                let [starts, ends] = shelf.runs(node, within.clone());
-                Reach { segments: &shelf.segments[within], starts, ends, ..Reach::default() }
+                let (node, until) = (slot - shelf.first_slot, until.min(clock));
+                let (before, tied) =
+                    match is_tied.then(|| shelf.ties.at(slot, epoch, clock)).flatten() {
+                        Some(tied) => (clock, tied),
+                        None => (until.saturating_add(1), 0),
+                    };
+                let within = shelf.between(since, until);
+                let ([starts, ends], segments) =
+                    (shelf.runs(node, within.clone()), &shelf.segments[within]);
+                for Range { start, end } in [starts, ends].map(<[_]>::as_ptr_range) {
+                    prefetch(start);
+                    prefetch(end.wrapping_sub(1));
+                }
+                if let Some((horizon, first)) = self.newest_horizon.zip(segments.first())
+                    && (first.format.first..=first.format.last).contains(&horizon)
+                {
+                    self.cuts[at] =
+                        first.cut(node, shelf.layout.nodes).inspect(|it| prefetch(it.word));
+                }
+                Reach { segments, starts, ends, since, before, tied, ..Reach::default() }
             },
         ));
     }
@@ -133,39 +165,38 @@ impl<'a> Runs<'a> {
     /// Adds up the runs' lengths, and begins the searches.
     #[inline(never)]
     fn add_up(&mut self) {
+        let mut searched = [(); 2].map(|()| Subset::<BLOCK>::default());
         self.sums.clear();
-        self.cuttings.clear();
-        for (at, (reach, &(since, before, tied))) in
-            self.found.iter_mut().zip(&self.bounds).enumerate()
-        {
-            let Reach { segments, starts, ends, .. } = *reach;
+        for (at, reach) in self.found.iter_mut().enumerate() {
+            let Reach { segments, starts, ends, since, before, .. } = *reach;
             let Some(last) = ends.len().checked_sub(1) else { continue };
             let mut sum = 0;
-            reach.sums = self.sums.len();
+            reach.sums = self.sums.len() as u32;
             self.sums.extend(starts.iter().zip(ends).map(|(start, end)| {
                 sum += number(end) - number(start);
                 sum
             }));
-            reach.len = sum;
-            for (run, time, is_end) in [(0, since, false), (last, before, true)] {
-                let (segment, positions) =
-                    (&segments[run], number(&starts[run])..number(&ends[run]));
-                let times @ (first, last) = (segment.format.first, segment.format.last);
-                if if is_end { time <= last } else { time > first } {
-                    let inmost =
-                        if is_end { positions.start } else { positions.end.saturating_sub(1) }
-                            as u32;
-                    let bracket = Bracket::new(times, positions, time);
-                    self.cuttings.push(Cutting {
-                        bracket,
-                        segment,
-                        inmost,
-                        tied,
-                        reach: at as u16,
-                        is_end,
-                    });
-                }
-            }
+            let (expired, is_known) =
+                self.cuts.get(at).copied().flatten().map_or((0, false), |it| it.expired(since));
+            reach.skipped = sum.min(expired * u64::from(is_known));
+            reach.len = sum - reach.skipped;
+            searched[0].add_if((since > segments[0].format.first) & !is_known, at);
+            searched[1].add_if(before <= segments[last].format.last, at);
+        }
+        self.cuttings.clear();
+        for (searched, is_end) in searched.iter().zip([false, true]) {
+            self.cuttings.extend(searched.iter().map(|at| {
+                let reach = &self.found[at];
+                let (run, time) =
+                    if is_end { (reach.ends.len() - 1, reach.before) } else { (0, reach.since) };
+                let segment = &reach.segments[run];
+                let bracket = Bracket::new(
+                    (segment.format.first, segment.format.last),
+                    reach.run(is_end),
+                    time,
+                );
+                Cutting { bracket, segment, bytes: &[], count: 0, is_end, reach: at as u16 }
+            }));
         }
     }
 
@@ -177,26 +208,32 @@ impl<'a> Runs<'a> {
             open.add_if(bracket.is_open() & segment.memory.is_some(), at);
             on_disk.add_if(bracket.is_open() & segment.memory.is_none(), at);
         }
-        let window = |&Cutting { ref bracket, segment, .. }: &Cutting<'a>| {
-            let (first, count) = bracket.window();
-            let (bytes, in_page) = segment.in_memory(first as u32).expect("it is in memory");
-            (bytes, first, count.min(in_page.into()) as usize, &segment.format)
-        };
         while !open.is_empty() {
-            prefetch_all(open.iter(), |at, fetch| {
-                let (bytes, _, count, format) = window(&self.cuttings[at]);
-                let last = (count - 1) * format.stride() + size_of::<u64>() - 1;
-                [0, last / 2, last].into_iter().for_each(|at| fetch.add(bytes.get(at)));
-            });
-            open.retain(|at| {
-                let (bytes, first, count, format) = window(&self.cuttings[at]);
-                let bracket = &mut self.cuttings[at].bracket;
-                let earlier =
-                    format.count_earlier::<{ WINDOW as usize }>(bytes, count, bracket.time);
-                bracket.narrow(first, count as u64, earlier, |at| {
-                    format.time(&bytes[at as usize * format.stride()..])
-                })
-            });
+            for at in open.iter() {
+                let Cutting { bracket, segment, bytes, count, .. } = &mut self.cuttings[at];
+                bracket.aim();
+                let (first, wanted) = bracket.window();
+                let (found, in_page) = segment.in_memory(first as u32).expect("it is in memory");
+                (*bytes, *count) = (found, wanted.min(in_page.into()) as u8);
+                let last =
+                    (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
+                [0, last / 2, last]
+                    .into_iter()
+                    .for_each(|at| prefetch(found.as_ptr().wrapping_add(at)));
+            }
+            open.retain(
+                #[inline(always)]
+                |at| {
+                    let Cutting { ref mut bracket, segment, bytes, count, .. } = self.cuttings[at];
+                    let (times, count) = (segment.format.times(bytes), count.into());
+                    bracket.narrow(
+                        bracket.window().0,
+                        count,
+                        times.count_earlier(count, bracket.time),
+                        |at| times.get(at),
+                    )
+                },
+            );
         }
         while !on_disk.is_empty() {
             self.step_on_disk(on_disk.iter())?;
@@ -205,11 +242,48 @@ impl<'a> Runs<'a> {
         Ok(())
     }
 
+    /// Remembers where the searches found the window to begin. They have just read the entries on both sides.
+    #[inline(never)]
+    fn leave_cuts(&mut self) -> Result<(), Damage> {
+        let cut_of = |it: &Cutting| self.cuts[usize::from(it.reach)].filter(|_| !it.is_end);
+        let found = self.cuttings.iter().filter_map(|it| {
+            Some((
+                cut_of(it)?,
+                it.segment,
+                self.found[usize::from(it.reach)].run(false),
+                it.bracket.found(),
+            ))
+        });
+        let mut times = Vec::new();
+        for (_, segment, run, found) in found.clone() {
+            let format = &segment.format;
+            for (position, otherwise) in [(found.wrapping_sub(1), Time::MIN), (found, Time::MAX)] {
+                let (page, index) = format.place(position as u32);
+                let bytes = run.contains(&position).then(|| segment.in_memory(position as u32));
+                if bytes.is_some_and(|it| it.is_none()) {
+                    self.wanted.push(Wanted { segment, page, purpose: Some(times.len()) });
+                }
+                times.push((bytes.flatten().map_or(otherwise, |it| format.time(it.0)), index));
+            }
+        }
+        self.shelves.cache.read(&mut self.wanted, self.reader, |wanted, page| {
+            let Some((time, index)) = wanted.purpose.map(|at| &mut times[at]) else { return };
+            *time = wanted.segment.format.times(page).get((*index).into());
+        })?;
+        for ((cut, _, run, found), [before, after]) in found.zip(times.as_chunks().0) {
+            cut.set(found - run.start, (found > run.start).then_some(before.0), after.0);
+        }
+        Ok(())
+    }
+
     /// Takes a step of some searches, which looks at a whole page.
     #[inline(never)]
     fn step_on_disk(&mut self, open: impl Iterator<Item = usize>) -> Result<(), Damage> {
         for at in open {
-            let Cutting { ref bracket, segment, inmost, .. } = self.cuttings[at];
+            let Cutting { ref mut bracket, segment, reach, is_end, .. } = self.cuttings[at];
+            let run = self.found[usize::from(reach)].run(is_end);
+            let inmost = if is_end { run.start } else { run.end - 1 } as u32;
+            bracket.aim();
             let (first, count) = bracket.window();
             let [page, inmost] =
                 [(first + count / 2) as u32, inmost].map(|it| segment.format.place(it).0);

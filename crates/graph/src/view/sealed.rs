@@ -4,6 +4,7 @@
 //! read's times reach that far. A pick from a segment goes straight to its place in the answer. The others are read as
 //! in any relation, and put in their places afterwards.
 
+use std::hint::select_unpredictable;
 use std::sync::atomic::Ordering::Acquire;
 
 use super::View;
@@ -14,7 +15,7 @@ use crate::ahead::Waiting;
 use crate::lists::sealed::cache::Wanted;
 use crate::lists::sealed::format::Edge;
 use crate::lists::sealed::segment::{Reader, Segment};
-use crate::machine::{prefetch, prefetch_all};
+use crate::machine::prefetch;
 use crate::state::ListsState;
 use crate::{Damage, EdgeData, Handle, NodeId, ReadError, Time};
 
@@ -24,6 +25,9 @@ const NEWEST_SHARE: u64 = 128;
 const COUNTED: usize = 32;
 /// How many picks lie between the prefetch of an entry and its use.
 const AHEAD: usize = 48;
+
+/// The place of a pick that is not to be read.
+const NOWHERE: u32 = u32::MAX;
 
 /// What a read may see of one list.
 pub(super) struct Whole {
@@ -39,7 +43,6 @@ pub(super) struct Wholes<'a> {
     lists: &'a ListsState,
     waiting: Option<&'a Waiting>,
     until: &'a [Time],
-    reader: Reader,
     runs: Runs<'a>,
     spans: Spans<'a>,
     /// The slots that need a span, and their bounds.
@@ -61,26 +64,24 @@ impl<'a> Wholes<'a> {
             clock.saturating_sub_unsigned(clock.abs_diff(lists.shelves.earliest) / NEWEST_SHARE);
         let reader =
             if until.iter().all(|&it| it >= lately) { Reader::Newest } else { Reader::Past };
+        let newest_horizon = until.is_empty().then(|| view.state.horizon_of(lists));
         let (runs, (unsealed, found)) =
-            (Runs::new(&lists.shelves, &view.when, reader), Default::default());
-        Ok(Self { view, lists, waiting, until, reader, runs, spans, unsealed, found })
+            (Runs::new(&lists.shelves, &view.when, reader, newest_horizon), Default::default());
+        Ok(Self { view, lists, waiting, until, runs, spans, unsealed, found })
     }
 
     /// The same, for a reader that goes through whole lists as an export does. It has no claim on memory.
-    pub fn for_listing(self) -> Self {
-        Self {
-            reader: Reader::Past,
-            runs: Runs::new(&self.lists.shelves, &self.view.when, Reader::Past),
-            ..self
-        }
+    pub fn for_listing(mut self) -> Self {
+        self.runs.reader = Reader::Past;
+        self
     }
 
     /// Finds the lists of up to [`BLOCK`] slots, which begin at the request's node number `first`.
     pub fn find(&mut self, first: usize, slots: &[u32]) -> Result<(), Damage> {
         let Self { runs, spans, found, unsealed: (unsealed, bounds), .. } = self;
         let (until, ids) = (self.until.get(first..).unwrap_or_default(), &*self.view.nodes().slots);
-        prefetch_all(slots, |&slot, fetch| fetch.add(Some(ids.id_word(slot))));
         runs.find(slots, |at| {
+            prefetch(ids.id_word(slots[at]));
             until.get(at).map_or((spans.horizon, Time::MAX), |&it| (spans.since(it), it))
         })?;
 
@@ -92,7 +93,7 @@ impl<'a> Wholes<'a> {
             (unsealed[count], bounds[count]) = (slot, until.get(at).copied().unwrap_or(Time::MAX));
             let has_span =
                 self.waiting.is_some() | (bounds[count] >= self.lists.shelves.through(slot));
-            let span = std::hint::select_unpredictable(has_span, count, usize::MAX);
+            let span = select_unpredictable(has_span, count, usize::MAX);
             count += usize::from(has_span);
             Whole { id: NodeId(ids.id_word(slot).load(Acquire) as i64), len: reach.len, span }
         }));
@@ -156,9 +157,9 @@ pub(super) struct Answer<'a> {
 struct Scratch<'a> {
     /// The segment, the position and the place of each sealed pick.
     sealed: Vec<(&'a Segment, u32, u32)>,
-    /// Those that are in memory, with their bytes instead of their position.
-    in_memory: Vec<(&'a Segment, &'a [u8], u32)>,
-    /// The others, each with its index in its page and its place.
+    /// The bytes of each, unless it is not in memory.
+    bytes: Vec<&'a [u8]>,
+    /// Those that are not, each with its index in its page and its place.
     on_disk: Vec<Wanted<'a, (u32, u32)>>,
     /// The place of each pick that is not sealed.
     unsealed: Vec<usize>,
@@ -246,34 +247,45 @@ impl Picker<Whole> for WholePicks<'_, '_, '_> {
         &mut self,
         block: &[Whole],
         at: usize,
-        places: std::ops::Range<usize>,
+        mut places: std::ops::Range<usize>,
         entry: impl Fn(usize) -> u64,
     ) {
         let Wholes { runs, spans, waiting, .. } = self.wholes;
-        let (sealed, locate, first) = (runs.found[at].len, runs.locator(at), places.start);
-        let sealed_pick = |place: usize| {
-            let (segment, position) = locate(entry(place - first));
-            (segment, position, place as u32)
-        };
-        if self.scratch.sealed.len() + places.len() > CAPACITY {
-            self.read_sealed();
+        let (sealed, first, spans) = (runs.found[at].len, places.start, spans.found());
+        let noted = self.scratch.unsealed.len();
+        if sealed == 0 {
+            self.scratch.unsealed.extend(places.clone());
         }
-        if sealed == block[at].len && places.len() <= CAPACITY {
-            return self.scratch.sealed.extend(places.map(sealed_pick));
+        while sealed > 0 && !places.is_empty() {
+            let some = places.start..places.end.min(places.start + CAPACITY);
+            if self.scratch.sealed.len() + some.len() > CAPACITY {
+                self.read_sealed();
+            }
+            // As in `Picks`, an entry that is not sealed has a stand-in, which saves a branch.
+            let locate = runs.locator(at);
+            self.scratch.sealed.extend(some.clone().map(
+                #[inline(always)]
+                |place| {
+                    let entry = entry(place - first);
+                    let (segment, position) = locate(entry.min(sealed - 1));
+                    (segment, position, select_unpredictable(entry < sealed, place as u32, NOWHERE))
+                },
+            ));
+            if sealed < block[at].len {
+                self.scratch
+                    .unsealed
+                    .extend(some.clone().filter(|place| entry(place - first) >= sealed));
+            }
+            places.start = some.end;
         }
-        for place in places {
-            let Some(later) = entry(place - first).checked_sub(sealed) else {
-                if self.scratch.sealed.len() == CAPACITY {
-                    self.read_sealed();
-                }
-                self.scratch.sealed.push(sealed_pick(place));
-                continue;
-            };
-            let span: &Span = &spans.found()[block[at].span];
-            self.unsealed.add(spans.found(), block[at].span, 1, |_| span.first + later);
-            self.scratch.unsealed.push(place);
-            if let Some(known_at) = self.places.known_at.get_mut(place) {
-                *known_at = span.known_at(span.first + later, *waiting);
+        if let places @ [_, ..] = &self.scratch.unsealed[noted..] {
+            let span: &Span = &spans[block[at].span];
+            let position = |place: usize| span.first + entry(place - first) - sealed;
+            self.unsealed.add(spans, block[at].span, places.len(), |at| position(places[at]));
+            if !self.places.known_at.is_empty() {
+                places.iter().for_each(|&it| {
+                    self.places.known_at[it] = span.known_at(position(it), *waiting)
+                });
             }
         }
     }
@@ -282,31 +294,37 @@ impl Picker<Whole> for WholePicks<'_, '_, '_> {
 impl WholePicks<'_, '_, '_> {
     #[inline(never)]
     fn read_sealed(&mut self) {
-        let (cache, reader) = (&self.wholes.lists.shelves.cache, self.wholes.reader);
-        let Scratch { sealed, in_memory, on_disk, .. } = self.scratch;
+        let (cache, reader) = (&self.wholes.lists.shelves.cache, self.wholes.runs.reader);
+        let Scratch { sealed, bytes, on_disk, .. } = self.scratch;
         if cache.is_short.load(Acquire) {
             sealed
                 .chunks(COUNTED)
                 .for_each(|picks| picks[picks.len() / 2].0.stored.count_reads(reader, picks.len()));
         }
-        in_memory.clear();
-        for (segment, position, place) in sealed.drain(..) {
-            match (segment.in_memory(position), segment.format.place(position)) {
-                (Some((bytes, _)), _) => in_memory.push((segment, bytes, place)),
-                (None, (page, index)) => {
-                    on_disk.push(Wanted { segment, page, purpose: (index, place) })
+        bytes.resize(sealed.len().max(bytes.len()), &[]);
+        let mut places = std::mem::take(&mut self.places);
+        for ahead in 0..sealed.len() + AHEAD {
+            if let Some(&(segment, position, _)) = sealed.get(ahead) {
+                bytes[ahead] = segment.in_memory(position).map_or(&[], |(bytes, _)| {
+                    prefetch(bytes.as_ptr());
+                    prefetch(bytes.as_ptr().wrapping_add(segment.format.stride() - 1));
+                    bytes
+                });
+            }
+            let at = ahead.wrapping_sub(AHEAD);
+            match sealed.get(at) {
+                None | Some((.., NOWHERE)) => {}
+                Some(&(segment, _, place)) if !bytes[at].is_empty() => {
+                    places.put(place as usize, segment.format.edge(bytes[at]))
+                }
+                Some(&(segment, position, place)) => {
+                    let (page, index) = segment.format.place(position);
+                    on_disk.push(Wanted { segment, page, purpose: (index, place) });
                 }
             }
         }
-        let fetch = |&(segment, bytes, _): &(&Segment, &[u8], u32)| {
-            prefetch(bytes.as_ptr());
-            prefetch(bytes.as_ptr().wrapping_add(segment.format.stride() - 1));
-        };
-        in_memory.iter().take(AHEAD).for_each(fetch);
-        for (at, &(segment, bytes, place)) in in_memory.iter().enumerate() {
-            in_memory.get(at + AHEAD).inspect(|&later| fetch(later));
-            self.places.put(place as usize, segment.format.edge(bytes));
-        }
+        self.places = places;
+        sealed.clear();
         if self.outcome.is_ok() && !on_disk.is_empty() {
             self.outcome = cache.read(
                 on_disk,

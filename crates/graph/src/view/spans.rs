@@ -273,7 +273,10 @@ fn take_steps(searches: &mut [Search]) {
     let mut open = Subset::<{ 2 * BLOCK }>::default();
     searches.iter().enumerate().for_each(|(at, it)| open.add_if(it.bracket.is_open(), at));
     while !open.is_empty() {
-        prefetch_all(open.iter(), |at, fetch| searches[at].prefetch(fetch));
-        open.retain(|at| searches[at].step());
+        open.iter().for_each(|at| searches[at].aim());
+        open.retain(
+            #[inline(always)]
+            |at| searches[at].read(),
+        );
     }
 }

@@ -574,8 +574,13 @@ impl Pair {
     /// A pair that seals its lists. For some seeds the import does not, as before an upgrade.
     pub fn sealing(stripe_bytes: u64, schema: Schema, degrees: &[usize], seed: u64) -> Self {
         let (dir, mut random) = (tempfile::tempdir().unwrap(), Random(seed));
-        let model =
-            Model::import(dir.path(), schema, degrees, (stripe_bytes, seed % 3 > 0), &mut random);
+        let model = Model::import(
+            dir.path(),
+            schema,
+            degrees,
+            (stripe_bytes, !seed.is_multiple_of(3)),
+            &mut random,
+        );
         let replica = Replica::open(dir.path()).unwrap();
         replica.seal_lists();
         Self { replica, model, random, dir }

@@ -3,11 +3,12 @@
 //! A segment is a series of *pages*. Each has as many whole entries as fit, and ends with a checksum, so a page can
 //! be checked and used by itself. An entry is its neighbor, the distance of its time from the segment's first, how
 //! much earlier its own time is, its id and its attributes. So a pick costs one cache miss or one read. Each of the
-//! first three takes as few bytes as the segment's largest needs.
+//! first three takes as few bytes as the segment's largest needs, and the first two at least a word together.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::layout::SegmentLayout;
+use crate::lists::entries::PackedTimes;
 use crate::{EdgeData, Handle, PAGE_BYTES, Schema, Time};
 
 const WORD_BYTES: usize = size_of::<u64>();
@@ -82,7 +83,8 @@ impl Format {
         &SegmentLayout { first, last, width, delay_bytes, .. }: &SegmentLayout,
         data_bytes: usize,
     ) -> Self {
-        let widths @ [_, time_bytes, _] = [width, bytes_for(last.abs_diff(first)), delay_bytes];
+        let time_bytes = bytes_for(last.abs_diff(first) | 1).max(WORD_BYTES as u8 - width);
+        let widths = [width, time_bytes, delay_bytes];
         let offsets = [width, width + time_bytes, width + time_bytes + delay_bytes];
         let stride = usize::from(offsets[2]) + data_bytes;
         let page_bytes = (LEAST_ENTRIES * stride + WORD_BYTES).next_multiple_of(PAGE_BYTES);
@@ -128,16 +130,17 @@ impl Format {
         self.first.wrapping_add_unsigned(word(bytes, self.offsets[0].into()) & self.masks[1])
     }
 
-    /// How many of the first `count` entries in `bytes`, which are at most `N`, are before a `time`. That must be later
-    /// than the segment's first. It does not branch on a time.
+    /// The same for all the entries from there on.
     #[inline(always)]
-    pub fn count_earlier<const N: usize>(&self, bytes: &[u8], count: usize, time: Time) -> u64 {
-        let (sought, bytes) = (time.abs_diff(self.first), &bytes[self.offsets[0].into()..]);
-        let last = (count - 1) * self.stride();
-        let bytes = &bytes[..last + WORD_BYTES];
-        let is_earlier =
-            |at: usize| word(bytes, last.min(at * self.stride())) & self.masks[1] < sought;
-        (0..N).map(|at| u64::from(is_earlier(at))).sum::<u64>().min(count as u64)
+    pub fn times<'a>(&self, bytes: &'a [u8]) -> PackedTimes<'a> {
+        let [start, end, _] = self.offsets.map(usize::from);
+        let shift = 8 * (WORD_BYTES + start - end) as u32;
+        PackedTimes {
+            bytes: &bytes[end - WORD_BYTES..],
+            stride: self.stride(),
+            shift,
+            earliest: self.first,
+        }
     }
 
     /// The entry with which `bytes` begin. They must go on to the end of its page.

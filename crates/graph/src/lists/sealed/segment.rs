@@ -1,9 +1,9 @@
 //! One segment: the entries that a shelf's lists have in one range of times, in order of slot.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock};
 
 use parking_lot::Mutex;
 
@@ -14,6 +14,8 @@ use crate::disk::folder::{FileEntry, Kind};
 use crate::disk::loaded::Loaded;
 use crate::disk::scattered::{self, ScatteredFile};
 use crate::lists::count::EntryCount;
+use crate::lists::cuts::{Cut, Ticks};
+use crate::machine::SharedWords;
 use crate::{Damage, StoreError, Time};
 
 /// A [`Scan`] reads this many pages at a time.
@@ -33,6 +35,7 @@ pub(crate) struct Segment {
     /// All of its file, if that is in memory.
     pub memory: Option<Arc<Loaded>>,
     pub stored: Arc<Stored>,
+    ticks: Ticks,
 }
 
 /// What all states share of a segment.
@@ -44,6 +47,8 @@ pub(crate) struct Stored {
     dir: PathBuf,
     count: EntryCount,
     tally: Tally,
+    /// Once the window has begun within it, a [cut](crate::lists::cuts) for each run.
+    cuts: OnceLock<Option<SharedWords>>,
     /// For each kind of [`Reader`], about how many entries it has read since the heat was last worked out.
     pub(super) reads: [AtomicU64; 2],
     /// Those numbers, added up as they fade.
@@ -72,10 +77,12 @@ impl Segment {
             dir: dir.to_owned(),
             count: layout.count,
             tally: Tally::new(tally.clone()),
+            cuts: OnceLock::new(),
             reads: Default::default(),
             heat: Mutex::default(),
         };
-        Ok(Self { format, memory: None, stored: Arc::new(stored) })
+        let ticks = Ticks::new(format.last.saturating_sub(format.first), format.last);
+        Ok(Self { format, memory: None, stored: Arc::new(stored), ticks })
     }
 
     /// If it is in memory, its bytes from the entry at a position on, and how many entries that page has from there.
@@ -84,6 +91,14 @@ impl Segment {
         let (format, (page, index)) = (&self.format, self.format.place(position));
         let offset = page as usize * format.page_bytes() + index as usize * format.stride();
         Some((&self.memory.as_ref()?.padded()[offset..], format.page_entries - index))
+    }
+
+    /// The cut of the `node`th of its shelf's `nodes`. The first call makes room for all of them.
+    #[inline(always)]
+    pub fn cut(&self, node: u32, nodes: u32) -> Option<Cut<'_>> {
+        let cuts =
+            self.stored.cuts.get_or_init(|| SharedWords::new(nodes as usize).ok()).as_ref()?;
+        Some(Cut { word: cuts.get(node as usize)?, ticks: self.ticks })
     }
 
     /// See [`Shelves::count_since`](super::shelf::Shelves::count_since).
@@ -118,6 +133,12 @@ impl Stored {
             )
         };
         is_intact(page, self.entry.salt, number).then_some(()).ok_or_else(damage)
+    }
+
+    /// No checksum covers the cuts, and checking them would read the disk. So the scrub has them found anew.
+    pub fn forget_cuts(&self) {
+        let cuts = self.cuts.get().into_iter().flatten().flat_map(|it| it.iter());
+        cuts.filter(|it| it.load(Relaxed) != 0).for_each(|it| it.store(0, Relaxed));
     }
 
     pub fn count_reads(&self, reader: Reader, entries: usize) {

@@ -10,7 +10,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use super::cache::PageCache;
-use super::layout::{SegmentLayout, ShelfLayout, shelf_of};
+use super::layout::{SegmentLayout, ShelfLayout, shelf_of, slots_of};
 use super::segment::Segment;
 use super::ties::Ties;
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
@@ -27,8 +27,9 @@ pub(crate) struct Shelf {
     pub segments: Vec<Segment>,
     pub ties: Ties,
     index: Arc<Loaded>,
-    /// The first and the last time of each segment.
-    times: Vec<[Time; 2]>,
+    /// The first time of each segment.
+    firsts: Vec<Time>,
+    pub first_slot: u32,
 }
 
 impl Shelf {
@@ -53,7 +54,8 @@ impl Shelf {
             segments: layout.segments.iter().map(open).collect::<Result<_, _>>()?,
             ties: Ties(Arc::new(load(Kind::Ties)?)),
             index: Arc::new(load(Kind::Runs)?),
-            times: layout.segments.iter().map(|it| [it.first, it.last]).collect(),
+            firsts: layout.segments.iter().map(|it| it.first).collect(),
+            first_slot: slots_of(layout.number, u32::MAX).start,
             layout,
         };
         let path = dir.join(shelf.layout.files.of(Kind::Runs));
@@ -79,8 +81,8 @@ impl Shelf {
     /// The segments that may have entries from `since` to `until`.
     #[inline(always)]
     pub fn between(&self, since: Time, until: Time) -> Range<usize> {
-        let end = self.times.partition_point(|&[first, _]| first <= until);
-        self.times.partition_point(|&[_, last]| last < since).min(end)..end
+        let count_by = |time: Time| self.firsts.partition_point(|&first| first <= time);
+        count_by(since.min(until)).saturating_sub(1)..count_by(until)
     }
 
     /// Where the runs of its `node`th list begin and end in some segments. This does not read them. Both are empty
@@ -134,7 +136,7 @@ impl Shelves {
             all.resize(all.len().max(at + 1), None);
             all[at] = Some(shelf);
         }
-        let firsts = all.iter().flatten().filter_map(|it| Some(it.times.first()?[0]));
+        let firsts = all.iter().flatten().filter_map(|it| it.firsts.first().copied());
         let resident = all.iter().flatten().flat_map(|it| it.resident());
         Self {
             earliest: firsts.min().unwrap_or(Time::MAX),
