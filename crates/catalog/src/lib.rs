@@ -33,9 +33,11 @@ mod replaced;
 mod retention;
 mod saves;
 mod sets;
+mod sources;
 mod spread;
 mod state;
 mod states;
+pub mod tellers;
 mod withdrawals;
 
 pub use bookmarks::BookmarkMove;
@@ -53,5 +55,6 @@ pub use refusal::Refusal;
 pub use saves::{Save, SaveRecord, Saves};
 pub use sets::{PartitionSet, Receipts};
 pub use shoal_protocol::status::Standing;
+pub use sources::Sources;
 pub use state::State;
 pub use states::{Cursors, Fingerprints, PerCatalog, States, Updates};

@@ -14,9 +14,6 @@ use shoal_types::Epoch;
 /// How many replicas a partition has, where there are that many servers.
 pub(crate) const REPLICAS: usize = 3;
 
-/// How many readers fetch their parts from one replica.
-const FAN_OUT: usize = 4;
-
 /// One partition's replicas.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Placement {
@@ -83,32 +80,6 @@ impl Placement {
     /// The readers that can answer.
     pub fn ready_readers(&self) -> impl Iterator<Item = ServerId> + '_ {
         self.readers.iter().filter(|reader| reader.is_ready).map(|reader| reader.server)
-    }
-
-    /// The servers that a replica asks for parts and files, in order. There are only a few, however many
-    /// readers there are.
-    ///
-    /// The readers that are `up` form a tree below the voters, and each first asks the one above it. One
-    /// that is being built first asks a replica that no other is copying.
-    pub fn sources_for(&self, own: ServerId, up: impl Fn(ServerId) -> bool) -> Vec<ServerId> {
-        let readers = |is_ready| {
-            let those = self.readers.iter().filter(|it| it.is_ready == is_ready);
-            let those = those.map(|it| it.server).filter(|&it| !self.is_held_by(it));
-            Vec::from_iter(those.filter(|&it| it == own || up(it)))
-        };
-        let (ready, voters) = (readers(true), self.replicas.len());
-        let tree = [&self.replicas[..], &ready].concat();
-        let place = |among: &[ServerId]| among.iter().position(|&it| it == own);
-        let (place, above) = match (place(&ready), place(&readers(false))) {
-            (Some(at), _) => (at, if at < voters * FAN_OUT { at % voters } else { at / FAN_OUT }),
-            (_, Some(at)) => (at, tree.len() - 1 - at % tree.len()),
-            _ => {
-                let others = self.holders().filter(|&it| it != own);
-                return others.chain(ready.into_iter().take(REPLICAS)).collect();
-            }
-        };
-        let others = (0..voters).map(|step| (place + step) % voters).filter(|&at| at != above);
-        [above].into_iter().chain(others).map(|at| tree[at]).collect()
     }
 
     /// The replicas as they will be once the move, if any, is finished.

@@ -98,7 +98,9 @@ impl Cluster {
         let work = Work::Locate { or_newer: true };
         let request = Request::Read(cluster.read(&map, Epoch::IMPORT, work, deadline.left()));
         let answered = |report: &Report| cluster.locate(&process, report);
-        net::warm_up(&process.connections, (&map, &cluster.dialer), &request, deadline, answered)?;
+        let favorites = lock(&process.health).favorites(&map, fastrand::u64(..));
+        let request = (&request, |server| map.tellers.is_empty() || favorites.contains(&server));
+        net::warm_up(&process.connections, (&map, &cluster.dialer), request, deadline, answered)?;
         Ok(cluster)
     }
 

@@ -12,7 +12,7 @@
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use shoal_protocol::limits::SMALL_WRITE_BYTES;
+use shoal_protocol::limits::small_write_bytes;
 use shoal_protocol::{ClusterMap, ServerId};
 
 /// How long hints that name a gateway are ignored after it has failed.
@@ -33,6 +33,7 @@ const ASK_EVERY: Duration = Duration::from_millis(200);
 #[derive(Default)]
 pub struct WriteRouter {
     gateway: Option<ServerId>,
+    servers: usize,
     /// When a write that was sent to each gateway last had to be acknowledged by another.
     stood_in_for: HashMap<ServerId, Instant>,
     usual_wait: Duration,
@@ -62,6 +63,7 @@ impl WriteRouter {
     /// Until an acknowledgement has named a gateway, sends writes to the server that is first in
     /// [rank](ServerId::rank), so that all processes use the same one.
     pub fn begin(&mut self, map: &ClusterMap) {
+        self.servers = map.servers.len();
         if self.last_acknowledged.is_none() && self.gateway.is_none() {
             self.gateway = map.servers.keys().copied().min_by_key(|server| server.rank());
         }
@@ -69,7 +71,7 @@ impl WriteRouter {
 
     /// The server to try first. None for a large write, which may go to any server.
     pub fn gateway(&self, bytes: usize) -> Option<ServerId> {
-        self.gateway.filter(|_| bytes <= SMALL_WRITE_BYTES)
+        self.gateway.filter(|_| bytes <= small_write_bytes(self.servers))
     }
 
     /// How long a write may go unanswered before a second server is sent it too. That grows with the

@@ -36,7 +36,11 @@ pub const GATEWAY_HEADER: &str = "shoal-gateway";
 
 /// Only writes up to this size share a gateway. Larger ones cost more in bytes than in calls, so
 /// they are better spread out.
-pub const SMALL_WRITE_BYTES: usize = 256 << 10;
+///
+/// Among many servers, scattered writes would seldom meet, so no gateway would notice an overload.
+pub fn small_write_bytes(servers: usize) -> usize {
+    (servers * (16 << 10)).clamp(256 << 10, 1 << 20)
+}
 
 /// This header of an acknowledgement has the version of the server's [map](crate::ClusterMap). A client
 /// that never reads learns from it that the servers have changed.

@@ -51,8 +51,15 @@ pub struct ClusterMap {
     pub readers: Vec<Vec<ServerId>>,
     /// Whether every server can return the rows of several tables in one call, as those of format version 12 can.
     pub mixes_tables: bool,
+    /// The servers that [call the roll](crate::reads::Witness) of the voters for a read.
+    pub tellers: Vec<ServerId>,
 }
-shoal_wire::message! { ClusterMap { 1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers, 30: mixes_tables } }
+shoal_wire::message! {
+    ClusterMap {
+        1: version, 2: schema, 3: lineage, 4: servers, 5: placement, 6: newest, 10: readers,
+        11: tellers, 30: mixes_tables
+    }
+}
 
 impl ClusterMap {
     /// The servers that can answer for a partition: its voters, and then its readers.

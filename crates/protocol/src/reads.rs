@@ -18,7 +18,7 @@ use std::time::Duration;
 use shoal_types::{Dtype, Epoch, Fanout, GraphId, Handle, NodeId, PartitionId, TableId};
 
 use crate::frames::{Malformed, take_array};
-use crate::history::{Claim, HistoryId};
+use crate::history::{Claim, HistoryId, Mark};
 use crate::limits::{MAX_BATCH_EDGES, MAX_BATCH_NODES};
 pub use crate::local_socket::{LocalSocket, Pass};
 use crate::turns::{Standing, Verdict};
@@ -320,6 +320,8 @@ pub struct Report {
     /// The newest epoch when this server started or last opened a replica. The server never
     /// presents an older epoch as the newest.
     pub start_epoch: Epoch,
+    /// What the voters have said since this call arrived, if it has no pieces and this server is a teller.
+    pub witnesses: Vec<Witness>,
     /// Calls under way on this server, apart from this one.
     pub busy: u32,
     /// The Unix socket at which a client on the same host can reach this server.
@@ -338,8 +340,48 @@ pub struct Report {
 shoal_wire::message! {
     Report {
         1: server, 2: held, 3: lag, 4: newest, 5: newest_lag, 6: start_epoch, 7: busy,
+        12: witnesses,
         8: local_socket, 9: host_pace, 10: is_short_of_memory, 11: pass, 20: disk_reads,
         21: has_old_rows_on_disk
+    }
+}
+
+/// A voter's answer to a *roll call*, which a [teller](ClusterMap::tellers) holds for all the reads that were
+/// waiting when it began.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Witness {
+    /// The voter.
+    pub server: ServerId,
+    /// As [`Report::held`].
+    pub held: Vec<(PartitionId, Epoch)>,
+    /// As [`Report::lag`], for the oldest of those epochs.
+    pub lag: Option<Duration>,
+    /// As [`Report::start_epoch`].
+    pub start_epoch: Epoch,
+    /// The version of its map.
+    pub map_version: u64,
+    /// The newest epoch that it has heard of.
+    pub newest: Mark,
+}
+shoal_wire::message! {
+    Witness { 1: server, 2: held, 3: lag, 4: start_epoch, 5: map_version, 6: newest }
+}
+
+impl Witness {
+    /// The report that the voter would have given a client with this map. There is none if it would first have
+    /// sent another map, by which it might not count.
+    pub fn report(&self, map: &ClusterMap) -> Option<Report> {
+        let is_known = self.map_version <= map.version
+            && !map.lineage.contradicts(self.newest)
+            && !map.lineage.is_short_of(self.newest);
+        is_known.then(|| Report {
+            server: self.server,
+            held: self.held.clone(),
+            newest: self.held.iter().map(|it| it.1).min(),
+            newest_lag: self.lag,
+            start_epoch: self.start_epoch,
+            ..Report::default()
+        })
     }
 }
 

@@ -43,6 +43,8 @@ pub struct Call {
     /// Whether the call has been hedged: other replicas have been asked for its pieces, though it may
     /// still finish first.
     pub late: bool,
+    /// Whether it waits for a teller's roll call.
+    pub is_roll_call: bool,
     pub received_bytes: usize,
     /// Whether it is expected to wait for the server's disk.
     pub is_at_disk: bool,
@@ -61,6 +63,7 @@ impl Call {
             sent,
             window_bytes: 0,
             late: false,
+            is_roll_call: false,
             received_bytes: 0,
             is_at_disk: false,
             began: idle,

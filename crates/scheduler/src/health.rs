@@ -7,11 +7,13 @@
 //! A server that has failed, been silent or fallen behind is *avoided* for a while: it is asked only
 //! when no other replica will do. Each such failure is a *strike*.
 
+use std::collections::BTreeSet;
 use std::time::{Duration, Instant};
 
 use foldhash::HashMap;
-use shoal_protocol::ServerId;
 use shoal_protocol::urgency::Pace;
+use shoal_protocol::{ClusterMap, ServerId};
+use shoal_types::PartitionId;
 
 use crate::hosts::Hosts;
 use crate::window::Window;
@@ -57,6 +59,10 @@ const CROWDING_AMONG_MANY: f32 = 0.25;
 /// for that.
 const LARGE_BATCH_NODES: usize = 20_000;
 
+/// Of a partition with more replicas, a client keeps to this many, and so needs few connections. With
+/// more, what it knows of how busy each is would be too old to choose by.
+pub const FAVORITES: usize = 4;
+
 /// Where a server is, as seen from the client.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum Location {
@@ -87,8 +93,9 @@ pub struct Opinion {
 /// What a client has learnt about every server.
 pub struct Health {
     servers: HashMap<ServerId, Record>,
-    /// The 95th percentile of a call's longest silence, in seconds.
-    usual_silence: f32,
+    /// How long calls are silent, and how long a teller is.
+    silence: UsualSilence,
+    pub(crate) roll_call: UsualSilence,
     /// A geometric moving average of the time that each byte of a large answer takes.
     usual_byte_s: Option<f32>,
     /// How many calls for old data in a row have needed no read of a disk.
@@ -97,6 +104,24 @@ pub struct Health {
     pub(crate) window: Window,
     /// Decides which of many replicas this client keeps to. It is the seed of its first read.
     pub(crate) taste: Option<u64>,
+}
+
+/// The 95th percentile of some calls' longest silences, in seconds.
+pub(crate) struct UsualSilence(f32);
+
+impl UsualSilence {
+    /// How long such a call may be silent before another server is asked.
+    pub fn delay(&self) -> Duration {
+        Duration::from_secs_f32(SILENCE_FACTOR * self.0)
+    }
+
+    /// Records that a call's longest silence was at least this long.
+    pub fn observe(&mut self, silence: Duration) {
+        let unusual = f32::from(silence.as_secs_f32() > self.0);
+        let moved = self.0 * (SILENCE_STEP * (unusual - UNUSUAL_SHARE)).exp();
+        let (least, most) = HEDGE_DELAYS;
+        self.0 = moved.clamp(least / SILENCE_FACTOR, most / SILENCE_FACTOR);
+    }
 }
 
 #[derive(Clone, Copy, Default)]
@@ -128,15 +153,8 @@ impl Record {
 impl Default for Health {
     fn default() -> Self {
         let (servers, hosts, window) = Default::default();
-        Self {
-            servers,
-            usual_silence: 0.05,
-            usual_byte_s: None,
-            calls_from_memory: 0,
-            hosts,
-            window,
-            taste: None,
-        }
+        let (silence, roll_call) = (UsualSilence(0.05), UsualSilence(0.25));
+        Self { servers, silence, roll_call, usual_byte_s: None, calls_from_memory: 0, hosts, window, taste: None }
     }
 }
 
@@ -146,9 +164,21 @@ impl Health {
         shoal_types::mix(self.taste.unwrap_or(0) ^ shoal_types::mix(server.0.into()))
     }
 
+    /// The replicas that this client's batches will keep to, apart from those on its host. `seed` decides that, unless
+    /// a read has.
+    pub fn favorites(&mut self, map: &ClusterMap, seed: u64) -> BTreeSet<ServerId> {
+        self.taste.get_or_insert(seed);
+        let of = |partition| {
+            let mut replicas = Vec::from_iter(map.answerers(PartitionId(partition)));
+            replicas.sort_by_cached_key(|&it| self.rank(it));
+            replicas.into_iter().take(FAVORITES)
+        };
+        (0..map.placement.len() as u32).flat_map(of).collect()
+    }
+
     /// How long a call may be silent before another replica is asked.
     pub(crate) fn hedge_delay(&self) -> Duration {
-        Duration::from_secs_f32(SILENCE_FACTOR * self.usual_silence)
+        self.silence.delay()
     }
 
     /// Whether a server should be asked only when no other will do.
@@ -303,10 +333,7 @@ impl Health {
 
     /// Records that a call's longest silence was at least this long.
     pub(crate) fn observe_silence(&mut self, silence: Duration) {
-        let unusual = f32::from(silence.as_secs_f32() > self.usual_silence);
-        let moved = self.usual_silence * (SILENCE_STEP * (unusual - UNUSUAL_SHARE)).exp();
-        let (least, most) = HEDGE_DELAYS;
-        self.usual_silence = moved.clamp(least / SILENCE_FACTOR, most / SILENCE_FACTOR);
+        self.silence.observe(silence);
     }
 }
 

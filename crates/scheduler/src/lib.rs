@@ -15,6 +15,7 @@
 //! | --- | --- |
 //! | the choice of an epoch, and when a read starts again | `read`, `evidence` |
 //! | sending, hedging, retrying and cancelling calls | `round`, `call` |
+//! | having a teller confirm the epoch | `round::roll_call` |
 //! | which replica gets a piece | `plan` |
 //! | what a client remembers about servers between reads | `health` |
 //! | sparing a host whose trainers are behind | `hosts` |

@@ -94,6 +94,7 @@ impl Read {
             random: fastrand::Rng::with_seed(seed),
             waited: Duration::ZERO,
             has_met_silence: false,
+            is_batch: false,
             denials: Vec::new(),
         };
         Self {

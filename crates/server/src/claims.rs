@@ -2,7 +2,7 @@
 //!
 //! A founder with an empty folder knows only its `--cluster` list, and the servers that hold the data
 //! may have joined later. So those must find it. When a server greets another that is on its roster,
-//! it adds a *claim*, which names itself and its cluster. The catalog's leader claims every server once
+//! it adds a *claim*, which names itself and its cluster. The catalog's leader has every server claimed once
 //! a second. While there is no majority, and so no leader, every server claims a few others at a time.
 //!
 //! A claim that comes before the founding stops it. But the other servers may all be down, and then
@@ -34,7 +34,7 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(250);
 impl Server {
     /// While no majority of the catalog answers, greets the other servers, and claims those that are on
     /// the roster. Their answers also show whether the cluster has been restored.
-    pub(crate) async fn call_the_roll(self: Arc<Self>) {
+    pub(crate) async fn claim_others(self: Arc<Self>) {
         let saved = self.folder.roster();
         loop {
             let known = self.mirror.map().servers.len().max(saved.len());

@@ -199,7 +199,7 @@ impl Server {
             opening_error,
             serving,
         });
-        tasks.spawn(server.clone().call_the_roll());
+        tasks.spawn(server.clone().claim_others());
         tasks.spawn(server.clone().watch_seal());
         tasks.spawn(server.clone().restore_from_copies());
         tasks.spawn(server.clone().remember_roster());

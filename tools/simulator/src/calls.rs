@@ -23,6 +23,8 @@ const SLICE_BYTES: usize = 220 << 10;
 const UNREAD_SLICES: u8 = 2;
 /// A server that is behind waits this long for the epoch before it refuses.
 const EPOCH_WAIT: Time = 250 * MILLISECOND;
+/// A roll call takes as long as this many calls do.
+const ROLL_CALL_CALLS: f64 = 400.0;
 /// The size of the report that ends every answer, with the packets' headers.
 const REPORT_BYTES: usize = 128;
 
@@ -180,6 +182,9 @@ impl Calls {
     pub fn serve(&mut self, id: u32, servers: &mut Servers, clock: &mut Clock) {
         let Some(call) = self.open.get_mut(&id).filter(|call| !call.ended) else { return };
         let (now, machines) = (clock.now, &self.machines);
+        let is_roll_call =
+            call.request.asks.is_empty() && servers.map.tellers.contains(&call.request.server);
+        let witnesses = if is_roll_call { servers.witnesses(now) } else { Vec::new() };
         let server = &mut servers.each[call.request.server.0 as usize];
         if now < server.silent_until {
             return clock.schedule(server.silent_until, Event::Serve(id));
@@ -198,6 +203,10 @@ impl Calls {
         if now < arrived + EPOCH_WAIT && call.request.asks.iter().any(waits) {
             return clock.schedule(now + 5 * MILLISECOND, Event::Serve(id));
         }
+        let rolled = arrived + (ROLL_CALL_CALLS * machines.call_ns) as Time;
+        if is_roll_call && now < rolled {
+            return clock.schedule(rolled, Event::Serve(id));
+        }
         let is_local = call.request.host == Some(call.request.server);
         if let Some(pace) = call.request.urgency.pace.filter(|_| is_local) {
             server.host_pace.observe(pace, clock.instant(now));
@@ -208,6 +217,9 @@ impl Calls {
                 _ => SLICE_BYTES,
             };
             let (mut slice, nodes) = call.next_slice(slice_bytes, server, &servers.map, clock);
+            if let Some(Frame::Done(report)) = slice.frames.last_mut() {
+                report.witnesses.clone_from(&witnesses);
+            }
             if is_local && call.request.work.is_rows {
                 // A server on the trainer's host writes rows straight into the batch's matrix, and
                 // sends only their ids.

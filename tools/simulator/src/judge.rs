@@ -73,14 +73,13 @@ impl Record {
     }
 
     pub fn heard(&mut self, report: &Report) {
-        let Report { server, start_epoch, .. } = *report;
-        let claims = report.held.iter().map(|&(partition, held)| Claim {
-            partition,
-            server,
-            held,
-            start_epoch,
-        });
-        self.claims.extend(claims);
+        let relayed = report.witnesses.iter().map(|it| (it.server, &it.held, it.start_epoch));
+        for (server, held, start_epoch) in
+            relayed.chain([(report.server, &report.held, report.start_epoch)])
+        {
+            let claim = |&(partition, held)| Claim { partition, server, held, start_epoch };
+            self.claims.extend(held.iter().map(claim));
+        }
     }
 
     /// What is wrong with answering at `epoch`, if anything. `lag` is `None` if the answer is that a

@@ -84,6 +84,8 @@ fn cluster(servers: usize, trainers: usize, machines: Machines, batch: Batch) ->
         servers,
         partitions: servers,
         has_readers: false,
+        has_tellers: false,
+        voter_speed: 1.0,
         trainers,
         in_flight: 2,
         batches_per_s: None,
@@ -162,6 +164,16 @@ pub fn named(name: &str, seed: u64) -> Option<Scenario> {
             let partitions = storm.partitions.min(storm.servers / 3 * 3);
             Scenario { servers: 3 * storm.servers, partitions, has_readers: true, ..storm }
         }
+        "storm-with-tellers" => {
+            let storm = named("storm-with-readers", seed)?;
+            let batch = Batch { seeds: 128, ..storm.batch.clone() };
+            Scenario { has_tellers: true, batch, ..storm }
+        }
+        "busy-voters-248" => busy_voters(248, false),
+        "busy-voters-1000" => busy_voters(1000, false),
+        "tellers-248" => busy_voters(248, true),
+        "tellers-1000" => busy_voters(1000, true),
+        "tellers-zone-paused" => Scenario { faults: Faults::ZonePaused, ..busy_voters(248, true) },
         "one-core-64" => one_core(64, false),
         "one-core-248" => one_core(248, false),
         "readers-64" => one_core(64, true),
@@ -187,6 +199,14 @@ fn one_core(servers: usize, has_readers: bool) -> Scenario {
         duration: 20 * SECOND,
         ..cluster(servers, servers, machines, Batch { row_bytes: 72, ..batch_of_l() })
     }
+}
+
+/// Such machines with a zone killed. A call costs what was measured on them with TLS, and writes take half of each
+/// voter's time.
+fn busy_voters(servers: usize, has_tellers: bool) -> Scenario {
+    let idle = one_core(servers, true);
+    let machines = Machines { call_ns: 450e3, handshake_ns: 2e6, ..idle.machines };
+    Scenario { has_tellers, voter_speed: 0.5, machines, faults: Faults::ZoneKilled, ..idle }
 }
 
 /// A small cluster of any shape, with reads of every kind and many faults.

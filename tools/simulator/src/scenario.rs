@@ -9,6 +9,10 @@ pub struct Scenario {
     pub(crate) partitions: usize,
     /// Whether each server holds a band of three partitions, as a voter or as a reader.
     pub(crate) has_readers: bool,
+    /// Whether some of the readers' servers are tellers.
+    pub(crate) has_tellers: bool,
+    /// The share of a voter's time that writes leave it.
+    pub(crate) voter_speed: f64,
     pub(crate) trainers: usize,
     /// Batches that each trainer may have in flight.
     pub(crate) in_flight: usize,

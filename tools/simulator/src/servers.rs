@@ -1,10 +1,10 @@
 //! The modelled servers and catalog: who holds what, at which epoch, and who can be reached.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 use std::time::Duration;
 
-use shoal_protocol::reads::Report;
+use shoal_protocol::reads::{Report, Witness};
 use shoal_protocol::urgency::HostPace;
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, PartitionId};
@@ -136,6 +136,7 @@ impl Servers {
         let bands = scenario.partitions.div_ceil(3);
         for (id, server) in each.iter_mut().enumerate().filter(|_| scenario.has_readers) {
             let is_voter = id < 3 * bands;
+            server.speed *= if is_voter { scenario.voter_speed } else { 1.0 };
             let band = if is_voter { id / 3 } else { (id + id / bands) % bands };
             let (first, count) = (3 * band, scenario.partitions);
             let (first, end) = match is_voter {
@@ -168,8 +169,36 @@ impl Servers {
         }
         let servers =
             (0..each.len() as u32).map(|id| (ServerId(id), format!("host{id}"))).collect();
-        let map = ClusterMap { version: 1, servers, placement, readers, ..ClusterMap::default() };
+        let others = (3 * bands..each.len()).filter(|_| scenario.has_tellers);
+        let tellers = others.map(|id| ServerId(id as u32)).take(2 + each.len() / 16).collect();
+        let map = ClusterMap {
+            version: 1,
+            servers,
+            placement,
+            readers,
+            tellers,
+            ..ClusterMap::default()
+        };
         Self { each, map: Rc::new(map) }
+    }
+
+    /// What the voters that can be reached say to a teller now. It costs them nothing, since they answer a few
+    /// roll calls a second however many reads there are.
+    pub fn witnesses(&self, now: Time) -> Vec<Witness> {
+        let voters = BTreeSet::from_iter(self.map.placement.iter().flatten().copied());
+        let testify = |id: ServerId| {
+            let server = &self.each[id.0 as usize];
+            let held = server.partitions.iter().filter(|&&it| server.serves(it, now));
+            (now >= server.silent_until.max(server.down_until)).then(|| Witness {
+                server: id,
+                held: held.map(|&partition| (partition, server.epoch(now))).collect(),
+                lag: Some(Duration::from_nanos(now - server.informed_at(now))),
+                start_epoch: server.start_epoch,
+                map_version: self.map.version,
+                newest: self.map.lineage.mark(server.epoch(now)),
+            })
+        };
+        voters.into_iter().filter_map(testify).collect()
     }
 
     pub fn get(&mut self, id: ServerId) -> &mut Server {

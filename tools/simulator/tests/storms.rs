@@ -39,3 +39,10 @@ fn no_read_fails_while_a_zone_with_readers_is_paused() {
         assert_eq!(outcome("readers-zone-paused", seed).failed, 0, "seed {seed}");
     }
 }
+
+#[test]
+fn no_read_is_wrong_or_late_when_tellers_fail_too() {
+    for seed in 0..50 {
+        assert_eq!(outcome("storm-with-tellers", seed).violations, [""; 0], "seed {seed}");
+    }
+}

@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use shoal_catalog::{Command, Refusal, Standing, readers};
+use shoal_catalog::{Command, Refusal, Standing, readers, tellers};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, PartitionId};
 
@@ -174,18 +174,40 @@ fn the_readers_of_lost_servers_are_made_up_for_by_other_bands() {
 }
 
 #[test]
-fn no_replica_feeds_more_than_four_readers_and_all_are_fed_from_a_voter_within_three_steps() {
-    let mut rig = in_zones(120, 1);
-    fill(&mut rig, |_| 3);
-    let placement = rig.placement(0);
-    let above = |server| placement.sources_for(server, |_| true)[0];
-    let mut fed = BTreeMap::<ServerId, usize>::new();
-    for reader in placement.ready_readers() {
-        *fed.entry(above(reader)).or_default() += 1;
-        let mut chain = std::iter::successors(Some(reader), |&it| Some(above(it))).take(4);
-        assert!(chain.any(|it| placement.replicas.contains(&it)));
+fn a_voter_feeds_one_reader_and_no_reader_feeds_many_or_is_far_from_a_voter() {
+    for (servers, partitions) in [(120, 1), (120, 6), (64, 24)] {
+        let mut rig = in_zones(servers, partitions);
+        fill(&mut rig, |_| 3);
+        let (placement, layout) = (rig.placement(0), rig.state().layout.clone());
+        let sources = |server| layout.sources(PartitionId(0), server);
+        let mut fed = BTreeMap::<ServerId, usize>::new();
+        for reader in placement.ready_readers() {
+            *fed.entry(sources(reader).servers[0]).or_default() += 1;
+            let chain = std::iter::successors(Some(reader), |&it| Some(sources(it).servers[0]));
+            let steps = chain.take(6).position(|it| placement.replicas.contains(&it));
+            assert_eq!(steps, Some(1 + sources(reader).depth));
+        }
+        assert!(placement.replicas.iter().all(|it| fed.get(it) <= Some(&1)), "{fed:?}");
+        assert!(fed.into_values().max() <= Some(4));
     }
-    assert_eq!(fed.into_values().max(), Some(4));
+}
+
+#[test]
+fn tellers_form_a_shallow_tree_of_servers_that_answer_and_do_not_vote() {
+    assert_eq!(tellers::all(&in_zones(64, 24).state().layout), []);
+    let mut rig = in_zones(400, 24);
+    let root = tellers::all(&rig.state().layout)[0];
+    rig.set_silent(root.0, true);
+    let (layout, mut asked) = (rig.state().layout.clone(), BTreeMap::<_, usize>::new());
+    let all = tellers::all(&layout);
+    assert!(all.len() == 26 && !all.contains(&root));
+    for &teller in &all {
+        let above = |it: &ServerId| tellers::above(&all, *it).first().copied();
+        assert!(std::iter::successors(Some(teller), above).nth(3).is_none());
+        assert_eq!(layout.held_by(teller).count(), 0);
+        *asked.entry(above(&teller)).or_default() += 1;
+    }
+    assert_eq!((asked[&None], asked.into_values().max()), (1, Some(16)));
 }
 
 #[test]

@@ -72,6 +72,25 @@ fn readers_do_not_make_up_for_a_lost_majority() {
 }
 
 #[test]
+fn tellers_spare_the_voters_and_do_not_make_up_for_a_lost_majority() {
+    let mut service = Service::holding(payments(), 9, 1, &[]);
+    until_readers_serve(&service, 6);
+    write_and_read(&service, 0..2);
+    let voters = service.placement().remove(0);
+    let client = service.client_with(Options { same_host: false, ..Options::default() });
+    eventually("a batch calls no voter", || {
+        let stats = client.features(&service.graph.ids, &CALL).unwrap().stats;
+        stats.bytes_by_server.keys().all(|server| !voters.contains(&(server.0 as usize)))
+    });
+    service.cluster.kill(voters[0]);
+    write_and_read(&service, 2..4);
+    client.features(&service.graph.ids, &CALL).unwrap();
+    service.cluster.kill(voters[1]);
+    let error = client.features(&service.graph.ids, &BRIEFLY).unwrap_err();
+    assert!(error.to_string().contains("no majority of partition 0"), "{error}");
+}
+
+#[test]
 fn a_reader_becomes_a_voter_soon_after_the_majority_is_lost() {
     let (mut service, readers) = with_readers(&["--replace-after", "5m"]);
     write_and_read(&service, 0..4);

@@ -123,6 +123,12 @@ impl Connections {
         })
     }
 
+    /// Whether an address is one of this host's own.
+    pub fn is_of_this_host(&self, address: &str) -> io::Result<bool> {
+        let bound = std::net::UdpSocket::bind((self.names.resolve(address)?.ip(), 0));
+        Ok(!bound.is_err_and(|error| error.kind() == ErrorKind::AddrNotAvailable))
+    }
+
     /// Tries the Unix socket that a report names, if it is new. Says where the server is.
     pub fn locate(&self, server: ServerId, local_socket: Option<(LocalSocket, Pass)>) -> Location {
         let Some(local_socket) = local_socket else { return Location::Remote };

@@ -1,15 +1,18 @@
-//! Connecting to every server before the first read.
+//! Connecting to the servers before the first read.
 //!
 //! A job's trainers all start at once, and each handshake costs a server far more than a call does. If
 //! the first batch had to wait for them, it would take the servers for slow and ask others, which would
 //! only add handshakes. Here no read's deadline is running yet, and the client also learns which servers
 //! are on its host. A server that cannot be reached is simply left to the first read that needs it.
+//!
+//! In a cluster with very many readers, a client uses only a few. It then connects to those, and to the servers
+//! whose addresses are this host's.
 
 use std::io::{self, ErrorKind};
 use std::time::{Duration, Instant};
 
 use shoal_protocol::reads::{Reply, Report, Request};
-use shoal_protocol::{ClusterMap, Dialer, Error};
+use shoal_protocol::{ClusterMap, Dialer, Error, ServerId};
 
 use super::link::{self, Link};
 use super::pool::{Connections, Lease};
@@ -22,31 +25,36 @@ const LEAST_GRACE: Duration = Duration::from_millis(30);
 /// How often to check on host names that are still being looked up.
 const LOOK_UP_TICK: Duration = Duration::from_millis(2);
 
-/// Sends `request`, a read of no nodes, to every server. Each replies with just a report about itself,
-/// which is passed to `answered`.
+/// Sends `request`, a read of no nodes, to every server that `is_wanted` or is on this host. Each replies with
+/// just a report about itself, which is passed to `answered`.
 pub fn warm_up(
     connections: &Connections,
     (map, dialer): (&ClusterMap, &Dialer),
-    request: &Request,
+    (request, is_wanted): (&Request, impl Fn(ServerId) -> bool),
     deadline: Deadline,
     mut answered: impl FnMut(&Report),
 ) -> Result<(), Error> {
     let servers = map.servers.keys().take(connections.capacity(map.servers.len()));
     let mut unopened: Vec<_> = servers.filter_map(|&it| connections.lease(it, false)).collect();
     fastrand::shuffle(&mut unopened);
-    let (began, count, mut asking) = (Instant::now(), unopened.len(), Vec::<Lease>::new());
+    let (began, mut count, mut asking) = (Instant::now(), unopened.len(), Vec::<Lease>::new());
     let mut until = began + QUIET;
     while unopened.len() + asking.len() > 0 && Instant::now() < until.min(deadline.at) {
         deadline.check_interrupted()?;
         let mut progressed = false;
         for mut lease in std::mem::take(&mut unopened) {
-            match lease.open(map, dialer) {
-                Ok(link) => {
+            let is_needed = match is_wanted(lease.server) {
+                true => Ok(true),
+                false => connections.is_of_this_host(&map.servers[&lease.server]),
+            };
+            match is_needed.and_then(|is| is.then(|| lease.open(map, dialer)).transpose()) {
+                Ok(Some(link)) => {
                     link.queue(request, |_| ());
                     asking.push(lease);
                     progressed = true;
                 }
                 Err(error) if error.kind() == ErrorKind::WouldBlock => unopened.push(lease),
+                Ok(None) => count -= 1,
                 Err(_) => {}
             }
         }

@@ -427,7 +427,10 @@ impl<'a> Session<'a> {
         for _ in 0..READS_A_TURN {
             let Some(bytes) = link.receive()? else { break };
             self.read.round().heard(server, bytes);
-            call.doubted.take_if(|_| bytes > 0);
+            // A server that is only slow would have answered on the old connection first.
+            if call.doubted.take_if(|_| bytes > 0).is_some() {
+                self.process.connections.close_idle_since(call.sent);
+            }
             call.received_bytes += bytes;
             call.pending_bytes += bytes;
             self.stats.bytes_received += bytes as u64;
@@ -495,8 +498,8 @@ impl<'a> Session<'a> {
         self.abandon(&mut call);
     }
 
-    /// Sends again the calls whose connections a firewall may have forgotten, and closes all connections
-    /// that have been idle since before them.
+    /// Sends again the calls whose connections a firewall may have forgotten. If that helps, all connections
+    /// that have been idle since before them are closed.
     fn redial_forgotten(&mut self, calls: &mut Vec<Call>, task: &Task, waited: Duration) {
         let patience = (self.allowed / REDIAL_AFTER.0).min(REDIAL_AFTER.1);
         for at in (0..calls.len()).rev() {
@@ -505,7 +508,6 @@ impl<'a> Session<'a> {
             let is_remote = call.lease.link.as_ref().is_some_and(|link| !link.is_local());
             if call.lease.reused && is_remote && call.received_bytes == 0 && call.waited > patience
             {
-                self.process.connections.close_idle_since(call.sent);
                 call.doubted = call.lease.link.take();
                 if let Err(error) = self.send(call, task) {
                     self.failed(calls.swap_remove(at), &error);

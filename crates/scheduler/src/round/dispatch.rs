@@ -12,7 +12,7 @@ use shoal_types::PartitionId;
 use super::{Action, Context, Goal, RETRY_AFTER, Round};
 use crate::call::{Ask, Call};
 use crate::evidence::Witnesses;
-use crate::health::Location;
+use crate::health::{FAVORITES, Location};
 use crate::keepers::narrow_to_keepers;
 use crate::plan::{Candidate, Piece, Plan, Planned, SMALL_COST};
 use crate::window::WINDOW_BYTES;
@@ -23,9 +23,6 @@ pub const MAP_CHECK_EVERY: Duration = Duration::from_millis(200);
 /// lower one limits the number of small calls in flight. The upper one is about the most that a
 /// server's send buffer lets one reply have in flight.
 const CALL_BYTES: (usize, usize) = (32 << 10, 512 << 10);
-/// Of a partition with more replicas, a client keeps to this many, and so needs few connections. With
-/// more, what it knows of how busy each is would be too old to choose by.
-const FAVORITES: usize = 4;
 /// Once this many readers have failed, refused or been late with a piece, it goes to the voters. Only those can show that
 /// the read cannot succeed.
 const READERS_TRIED: usize = 2;
@@ -45,6 +42,7 @@ impl Round {
             return Ok(());
         }
         self.next_plan = cx.now + RETRY_AFTER.0;
+        let awaits_teller = self.call_roll(cx, take_connection);
         if !self.unassigned.is_empty() {
             self.plan_pieces(cx);
             self.send_planned(cx, take_connection);
@@ -55,6 +53,7 @@ impl Round {
             match self.goal {
                 Goal::Answers => {}
                 Goal::AnyReplica => self.plan_probe(cx),
+                Goal::Majority(_) if awaits_teller => {}
                 Goal::Majority(which) => {
                     if !self.plan_witnesses(cx) && which == Witnesses::Steady {
                         return Err(Error::unavailable("no other replica can confirm the epoch"));
@@ -192,8 +191,9 @@ impl Round {
         }
         // A voter that takes a small piece confirms the epoch for free. But the epoch is chosen in the first
         // round, and must be one that the readers have.
-        let seeks_witness = !self.explores && cost < SMALL_COST;
-        for it in takers.iter_mut().filter(|it| !voters.contains(&it.server)) {
+        let has_teller = self.terms.is_batch && !cx.map.tellers.is_empty();
+        let seeks_witness = !self.explores && cost < SMALL_COST && !has_teller;
+        for it in takers.iter_mut().filter(|it| has_teller || !voters.contains(&it.server)) {
             it.heard |= !self.explores;
         }
         if takers.len() > FAVORITES {
@@ -230,7 +230,7 @@ impl Round {
         let has_readers = cx.map.readers.get(partition.index()).is_some_and(|it| !it.is_empty());
         let usable = replicas.filter(|&server| {
             self.setbacks.get(&(partition, server)).is_none_or(|it| cx.now >= it.until)
-                && self.call(server).is_none_or(|call| !call.late)
+                && self.call(server).is_none_or(|call| !call.late && !call.is_roll_call)
         });
         let mut candidates = Vec::from_iter(usable.map(|server| Candidate {
             server,

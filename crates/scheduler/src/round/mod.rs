@@ -18,6 +18,7 @@
 
 mod dispatch;
 mod replies;
+mod roll_call;
 mod timeout;
 
 use std::collections::VecDeque;
@@ -29,6 +30,7 @@ use shoal_protocol::reads::Refusal;
 use shoal_protocol::{ClusterMap, Error, ServerId};
 use shoal_types::{Epoch, PartitionId};
 
+use self::roll_call::RollCall;
 use crate::call::{Ask, Call};
 use crate::evidence::{Evidence, Witnesses};
 use crate::health::Health;
@@ -54,6 +56,8 @@ const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
 /// A round that is waiting for room in the window looks for it this often.
 const YIELDING_TICK: Duration = Duration::from_millis(3);
+/// A read is a *batch* if it looks up this many ids, or if a later step has this many nodes.
+const BATCH_NODES: (usize, usize) = (128, 4096);
 
 /// What the driver lends to the state machines each time that it calls them.
 pub struct Context<'a> {
@@ -138,6 +142,8 @@ pub struct Terms {
     pub waited: Duration,
     /// Whether a call has been late without sending a byte, so that more servers may have gone silent.
     pub has_met_silence: bool,
+    /// Whether the read is large enough to wait for a [roll call](roll_call).
+    pub is_batch: bool,
     /// The servers that have refused the client's token.
     pub denials: Vec<ServerId>,
 }
@@ -152,6 +158,9 @@ impl Terms {
     /// been late too, they are probably all overloaded, and asking them the same again would make that
     /// worse.
     fn patience(&self, call: &Call, cx: &Context) -> Duration {
+        if call.is_roll_call {
+            return cx.health.roll_call.delay().min(self.allowed() / (2 * HEDGES_IN_TIME));
+        }
         if !self.limits.hedging {
             return self.limits.timeout;
         }
@@ -221,6 +230,7 @@ pub struct Round {
     calls_finished: usize,
     /// The partitions for which too few replicas had confirmed the epoch, when the round last checked.
     unconfirmed: Vec<PartitionId>,
+    roll_call: RollCall,
 
     setbacks: HashMap<(PartitionId, ServerId), Setback>,
     /// The ids that servers have called unknown.
@@ -256,6 +266,7 @@ impl Round {
             calls: Vec::new(),
             calls_finished: 0,
             unconfirmed: Vec::new(),
+            roll_call: RollCall::default(),
             setbacks: HashMap::default(),
             unknown: Vec::new(),
             stop: None,
@@ -273,13 +284,15 @@ impl Round {
         self.pieces_left = self.unassigned.len();
         (self.can_page, self.is_for_old_rows) = (false, false);
         (self.done, self.was_sent) = (vec![0; step.sizes.len()], vec![false; step.sizes.len()]);
-        let bytes = step.sizes.iter().sum::<usize>() * step.node_bytes;
+        let nodes: usize = step.sizes.iter().sum();
+        self.terms.is_batch |= nodes >= if explores { BATCH_NODES.0 } else { BATCH_NODES.1 };
+        let bytes = nodes * step.node_bytes;
         (self.is_large, self.waited_before) =
             (step.confirm && bytes > WINDOW_BYTES, self.terms.waited);
         (self.step, self.goal, self.explores) = (step, goal, explores);
         (self.began, self.deadline) = (now, self.terms.limits.deadline);
         (self.next_plan, self.next_map_check) = (now, now + dispatch::MAP_CHECK_EVERY);
-        self.calls_finished = 0;
+        (self.calls_finished, self.roll_call) = Default::default();
         self.planned.clear();
         self.unconfirmed.clear();
         self.setbacks.clear();
@@ -421,11 +434,15 @@ impl Round {
                 self.calls_finished == 0 && may_gain && self.terms.is_too_slow(call, &self.step, cx)
             };
             if call.silence(idle) >= hedge_delay || crawls() || misses_deadline() {
-                call.late = true;
+                (call.late, self.next_plan) = (true, cx.now);
+                if call.is_roll_call {
+                    cx.health.roll_call.observe(call.silence(idle));
+                    cx.health.hedged(call.server, call.silence(idle), cx.now);
+                    continue;
+                }
                 self.terms.has_met_silence |= call.received_bytes == 0;
                 let asks = call.asks.iter().filter(|ask| ask.expects_chunks());
                 self.unassigned.extend(asks.map(|ask| ask.partition));
-                self.next_plan = cx.now;
                 // The silence of a server that seems to be down says nothing about how long the others
                 // take.
                 if !cx.health.opinion(call.server, cx.now).seems_down {

@@ -161,7 +161,7 @@ impl Round {
             return Err(Malformed("the call ended early"));
         }
         let call = self.calls.remove(at);
-        self.calls_finished += 1;
+        self.calls_finished += usize::from(!call.is_roll_call);
         self.next_plan = cx.now;
         self.overhear(call.sent, report, cx);
         cx.health.heard_from(server);
@@ -171,7 +171,17 @@ impl Round {
         }
         cx.health.note_memory(server, report.is_short_of_memory);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
-        if !call.late && call.asks.iter().all(|ask| !ask.refused) {
+        for report in report.witnesses.iter().filter_map(|it| it.report(cx.map)) {
+            self.terms.evidence.note(call.sent, &report, cx.now);
+        }
+        if call.is_roll_call {
+            // A server that is no longer a teller has sent the map that says who is.
+            self.roll_call.is_answered |= cx.map.tellers.contains(&server);
+            if !call.late {
+                cx.health.answered(server, report.busy);
+                cx.health.roll_call.observe(call.age(self.terms.waited));
+            }
+        } else if !call.late && call.asks.iter().all(|ask| !ask.refused) {
             cx.health.answered(server, report.busy);
             if !call.is_at_disk {
                 cx.health.observe_silence(call.longest_silence(self.terms.waited));

@@ -249,6 +249,7 @@ fn map_of(state: &State) -> ClusterMap {
             .clone()
             .map(|placement| placement.ready_readers().filter(is_up).collect())
             .collect(),
+        tellers: shoal_catalog::tellers::all(layout).into_iter().skip(1).collect(),
         placement: placements.map(|placement| placement.replicas.clone()).collect(),
     }
 }

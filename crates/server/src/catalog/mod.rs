@@ -22,6 +22,7 @@ mod mirror;
 mod moment;
 mod past;
 mod peers;
+mod probes;
 mod proposer;
 mod sending;
 pub(crate) mod steward;

@@ -17,7 +17,7 @@ use shoal_replication::{Error, Role, Seat};
 use shoal_types::GraphId;
 use tokio::time::sleep;
 
-use super::wire::Greeting;
+use super::probes::Finding;
 use super::{Member, Peers};
 
 const ROUND: Duration = Duration::from_secs(1);
@@ -103,21 +103,16 @@ impl Steward {
 
     /// Greets every server, and gives the commands that tell the catalog what has changed.
     async fn probe(&self, layout: &Layout, misses: &mut BTreeMap<ServerId, u32>) -> Vec<Command> {
-        let greetings = layout.roster().map(async |(id, server)| {
-            let greeting = self.peers.claim(&server.address).await;
-            let ours = |greeting: &Greeting| {
-                greeting.started
-                    && greeting.charter.as_ref().map(|charter| charter.cluster) == layout.cluster
-            };
-            (id, server.silent_since.is_some(), greeting.filter(ours))
-        });
+        let was_silent = |id| layout.servers[&id].silent_since.is_some();
+        let is_suspect = |id| was_silent(id) || misses.get(&id).is_some_and(|&missed| missed > 0);
+        let findings = self.peers.probe_all(layout, is_suspect).await;
         let (mut commands, mut failing) = (Vec::new(), BTreeSet::new());
-        for (server, was_silent, greeting) in join_all(greetings).await {
-            let heard = greeting.is_some();
-            failing.extend(greeting.is_some_and(|it| it.disk_fails).then_some(server));
+        for (server, finding) in findings {
+            let heard = finding != Finding::Silent;
+            failing.extend((finding == Finding::DiskFails).then_some(server));
             let missed = misses.entry(server).or_default();
             *missed = if heard { 0 } else { missed.saturating_add(1) };
-            let changed = if was_silent { heard } else { *missed >= MISSES };
+            let changed = if was_silent(server) { heard } else { *missed >= MISSES };
             if changed {
                 commands.push(Command::SetSilent { server, silent: !heard });
             }

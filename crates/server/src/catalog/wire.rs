@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_catalog::{ClusterId, Order, Updates};
+use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId};
 use shoal_wire::Wire;
 
@@ -47,12 +48,14 @@ pub(crate) enum Request {
     /// Any server, also one of another cluster, answers with a `bool`: whether it has set aside its
     /// files of this cluster.
     HasLeft(ClusterId),
+    /// Any server greets these, and answers with a `Vec<ServerId>` of those that are well.
+    Probe(Vec<ServerId>),
 }
 shoal_wire::oneof! {
     Request {
         1: Hello, 2: Propose(1: it), 3: Confirm, 4: NextRound, 5: Report(1: it), 6: Reach(1: it),
         8: Fingerprints(1: it), 9: Restore(1: it), 10: IsRemoved(1: it),
-        11: HasLeft(1: it),
+        11: HasLeft(1: it), 20: Probe(1: it),
     }
 }
 

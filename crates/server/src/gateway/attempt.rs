@@ -8,7 +8,7 @@ use futures::future::join_all;
 use shoal_catalog::{Receipts, State, WriteId};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId};
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep_until, timeout};
 
 use super::Gateway;
 use super::room::ANSWER_TIME;
@@ -21,6 +21,8 @@ use crate::replicas::Replicas;
 const LEAST_RELEASED_BYTES: usize = 16 << 10;
 /// By this long after a commit, the replicas have heard of it, and the last of them has its parts.
 const AFTER_COMMIT: Duration = Duration::from_secs(1);
+/// The releases of the commits of this much time share a call.
+const TOGETHER: Duration = Duration::from_millis(500);
 
 /// When this is dropped, it tells the servers what became of the attempt, so that they keep no room for parts
 /// that will never be applied.
@@ -63,7 +65,7 @@ impl Drop for Attempt {
         let mut held = std::mem::take(&mut self.held);
         runtime.spawn(async move {
             if decided > Epoch(0) {
-                sleep(AFTER_COMMIT).await;
+                sleep_until(rounds.next_beat(TOGETHER) + AFTER_COMMIT).await;
                 // The acknowledgement may have been that of another copy of the write.
                 if release.is_committed(&replicas.ports().state()) {
                     held.retain(|_, bytes| *bytes >= LEAST_RELEASED_BYTES);

@@ -14,7 +14,7 @@ use std::time::Duration;
 use rand::seq::IndexedRandom;
 use shoal_catalog::{Layout, Server, State};
 use shoal_protocol::ServerId;
-use shoal_protocol::limits::SMALL_WRITE_BYTES;
+use shoal_protocol::limits::small_write_bytes;
 use shoal_types::Epoch;
 
 use super::Gateway;
@@ -36,8 +36,8 @@ const RATE_TIME: Duration = Duration::from_millis(250);
 pub(super) struct Cost(Option<f64>);
 
 impl Cost {
-    pub fn note(&mut self, bytes: usize, partitions: usize) {
-        if bytes <= SMALL_WRITE_BYTES {
+    pub fn note(&mut self, bytes: usize, partitions: usize, servers: usize) {
+        if bytes <= small_write_bytes(servers) {
             let cost = COST.0 + COST.1 * bytes as f64 + COST.2 * partitions as f64;
             self.0 = Some(self.0.map_or(cost, |usual| usual + (cost - usual) / 16.0));
         }

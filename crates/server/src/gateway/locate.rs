@@ -16,7 +16,7 @@ use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use shoal_catalog::State;
 use shoal_protocol::{Error, ServerId};
-use shoal_types::{Epoch, Handle, Node, PartitionId, Schema, Time};
+use shoal_types::{Epoch, Handle, Node, PartitionId, Schema, Time, mix};
 use tokio::time::{Instant, timeout_at};
 
 use super::no_majority;
@@ -230,8 +230,8 @@ impl Directory {
     /// asked.
     ///
     /// It takes the shards in order, and for each that has no server yet, picks the replica whose
-    /// server can answer for the most shards. Each gateway begins at another shard, which spreads the
-    /// calls.
+    /// server can answer for the most shards. Each gateway begins at another shard and prefers other servers,
+    /// which spreads the calls.
     fn cover(
         &self,
         open: &mut BTreeMap<PartitionId, Open>,
@@ -254,7 +254,7 @@ impl Directory {
         for shard in due {
             let offers = replicas(shard).filter_map(|server| {
                 let shards = able.get(&server).filter(|shards| shards.contains(&shard))?;
-                let distance = server.0.wrapping_sub(me.0);
+                let distance = (server != me, mix(u64::from(me.0) << 32 | u64::from(server.0)));
                 Some((self.is_shunned(&state, server), Reverse(shards.len()), distance, server))
             });
             let Some((server, shards)) = offers.min().and_then(|best| able.remove_entry(&best.3))

@@ -275,7 +275,8 @@ impl Gateway {
             let placed = self.place(job, &room, write, resolved).await?;
             let split;
             (split, write) = self.split(job, room, placed).await?;
-            self.cost.lock().note(job.bytes, split.touched.len());
+            let servers = self.ports().state().layout.servers.len();
+            self.cost.lock().note(job.bytes, split.touched.len(), servers);
             loop {
                 let attempt = self.store(job, &split).await?;
                 match self.commit(job, &split, attempt).await? {

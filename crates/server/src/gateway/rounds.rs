@@ -191,7 +191,7 @@ impl Traffic {
 
     fn gap(&self, calls: u32) -> Duration {
         let by = |(least, per_call, most): Gap| (least + per_call * calls).min(most);
-        let gap = match (self.is_urgent(), calls as usize > MOST_DIRECT) {
+        let gap = match (self.is_urgent(), self.is_wide.load(Ordering::Relaxed)) {
             (true, false) => return by(URGENT),
             (false, false) => return by(RELAXED),
             (true, true) => by(URGENT).max(by(RELAXED) / 3),
@@ -217,6 +217,7 @@ pub(super) struct Rounds<Q: Shared> {
     replicas: Arc<Replicas>,
     traffic: Arc<Traffic>,
     next: Mutex<Round<Q>>,
+    began: Instant,
 }
 
 struct Round<Q: Shared> {
@@ -229,7 +230,12 @@ struct Round<Q: Shared> {
 impl<Q: Shared<Answer: Send>> Rounds<Q> {
     pub fn new(replicas: Arc<Replicas>, traffic: &Arc<Traffic>) -> Arc<Self> {
         let next = Mutex::new(Round { departure: Instant::now(), questions: BTreeMap::new() });
-        Arc::new(Self { replicas, traffic: traffic.clone(), next })
+        Arc::new(Self { replicas, traffic: traffic.clone(), next, began: Instant::now() })
+    }
+
+    /// The end of the present `period`. Questions that wait for that meet in one round.
+    pub fn next_beat(&self, period: Duration) -> Instant {
+        crate::ports::next_beat(self.began, period)
     }
 
     /// About when a question that is asked now will be sent.

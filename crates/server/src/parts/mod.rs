@@ -42,6 +42,8 @@ const QUEUE_BYTES: usize = MAX_MESSAGE_BYTES;
 const CALL_BYTES: usize = 32 << 10;
 /// No further call joins a sync of this size.
 const GROUP_BYTES: usize = 16 << 20;
+/// Parts that nobody waits for share a sync with all that come in this time, up to this many bytes.
+const UNHURRIED: (Duration, usize) = (Duration::from_secs(1), 2 << 20);
 
 /// A file is sparse if the parts that are still needed take no more than one byte in this many.
 const SPARSE: u64 = 4;
@@ -79,10 +81,12 @@ impl SealedPart {
     }
 }
 
+type Done = oneshot::Sender<Result<(), String>>;
+
 struct Put {
     parts: Vec<(PartName, SealedPart)>,
     room: OwnedSemaphorePermit,
-    done: oneshot::Sender<Result<(), String>>,
+    done: Option<Done>,
 }
 
 /// A closed file that only a few parts keep from being deleted.
@@ -117,6 +121,10 @@ pub struct Appender {
     /// The file in use, and when it is to be closed.
     open: Option<(PartFile, Instant)>,
     is_failing: bool,
+}
+
+fn bytes_of(parts: &[(PartName, SealedPart)]) -> usize {
+    parts.iter().map(|(_, part)| part.bytes.len()).sum()
 }
 
 impl PartStore {
@@ -176,15 +184,26 @@ impl PartStore {
         if !parts.iter().all(|(_, part)| part.is_intact()) {
             return Err("a part was damaged on its way".to_owned());
         }
-        let bytes: usize = parts.iter().map(|(_, part)| part.bytes.len()).sum();
-        let charge = bytes.clamp(CALL_BYTES, QUEUE_BYTES) as u32;
+        let (done, synced) = oneshot::channel();
+        self.enqueue(parts, Some(done))?;
+        synced.await.map_err(|_| "it is stopping")?
+    }
+
+    /// Takes intact parts on which no receipt depends, and syncs them within a second if it can. It returns false
+    /// at once if they are too large to wait in memory.
+    pub fn put_soon(&self, parts: Vec<(PartName, SealedPart)>) -> bool {
+        let queued = QUEUE_BYTES - self.room.available_permits();
+        queued + bytes_of(&parts) <= 2 * UNHURRIED.1 && self.enqueue(parts, None).is_ok()
+    }
+
+    fn enqueue(&self, parts: Vec<(PartName, SealedPart)>, done: Option<Done>) -> Result<(), &str> {
+        let charge = bytes_of(&parts).clamp(CALL_BYTES, QUEUE_BYTES) as u32;
         let room = self.room.clone().try_acquire_many_owned(charge);
         let room = room.map_err(|_| "it is overloaded: its disk is not keeping up")?;
-        let (done, synced) = oneshot::channel();
         self.queued.lock().extend(parts.iter().cloned());
         self.arrivals.notify_waiters();
         let _ = self.queue.send(Put { parts, room, done });
-        synced.await.map_err(|_| "it is stopping")?
+        Ok(())
     }
 
     /// Whether the store has this part. It may still prove damaged when [`PartStore::get`] reads it.
@@ -199,10 +218,15 @@ impl PartStore {
         queued.or_else(|| Some(self.index.lock().get(&name)?.length as usize))
     }
 
+    /// A part that is still in memory.
+    pub(crate) fn get_queued(&self, name: PartName) -> Option<SealedPart> {
+        self.queued.lock().get(&name).cloned()
+    }
+
     /// Reads a part and checks it. `None` means only that it cannot be had from here now. Blocks.
     pub fn get(&self, name: PartName) -> Option<SealedPart> {
-        if let Some(part) = self.queued.lock().get(&name) {
-            return Some(part.clone());
+        if let Some(part) = self.get_queued(name) {
+            return Some(part);
         }
         let place = self.index.lock().get(&name)?.clone();
         let failure = match place.read() {
@@ -309,14 +333,7 @@ impl Appender {
     /// Appends and syncs for as long as it is polled.
     pub async fn run(mut self, disk: Arc<dyn Disk>) {
         while let Some(first) = self.next().await {
-            let mut bytes = first.room.num_permits();
-            let mut group = vec![first];
-            while bytes < GROUP_BYTES
-                && let Ok(put) = self.queue.try_recv()
-            {
-                bytes += put.room.num_permits();
-                group.push(put);
-            }
+            let mut group = self.gather(first).await;
             let parts: Vec<_> = group.iter_mut().flat_map(|put| put.parts.drain(..)).collect();
             let result = self.append(&disk, &parts).await.map_err(|error| {
                 format!("it cannot write to its disk ({error}): check the disk's space and health")
@@ -330,10 +347,27 @@ impl Appender {
             let mut queued = self.store.queued.lock();
             parts.iter().for_each(|(name, _)| drop(queued.remove(name)));
             drop(queued);
-            for put in group {
-                let _ = put.done.send(result.clone());
+            for done in group.into_iter().filter_map(|put| put.done) {
+                let _ = done.send(result.clone());
             }
         }
+    }
+
+    /// The calls that share a sync with `first`.
+    async fn gather(&mut self, first: Put) -> Vec<Put> {
+        let (mut group, mut bytes, mut is_awaited) = (Vec::new(), 0, false);
+        let (mut next, until) = (Some(first), Instant::now() + UNHURRIED.0);
+        while let Some(put) = next {
+            bytes += put.room.num_permits();
+            is_awaited |= put.done.is_some();
+            group.push(put);
+            next = match bytes {
+                GROUP_BYTES.. => None,
+                _ if is_awaited || bytes >= UNHURRIED.1 => self.queue.try_recv().ok(),
+                _ => timeout_at(until, self.queue.recv()).await.ok().flatten(),
+            };
+        }
+        group
     }
 
     /// Waits for a call, and closes the open file when its time comes.

@@ -10,6 +10,7 @@ use bytes::Bytes;
 use shoal_catalog::{Digest, Receipt, WriteId};
 use shoal_graph::{FileEntry, SaveMark};
 use shoal_protocol::ServerId;
+use shoal_protocol::reads::Witness;
 use shoal_types::{Epoch, GraphId, Handle, Node, PartitionId, Position};
 use shoal_wire::Wire;
 
@@ -63,6 +64,8 @@ questions! {
     22: Superseded on Writes gives Vec<Option<u64>>;
     30: Relay on Writes gives Relayed;
     31: Collect on Writes gives Relayed;
+    32: CallRoll on Writes gives Vec<Witness>;
+    33: Testify on Writes gives Witness;
 }
 
 /// Asks the directory for the handles of these ids. They are grouped by *shard*, which is one
@@ -142,6 +145,18 @@ pub(crate) struct Relayed {
 }
 shoal_wire::message! { Relayed { 1: answers, 2: ticket } }
 
+/// Asks a teller for the answers to its next roll call, which should confirm this epoch.
+pub(crate) struct CallRoll(pub Epoch);
+shoal_wire::newtype! { CallRoll(Epoch) }
+
+/// Asks a voter which epochs it holds. It first waits for [`Testify::WAIT`] at most, until it holds this one.
+pub(crate) struct Testify(pub Epoch);
+shoal_wire::newtype! { Testify(Epoch) }
+
+impl Testify {
+    pub const WAIT: Duration = Duration::from_millis(250);
+}
+
 /// Says that a gateway is done with an attempt to store a write, so that no room need be kept for parts
 /// that were not committed. It is only a hint.
 #[derive(Clone, Copy)]
@@ -194,13 +209,17 @@ impl Superseded {
 pub(crate) struct Fetch {
     pub partition: PartitionId,
     pub writes: Vec<WriteId>,
-    /// The server first waits for [`Fetch::WAIT`] at most, until its replica has applied this epoch.
+    /// The server first waits for [`Fetch::WAIT`] at most, until it has them or its replica has applied this epoch.
     pub after: Epoch,
 }
 shoal_wire::message! { Fetch { 1: partition, 2: writes, 10: after } }
 
 impl Fetch {
     pub const WAIT: Duration = Duration::from_millis(250);
+
+    pub fn names(&self) -> impl Iterator<Item = PartName> {
+        self.writes.iter().map(|&write| PartName { write, partition: self.partition })
+    }
 }
 
 pub(crate) struct Fetched {

@@ -56,6 +56,14 @@ impl CatalogLink for Catalog {
         self.mirror.seats().borrow().members.clone()
     }
 
+    fn lag(&self, epoch: Epoch) -> Option<Duration> {
+        Some(self.mirror.confirmed(epoch)?.elapsed())
+    }
+
+    fn is_stopped(&self) -> bool {
+        self.proposer.is_stopped()
+    }
+
     fn named_graph(&self) -> Option<Schema> {
         let own = self.state().schema().cloned().filter(|schema| schema.names().is_some())?;
         let names = &self.root.state().layout.names;

@@ -10,6 +10,7 @@ use std::fs::File;
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use shoal_catalog::{Command, Outcome, Receipt, State};
@@ -52,6 +53,13 @@ impl Ports {
     }
 }
 
+/// The first moment to come that is a whole number of periods after `origin`.
+pub(crate) fn next_beat(origin: Instant, period: Duration) -> Instant {
+    let Some(elapsed) = Instant::now().checked_duration_since(origin) else { return origin };
+    let into_period = elapsed.as_nanos().checked_rem(period.as_nanos()).unwrap_or(0);
+    origin + elapsed + period - Duration::from_nanos(into_period as u64)
+}
+
 /// The catalog: this server's mirror of it, and its leader, wherever that is.
 #[async_trait]
 pub trait CatalogLink: Send + Sync {
@@ -68,6 +76,14 @@ pub trait CatalogLink: Send + Sync {
     async fn is_agreed(&self, state: &State) -> bool;
     /// The addresses of the catalog's members, as last heard.
     fn members(&self) -> Vec<String>;
+    /// How stale an epoch may be, if that is known.
+    fn lag(&self, _: Epoch) -> Option<Duration> {
+        None
+    }
+    /// Whether nobody can say which epoch is the newest, because the cluster has two histories.
+    fn is_stopped(&self) -> bool {
+        false
+    }
     /// If this graph is the hidden table of another's string ids, the schema of that other graph.
     fn named_graph(&self) -> Option<Schema> {
         None

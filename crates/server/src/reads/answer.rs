@@ -61,6 +61,13 @@ impl Call<'_> {
 
         let until = self.began + read.patience.min(EPOCH_WAIT);
         let seen = shared.graphs.check_seen(read.graph, read.claim.seen, until).await;
+        let is_roll_call = read.pieces.is_empty()
+            && seen.is_ok()
+            && newest_map().is_some_and(|map| map.tellers.contains(&shared.graphs.server()));
+        let witnesses = match &holdings {
+            Ok(holdings) if is_roll_call => holdings.call_roll(read.epoch).await,
+            _ => Vec::new(),
+        };
         let map = newest_map();
         if let Some(map) = &map
             && (map.version > read.map_version || map.lineage.last() != read.claim.last)
@@ -137,7 +144,7 @@ impl Call<'_> {
         {
             frames::put(&mut buffers.out, &Reply::Map((*newer).clone()), |_| ());
         }
-        frames::put(&mut buffers.out, &Reply::Done(report), |_| ());
+        frames::put(&mut buffers.out, &Reply::Done(Report { witnesses, ..report }), |_| ());
         METERS.read(self.began.elapsed());
         self.flush(&mut buffers.out).await?;
         self.stream.watch.set_bulk(false);
@@ -164,6 +171,7 @@ impl Call<'_> {
             newest,
             held,
             start_epoch: holdings.map(Holdings::start_epoch).unwrap_or_default(),
+            witnesses: Vec::new(),
             busy,
             local_socket,
             host_pace: self.shared.host_pace.lock().at(Instant::now()),

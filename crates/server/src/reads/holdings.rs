@@ -5,7 +5,7 @@ use std::time::Instant;
 
 use shoal_graph::View;
 use shoal_protocol::history::{HistoryId, Mark};
-use shoal_protocol::reads::{Refusal, Reply};
+use shoal_protocol::reads::{Refusal, Reply, Witness};
 use shoal_protocol::{ClusterMap, ServerId};
 use shoal_types::{Epoch, GraphId, PartitionId};
 
@@ -47,6 +47,10 @@ pub trait Holdings: Send + Sync + 'static {
     fn held(&self) -> Vec<(PartitionId, Epoch)>;
     /// The newest epoch when this server started, or last opened a replica.
     fn start_epoch(&self) -> Epoch;
+    /// What the voters say from now on, when they are asked whether they hold this epoch.
+    async fn call_roll(&self, _: Epoch) -> Vec<Witness> {
+        Vec::new()
+    }
     /// A serving replica as it is at an epoch. Waits no later than `until` for the replica to reach
     /// that epoch.
     async fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal>;

@@ -4,6 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use shoal_catalog::WriteId;
 use shoal_graph::Epoch;
 use shoal_graph::{FileEntry, Manifest, Pages, Part, Replica, Span};
 use shoal_protocol::ServerId;
@@ -137,7 +138,12 @@ impl Replicas {
             }
             Request::Fetch(question) => {
                 if let Some(slot) = self.slot(question.partition) {
-                    slot.serving_at(question.after, Instant::now() + Fetch::WAIT).await;
+                    let are_here = || question.names().all(|name| self.parts.contains(name));
+                    tokio::select! {
+                        biased;
+                        () = self.parts.until(are_here) => {}
+                        _ = slot.serving_at(question.after, Instant::now() + Fetch::WAIT) => {}
+                    }
                 }
                 let _room = self.room_to_fetch(&question).await?;
                 self.reply(self.fetch(question).await)
@@ -157,6 +163,8 @@ impl Replicas {
             }
             Request::Relay(_) => return Err("a server is not its own relay".into()),
             Request::Collect(question) => self.reply(self.collect(question).await),
+            Request::CallRoll(question) => self.reply(self.call_roll(question.0).await),
+            Request::Testify(question) => self.reply(self.testify(question).await?),
             Request::Survey(_) => self.reply(self.survey(graph).await),
         })
     }
@@ -171,13 +179,10 @@ impl Replicas {
     }
 
     /// The parts are read, encoded, and copied to the connection.
-    async fn room_to_fetch(
-        &self,
-        Fetch { partition, writes, .. }: &Fetch,
-    ) -> Result<Promise, Shortage> {
-        let size = |&write: &_| self.parts.size(PartName { write, partition: *partition });
+    async fn room_to_fetch(&self, question: &Fetch) -> Result<Promise, Shortage> {
+        let size = |name| self.parts.size(name);
         let add = |sum, size| if sum < FETCH_BYTES { sum + size } else { sum };
-        self.room(3 * writes.iter().filter_map(size).fold(0, add)).await
+        self.room(3 * question.names().filter_map(size).fold(0, add)).await
     }
 
     async fn locate(&self, Locate { shards }: Locate) -> Vec<Option<(Located, Activity)>> {
@@ -235,21 +240,12 @@ impl Replicas {
             && oldest.is_none_or(|record| state.now.since(record.at) <= MAX_BACKLOG)
     }
 
-    async fn fetch(&self, Fetch { partition, writes, .. }: Fetch) -> Fetched {
-        let store = self.parts.clone();
-        let job = move || {
-            let (mut parts, mut bytes) = (Vec::new(), 0);
-            for write in writes {
-                if bytes < FETCH_BYTES
-                    && let Some(part) = store.get(PartName { write, partition })
-                {
-                    bytes += part.bytes().len();
-                    parts.push((write, part));
-                }
-            }
-            parts
-        };
-        let parts = self.ports.disk.run(job).await;
+    async fn fetch(&self, question: Fetch) -> Fetched {
+        let (store, partition) = (self.parts.clone(), question.partition);
+        let mut parts = gather(&question, |name| store.get_queued(name));
+        if parts.len() < question.writes.len() {
+            parts = self.ports.disk.run(move || gather(&question, |name| store.get(name))).await;
+        }
         let replica = self.slot(partition).and_then(|slot| slot.replica());
         Fetched { parts, checkpoint: replica.map(|replica| replica.checkpointed()) }
     }
@@ -310,6 +306,23 @@ impl Replicas {
         }
         Surveyed { receipt: self.ports.me, uploads }
     }
+}
+
+/// Those of the parts that `get` gives, up to the limit on an answer's size.
+fn gather(
+    question: &Fetch,
+    get: impl Fn(PartName) -> Option<SealedPart>,
+) -> Vec<(WriteId, SealedPart)> {
+    let (mut parts, mut bytes) = (Vec::new(), 0);
+    for name in question.names() {
+        if bytes < FETCH_BYTES
+            && let Some(part) = get(name)
+        {
+            bytes += part.bytes().len();
+            parts.push((name.write, part));
+        }
+    }
+    parts
 }
 
 /// Refuses a part with rows if its partition holds as many versions of rows as it may. The write then

@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use shoal_catalog::{Command, EpochRecord, State, WriteRecord};
 use shoal_types::{Epoch, PartitionId};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Replicas;
 
@@ -119,7 +119,7 @@ impl Replicas {
         let mut backlog = Backlog { all_graphs, epochs: VecDeque::new(), bytes: 0 };
         let mut looked = Instant::now();
         loop {
-            sleep(TICK).await;
+            self.tick(TICK).await;
             let state = self.ports.state();
             if looked.elapsed() >= LOOK_AT_MEMORY_EVERY {
                 self.report_memory(&state).await;

@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 
 use super::Replicas;
 use crate::peers::messages::HoldLog;
@@ -48,7 +48,7 @@ impl Replicas {
     /// Asks the peers to hold the log for the replicas that need it, for ever.
     pub(super) async fn chase_log(self: Arc<Self>) {
         loop {
-            sleep(TICK).await;
+            self.tick(TICK).await;
             let (state, mut asked) = (self.ports.state(), Vec::new());
             for slot in self.slots() {
                 if self.is_keeping_up(&slot) {

@@ -26,7 +26,6 @@ use shoal_catalog::{Server, Standing, State};
 use shoal_graph::{Checkpoint, Manifest};
 use shoal_replication::durable::sync_parent;
 use shoal_types::{Epoch, PartitionId};
-use tokio::time::sleep;
 
 use super::Replicas;
 use super::home::Home;
@@ -230,7 +229,7 @@ impl Replicas {
                 tracing::warn!(%error, "cannot keep an earlier checkpoint");
                 has_failed = true;
             }
-            sleep(if has_failed { RETRY } else { TICK }).await;
+            self.tick(if has_failed { RETRY } else { TICK }).await;
         }
     }
 

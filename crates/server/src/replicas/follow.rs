@@ -17,12 +17,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use shoal_catalog::{Log, Save, SaveRecord, State, WriteId, WriteRecord};
+use shoal_catalog::{Log, Save, SaveRecord, Sources, State, WriteId, WriteRecord};
 use shoal_graph::{ApplyError, BrokenInvariant, Order, Part, Replica, StoreError};
 use shoal_protocol::ServerId;
 use shoal_protocol::hedging::Hedged;
 use shoal_types::{Epoch, Schema};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout, timeout_at};
 
 use super::slot::Slot;
 use super::{Replicas, halt};
@@ -39,6 +39,9 @@ const THIRD_STORE: Duration = Duration::from_millis(25);
 const FETCH_HEDGE: Duration = Duration::from_millis(100);
 /// A reader that has had to ask another peer goes back to its place in the tree after this long.
 const DETOUR: Duration = Duration::from_secs(3);
+/// A reader keeps to a parent that is behind for this long, and for as long again for each reader above it. So
+/// when a replica is slow, only those just below it turn to another, and not the whole branch.
+const LOYALTY: Duration = Duration::from_millis(400);
 const FETCH_TIMEOUT: Duration = Duration::from_secs(10);
 const RETRY: Duration = Duration::from_millis(100);
 /// The pause after a part did not fit in memory. Each attempt reads or fetches it again.
@@ -65,6 +68,10 @@ pub(super) struct Follower<'a> {
     overdraft: u64,
     /// The peer that last had what was missing, and since when it has been asked first.
     helper: Option<(ServerId, Instant)>,
+    /// Whom it asks, and the version of the layout that says so.
+    sources: Option<(u64, Sources)>,
+    /// The first part that it last lacked, and since when.
+    lacking: Option<(WriteId, Instant)>,
     /// Whether a problem may have been noted for `shoal status` that applying the next epoch would
     /// clear.
     was_stuck: bool,
@@ -81,6 +88,8 @@ impl<'a> Follower<'a> {
             unsaved: BTreeMap::new(),
             overdraft: 0,
             helper: None,
+            sources: None,
+            lacking: None,
             was_stuck: true,
             without_room: None,
         }
@@ -268,7 +277,15 @@ impl<'a> Follower<'a> {
         let writes = writes.filter(|&w| !self.has(w)).collect();
         let question = Fetch { partition, writes, after };
         let first = *question.writes.first()?;
-        let mut peers = replicas.peers_of(state, partition);
+        self.sources.take_if(|it| it.0 != state.layout.version);
+        let find = || (state.layout.version, replicas.sources_of(state, partition));
+        let Sources { servers: mut peers, depth } = self.sources.get_or_insert_with(find).1.clone();
+        let parent = peers.first().copied().filter(|_| depth > 0);
+        // The catalog's time stands still while it has no leader.
+        let since = self.lacking.filter(|it| it.0 == first).map_or_else(Instant::now, |it| it.1);
+        self.lacking = Some((first, since));
+        let age = state.log.record(step[0].0).map_or(Duration::MAX, |it| state.now.since(it.at));
+        let is_loyal = age.max(since.elapsed()) < LOYALTY * (1 + depth as u32);
         let helper = self.helper.filter(|(_, since)| !is_reader || since.elapsed() < DETOUR);
         peers.sort_by_key(|&peer| Some(peer) != helper.map(|it| it.0));
         let ask = |peer| {
@@ -277,7 +294,7 @@ impl<'a> Follower<'a> {
         };
         let mut answers = Hedged::new(peers.into_iter().map(ask), hedge, FETCH_TIMEOUT);
         let (mut deadline, mut checkpoint) = (Instant::now() + FETCH_TIMEOUT, None);
-        let mut lacks_room = false;
+        let (mut lacks_room, began) = (false, Instant::now());
         loop {
             let name = PartName { write: first, partition };
             let next = tokio::select! {
@@ -293,7 +310,11 @@ impl<'a> Follower<'a> {
             };
             if answer.parts.first().is_some_and(|(write, _)| *write == first) {
                 self.helper = helper.filter(|it| it.0 == peer).or(Some((peer, Instant::now())));
-                self.keep(answer.parts).await;
+                self.keep(answer.parts, is_reader).await;
+                return None;
+            }
+            if is_loyal && Some(peer) == parent && answer.checkpoint.is_some() {
+                sleep_until(began + RETRY).await;
                 return None;
             }
             // This peer lacks the part, but may have it in a moment. So wait only a little longer for a
@@ -312,16 +333,17 @@ impl<'a> Follower<'a> {
         checkpoint
     }
 
-    async fn keep(&mut self, mut parts: Vec<(WriteId, SealedPart)>) {
+    async fn keep(&mut self, mut parts: Vec<(WriteId, SealedPart)>, is_reader: bool) {
         parts.retain(|(_, part)| part.is_intact());
         let partition = self.slot.partition;
         let named =
             parts.iter().map(|&(write, ref part)| (PartName { write, partition }, part.clone()));
         let bytes = parts.iter().map(|(_, part)| part.bytes().len() as u64).sum();
         self.overdraft += bytes;
-        if self.replicas.headroom.spend(bytes).is_err()
-            || self.replicas.put(named.collect()).await.is_err()
-        {
+        let is_kept = self.replicas.headroom.spend(bytes).is_ok()
+            && ((is_reader && self.replicas.parts.put_soon(named.clone().collect()))
+                || self.replicas.put(named.collect()).await.is_ok());
+        if !is_kept {
             self.unsaved.extend(parts);
         }
     }

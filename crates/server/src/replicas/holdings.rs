@@ -1,16 +1,20 @@
 //! The replicas and the mirror, as reads see them.
 
 use std::sync::Arc;
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use shoal_graph::{View, ViewError};
 use shoal_protocol::ClusterMap;
-use shoal_protocol::reads::Refusal;
+use shoal_protocol::reads::{Refusal, Witness};
 use shoal_types::{Epoch, PartitionId};
+use tokio::time::timeout;
 
 use super::Replicas;
 use crate::catalog::Mirror;
 use crate::reads::{At, Holdings};
+
+/// How long a teller waits to hear of a placement that a voter knows already.
+const MAP_WAIT: Duration = Duration::from_millis(100);
 
 pub(crate) struct Held {
     pub replicas: Arc<Replicas>,
@@ -24,19 +28,19 @@ impl Holdings for Held {
     }
 
     fn held(&self) -> Vec<(PartitionId, Epoch)> {
-        let slots = self.replicas.slots.read();
-        slots
-            .values()
-            .filter_map(|slot| Some((slot.partition, slot.serving()?.applied())))
-            .collect()
+        self.replicas.held()
     }
 
     fn start_epoch(&self) -> Epoch {
-        let slots = self.replicas.slots.read();
-        slots
-            .values()
-            .filter_map(|slot| slot.start_epoch())
-            .fold(self.replicas.start_epoch, Epoch::max)
+        self.replicas.latest_start_epoch()
+    }
+
+    async fn call_roll(&self, epoch: Epoch) -> Vec<Witness> {
+        let witnesses = self.replicas.call_roll(epoch).await;
+        // The client counts a witness only if it is also sent a map that is as new.
+        let version = witnesses.iter().map(|it| it.map_version).max().unwrap_or(0);
+        timeout(MAP_WAIT, self.mirror.wait_for(|it| it.layout.version >= version)).await.ok();
+        witnesses
     }
 
     async fn view(&self, partition: PartitionId, at: At, until: Instant) -> Result<View, Refusal> {

@@ -31,7 +31,7 @@ impl Replicas {
     /// Keeps the rows within the memory that there is, and loads those that there is room for.
     pub(super) async fn manage_memory(self: Arc<Self>) {
         loop {
-            sleep(TICK).await;
+            self.tick(TICK).await;
             let replicas = self.clone();
             let job = move || replicas.evict();
             self.ports.disk.run(job).await;

@@ -13,7 +13,7 @@
 //! | following the log | [`follow`], [`halt`], [`reserved`], [`backlog`], [`chase`], [`reading`] |
 //! | saving, compacting and freeing | [`saving`], [`upkeep`], [`space`], [`memory`], [`strays`] |
 //! | getting a replica | [`repair`], [`upload`], [`staging`] |
-//! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers |
+//! | answering | [`holdings`] for reads, [`answering`] and [`answer`] for other servers, [`roll_call`] |
 //! | the folders, and restores | [`home`], [`generation`], [`earlier`], [`lineage`], [`inventory`] |
 //!
 //! Sockets and threads are reached through [`ports`](crate::ports), so that tests can simulate them.
@@ -36,6 +36,7 @@ mod relaying;
 mod repair;
 mod report;
 mod reserved;
+mod roll_call;
 mod saving;
 mod slot;
 mod space;
@@ -49,14 +50,16 @@ use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
+use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
-use shoal_catalog::State;
+use shoal_catalog::{Sources, State};
 use shoal_graph::Replica;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::sync::Semaphore;
 use tokio::task::{AbortHandle, JoinSet};
+use tokio::time::{Instant, sleep_until};
 
 use self::earlier::Earlier;
 pub(crate) use self::earlier::REACH;
@@ -73,7 +76,7 @@ use crate::budget::Budget;
 use crate::budget::headroom::{Claim, Headroom};
 use crate::dirs;
 use crate::parts::{Appender, PartStore};
-use crate::ports::Ports;
+use crate::ports::{Ports, next_beat};
 
 /// Thousands of replicas may be opened together, and must leave threads for storing writes.
 const FOLDER_JOBS: usize = 32;
@@ -83,6 +86,7 @@ pub struct Replicas {
     ports: Ports,
     /// The newest epoch when this process opened the graph.
     start_epoch: Epoch,
+    opened: Instant,
     root: PathBuf,
     lineage: LineageFile,
     earlier: Arc<Earlier>,
@@ -101,6 +105,7 @@ pub struct Replicas {
     /// The room that is promised to stored parts, until they are applied.
     reserved: Reserved,
     uncollected: relaying::Uncollected,
+    roll_call: roll_call::Waiting,
     wakers: saving::Wakers,
     copies_made: AtomicU64,
     /// Held while an upload's folder is changed, since two importers may send the same partition.
@@ -137,6 +142,7 @@ impl Replicas {
             earlier,
             ports,
             start_epoch,
+            opened: Instant::now(),
             root,
             parts,
             slots: RwLock::default(),
@@ -147,6 +153,7 @@ impl Replicas {
             upload_footprints: upload::Footprints::default(),
             reserved: Reserved::default(),
             uncollected: relaying::Uncollected::default(),
+            roll_call: roll_call::Waiting::default(),
             budget,
             wakers: saving::Wakers::default(),
             copies_made: AtomicU64::new(0),
@@ -183,6 +190,30 @@ impl Replicas {
         self.slots().iter().map(|slot| slot.report()).collect()
     }
 
+    /// Each replica that is serving, with the newest epoch that it has applied.
+    fn held(&self) -> Vec<(PartitionId, Epoch)> {
+        let held = |slot: &Arc<Slot>| Some((slot.partition, slot.serving()?.applied()));
+        self.slots.read().values().filter_map(held).collect()
+    }
+
+    /// The newest epoch when this server started, or last opened a replica.
+    fn latest_start_epoch(&self) -> Epoch {
+        let slots = self.slots.read();
+        slots.values().filter_map(|slot| slot.start_epoch()).fold(self.start_epoch, Epoch::max)
+    }
+
+    /// When this server is next to do what all do once in each `period`. Servers that were started together have
+    /// their turns at different times.
+    fn next_turn(&self, period: Duration) -> Instant {
+        let share = self.ports.me.server.rank() as f64 / u64::MAX as f64;
+        next_beat(self.opened + period.mul_f64(share), period)
+    }
+
+    /// Waits for at most `period`. The loops that use this wake together, which costs far less than each by itself.
+    async fn tick(&self, period: Duration) {
+        sleep_until(next_beat(self.opened, period)).await;
+    }
+
     fn slot(&self, partition: PartitionId) -> Option<Arc<Slot>> {
         self.slots.read().get(&partition).cloned()
     }
@@ -198,12 +229,14 @@ impl Replicas {
     /// The other servers that this one asks for a partition's parts and files. Those that are known to
     /// be silent come last.
     fn peers_of(&self, state: &State, partition: PartitionId) -> Vec<ServerId> {
-        let is_up = |peer| state.layout.servers.get(&peer).is_some_and(|it| it.is_available());
-        let sources =
-            state.placement(partition).map(|it| it.sources_for(self.ports.me.server, is_up));
-        let mut peers = sources.unwrap_or_default();
-        peers.sort_by_key(|peer| state.layout.servers.get(peer).map(|peer| peer.silent_since));
-        peers
+        self.sources_of(state, partition).servers
+    }
+
+    fn sources_of(&self, state: &State, partition: PartitionId) -> Sources {
+        let mut sources = state.layout.sources(partition, self.ports.me.server);
+        let silence = |peer: &_| state.layout.servers.get(peer).map(|peer| peer.silent_since);
+        sources.servers.sort_by_key(silence);
+        sources
     }
 
     /// Runs every task, and keeps a slot for exactly the partitions that are placed here.
@@ -220,6 +253,7 @@ impl Replicas {
         tasks.spawn(self.clone().scrub_memory());
         tasks.spawn(self.clone().report());
         tasks.spawn(self.clone().offer_places());
+        tasks.spawn(self.clone().hold_roll_calls());
         tasks.spawn(self.clone().bound_log());
         tasks.spawn(self.clone().chase_log());
         let mut keepers = BTreeMap::new();

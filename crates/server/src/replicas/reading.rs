@@ -1,7 +1,7 @@
 //! What is special about a [reader](shoal_catalog::readers), a replica that does not vote.
 //!
 //! No gateway sends a reader its parts. It fetches them after their commit, a tenth of a second's at a
-//! time, from the replica above it in a [tree](shoal_catalog::Placement::sources_for). All readers stop at
+//! time, from the replica above it in a [tree](shoal_catalog::Layout::sources). All readers stop at
 //! the same epochs, so a batch that takes its epoch from one finds it on the others. A read that needs a
 //! later epoch does not wait for the next stop.
 //!
@@ -15,7 +15,7 @@ use shoal_catalog::{Command, State, Time, readers};
 use shoal_graph::Replica;
 use shoal_types::sizing::{MOST_PLACES, TAKES_WITHIN};
 use shoal_types::{Epoch, PartitionId};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep_until};
 
 use super::Replicas;
 use super::slot::Slot;
@@ -66,7 +66,7 @@ impl Replicas {
     pub(super) async fn offer_places(self: Arc<Self>) {
         let (by, mut rests_until) = (self.ports.me, Instant::now());
         loop {
-            sleep(TICK).await;
+            self.tick(TICK).await;
             let state = self.ports.state();
             if state.newest() < Epoch::IMPORT || !readers::are_wanted(&state.layout) {
                 continue;

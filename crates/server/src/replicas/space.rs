@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use shoal_catalog::{EpochRecord, State, WriteId};
 use shoal_types::{Epoch, PartitionId};
-use tokio::time::{Instant, sleep};
+use tokio::time::Instant;
 
 use super::Replicas;
 use super::slot::Slot;
@@ -37,7 +37,7 @@ impl Replicas {
     pub(super) async fn tend_space(self: Arc<Self>) {
         let (mut commits, mut swept) = (Commits::default(), Instant::now());
         loop {
-            sleep(TICK).await;
+            self.tick(TICK).await;
             let state = self.ports.state();
             commits.follow(&state);
             self.reserved.expire(state.fence);
@@ -55,7 +55,7 @@ impl Replicas {
     /// failing read can take seconds.
     pub(super) async fn retry_parts(self: Arc<Self>) {
         loop {
-            sleep(READ_AGAIN_EVERY).await;
+            self.tick(READ_AGAIN_EVERY).await;
             if self.parts.has_unread() {
                 // No commit after `start_epoch` relies on what an earlier process stored, and the catalog
                 // removes an epoch from its log only once the replicas have it in their checkpoints.

@@ -23,7 +23,8 @@ pub(super) const CHECKPOINT_AGE: Duration = Duration::from_secs(12);
 const SCRUB_BYTES_PER_S: (u64, u64) = (8 << 20, 1 << 30);
 const SCRUB_PASS: Duration = Duration::from_secs(86_400);
 const SCRUB_REST: Duration = Duration::from_secs(30);
-/// Changes of the layout make the servers repeat their reports, but at most one server in this time.
+/// Changes of the layout make the servers repeat their reports, but at most one server in this time. Those that
+/// have only readers report no more often than that.
 const REPORT_AGAIN: Duration = Duration::from_millis(20);
 const REPORT_TIMEOUT: Duration = Duration::from_secs(5);
 
@@ -84,11 +85,11 @@ impl Replicas {
     /// Tells the catalog of new checkpoints, of moves that this server can finish, and of a lack of space.
     pub(super) async fn report(self: Arc<Self>) {
         let (by, mut reported) = (self.ports.me, None);
-        let (mut version, mut looked) = (0, Instant::now());
+        let (mut version, mut next_look) = (0, Instant::now());
         let propose =
             |command| self.ports.catalog.propose(command, Instant::now() + REPORT_TIMEOUT);
         loop {
-            sleep(TICK).await;
+            self.tick(TICK).await;
             let (state, mut checkpoints) = (self.ports.state(), Vec::new());
             for slot in self.slots() {
                 let Some(durable) = slot.replica().map(|r| r.checkpointed()) else { continue };
@@ -108,8 +109,11 @@ impl Replicas {
             }
             // Report again whenever the placement may have changed. The catalog forgets a report when a
             // replica moves away, and the replica may have moved back.
-            if looked.elapsed() >= REPORT_AGAIN * state.layout.servers.len() as u32 {
-                (version, looked) = (state.layout.version, Instant::now());
+            if Instant::now() >= next_look {
+                let rest = REPORT_AGAIN * state.layout.servers.len() as u32;
+                (version, next_look) = (state.layout.version, self.next_turn(rest));
+            } else if state.layout.held_by(by.server).next().is_none() {
+                continue;
             }
             let report = Some((version, checkpoints.clone()));
             if report != reported

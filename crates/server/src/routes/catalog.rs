@@ -55,6 +55,9 @@ impl Catalog for Server {
                 started: self.serving.get().is_some() && !is_alias,
                 disk_fails: self.vitals.lock().is_disk_broken,
             }),
+            Request::Probe(group) => {
+                wire::encode(&self.peers.vouch(&self.mirror.state().layout, group).await)
+            }
             Request::NextRound => wire::encode(&self.member.next_round().await),
             Request::Propose(command) => wire::encode(&self.member.propose(command).await),
             Request::Confirm => wire::encode(&self.member.confirm().await),

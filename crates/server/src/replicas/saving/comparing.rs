@@ -14,13 +14,15 @@ use futures::future::join_all;
 use shoal_graph::SaveMark;
 use shoal_protocol::ServerId;
 use shoal_types::PartitionId;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::peers::messages::{Compare, Saved};
 use crate::replicas::Replicas;
 use crate::replicas::slot::Slot;
 
 const TICK: Duration = Duration::from_secs(5);
+/// Of the servers that have only readers, one asks the voters in this time.
+const READER_TURN: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_secs(2);
 /// A replica that keeps diverging waits twice as long before each copy, up to this many doublings of [`TICK`].
 const MOST_DOUBLINGS: u32 = 7;
@@ -59,6 +61,10 @@ impl Replicas {
     pub(super) async fn compare_files(self: Arc<Self>) {
         loop {
             sleep(TICK).await;
+            let layout = self.ports.state().layout.clone();
+            if layout.held_by(self.ports.me.server).next().is_none() {
+                sleep_until(self.next_turn(READER_TURN * layout.servers.len() as u32)).await;
+            }
             let (state, mut slots) = (self.ports.state(), self.slots());
             let latest = |slot: &Slot| slot.compactable()?.recent_saves().pop();
             slots.retain(|slot| {

@@ -9,13 +9,14 @@ use std::time::Duration;
 use shoal_catalog::{Command, Save, State};
 use shoal_graph::{Replica, Work};
 use shoal_types::Epoch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, sleep_until, timeout_at};
 
+use crate::ports::next_beat;
 use crate::replicas::Replicas;
 use crate::replicas::slot::Slot;
 use crate::replicas::upkeep::CHECKPOINT_AGE;
 
-const TICK: Duration = Duration::from_millis(450);
+const TICK: Duration = Duration::from_millis(500);
 /// A server makes at most one proposal in this time, for all of a graph's replicas together.
 const REST: Duration = Duration::from_millis(50);
 const TIMEOUT: Duration = Duration::from_secs(5);
@@ -45,8 +46,9 @@ pub(super) fn next_save(
 impl Replicas {
     pub(super) async fn propose_saves(self: Arc<Self>) {
         loop {
-            sleep(REST).await;
-            let _ = timeout(TICK, self.wakers.to_propose.notified()).await;
+            let (tick, rested) = (next_beat(self.opened, TICK), Instant::now() + REST);
+            let _ = timeout_at(tick, self.wakers.to_propose.notified()).await;
+            sleep_until(rested).await;
             let state = self.ports.state();
             let saves =
                 Vec::from_iter(self.slots().iter().filter_map(|it| self.due_save(&state, it)));

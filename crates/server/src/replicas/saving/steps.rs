@@ -11,10 +11,11 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use shoal_graph::{NextStep, Replica, StoreError};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, sleep_until, timeout_at};
 
 use super::BYTES_PER_S;
 use crate::budget::small_jobs::SMALL_JOBS;
+use crate::ports::next_beat;
 use crate::replicas::Replicas;
 use crate::replicas::slot::Slot;
 
@@ -97,10 +98,11 @@ impl Replicas {
 
     /// Waits until a replica may have a step for this lane.
     async fn await_news(&self, lane: Lane) {
-        sleep(REST).await;
         let turns = self.slots().into_iter().filter_map(|slot| slot.saving.lock().turn);
-        let until = turns.filter(|_| lane == Lane::Work).fold(Instant::now() + TICK, Instant::min);
+        let (tick, rested) = (next_beat(self.opened, TICK), Instant::now() + REST);
+        let until = turns.filter(|_| lane == Lane::Work).fold(tick, Instant::min);
         let _ = timeout_at(until, self.wakers.lanes[lane as usize].notified()).await;
+        sleep_until(rested).await;
     }
 
     async fn visit(&self, slot: &Slot, lane: Lane) {
