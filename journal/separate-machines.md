@@ -28,3 +28,9 @@ But the simulator does not show the failure either, since it has no writes and i
 as a cluster grows, and one confirmation for all the batches that a process has in flight.
 
 One read of 19,252 failed at a cold start on 248, in its own process. With the leader paused for ten seconds, none did. 32 servers joining, and 1,000 machines, were not tried.
+
+## The second question
+
+With [tellers](tellers.md) and [one reader below each voter](feeding-readers.md), does a zone's death still fail reads on 248 machines, and do a million edges a second get through? One machine shows that a voter's
+calls and bytes have fallen. It cannot show whether what is left fits a core that also carries the network, or what 243 trainers do when they all lose servers at once.
+A voter's share of the writes no longer depends on the cluster's size, so 72 machines, the fewest with tellers, answer most of that and come first.

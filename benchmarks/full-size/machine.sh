@@ -20,6 +20,7 @@
 #   TRAINERS    how many trainers there are in all, and TRAINERS_HERE how many on this machine
 #   GRAPH       the generator's arguments, such as --nodes 50000000 --edges 1000000000 --seed 1
 #   Optional: PORT, SERVERS_PER_HOST, ZONES, WATCHERS, TCP_SECONDS, and SERVE and IMPORT (more arguments).
+#   If HOSTS has grown since the import, FOUNDERS says how many there were then. `serve` makes the others join.
 #
 # These two are optional, and are about one run:
 #
@@ -42,6 +43,7 @@ ulimit -n "$(ulimit -Hn)"
 index= addresses=()
 for at in "${!hosts[@]}"; do
     [ "${hosts[at]}" = "$NAME" ] && index=$at
+    ((at < ${FOUNDERS:-${#hosts[@]}})) || continue
     for ((n = 0; n < per_host; n++)); do addresses+=("${hosts[at]}:$((port + n))"); done
 done
 SHOAL_CLUSTER=$(IFS=,; echo "${addresses[*]}") SHOAL_TOKEN=$(cat "$KEYS/admin.token")
