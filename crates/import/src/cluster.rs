@@ -75,7 +75,7 @@ impl<'a> Cluster<'a> {
     pub fn client(&self, address: &str) -> Result<ImportClient<Channel>, Error> {
         let mut channels = self.channels.lock();
         if !channels.contains_key(address) {
-            let channel = self.options.dialer.channel(address);
+            let channel = self.options.dialer.bulk_channel(address);
             let channel = channel.map_err(|error| Error::Refused(error.to_string()))?;
             channels.insert(address.to_owned(), channel);
         }

@@ -1,6 +1,7 @@
 //! The one place where gRPC connections are made, and where a caller's credentials are kept.
 
 use std::io::{self, Read, Write};
+use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::task::{Context, Poll};
@@ -12,9 +13,9 @@ use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
 use rustls::{ClientConfig, RootCertStore};
 use tonic::body::Body;
-use tonic::codegen::Service;
 use tonic::codegen::http::header::AUTHORIZATION;
 use tonic::codegen::http::{HeaderValue, Request, Uri};
+use tonic::codegen::{BoxFuture, Service};
 use tonic::transport::{Certificate, ClientTlsConfig, Endpoint};
 
 use crate::access::{SERVER_NAME, Token, ciphers};
@@ -30,6 +31,17 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// partition could stay silent for as long again after the network had healed, whereas a new one
 /// works at once.
 pub const UNDELIVERED: Duration = Duration::from_secs(2);
+
+/// A call with this header asks the server to [put its end of the connection first](put_first) too.
+pub const PROMPT_HEADER: &str = "shoal-prompt";
+
+/// Has a socket's packets leave this host ahead of those with rows, if the network card's queue has bands, as
+/// `pfifo_fast`, `prio` and `fq` do. Nothing is marked on the wire.
+pub fn put_first(socket: &impl AsFd) {
+    /// `TC_PRIO_INTERACTIVE`, which is the highest that needs no privilege.
+    const PRIORITY: u32 = 6;
+    socket2::SockRef::from(socket).set_priority(PRIORITY).ok();
+}
 
 /// Makes connections to servers. The default has no TLS and no token.
 #[derive(Clone, Debug)]
@@ -119,7 +131,18 @@ impl Dialer {
     }
 
     /// A new connection to `host:port`, shared only by its own clones. Needs a tokio runtime.
+    ///
+    /// It is for writes and the catalog, and so is [put first](put_first).
     pub fn channel(&self, address: &str) -> Result<Channel, Error> {
+        self.open(address, true)
+    }
+
+    /// As [`Dialer::channel`], for files that nobody's write waits for.
+    pub fn bulk_channel(&self, address: &str) -> Result<Channel, Error> {
+        self.open(address, false)
+    }
+
+    fn open(&self, address: &str, is_prompt: bool) -> Result<Channel, Error> {
         let not_an_address = |_| {
             Error::InvalidArgument(format!("{address:?} is not an address: write it as host:port"))
         };
@@ -137,8 +160,8 @@ impl Dialer {
             .keep_alive_timeout(Duration::from_secs(5))
             .initial_stream_window_size(8 << 20)
             .initial_connection_window_size(32 << 20)
-            .connect_with_connector_lazy(connector(names));
-        Ok(Channel { connection, bearer: self.token().map(bearer) })
+            .connect_with_connector_lazy(Connector { plain: connector(names), is_prompt });
+        Ok(Channel { connection, is_prompt, bearer: self.token().map(bearer) })
     }
 }
 
@@ -149,6 +172,32 @@ fn connector(names: Names) -> HttpConnector<Names> {
     connector.set_connect_timeout(Some(CONNECT_TIMEOUT));
     connector.set_tcp_user_timeout(Some(UNDELIVERED));
     connector
+}
+
+struct Connector {
+    plain: HttpConnector<Names>,
+    is_prompt: bool,
+}
+
+impl Service<Uri> for Connector {
+    type Response = <HttpConnector<Names> as Service<Uri>>::Response;
+    type Error = <HttpConnector<Names> as Service<Uri>>::Error;
+    type Future = BoxFuture<Self::Response, Self::Error>;
+
+    fn poll_ready(&mut self, context: &mut Context<'_>) -> Poll<Result<(), Self::Error>> {
+        self.plain.poll_ready(context)
+    }
+
+    fn call(&mut self, address: Uri) -> Self::Future {
+        let (connecting, is_prompt) = (self.plain.call(address), self.is_prompt);
+        Box::pin(async move {
+            let stream = connecting.await?;
+            if is_prompt {
+                put_first(stream.inner());
+            }
+            Ok(stream)
+        })
+    }
 }
 
 fn bearer(token: &Token) -> HeaderValue {
@@ -165,6 +214,7 @@ type Connection = tonic::transport::Channel;
 #[derive(Clone, Debug)]
 pub struct Channel {
     connection: Connection,
+    is_prompt: bool,
     bearer: Option<HeaderValue>,
 }
 
@@ -193,6 +243,9 @@ impl Service<Request<Body>> for Channel {
         if let Some(bearer) = &self.bearer {
             request.headers_mut().insert(AUTHORIZATION, bearer.clone());
         }
+        if self.is_prompt {
+            request.headers_mut().insert(PROMPT_HEADER, HeaderValue::from_static("1"));
+        }
         self.connection.call(request)
     }
 }
@@ -202,6 +255,18 @@ mod tests {
     use tokio::io::AsyncWriteExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn only_a_prompt_connection_goes_first() -> Result<(), Box<dyn std::error::Error>> {
+        let listener = std::net::TcpListener::bind("127.0.0.1:0")?;
+        for is_prompt in [true, false] {
+            let uri = format!("http://{}", listener.local_addr()?).parse()?;
+            let stream =
+                Connector { plain: connector(Names::default()), is_prompt }.call(uri).await?;
+            assert_eq!(socket2::SockRef::from(stream.inner()).priority()? > 0, is_prompt);
+        }
+        Ok(())
+    }
 
     /// Dropping packets needs root, so this uses a peer that stops reading, which TCP treats alike.
     #[tokio::test]

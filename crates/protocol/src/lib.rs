@@ -25,7 +25,7 @@ pub mod turns;
 pub mod urgency;
 pub mod version;
 
-pub use dial::{Channel, Dialer, UNDELIVERED};
+pub use dial::{Channel, Dialer, PROMPT_HEADER, UNDELIVERED, put_first};
 pub use error::{Error, Full, Lack, Resource, TooNew};
 pub use map::{ClusterMap, ServerId, majority};
 pub use names::Names;

@@ -2,7 +2,7 @@
 //!
 //! A *witness* of a partition is a replica that has said that it holds the epoch. A read is returned
 //! only when a majority of the replicas of every partition that it touched are witnesses. Only answers
-//! to this read's own calls count, so the majority was reachable while the read ran. Only voters count
+//! to this read's own calls count, or to a roll call that began after one of them, so the majority was reachable while the read ran. Only voters count
 //! too: a *reader* may supply any of a read's bytes, and offer its epoch, but is never a witness.
 //!
 //! Every reply ends with a *report* of the epochs that the server holds. It also gives the server's
@@ -15,7 +15,7 @@
 use std::ops::RangeInclusive;
 use std::time::{Duration, Instant};
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use shoal_protocol::reads::Report;
 use shoal_protocol::{ClusterMap, ServerId, majority};
 use shoal_types::{Epoch, PartitionId};
@@ -38,6 +38,8 @@ pub struct Evidence {
     offers: Vec<Offer>,
     /// The greatest start epoch that each server has reported.
     start_epochs: HashMap<ServerId, Epoch>,
+    /// The servers that have ended a call.
+    heard: HashSet<ServerId>,
     /// The lag of the epoch being read.
     pub lag: Lag,
 }
@@ -64,6 +66,7 @@ impl Evidence {
             earlier: HashMap::default(),
             offers: Vec::new(),
             start_epochs: HashMap::default(),
+            heard: HashSet::default(),
             lag: Lag::default(),
         }
     }
@@ -82,6 +85,12 @@ impl Evidence {
 
     /// Records the report with which a server ended its reply. `asked` is when the call was sent.
     pub fn note(&mut self, asked: Instant, report: &Report, now: Instant) {
+        self.heard.insert(report.server);
+        self.note_relayed(asked, report, now);
+    }
+
+    /// As [`Evidence::note`], for what a teller was told after `asked`.
+    pub fn note_relayed(&mut self, asked: Instant, report: &Report, now: Instant) {
         let start_epoch = self.start_epochs.entry(report.server).or_insert(report.start_epoch);
         if report.start_epoch > *start_epoch {
             for (&replica, &held) in self.held.iter().filter(|it| it.0.1 == report.server) {
@@ -102,7 +111,7 @@ impl Evidence {
 
     /// Whether a call to this server has ended during this read.
     pub fn has_heard(&self, server: ServerId) -> bool {
-        self.start_epochs.contains_key(&server)
+        self.heard.contains(&server)
     }
 
     /// The newest epoch that `server` has said its replica of `partition` holds.

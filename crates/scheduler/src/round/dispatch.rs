@@ -9,7 +9,7 @@ use std::time::Duration;
 use shoal_protocol::{Error, ServerId};
 use shoal_types::PartitionId;
 
-use super::{Action, Context, Goal, RETRY_AFTER, Round};
+use super::{Action, Cause, Context, Goal, RETRY_AFTER, Round};
 use crate::call::{Ask, Call};
 use crate::evidence::Witnesses;
 use crate::health::{FAVORITES, Location};
@@ -175,9 +175,12 @@ impl Round {
     fn takers(&self, partition: PartitionId, cost: usize, cx: &Context) -> Vec<Candidate> {
         let voters = cx.map.replicas(partition);
         let readers = cx.map.answerers(partition).skip(voters.len());
-        let has_failed = |&server: &ServerId| {
-            self.setbacks.contains_key(&(partition, server))
-                || self.call(server).is_some_and(|call| call.late)
+        let has_teller = self.terms.is_batch && !cx.map.tellers.is_empty();
+        // When many servers are slow or gone, the voters could not carry all the rows that those have left.
+        let spares_voters = has_teller && !self.explores;
+        let has_failed = |&server: &ServerId| match self.setbacks.get(&(partition, server)) {
+            Some(setback) => !spares_voters || matches!(setback.why, Cause::Refused(_)),
+            None => !spares_voters && self.call(server).is_some_and(|call| call.late),
         };
         if self.was_sent[partition.index()] && readers.filter(has_failed).count() >= READERS_TRIED {
             return self.candidates(partition, cx, |_| true);
@@ -186,12 +189,13 @@ impl Round {
         // A whole zone may have gone silent. Finding another of its servers in every round would use up the
         // read's time, so the read keeps to those that have answered it.
         let is_wary = self.terms.has_met_silence && takers.len() > voters.len();
-        if is_wary && takers.iter().any(|it| it.heard) {
-            takers.retain(|it| it.heard);
+        let is_proved =
+            |it: &Candidate| it.heard && !(spares_voters && voters.contains(&it.server));
+        if is_wary && takers.iter().any(is_proved) {
+            takers.retain(is_proved);
         }
         // A voter that takes a small piece confirms the epoch for free. But the epoch is chosen in the first
         // round, and must be one that the readers have.
-        let has_teller = self.terms.is_batch && !cx.map.tellers.is_empty();
         let seeks_witness = !self.explores && cost < SMALL_COST && !has_teller;
         for it in takers.iter_mut().filter(|it| has_teller || !voters.contains(&it.server)) {
             it.heard |= !self.explores;

@@ -474,8 +474,8 @@ impl Round {
 /// Whether all the other replicas of a call's pieces have just been late or have failed.
 fn is_last_resort(call: &Call, cx: &Context) -> bool {
     let has_no_better_replica = |ask: &Ask| {
-        let mut others = cx.map.replicas(ask.partition).iter().filter(|&&it| it != call.server);
-        others.all(|&it| cx.health.is_struggling(it, cx.now))
+        let mut others = cx.map.answerers(ask.partition).filter(|&it| it != call.server);
+        others.all(|it| cx.health.is_struggling(it, cx.now))
     };
     let mut asks = call.asks.iter().filter(|ask| ask.expects_chunks()).peekable();
     asks.peek().is_some() && asks.all(has_no_better_replica)

@@ -172,7 +172,7 @@ impl Round {
         cx.health.note_memory(server, report.is_short_of_memory);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
         for report in report.witnesses.iter().filter_map(|it| it.report(cx.map)) {
-            self.terms.evidence.note(call.sent, &report, cx.now);
+            self.terms.evidence.note_relayed(call.sent, &report, cx.now);
         }
         if call.is_roll_call {
             // A server that is no longer a teller has sent the map that says who is.

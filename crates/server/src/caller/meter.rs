@@ -6,9 +6,10 @@
 use std::io::{self, IoSlice};
 use std::pin::Pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 
+use shoal_protocol::put_first;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
@@ -22,6 +23,8 @@ pub struct Allowance {
     /// Once this is used up, the connection's task lets other tasks run. It sets this again each time
     /// that it runs.
     pub this_turn: AtomicUsize,
+    /// Whether the connection's answers may [go first](put_first).
+    pub is_prompt: AtomicBool,
 }
 
 /// A socket that is read only within its allowance.
@@ -30,11 +33,12 @@ pub struct Metered {
     allowance: Arc<Allowance>,
     /// Whether the last write found no room.
     is_backed_up: bool,
+    is_first: bool,
 }
 
 impl Metered {
     pub fn new(stream: TcpStream, allowance: Arc<Allowance>) -> Self {
-        Self { stream, allowance, is_backed_up: false }
+        Self { stream, allowance, is_backed_up: false, is_first: false }
     }
 }
 
@@ -42,7 +46,7 @@ type Polled<T> = Poll<io::Result<T>>;
 
 impl AsyncRead for Metered {
     fn poll_read(self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Polled<()> {
-        let Self { stream, allowance, is_backed_up } = self.get_mut();
+        let Self { stream, allowance, is_backed_up, .. } = self.get_mut();
         let limits = [&allowance.in_all, &allowance.this_turn];
         let [in_all, this_turn] = limits.map(|limit| limit.load(Relaxed));
         if in_all.min(this_turn) == UNLIMITED {
@@ -83,6 +87,10 @@ impl AsyncWrite for Metered {
         context: &mut Context,
         bytes: &[IoSlice],
     ) -> Polled<usize> {
+        if !self.is_first && self.allowance.is_prompt.load(Relaxed) {
+            self.is_first = true;
+            put_first(&self.stream);
+        }
         let written = Pin::new(&mut self.stream).poll_write_vectored(context, bytes);
         if std::mem::replace(&mut self.is_backed_up, written.is_pending()) && written.is_ready() {
             // A read may be waiting for this.

@@ -23,8 +23,8 @@ use hyper::body::Incoming;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::conn::auto;
 use rustix::net::sockopt::set_tcp_user_timeout;
-use shoal_protocol::UNDELIVERED;
 use shoal_protocol::access::Right;
+use shoal_protocol::{PROMPT_HEADER, UNDELIVERED};
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::TcpStream;
 use tokio::runtime::Handle;
@@ -94,6 +94,7 @@ impl Callers {
             callers: self.clone(),
             is_encrypted,
             allowance: Arc::new(Allowance {
+                is_prompt: false.into(),
                 in_all: STRANGER_BYTES.into(),
                 this_turn: UNLIMITED.into(),
             }),
@@ -250,6 +251,9 @@ impl hyper::service::Service<Request<Incoming>> for Hooks {
         let caller = self.0.clone();
         if caller.admission().is_none() {
             caller.note_stranger(request.headers());
+        }
+        if caller.admission().is_some() && request.headers().contains_key(PROMPT_HEADER) {
+            caller.allowance.is_prompt.store(true, Relaxed);
         }
         let limited = caller.admission().filter(|(right, _)| *right < Right::Admin);
         let queued = limited.and_then(|(_, place)| place.queue());

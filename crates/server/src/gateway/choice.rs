@@ -24,7 +24,7 @@ use super::relays::MOST_DIRECT;
 const LOAD: f64 = 0.3;
 /// The CPU time that a write takes at a gateway, with the network's: a base, and additions for each of its bytes
 /// and partitions.
-const COST: (f64, f64, f64) = (150e-6, 25e-9, 15e-6);
+const COST: (f64, f64, f64) = (150e-6, 50e-9, 15e-6);
 /// There may be this many gateways, or the root of the servers if that is more. Each one makes rounds of its own.
 const MOST_GATEWAYS: usize = 4;
 /// The rate of writes is averaged over this many epochs, and over at least this much time.

@@ -121,16 +121,20 @@ impl Lines {
                 Some(Ending::Broken) => {}
             }
         }
-        let channel = channel.map_or_else(|| self.dial(to), Ok)?;
+        let channel = channel.map_or_else(|| self.dial(to, lane), Ok)?;
         let waiting = Line::open(channel, self.intake.clone(), caller);
         lines.insert((to, lane), waiting.0.clone());
         Ok(waiting)
     }
 
-    fn dial(&self, to: ServerId) -> Result<Channel, String> {
+    fn dial(&self, to: ServerId, lane: Lane) -> Result<Channel, String> {
         let state = self.mirror.state();
         let address = state.layout.address(to).ok_or("it is not on the roster")?;
-        self.dialer.channel(address).map_err(|error| error.to_string())
+        let channel = match lane {
+            Lane::Writes => self.dialer.channel(address),
+            Lane::Repairs => self.dialer.bulk_channel(address),
+        };
+        channel.map_err(|error| error.to_string())
     }
 }
 
