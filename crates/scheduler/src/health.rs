@@ -154,7 +154,16 @@ impl Default for Health {
     fn default() -> Self {
         let (servers, hosts, window) = Default::default();
         let (silence, roll_call) = (UsualSilence(0.05), UsualSilence(0.25));
-        Self { servers, silence, roll_call, usual_byte_s: None, calls_from_memory: 0, hosts, window, taste: None }
+        Self {
+            servers,
+            silence,
+            roll_call,
+            usual_byte_s: None,
+            calls_from_memory: 0,
+            hosts,
+            window,
+            taste: None,
+        }
     }
 }
 

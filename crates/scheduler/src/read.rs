@@ -95,6 +95,7 @@ impl Read {
             waited: Duration::ZERO,
             has_met_silence: false,
             is_batch: false,
+            steps: 0,
             denials: Vec::new(),
         };
         Self {

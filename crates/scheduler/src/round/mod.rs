@@ -56,7 +56,8 @@ const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
 const DISK_PATIENCE: Duration = Duration::from_secs(1);
 /// A round that is waiting for room in the window looks for it this often.
 const YIELDING_TICK: Duration = Duration::from_millis(3);
-/// A read is a *batch* if it looks up this many ids, or if a later step has this many nodes.
+/// A read is a *batch* if it has this many seeds, or if a later step has this many nodes. The seeds are the nodes
+/// of its first two steps.
 const BATCH_NODES: (usize, usize) = (128, 4096);
 
 /// What the driver lends to the state machines each time that it calls them.
@@ -144,6 +145,8 @@ pub struct Terms {
     pub has_met_silence: bool,
     /// Whether the read is large enough to wait for a [roll call](roll_call).
     pub is_batch: bool,
+    /// How many steps with nodes it has begun.
+    pub steps: usize,
     /// The servers that have refused the client's token.
     pub denials: Vec<ServerId>,
 }
@@ -285,7 +288,9 @@ impl Round {
         (self.can_page, self.is_for_old_rows) = (false, false);
         (self.done, self.was_sent) = (vec![0; step.sizes.len()], vec![false; step.sizes.len()]);
         let nodes: usize = step.sizes.iter().sum();
-        self.terms.is_batch |= nodes >= if explores { BATCH_NODES.0 } else { BATCH_NODES.1 };
+        self.terms.steps += usize::from(nodes > 0);
+        self.terms.is_batch |=
+            nodes >= if self.terms.steps <= 2 { BATCH_NODES.0 } else { BATCH_NODES.1 };
         let bytes = nodes * step.node_bytes;
         (self.is_large, self.waited_before) =
             (step.confirm && bytes > WINDOW_BYTES, self.terms.waited);

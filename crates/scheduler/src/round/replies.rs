@@ -55,6 +55,9 @@ impl Round {
     /// Takes the report of any call that was `sent` after this read was asked for.
     pub fn overhear(&mut self, sent: Instant, report: &Report, cx: &Context) {
         self.terms.evidence.note(sent, report, cx.now);
+        for report in report.witnesses.iter().filter_map(|it| it.report(cx.map)) {
+            self.terms.evidence.note_relayed(sent, &report, cx.now);
+        }
     }
 
     /// Fails unless the call asked about this partition.
@@ -171,9 +174,6 @@ impl Round {
         }
         cx.health.note_memory(server, report.is_short_of_memory);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
-        for report in report.witnesses.iter().filter_map(|it| it.report(cx.map)) {
-            self.terms.evidence.note_relayed(call.sent, &report, cx.now);
-        }
         if call.is_roll_call {
             // A server that is no longer a teller has sent the map that says who is.
             self.roll_call.is_answered |= cx.map.tellers.contains(&server);
