@@ -7,7 +7,6 @@ import collections
 import dataclasses
 import itertools
 import json
-import subprocess
 import sys
 import threading
 import time
@@ -19,6 +18,7 @@ import pytest
 import torch
 from torch_geometric.data import Batch, Data
 
+import forking
 import shoal
 from cluster import eventually, free_ports
 from shoal.torch import NeighborLoader, _presence, import_data
@@ -34,14 +34,10 @@ def server(servers):
 def job(server, case, ranks=2):
     """What each rank saw in a case."""
     script = Path(__file__).with_name("shares_rank.py")
-    command = [sys.executable, script, server.address, str(free_ports(1))]
+    command = [script, server.address, free_ports(1)]
     with ExitStack() as running:
-        started = []
-        for rank in range(ranks):
-            argv = [*command, str(rank), str(ranks), case]
-            started.append(running.enter_context(subprocess.Popen(argv, stdout=subprocess.PIPE)))
-            running.callback(started[-1].kill)
-        return [json.loads(rank.communicate()[0]) for rank in started]
+        started = (forking.started(*command, rank, ranks, case) for rank in range(ranks))
+        return [json.load(output) for output in list(map(running.enter_context, started))]
 
 
 def assert_whole(ranks, count=COUNT):

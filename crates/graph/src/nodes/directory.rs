@@ -8,6 +8,8 @@
 //! id, and earlier lives are kept for as long as old epochs need them.
 
 use std::collections::HashMap;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
 
 use foldhash::fast::RandomState;
 use parking_lot::RwLock;
@@ -84,11 +86,17 @@ fn table_bytes<V>(table: &HashMap<NodeId, V, RandomState>) -> usize {
 pub(crate) struct Directory {
     pub(super) imported: ImportedDirectory,
     pieces: Box<[RwLock<Piece>]>,
+    /// The memory of all pieces, which a server asks for too often to lock each of them.
+    written_bytes: AtomicUsize,
 }
 
 impl Directory {
     pub fn new(imported: ImportedDirectory) -> Self {
-        Self { imported, pieces: (0..PIECES).map(|_| RwLock::default()).collect() }
+        Self {
+            imported,
+            pieces: (0..PIECES).map(|_| RwLock::default()).collect(),
+            written_bytes: 0.into(),
+        }
     }
 
     /// Calls `each` with the node that has each id, at an epoch whose window has this horizon.
@@ -122,10 +130,18 @@ impl Directory {
     pub fn insert(&self, life: Life) {
         let Life { id, handle, born, active } = life;
         let mut piece = self.pieces[piece_of(id)].write();
+        let before = piece.bytes();
         piece.checksum ^= life.digest();
         if let Some(earlier) = piece.latest.insert(id, Entry { handle, born, active }) {
             // Few ids have more than one earlier life, so the list gets no room to spare.
             piece.earlier.entry(id).or_insert_with(|| Vec::with_capacity(1)).push(earlier);
+        }
+        self.note_resize(before, &piece);
+    }
+
+    fn note_resize(&self, before: usize, piece: &Piece) {
+        if piece.bytes() != before {
+            self.written_bytes.fetch_add(piece.bytes().wrapping_sub(before), Relaxed);
         }
     }
 
@@ -146,7 +162,8 @@ impl Directory {
 
     /// Forgets the lives in one piece that are not `needed`.
     pub(super) fn retain(&self, piece: usize, needed: impl Fn(&Life) -> bool) {
-        let Piece { latest, earlier, checksum } = &mut *self.pieces[piece].write();
+        let mut piece = self.pieces[piece].write();
+        let (before, Piece { latest, earlier, checksum }) = (piece.bytes(), &mut *piece);
         let mut keeps = |life: Life, is_last_of_several| {
             let is_kept = is_last_of_several || needed(&life);
             *checksum ^= if is_kept { 0 } else { life.digest() };
@@ -161,6 +178,7 @@ impl Directory {
         // holds no more.
         latest.shrink_to(latest.len() + latest.len() / 8);
         earlier.shrink_to(earlier.len() + earlier.len() / 8);
+        self.note_resize(before, &piece);
     }
 
     /// The lives in one piece. Those of one id are oldest first.
@@ -177,8 +195,7 @@ impl Directory {
 
     /// The memory that it takes.
     pub fn bytes(&self) -> u64 {
-        let written: usize = self.pieces.iter().map(|piece| piece.read().bytes()).sum();
-        (self.imported.0.bytes().len() + written) as u64
+        (self.imported.0.bytes().len() + self.written_bytes.load(Relaxed)) as u64
     }
 
     /// Locks all the pieces that hold these ids, in ascending order. Taking a lock waits for all

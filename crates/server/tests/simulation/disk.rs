@@ -74,7 +74,7 @@ impl Drive {
         self.part_files().iter().any(|path| {
             let contents = fs::read(path).unwrap();
             let synced = contents.len().min(self.synced_of(path) as usize);
-            contents[..synced].windows(bytes.len()).any(|window| window == bytes)
+            memchr::memmem::find(&contents[..synced], bytes).is_some()
         })
     }
 
