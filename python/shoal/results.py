@@ -80,9 +80,8 @@ class Drawn(Stamped):
     def _arrays(self) -> list[NDArray[Any]]:
         """Each of its arrays, once."""
         nodes, edges = self._parts()
-        values = [
-            it for part in (self, *nodes.values(), *edges.values()) for it in vars(part).values()
-        ]
+        parts = {id(it): it for it in (self, *nodes.values(), *edges.values())}
+        values = [it for part in parts.values() for it in vars(part).values()]
         values += [rows for part in nodes.values() for rows in part.features.values()]
         values += [it for rows in values if isinstance(rows, Scattered) for it in rows.arrays()]
         return list({id(it): it for it in values if isinstance(it, np.ndarray)}.values())
