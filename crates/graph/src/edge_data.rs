@@ -80,6 +80,34 @@ impl EdgeData {
         self.ids.extend(other.ids.get(entry));
     }
 
+    /// Appends the ids and attributes with which some slices begin. One that is too short gives zeros.
+    #[inline(always)]
+    pub(crate) fn extend_values<'a>(
+        &mut self,
+        data: impl ExactSizeIterator<Item = &'a [u8]> + Clone,
+        schema: &Schema,
+    ) {
+        let (width, skipped) =
+            (schema.attr_bytes(), usize::from(schema.edge_ids()) * size_of::<i64>());
+        if skipped > 0 {
+            self.ids.extend(
+                data.clone().map(|it| it.first_chunk().copied().map_or(0, i64::from_le_bytes)),
+            );
+        }
+        let start = self.attrs.len();
+        self.attrs.resize(start + data.len() * width, 0);
+        let attrs = &mut self.attrs[start..];
+        // For a few floats, a call to copy them would cost more than the copy.
+        match width {
+            0 => {}
+            4 => copy_each(attrs, data, skipped, 4),
+            8 => copy_each(attrs, data, skipped, 8),
+            12 => copy_each(attrs, data, skipped, 12),
+            16 => copy_each(attrs, data, skipped, 16),
+            width => copy_each(attrs, data, skipped, width),
+        }
+    }
+
     /// Appends all the values of `other`.
     pub(crate) fn append(&mut self, other: &Self) {
         if !(self.known_at.is_empty() && other.known_at.is_empty()) {
@@ -102,5 +130,20 @@ impl EdgeData {
     pub(crate) fn bytes(&self) -> usize {
         (self.times.len() + self.known_at.len() + self.ids.len()) * size_of::<i64>()
             + self.attrs.len()
+    }
+}
+
+/// Fills `to` with `width` bytes of each slice, after its first `skipped`.
+#[inline(always)]
+fn copy_each<'a>(
+    to: &mut [u8],
+    from: impl Iterator<Item = &'a [u8]>,
+    skipped: usize,
+    width: usize,
+) {
+    for (to, from) in to.chunks_exact_mut(width).zip(from) {
+        if let Some(from) = from.get(skipped..skipped + width) {
+            to.copy_from_slice(from);
+        }
     }
 }

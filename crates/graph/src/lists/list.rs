@@ -10,7 +10,7 @@ use super::starts::Bounds;
 use super::stripe::Stripe;
 use super::tails::{Filled, Tail, TailRecord};
 use crate::machine::Prefetcher;
-use crate::{EdgeData, Epoch, Handle, Schema, Time};
+use crate::{Epoch, Handle, Time};
 
 /// If a list has at most this many entries in the stripe, a search will probably continue into its
 /// tail.
@@ -171,15 +171,6 @@ impl<'a> List<'a> {
         match position.checked_sub(self.in_stripe) {
             None => self.stripe.neighbor(self.start + position),
             Some(in_tail) => self.tail.tails.neighbor(self.tail.address(in_tail)),
-        }
-    }
-
-    /// Appends an entry's attributes and id.
-    #[inline(always)]
-    pub fn values(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
-        match position.checked_sub(self.in_stripe) {
-            None => self.stripe.values(self.start + position, schema, out),
-            Some(in_tail) => self.tail.tails.values(self.tail.address(in_tail), schema, out),
         }
     }
 

@@ -17,7 +17,7 @@ use crate::disk::loaded::Loaded;
 use crate::machine::prefetch;
 use crate::nodes::life::Readable;
 use crate::retention::Retention;
-use crate::{Damage, EdgeData, Epoch, Handle, Repeats, Schema, StoreError, Time};
+use crate::{Damage, Epoch, Handle, Repeats, Schema, StoreError, Time};
 
 /// The fewest bytes that a neighbor takes.
 pub(super) const NARROW_BYTES: u8 = 4;
@@ -209,23 +209,10 @@ impl Stripe {
         self.entries.at(position).neighbor()
     }
 
-    /// The address of the first byte that [`Stripe::values`] reads, for a prefetch.
+    /// The ids and attributes of the entries from a position on. This does not read them.
     #[inline(always)]
-    pub fn values_byte(&self, position: u64) -> Option<&u8> {
-        self.data.bytes().get(position as usize * self.data_bytes)
-    }
-
-    /// Appends an entry's attributes and id.
-    #[inline(always)]
-    pub fn values(&self, position: u64, schema: &Schema, out: &mut EdgeData) {
-        let mut data = self.data(position..position + 1);
-        if schema.edge_ids() {
-            let (id, attrs) = data.split_first_chunk().expect("the data begin with the id");
-            out.ids.push(i64::from_le_bytes(*id));
-            data = attrs;
-        }
-        // Attributes are a few floats, for which a call to copy them would cost more than the copy.
-        data.as_chunks::<4>().0.iter().for_each(|float| out.attrs.extend_from_slice(float));
+    pub fn values_from(&self, position: u64) -> &[u8] {
+        &self.data.padded()[position as usize * self.data_bytes..]
     }
 
     pub(super) fn data(&self, positions: Range<u64>) -> &[u8] {

@@ -3,14 +3,15 @@
 //! Nodes are taken a block at a time, and each block goes through three stages. [`Spans`] finds each
 //! list's *span*, the range of it that may be drawn from. The positions are then drawn, which is only
 //! arithmetic. Last, [`Picks`] reads the entries at those positions. A relation with sealed entries goes through
-//! the same stages in [`sealed`](super::sealed).
+//! the same stages in [`Wholes`] and [`Answer`].
 
 use std::sync::Arc;
 
 use super::View;
+use super::answer::Answer;
 use super::picks::{Picker, Picks};
-use super::sealed::{Answer, Wholes};
 use super::spans::{BLOCK, Spans};
+use super::wholes::Wholes;
 use crate::ahead::Waiting;
 use crate::draw::{self, LANES};
 use crate::state::ListsState;
@@ -89,12 +90,13 @@ impl View {
         let mut choice = Choice { seed, seeds, fanout, last, room: limit, counts };
         if !lists.shelves.is_empty() {
             let mut wholes = Wholes::new(self, lists, waiting, until, window)?;
-            let mut answer = Answer::new(neighbors, edges, false);
+            let mut answer = Answer::new(&lists.schema, neighbors, edges, false);
             return self.with_slots(nodes, |slots| {
                 (0..).step_by(BLOCK).zip(slots.chunks(BLOCK)).try_for_each(|(first, slots)| {
                     wholes.find(first, slots)?;
                     let total = choice.count(wholes.found.iter().map(|it| it.len))?;
-                    answer.append(&wholes, total, |picks| choice.pick(first, &wholes.found, picks))
+                    Ok(answer
+                        .append(&wholes, total, |picks| choice.pick(first, &wholes.found, picks))?)
                 })
             });
         }
@@ -168,13 +170,11 @@ impl View {
                 let mut wholes = Wholes::new(self, lists, waiting, &[], None)?.for_listing();
                 wholes.find(0, slots)?;
                 degree = wholes.found[0].len;
-                return Answer::new(neighbors, edges, true).append(
-                    &wholes,
-                    count_of(degree),
-                    |picks| {
-                        picks.pick(&wholes.found, 0, 0..count_of(degree), |at| from + at as u64);
-                    },
-                );
+                let (mut answer, count) =
+                    (Answer::new(&lists.schema, neighbors, edges, true), count_of(degree));
+                return Ok(answer.append(&wholes, count, |picks| {
+                    picks.pick(&wholes.found, 0, 0..count, |at| from + at as u64);
+                })?);
             }
             let mut spans = Spans::new(self, lists, waiting, &[], None)?;
             let block = spans.find(0, slots);

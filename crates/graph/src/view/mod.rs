@@ -7,13 +7,14 @@
 //! Reads take no lock, and keep their scratch space from call to call. Handles come from the
 //! network, so each is checked.
 
+mod answer;
 mod archived;
 mod lists;
 mod picks;
 mod rows;
 mod runs;
-mod sealed;
 mod spans;
+mod wholes;
 
 use std::cell::Cell;
 use std::sync::Arc;

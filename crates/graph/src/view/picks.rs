@@ -70,13 +70,14 @@ pub(super) struct Picks<'a> {
     entries: Vec<Entry<'a>>,
     count: usize,
     /// The first `noted_count` of these are the picks that need a second look: those in tails, or all
-    /// of them if attributes or edge ids are wanted or they `may_be_late`.
+    /// of them if they `may_be_late`.
     noted: Vec<Pick>,
     noted_count: usize,
     wants_values: bool,
     /// Whether times are wanted, and some stripe has late entries.
     may_be_late: bool,
-    notes_all: bool,
+    /// If attributes or edge ids are wanted, the stripe's bytes from those of each pick on.
+    values: Vec<&'a [u8]>,
     /// For each pick in a tail, its index among the waiting picks, and where its entry is.
     in_tails: Vec<(u16, &'a Tails, u64)>,
 }
@@ -105,7 +106,7 @@ impl<'a> Picks<'a> {
             noted_count: 0,
             wants_values,
             may_be_late,
-            notes_all: wants_values || may_be_late,
+            values: Vec::new(),
             in_tails,
         }
     }
@@ -139,13 +140,23 @@ impl<'a> Picks<'a> {
     ) {
         let (entry_at, start, in_stripe) =
             (list.stripe.entries.finder(), list.start, list.in_stripe);
-        let noted_from = if self.notes_all { 0 } else { in_stripe };
+        let noted_from = if self.may_be_late { 0 } else { in_stripe };
         let (noted, mut more) = (&mut self.noted[self.noted_count..][..count], 0);
         for (at, entry) in self.entries[self.count..][..count].iter_mut().enumerate() {
             let position = position(at);
             *entry = entry_at(select_unpredictable(position < in_stripe, start + position, 0));
             noted[more] = Pick { place: (self.count + at) as u16, span: span as u16, position };
             more += usize::from(position >= noted_from);
+        }
+        if self.wants_values {
+            let values = |at| {
+                list.stripe.values_from(select_unpredictable(
+                    position(at) < in_stripe,
+                    start + position(at),
+                    0,
+                ))
+            };
+            self.values.extend((0..count).map(values));
         }
         self.count += count;
         self.noted_count += more;
@@ -203,17 +214,27 @@ impl<'a> Picks<'a> {
         }
 
         let Some(edges) = self.edges.as_mut().filter(|_| self.wants_values) else { return };
-        for group in noted.chunks(CAPACITY / 4) {
-            prefetch_all(group, |pick, fetch| {
-                let list = list_of(pick);
-                fetch.add(list.stripe.values_byte(list.start + pick.position.min(list.in_stripe)));
-            });
-            for pick in group {
-                match waiting(pick) {
-                    Some((run, at)) => edges.push_values(&run.edges, at, self.schema),
-                    None => list_of(pick).values(pick.position, self.schema, edges),
-                }
+        let (first_id, first_attr, width) =
+            (edges.ids.len(), edges.attrs.len(), self.schema.attr_bytes());
+        for group in self.values.chunks(CAPACITY / 4) {
+            prefetch_all(group, |bytes, fetch| fetch.add(bytes.first()));
+            edges.extend_values(group.iter().copied(), self.schema);
+        }
+        self.values.clear();
+        let mut one = EdgeData::default();
+        for pick in noted.iter().filter(|pick| pick.position >= list_of(pick).in_stripe) {
+            let (list, place) = (list_of(pick), usize::from(pick.place));
+            match waiting(pick) {
+                Some((run, at)) => one.push_values(&run.edges, at, self.schema),
+                None => list.tail.tails.values(
+                    list.tail.address(pick.position - list.in_stripe),
+                    self.schema,
+                    &mut one,
+                ),
             }
+            one.ids.pop().inspect(|&id| edges.ids[first_id + place] = id);
+            edges.attrs[first_attr + place * width..][..width].copy_from_slice(&one.attrs);
+            one.attrs.clear();
         }
     }
 }

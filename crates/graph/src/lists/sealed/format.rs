@@ -146,11 +146,13 @@ impl Format {
     /// The entry with which `bytes` begin. They must go on to the end of its page.
     #[inline(always)]
     pub fn edge<'a>(&self, bytes: &'a [u8]) -> Edge<'a> {
+        let packed = Packed { bytes, format: self };
+        let data = &bytes[self.offsets[2].into()..self.stride()];
         Edge {
-            neighbor: Handle(word(bytes, 0) & self.masks[0]),
-            known_at: self.time(bytes),
-            delay: word(bytes, self.offsets[1].into()) & self.masks[2],
-            data: &bytes[self.offsets[2].into()..self.stride()],
+            neighbor: packed.neighbor(),
+            known_at: packed.known_at(),
+            delay: packed.delay(),
+            data,
         }
     }
 
@@ -164,6 +166,56 @@ impl Format {
             bytes[at..][..WORD_BYTES].copy_from_slice(&number.to_le_bytes());
         }
         bytes[data..self.stride()].copy_from_slice(edge.data);
+    }
+}
+
+/// An entry of a segment that is in memory. Making one does not read it, so it can be prefetched first.
+#[derive(Clone, Copy)]
+pub(crate) struct Packed<'a> {
+    /// The segment's bytes from the entry on, with their padding.
+    pub bytes: &'a [u8],
+    pub format: &'a Format,
+}
+
+impl<'a> Packed<'a> {
+    pub const BLANK: Self = Self {
+        bytes: &[0; 64],
+        format: &Format {
+            first: 0,
+            last: 0,
+            reciprocal: 0,
+            masks: [0; 3],
+            page_entries: 0,
+            page_bytes: 0,
+            stride: 0,
+            offsets: [0; 3],
+        },
+    };
+
+    #[inline(always)]
+    pub fn neighbor(&self) -> Handle {
+        Handle(word(self.bytes, 0) & self.format.masks[0])
+    }
+
+    #[inline(always)]
+    pub fn known_at(&self) -> Time {
+        self.format.time(self.bytes)
+    }
+
+    #[inline(always)]
+    pub fn own_time(&self) -> Time {
+        self.known_at().wrapping_sub_unsigned(self.delay())
+    }
+
+    /// The bytes from its id and attributes on.
+    #[inline(always)]
+    pub fn data(&self) -> &'a [u8] {
+        &self.bytes[self.format.offsets[2].into()..]
+    }
+
+    #[inline(always)]
+    fn delay(&self) -> u64 {
+        word(self.bytes, self.format.offsets[1].into()) & self.format.masks[2]
     }
 }
 

@@ -1,0 +1,93 @@
+//! Finds the lists of a relation that has [sealed](crate::lists::sealed) entries.
+//!
+//! Each list then has two parts. [`Runs`] finds the sealed one, and [`Spans`] the rest, which it looks at only if the
+//! read's times reach that far.
+
+use std::hint::select_unpredictable;
+use std::sync::atomic::Ordering::Acquire;
+
+use super::View;
+use super::runs::Runs;
+use super::spans::{BLOCK, Spans};
+use crate::ahead::Waiting;
+use crate::lists::sealed::segment::Reader;
+use crate::machine::prefetch;
+use crate::state::ListsState;
+use crate::{Damage, NodeId, ReadError, Time};
+
+/// A read is of the newest graph unless it is as of a time that lies this share of the sealed history back.
+const NEWEST_SHARE: u64 = 128;
+
+/// What a read may see of one list.
+pub(super) struct Whole {
+    pub id: NodeId,
+    pub len: u64,
+    /// The index of its span, if it has one.
+    pub span: usize,
+}
+
+/// Finds the lists of one request.
+pub(super) struct Wholes<'a> {
+    view: &'a View,
+    pub lists: &'a ListsState,
+    pub waiting: Option<&'a Waiting>,
+    until: &'a [Time],
+    pub runs: Runs<'a>,
+    pub spans: Spans<'a>,
+    /// The slots that need a span, and their bounds.
+    unsealed: (Vec<u32>, Vec<Time>),
+    pub found: Vec<Whole>,
+}
+
+impl<'a> Wholes<'a> {
+    /// The arguments are those of [`Spans::new`].
+    pub fn new(
+        view: &'a View,
+        lists: &'a ListsState,
+        waiting: Option<&'a Waiting>,
+        until: &'a [Time],
+        window: Option<i64>,
+    ) -> Result<Self, ReadError> {
+        let (spans, clock) = (Spans::new(view, lists, waiting, until, window)?, view.when.clock);
+        let lately =
+            clock.saturating_sub_unsigned(clock.abs_diff(lists.shelves.earliest) / NEWEST_SHARE);
+        let reader =
+            if until.iter().all(|&it| it >= lately) { Reader::Newest } else { Reader::Past };
+        let newest_horizon = until.is_empty().then(|| view.state.horizon_of(lists));
+        let (runs, (unsealed, found)) =
+            (Runs::new(&lists.shelves, &view.when, reader, newest_horizon), Default::default());
+        Ok(Self { view, lists, waiting, until, runs, spans, unsealed, found })
+    }
+
+    /// The same, for a reader that goes through whole lists as an export does. It has no claim on memory.
+    pub fn for_listing(mut self) -> Self {
+        self.runs.reader = Reader::Past;
+        self
+    }
+
+    /// Finds the lists of up to [`BLOCK`] slots, which begin at the request's node number `first`.
+    pub fn find(&mut self, first: usize, slots: &[u32]) -> Result<(), Damage> {
+        let Self { runs, spans, found, unsealed: (unsealed, bounds), .. } = self;
+        let (until, ids) = (self.until.get(first..).unwrap_or_default(), &*self.view.nodes().slots);
+        runs.find(slots, |at| {
+            prefetch(ids.id_word(slots[at]));
+            until.get(at).map_or((spans.horizon, Time::MAX), |&it| (spans.since(it), it))
+        })?;
+
+        let mut count = 0;
+        unsealed.resize(BLOCK, 0);
+        bounds.resize(BLOCK, 0);
+        found.clear();
+        found.extend(slots.iter().zip(&runs.found).enumerate().map(|(at, (&slot, reach))| {
+            (unsealed[count], bounds[count]) = (slot, until.get(at).copied().unwrap_or(Time::MAX));
+            let has_span =
+                self.waiting.is_some() | (bounds[count] >= self.lists.shelves.through(slot));
+            let span = select_unpredictable(has_span, count, usize::MAX);
+            count += usize::from(has_span);
+            Whole { id: NodeId(ids.id_word(slot).load(Acquire) as i64), len: reach.len, span }
+        }));
+        let spans = spans.find_with(&unsealed[..count], &bounds[..count.min(until.len())]);
+        found.iter_mut().for_each(|it| it.len += spans.get(it.span).map_or(0, |span| span.len));
+        Ok(())
+    }
+}
