@@ -24,5 +24,5 @@ _bench.main()
 END
 chmod +x "$python"
 
-taskset -c "${CORES:-0-15}" .venv/bin/shoal bench --size M --seed "${SEED:-71}" --trainers 1 --python "$python" \
+taskset -c "${CORES:-0-15}" .venv/bin/shoal bench --size "${SIZE:-M}" --seed "${SEED:-71}" --trainers 1 --python "$python" \
     --phases throughput --warm-up 4s --duration 8s --label "one-trainer-$1" "${options[@]}" "${@:2}"

@@ -9,7 +9,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::sync::Arc;
 
-use rustls::crypto::{CryptoProvider, ring};
+use rustls::crypto::{CryptoProvider, aws_lc_rs, ring};
 
 use crate::Error;
 
@@ -80,9 +80,20 @@ impl fmt::Debug for Token {
 #[allow(deprecated, reason = "ring has no post-quantum key exchange, as docs/security.md says")]
 pub fn ciphers() -> Arc<CryptoProvider> {
     let cipher_suites = vec![
-        ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        match has_512_bit_aes() {
+            true => aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256,
+            false => ring::cipher_suite::TLS13_AES_128_GCM_SHA256,
+        },
         ring::cipher_suite::TLS13_AES_256_GCM_SHA384,
         ring::cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
     ];
     Arc::new(CryptoProvider { cipher_suites, ..ring::default_provider() })
+}
+
+/// AWS-LC has AES-GCM for vectors of 512 bits, and *ring* for those of 256. Each is the faster where that is the widest.
+fn has_512_bit_aes() -> bool {
+    #[cfg(target_arch = "x86_64")]
+    return is_x86_feature_detected!("avx512vl") && is_x86_feature_detected!("vaes");
+    #[cfg(not(target_arch = "x86_64"))]
+    false
 }
