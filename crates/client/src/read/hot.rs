@@ -155,7 +155,7 @@ mod tests {
         let node = |at: u32| if at % 100 == 7 { WRITTEN_HUB } else { Handle(8 * u64::from(at)) };
         let all = || (0..20_000).map(|at| (node(at), at, -Time::from(at)));
         let (nodes, places) = all().map(|row| (row.0, row.1)).unzip();
-        let mut pieces = Pieces { nodes: vec![nodes], places: vec![places] };
+        let mut pieces = Pieces { nodes: vec![nodes], places: vec![places], ..Pieces::default() };
         let (mut times, mut hot) = (vec![all().map(|row| row.2).collect()], Hot::default());
         hot.reset(1);
         let rule = Spread { step: None, steps: 15 }.rule(20_000, 800);

@@ -8,6 +8,10 @@ use shoal_types::{Handle, Owners, PartitionId};
 
 use crate::options::Deadline;
 
+const PLACE_BITS: u32 = u64::BITS - Handle::BITS;
+/// The most bits by which one pass sorts.
+const DIGIT_BITS: u32 = 11;
+
 /// Some nodes, by partition, each in the order given.
 #[derive(Default)]
 pub struct Pieces {
@@ -15,6 +19,8 @@ pub struct Pieces {
     pub nodes: Vec<Vec<Handle>>,
     /// For each partition, the position of each of its nodes in the input.
     pub places: Vec<Vec<u32>>,
+    /// Working memory.
+    pub sorting: [Vec<u64>; 2],
 }
 
 impl Pieces {
@@ -60,11 +66,25 @@ impl Pieces {
     /// Puts each partition's nodes in the order of their row numbers, which is mostly that of their rows
     /// on disk.
     pub fn sort(&mut self, deadline: &Deadline) -> Result<(), Error> {
+        // A piece's handles differ by multiples of the number of partitions.
+        let lowest = PLACE_BITS + self.nodes.len().max(1).ilog2();
+        let [pairs, spare] = &mut self.sorting;
         for (nodes, places) in self.nodes.iter_mut().zip(&mut self.places) {
             deadline.check()?;
-            let mut pairs = Vec::from_iter(nodes.drain(..).zip(places.drain(..)));
-            pairs.sort_unstable_by_key(|pair| pair.0);
-            (*nodes, *places) = pairs.into_iter().unzip();
+            let all = fetched_ahead(nodes).fold(0, |all, node| all | node.0);
+            let are_narrow = places.iter().fold(0, |all, place| all | place) >> PLACE_BITS == 0;
+            // A placeholder does not fit, and will fail the read anyway.
+            if all >> Handle::BITS > 0 || !are_narrow {
+                continue;
+            }
+            pairs.clear();
+            pairs.extend(
+                nodes.iter().zip(&*places).map(|(it, &at)| it.0 << PLACE_BITS | u64::from(at)),
+            );
+            sort_by_bits(pairs, spare, lowest..u64::BITS - (all << PLACE_BITS).leading_zeros());
+            for ((node, place), pair) in nodes.iter_mut().zip(places).zip(&*pairs) {
+                (*node, *place) = (Handle(pair >> PLACE_BITS), (pair % (1 << PLACE_BITS)) as u32);
+            }
         }
         Ok(())
     }
@@ -91,5 +111,48 @@ impl Pieces {
             }
         }
         Ok(column)
+    }
+}
+
+/// A radix sort of `values` by some of their bits.
+fn sort_by_bits(values: &mut Vec<u64>, spare: &mut Vec<u64>, bits: Range<u32>) {
+    if values.len() < 1 << (DIGIT_BITS - 3) {
+        return values.sort_unstable();
+    }
+    spare.resize(values.len(), 0);
+    for shift in bits.step_by(DIGIT_BITS as usize) {
+        let digit = |value: u64| (value >> shift) as usize % (1 << DIGIT_BITS);
+        let (mut next, mut sum) = ([0_u32; 1 << DIGIT_BITS], 0);
+        values.iter().for_each(|&value| next[digit(value)] += 1);
+        next.iter_mut().for_each(|count| (*count, sum) = (sum, sum + *count));
+        let sorted = &mut spare[..];
+        for &value in &*values {
+            sorted[next[digit(value)] as usize] = value;
+            next[digit(value)] += 1;
+        }
+        std::mem::swap(values, spare);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sorting_keeps_each_node_with_its_place() -> Result<(), Error> {
+        let deadline = &Deadline::new(&crate::Call::default(), &crate::Options::default());
+        for (partitions, bits) in [(1, 8), (7, 23), (24, 31), (300, 20)] {
+            let mut random = fastrand::Rng::with_seed(bits);
+            let nodes = Vec::from_iter((0..20_000).map(|_| Handle(random.u64(..1 << bits))));
+            let mut pieces = Pieces::default();
+            pieces.deal(partitions, (0..).zip(nodes.iter().copied()), deadline)?;
+            let mut expected = pieces.places.clone();
+            expected.iter_mut().for_each(|it| it.sort_by_key(|&place| nodes[place as usize]));
+            pieces.sort(deadline)?;
+            assert_eq!(pieces.places, expected);
+            let own = expected.iter().flatten().map(|&place| &nodes[place as usize]);
+            assert!(pieces.nodes.iter().flatten().eq(own));
+        }
+        Ok(())
     }
 }
