@@ -80,9 +80,7 @@ pub fn deal(
         pieces.deal(session.schema.partitions, nodes, deadline)?;
         // A server reads its disk for only a few hundred rows at a time. In this order, rows that lie
         // close together are among the same few hundred, and one read fetches them all.
-        if want.work == Work::Rows
-            && (want.as_of.is_some() || session.is_any_server_short_of_memory())
-        {
+        if want.work == Work::Rows && session.is_any_server_short_of_memory() {
             pieces.sort(deadline)?;
         }
         if let Some(as_of) = want.as_of {
