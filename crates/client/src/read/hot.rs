@@ -46,8 +46,10 @@ impl Spread {
 
     /// The rule for a request of this many `rows`, whose cache has room for `cached` rows.
     pub fn rule(&self, rows: usize, cached: usize) -> Rule {
-        let repeats = if self.steps <= FEW_STEPS { 2 } else { 3 };
-        let (hot_below, cached_below) = (cached as u64, (cached / self.steps) as u64);
+        // A popular node has another version in nearly every step.
+        let repeats = (2 + self.steps / 3).min(u8::MAX.into()) as u8;
+        let cached_below = (cached / self.steps) as u64;
+        let hot_below = (2 * cached_below).min(cached as u64);
         match rows {
             ..=FEW_ROWS => Rule { repeats, hot_below: u64::MAX, cached_below: u64::MAX },
             _ => Rule { repeats, hot_below, cached_below },
@@ -158,7 +160,7 @@ mod tests {
         let mut pieces = Pieces { nodes: vec![nodes], places: vec![places], ..Pieces::default() };
         let (mut times, mut hot) = (vec![all().map(|row| row.2).collect()], Hot::default());
         hot.reset(1);
-        let rule = Spread { step: None, steps: 15 }.rule(20_000, 800);
+        let rule = Spread { step: None, steps: 15 }.rule(20_000, 6000);
         let call = crate::Call { timeout: Some(std::time::Duration::MAX), interrupted: None };
         let deadline = &Deadline::new(&call, &crate::Options::default());
         let taken =

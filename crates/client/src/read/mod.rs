@@ -18,6 +18,7 @@
 //! calls. The calling thread does all of it, unless a [`convoy`] or a [`crew`] brings it some answers. The
 //! `shoal-scheduler` crate decides which replicas are asked, and at which epoch.
 
+mod buckets;
 mod convoy;
 mod crew;
 mod depot;

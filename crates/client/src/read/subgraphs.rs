@@ -11,6 +11,7 @@ use std::ops::Range;
 use shoal_protocol::Error;
 use shoal_types::Handle;
 
+use super::buckets::{Bucket, MAX_LOAD, find_or_put};
 use super::draws::Draws;
 use super::edges::Edges;
 use crate::options::Deadline;
@@ -25,7 +26,7 @@ pub struct Forest {
     runs: Vec<Run>,
     /// For each subgraph, the index of its latest run.
     latest: Vec<Option<u32>>,
-    table: Table,
+    table: Vec<Bucket>,
 }
 
 /// Some nodes of one subgraph, with consecutive labels.
@@ -95,19 +96,36 @@ impl Forest {
         let run = |at: Option<u32>| at.map(|at| &runs[at as usize]);
         let known =
             successors(run(latest[subgraph as usize]), |it| run(it.earlier)).map(|it| &it.labels);
-        table.clear(known.clone().map(Range::len).sum::<usize>() + neighbors.len(), deadline)?;
+        // The table is small, so it is kept half as full, and a search seldom goes on to a second bucket.
+        let buckets =
+            (known.clone().map(Range::len).sum::<usize>() + neighbors.len()).div_ceil(MAX_LOAD / 2);
+        table.clear();
+        table.reserve(buckets);
         // One subgraph may be most of the batch, since it may hold every neighbor of a hub.
+        while table.len() < buckets {
+            deadline.check()?;
+            table.resize(buckets.min(table.len() + Deadline::STEPS), Bucket::default());
+        }
         for (step, label) in (1..).zip(known.cloned().flatten()) {
             deadline.check_at(step)?;
-            table.find_or_put(nodes[label], label as u32);
+            // A seed that the look-up did not find is nobody's neighbor.
+            if nodes[label] < Handle::MAX {
+                find_or_put(table, nodes[label], label as u32);
+            }
         }
-        for some in neighbors.chunks(Deadline::STEPS) {
-            deadline.check()?;
-            labels.extend(some.iter().map(|&neighbor| {
-                let label = table.find_or_put(neighbor, nodes.len() as u32);
-                nodes.extend((label as usize == nodes.len()).then_some(neighbor));
-                label
-            }));
+        for (step, some) in (0..).step_by(Deadline::STEPS).zip(neighbors.chunks(Deadline::STEPS)) {
+            deadline.check_at(step.max(1))?;
+            let (mut count, start) = (nodes.len(), labels.len());
+            nodes.resize(count + some.len(), Handle::default());
+            labels.resize(start + some.len(), 0);
+            let (table, known) = (&mut table[..], &mut nodes[..]);
+            for (&neighbor, label) in some.iter().zip(&mut labels[start..]) {
+                let is_new;
+                (*label, is_new) = find_or_put(table, neighbor, count as u32);
+                known[count] = neighbor;
+                count += usize::from(is_new);
+            }
+            nodes.truncate(count);
         }
         self.end_run(subgraph);
         Ok(())
@@ -120,49 +138,6 @@ impl Forest {
             self.subgraph_of.resize(labels.end, subgraph);
             let earlier = self.latest[subgraph as usize].replace(self.runs.len() as u32);
             self.runs.push(Run { labels, subgraph, earlier });
-        }
-    }
-}
-
-/// A hash table from one subgraph's nodes to their labels. Each entry records a generation, so raising
-/// the generation empties the table at no cost.
-#[derive(Default)]
-struct Table {
-    /// A hash table slot: a node, its label, and the generation that put it there.
-    slots: Vec<(Handle, u32, u32)>,
-    /// Only the first `1 << bits` slots are in use.
-    bits: u32,
-    generation: u32,
-}
-
-impl Table {
-    fn clear(&mut self, nodes: usize, deadline: &Deadline) -> Result<(), Error> {
-        let slots = (4 * nodes).max(2).next_power_of_two();
-        if self.generation == u32::MAX {
-            *self = Self::default();
-        }
-        self.slots.reserve(slots.saturating_sub(self.slots.len()));
-        while self.slots.len() < slots {
-            deadline.check()?;
-            self.slots.resize(slots.min(self.slots.len() + Deadline::STEPS), Default::default());
-        }
-        (self.bits, self.generation) = (slots.ilog2(), self.generation + 1);
-        Ok(())
-    }
-
-    #[inline]
-    fn find_or_put(&mut self, node: Handle, new_label: u32) -> u32 {
-        let mut at =
-            (node.0.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> (u64::BITS - self.bits)) as usize;
-        loop {
-            let slot = &mut self.slots[at];
-            if slot.2 != self.generation {
-                *slot = (node, new_label, self.generation);
-            }
-            if slot.0 == node {
-                return slot.1;
-            }
-            at = (at + 1) & ((1 << self.bits) - 1);
         }
     }
 }

@@ -8,16 +8,30 @@ use crate::Time;
 use crate::disk::folder::{FileEntry, FileWriter};
 use crate::error::StoreError;
 
+const RUN_SLOTS: u32 = 4096;
+
 #[derive(Default)]
-pub(crate) struct Created(pub(super) CheckedWords);
+pub(crate) struct Created(
+    pub(super) CheckedWords,
+    /// The same word for the latest time that each run of [`RUN_SLOTS`] has had.
+    pub(super) CheckedWords,
+);
 
 impl Created {
     pub fn get(&self, slot: u32) -> Time {
         self.0.read().get(slot.into()) as Time ^ Time::MIN
     }
 
+    /// Whether a node may have been created after a time. This seldom misses the cache.
+    pub fn may_be_after(&self, slot: u32, time: Time) -> bool {
+        self.1.read().get((slot / RUN_SLOTS).into()) as Time ^ Time::MIN > time
+    }
+
     pub(super) fn set(&self, slot: u32, time: Time) {
         if time != self.get(slot) {
+            if !self.may_be_after(slot, time) {
+                self.1.set((slot / RUN_SLOTS).into(), (time ^ Time::MIN) as u64);
+            }
             self.0.set(slot.into(), (time ^ Time::MIN) as u64);
         }
     }

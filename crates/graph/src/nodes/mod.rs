@@ -312,8 +312,13 @@ impl Nodes {
     /// Epochs may be applied meanwhile, which can make a block of a table seem damaged. Such a block is
     /// checked again while holding `writer`, the lock that all who change the slots hold.
     pub fn is_intact<T>(&self, writer: &Mutex<T>, pace: &mut dyn FnMut(u64)) -> bool {
-        for table in [&self.slots.ids, &self.slots.created.0, &self.slots.lives, &self.table.words]
-        {
+        for table in [
+            &self.slots.ids,
+            &self.slots.created.0,
+            &self.slots.created.1,
+            &self.slots.lives,
+            &self.table.words,
+        ] {
             for block in 0..table.blocks() {
                 if !table.is_intact(block) {
                     let _writer = writer.lock();

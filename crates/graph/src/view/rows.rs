@@ -141,7 +141,8 @@ impl View {
     /// The indices of the slots whose nodes were created after their times.
     fn unborn(&self, slots: &[u32], times: &[Time]) -> impl DoubleEndedIterator<Item = usize> {
         let created = &self.nodes().slots.created;
-        (0..slots.len()).filter(|&at| created.get(slots[at]) > times[at])
+        let doubtful = (0..slots.len()).filter(|&at| created.may_be_after(slots[at], times[at]));
+        doubtful.filter(|&at| created.get(slots[at]) > times[at])
     }
 
     /// Calls `each` with the id and the row of every node, in order.
