@@ -64,11 +64,12 @@ in the history, at the commit that its entry names.
 | [transport](transport.md) | Batches travel in plain frames, and not in gRPC. |
 | [read-pool](read-pool.md) | A pool of threads answers reads, and calls are admitted by the memory that they need. |
 | [memory-bound](memory-bound.md) | Several designs for less CPU gained nothing, and we blamed memory's bandwidth. That was wrong: see read-kernels. |
-| [tls](tls.md) | Rustls makes the handshake, and we frame the records around the fastest cipher. |
+| [tls](tls.md) | Rustls makes all the records, with the faster cipher for each processor. |
 | [same-host](same-host.md) | A server on the trainer's host writes rows straight into the trainer's array. |
 | [cache](cache.md) | Which rows are cached, and how they stay exact. |
 | [communities](communities.md) | Each rank takes seeds from its own host, and on request each batch from one community. |
 | [gpu](gpu.md) | Batches arrive in pinned memory, and go to a GPU on a side stream. |
+| [convoys](convoys.md) | On wide clusters a process's batches share their calls, and a lone batch takes its rows on several threads. |
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
 | [separate-machines](separate-machines.md) | What 248 machines gave, and why their voters are the limit. |
 | [stragglers](stragglers.md) | Which replica is asked, when to ask another, and what to refuse under overload. |

@@ -25,3 +25,21 @@ The scrub of sealed rows has prefetched since. It must be timed again on a quiet
 | No deduplication or cache | A prototype took 0.79 of the CPU, and moved 11% more bytes. |
 | Hot by handle alone | It misses written nodes. |
 | Always naming a version by its step | *Reasoned about.* A row that seldom changes would be fetched and cached once for each day. |
+
+## A tighter rule
+
+With times spread over 15 steps, the search still took 33 ms to save 14 MB, which cost about 16 ms to move. A popular node has another version in nearly every step, so three appearances seldom share one.
+A node is now hot at 2 appearances plus a third of the steps, or if the cache has room for half of its versions.
+
+| 2 million nodes under TLS, one profile each | MB a batch | the client's CPU, ms |
+| --- | --- | --- |
+| three appearances, or a handle that fits the cache | 105.2 | 127 |
+| six appearances, or an eighth of those handles | 106.4 | 103 |
+| nothing is hot, and sorted as below | 117.7 | 105 |
+
+The machine was busy, and about half of that difference in CPU is noise: the stages of the search itself went from 30 to 18 ms.
+
+- **Asking for rows in order of their handles lost** (commit SORTED). The servers' searches fell by 5 to 8 ms, and a radix sort with its scattered times cost the client 8. The search for a version is limited by its instructions, and not by misses.
+  Servers that read their disks get that sort in place of a slower one.
+- **Labelling subgraphs with the branchless table** of plain batches gained nothing: 6.6 ms against about 6.9. It stays, since there is now one table. Storing whole buckets, so that no address depends on a load, was a fifth slower in a probe.
+- Checking that each row's node existed by its time cost a miss, or 3 to 6 ms a batch. The latest creation among each 4,096 slots now answers for most.

@@ -65,3 +65,22 @@ A probe sent chunks of 56 KiB through rustls in memory, on one busy core of a Xe
 So the best of 0.23 saves 11 ms of a batch's 154. The buffered interface takes only 4 KiB from its source at a time, and the unbuffered one copies each record once more as it sends.
 By its source, 0.24 seals a record straight from the caller's bytes and opens it in place, which should come within 3 ms of the bare cipher. It also authenticates the header that `headers.rs` checks.
 It exists only as a preview (0.24.0-dev.4), so nothing was changed.
+
+## What was built on 0.23
+
+Rustls still makes every record, through its ordinary interface. Its AES-128-GCM comes from AWS-LC where the processor has 512-bit VAES, and from *ring* elsewhere. Key exchange and random numbers stay on *ring*, which keeps no state across a `fork`.
+Records are read from the socket into the very buffer that their plaintext is for, and rustls is given one at a time. That removed a buffer of 128 KiB from each connection.
+
+| CPU ms a batch of M, one profile each, on 8 cores of a busy Xeon | before | now |
+| --- | --- | --- |
+| the cipher, at both ends | 19.8 | 14.7 |
+| the client's copies | 7.0 | 6.5 |
+| labelling, which did not change and shows the noise | 5.3 | 5.9 |
+
+So the cipher gains about 4% of a batch on such processors, and nothing on Zen 3. The buffer gains under 1%. We had expected 3%, guessing that the copies were slow because their buffers were cold. They are just three copies, at 38 GB/s each.
+
+| option | why not |
+| --- | --- |
+| Rustls 0.24 | By its source it would save three of the four copies, or about 5% of a batch. It is still a preview, and a payments firm should not run a preview of its TLS. Take it when it is released. |
+| The unbuffered interface | It saves the receiver a copy and costs the sender one. |
+| BoringSSL | *Reasoned about.* It has both widths of VAES and one copy, but every build would need CMake, Clang and a C++ compiler. |
