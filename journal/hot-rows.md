@@ -39,7 +39,7 @@ A node is now hot at 2 appearances plus a third of the steps, or if the cache ha
 
 The machine was busy, and about half of that difference in CPU is noise: the stages of the search itself went from 30 to 18 ms.
 
-- **Asking for rows in order of their handles lost** (commit SORTED). The servers' searches fell by 5 to 8 ms, and a radix sort with its scattered times cost the client 8. The search for a version is limited by its instructions, and not by misses.
+- **Asking for rows in order of their handles lost** (commit 14eb276a). The servers' searches fell by 5 to 8 ms, and a radix sort with its scattered times cost the client 8. The search for a version is limited by its instructions, and not by misses.
   Servers that read their disks get that sort in place of a slower one.
 - **Labelling subgraphs with the branchless table** of plain batches gained nothing: 6.6 ms against about 6.9. It stays, since there is now one table. Storing whole buckets, so that no address depends on a load, was a fifth slower in a probe.
 - Checking that each row's node existed by its time cost a miss, or 3 to 6 ms a batch. The latest creation among each 4,096 slots now answers for most.
