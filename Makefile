@@ -20,7 +20,7 @@ TORCH := $(CACHE)/torch-$(shell ($(PYTHON) -V; cat python/requirements/torch.txt
 .DEFAULT_GOAL := build
 
 build: .venv/.run ## Leave `shoal`, and a `python` that can import shoal, in .venv/bin
-	cargo build --profile $(PROFILE)
+	cargo build --profile $(PROFILE) --lib --bin shoal --bin shoal-tools
 	install -C $(OUT)/shoal $(OUT)/shoal-tools $(BIN)
 	install -C $(OUT)/libshoal_python.so python/shoal/_native.abi3.so
 
@@ -127,10 +127,10 @@ sanitize: ## Test the crates with `unsafe` code under AddressSanitizer and Threa
 
 lint: lint-rust lint-python ## Check formatting, lints and types
 
-# With a folder of its own, Clippy can run beside the other builds.
+# With a profile of its own, Clippy can run beside the other builds.
 lint-rust:
 	cargo fmt --all --check
-	cargo clippy --workspace --all-targets --no-default-features --target-dir $(TARGET)/lint -- -D warnings
+	cargo clippy --workspace --all-targets --no-default-features --profile lint -- -D warnings
 
 lint-python: .venv/.test .venv/.torch
 	$(BIN)/ruff format --check

@@ -108,6 +108,7 @@ in the history, at the commit that its entry names.
 | [upgrades](upgrades.md) | One version for all formats, raised only by an operator. |
 | [security](security.md) | One certificate, random tokens, and what was fuzzed. |
 | [monitoring](monitoring.md) | What is worth waking someone for. |
+| [less-code](less-code.md) | The source has almost no repeated or unused code, and did not shrink. |
 | [ci](ci.md) | CI builds side by side, and runs one pool of tests. |
 | [wheel](wheel.md) | One wheel holds both the package and the command. |
 

@@ -23,6 +23,29 @@ They landed together, so only their sum was timed.
 
 From a clean clone on 32 cores, with some other work beside it, the builds took 481 s and the tests 444 s, before the last fault run. That was 325 minutes of CPU, so two cores would need far more than 90. It was not run on two.
 
+## Where the CPU goes
+
+A run with warm builds took 160 minutes of CPU, so the builds were the other 165. We then timed each call of the compiler, in one clean build on a busy machine, with the first three changes below. It took 101 minutes.
+
+| build | minutes | the largest parts |
+| --- | --- | --- |
+| release | 49 | Optimising `shoal` and `shoal-tools` at link time takes 26. |
+| tests | 44 | Our own crates take 26, and Arrow, Parquet and `object_store` 7. The small test programs take seconds each, so we did not merge them. |
+| Clippy | 8 | |
+
+| change | gain |
+| --- | --- |
+| Macros and build scripts are not optimised. A level for `"*"` had applied to them too, in two builds. | With the next two, 64 minutes. They were not timed apart. |
+| CI builds nothing incrementally, and no release of the simulator. | |
+| `Group::start` leaves its work to a function that is not generic, since each caller compiled all of Raft. | |
+| With fewer than eight cores, CI does not optimise at link time. | Not measured. We expect 15 to 20 minutes. |
+| The ranks of `test_shares.py` are forked from a process that has PyTorch. | 5.5 s for each of about a hundred ranks. |
+| The simulation searches its files with `memmem`, and the directory keeps its size. | 5% and 8% of that test's profile. |
+
+Turning off Arrow's debug assertions gained nothing (87 s against 90 for `arrow-select`). Nearly half of Raft's simulation is openraft checking its own state, which we kept. An idle server takes 3% of a core, with no single cause.
+
+So we estimate 225 minutes for a machine of two cores, or nearly two hours. That is still over 90 minutes, and it has not been run.
+
 ## Tests whose load changed with the product
 
 - `a_second_graph_whose_nodes_do_not_fit…` imports 3.6 million nodes and not 2.4, since 2.4 million now fit in its 256 MiB.

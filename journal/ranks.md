@@ -75,6 +75,6 @@ loader raises. So the timing chooses between a right result and an error. A rank
 
 ## Wrong guesses
 
-- The code would shrink. `_ranks.py` and `_presence.py` went from 653 lines to 519, but the explicit rules took as many, and the eight files on passes and ranks went from 1,893 to 1,909.
+- The code would shrink. `_ranks.py` and `_presence.py` went from 653 lines to 519, but the explicit rules took as many, and the eight files on passes and ranks went from 1,893 to 1,909. With types and `time_slice` they have 1,974, and a second reader found nothing in them that is repeated or unused.
 - A state from the last step of a pass could be stored as the start of the next. But a script that resumes its own count of epochs then trains on an extra pass.
 - After a finished pass, a look could count as the first step of the next. But a look before the checkpoint then cost a batch. Such a state now waits for `set_epoch`.

@@ -32,6 +32,7 @@ class CargoHook(BuildHookInterface):
     def build(self) -> dict[str, str]:
         """Runs cargo, and returns the path of each file that it made, by the file's name."""
         cargo = ["cargo", "build", "--release", "--message-format=json-render-diagnostics"]
+        cargo += ["--lib", *(f"--bin={program}" for program in PROGRAMS)]
         said = subprocess.run(cargo, check=True, cwd=self.root, stdout=subprocess.PIPE).stdout
         messages = map(json.loads, said.splitlines())
         return {Path(path).name: path for it in messages for path in it.get("filenames", ())}
