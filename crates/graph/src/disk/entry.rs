@@ -44,13 +44,12 @@ pub(crate) enum Kind {
     Segment,
     Tally,
     Runs,
-    Ties,
     Log,
     Strings,
     NewStrings,
 }
 
-const KINDS: [(Kind, &str); 33] = [
+const KINDS: [(Kind, &str); 32] = [
     (Kind::Rows, "rows"),
     (Kind::Versions, "versions"),
     (Kind::Sealed, "sealed"),
@@ -80,7 +79,6 @@ const KINDS: [(Kind, &str); 33] = [
     (Kind::Segment, "segment"),
     (Kind::Tally, "tally"),
     (Kind::Runs, "runs"),
-    (Kind::Ties, "ties"),
     (Kind::Log, "log"),
     (Kind::Strings, "strings"),
     (Kind::NewStrings, "new-strings"),
@@ -100,9 +98,6 @@ impl Kind {
         Self::PastDegrees,
     ];
 
-    /// The files of a shelf of sealed lists that are always in memory.
-    pub const OF_SHELF: [Self; 2] = [Self::Runs, Self::Ties];
-
     /// The table that has this kind of file in a graph without types. The log belongs to none.
     fn plain_table(self) -> Option<TableId> {
         match self {
@@ -110,7 +105,7 @@ impl Kind {
             Self::Rows | Self::Versions | Self::RowTimes => Some(TableId::ROWS),
             Self::Sealed | Self::SealedSlots | Self::SealedSteps => Some(TableId::ROWS),
             Self::SealedFirsts | Self::SealedEnds => Some(TableId::ROWS),
-            Self::Segment | Self::Tally | Self::Runs | Self::Ties => Some(TableId::LISTS),
+            Self::Segment | Self::Tally | Self::Runs => Some(TableId::LISTS),
             kind if kind == Self::Ahead || Self::OF_STRIPE.contains(&kind) => Some(TableId::LISTS),
             _ => Some(TableId::NODES),
         }

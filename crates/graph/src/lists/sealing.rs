@@ -5,8 +5,6 @@
 
 use std::ops::Range;
 
-use zerocopy::IntoBytes;
-
 use super::Lists;
 use super::count::EntryCount;
 use super::list::List;
@@ -16,10 +14,9 @@ use super::sealed::layout::{SegmentLayout, ShelfLayout, shelf_of};
 use super::sealed::rule::{Rule, Survey};
 use super::sealed::segment::Scan;
 use super::sealed::shelf::Shelf;
-use super::sealed::ties::Tie;
-use super::sealed::writer::{ShelfWriter, Times};
+use super::sealed::writer::ShelfWriter;
 use super::stripe::data_bytes;
-use crate::disk::folder::{FileEntry, Kind};
+use crate::disk::folder::FileEntry;
 use crate::nodes::life::Readable;
 use crate::nodes::timeline::Timeline;
 use crate::{EdgeData, Epoch, Schema, StoreError, Time};
@@ -46,22 +43,26 @@ impl Needs<'_> {
         pins.filter(needs).map(|it| *it.0)
     }
 
-    /// Whether a shelf has a segment or ties that can go.
-    pub fn has_needless(&self, Shelf { layout, ties, .. }: &Shelf) -> bool {
-        let (then, now, sealed) = (&layout.kept, &self.readable.epochs, layout.sealed_by.epoch);
-        let has_expired = (then.horizon() < sealed && sealed <= now.horizon())
-            || then.pins().iter().any(|&pin| !now.holds(pin));
-        (ties.iter().len() > 0 && has_expired) || !layout.segments.iter().all(|it| self.segment(it))
+    /// Whether a shelf has a segment that can go.
+    pub fn has_needless(&self, shelf: &Shelf) -> bool {
+        !shelf.layout.segments.iter().all(|it| self.segment(it))
     }
 
     fn segment(&self, segment: &SegmentLayout) -> bool {
         segment.last >= self.readable.at_oldest || self.pins_of(segment).next().is_some()
     }
 
-    fn tie(&self, tie: &Tie) -> bool {
+    /// A segment's layout, without its ties if they make no difference any more.
+    fn without_old_ties(&self, segment: SegmentLayout) -> SegmentLayout {
         let epochs = &self.readable.epochs;
-        let pin = || epochs.pins().iter().rfind(|&&pin| pin <= tie.epoch);
-        tie.epoch >= epochs.horizon() || pin().is_some_and(|&pin| self.clock(pin) == tie.time)
+        let is_pinned = epochs
+            .pins()
+            .iter()
+            .any(|&it| (segment.first..=segment.last).contains(&self.clock(it)));
+        SegmentLayout {
+            ties: segment.ties.filter(|it| is_pinned || it.1 >= epochs.horizon()),
+            ..segment
+        }
     }
 
     fn clock(&self, epoch: Epoch) -> Time {
@@ -94,17 +95,31 @@ pub(crate) struct Step<'a> {
 /// What a step has written.
 pub(crate) struct Sealed {
     pub layout: ShelfLayout,
-    /// The times in the new segment.
-    pub times: Times,
+    /// The times of the entries that were not sealed before, and again those of the self-loops among them.
+    times: [Vec<Time>; 2],
     /// The entries that it has taken over from the stripes, without those that a merge has counted as expired.
     pub moved: EntryCount,
+}
+
+impl Sealed {
+    /// Counts the newly sealed entries from a time on.
+    pub fn count_since(&self, time: Time) -> EntryCount {
+        let [entries, self_loops] = self.times.each_ref().map(|times| match time {
+            Time::MIN => times.len() as u64,
+            _ => times.iter().filter(|&&it| it >= time).count() as u64,
+        });
+        EntryCount { entries, self_loops }
+    }
 }
 
 impl Step<'_> {
     /// The memory that it takes, for a shelf with this many lists.
     pub fn bytes(&self, lists: u32) -> u64 {
         let index = (u64::from(lists) + 1) * (self.kept.len() as u64 + 1) * 4;
-        index + self.new.map_or(0, |it| it.count.entries) * size_of::<Time>() as u64
+        let entries = self.new.map_or(0, |it| it.count.entries);
+        let absorbed: u64 =
+            self.absorbed.iter().map(|&(shelf, at)| shelf.layout.segments[at].count.entries).sum();
+        index + ShelfWriter::bytes(entries) + (entries - absorbed) * size_of::<Time>() as u64
     }
 }
 
@@ -117,11 +132,17 @@ impl<'a> Sealing<'a> {
     /// Decides what to write, if anything.
     pub fn plan(&self, merger: &mut impl Merger) -> Result<Option<Step<'a>>, StoreError> {
         let (clock, lists) = (self.needs.clock(self.epoch), self.slots.len() as u32);
+        // The entries of retained epochs may be tied, which widens all others. So they wait, unless they are many.
+        let settled = self.needs.clock(self.needs.readable.epochs.horizon());
+        let count = |before| {
+            self.slots.clone().map(|it| self.unsealed(it, before).1.count()).sum::<usize>()
+        };
+        let before = if 4 * count(settled) >= 3 * count(clock) { settled } else { clock };
         let (mut survey, mut scratch) = (Survey::default(), Default::default());
         for slot in self.slots.clone() {
-            let (list, positions) = self.unsealed(slot, clock);
+            let (list, positions) = self.unsealed(slot, before);
             merger.pace(16);
-            self.for_each(&list, positions, &mut scratch, |edge| {
+            self.for_each((slot, &list), positions, &mut scratch, |edge| {
                 survey.add(edge);
                 Ok(())
             })?;
@@ -130,7 +151,8 @@ impl<'a> Sealing<'a> {
             self.old.iter().flat_map(|&shelf| (0..shelf.segments.len()).map(move |at| (shelf, at)));
         let layout_of = |&(shelf, at): &(&Shelf, usize)| shelf.layout.segments[at];
         let mut kept = Vec::from_iter(old.filter(|it| self.needs.segment(&layout_of(it))));
-        let layouts = Vec::from_iter(kept.iter().map(layout_of));
+        let layouts =
+            Vec::from_iter(kept.iter().map(|it| self.needs.without_old_ties(layout_of(it))));
         let earliest = layouts.first().map_or(survey.earliest, |it| it.first);
         let history = self.rule.window.map_or(clock.abs_diff(earliest), |window| window as u64);
         let new = self.rule.divide(lists, &survey, history).into_iter().next();
@@ -155,9 +177,7 @@ impl<'a> Sealing<'a> {
             ShelfWriter::new(&set, kept, new.map(|it| (it, set.clone())), self.rule.data_bytes)?;
         let mut scans =
             Vec::from_iter(absorbed.iter().map(|&(shelf, at)| Scan::new(&shelf.segments[at])));
-        let old_ties = self.old.iter().flat_map(|it| it.ties.iter());
-        let mut ties = Vec::from_iter(old_ties.filter(|it| self.needs.tie(it)));
-        let (mut moved, mut scratch) = (EntryCount::default(), Default::default());
+        let (mut moved, mut times, mut scratch) = <(EntryCount, [Vec<_>; 2], _)>::default();
         for (node, slot) in (0..).zip(self.slots.clone()) {
             let own = merger.handle(slot);
             let mut push = |edge: Edge| {
@@ -165,25 +185,21 @@ impl<'a> Sealing<'a> {
                 writer.push(edge, own)
             };
             for (&(shelf, at), scan) in absorbed.iter().zip(&mut scans) {
-                let [start, end] = shelf
-                    .runs(node, at..at + 1)
-                    .map(|it| it.first().copied().map_or(0, u32::from_le_bytes));
+                let run = shelf.runs(node, at..at + 1);
+                let [start, end] = run.map(|it| it.first().copied().map_or(0, u32::from_le_bytes));
                 (start..end).try_for_each(|_| push(scan.next()?))?;
             }
             let (list, positions) = self.unsealed(slot, through);
-            if !positions.is_empty() {
-                self.for_each(&list, positions.clone(), &mut scratch, push)?;
-                let counted = list.count_before(list.stripe.layout.horizon);
-                moved += list.count(counted.max(positions.start)..positions.end, own);
-                self.find_ties(slot, &list, positions, &mut ties);
-            }
+            self.for_each((slot, &list), positions, &mut scratch, |edge| {
+                times[0].push(edge.known_at);
+                times[1].extend((edge.neighbor == own).then_some(edge.known_at));
+                if edge.known_at >= list.stripe.layout.horizon {
+                    moved += EntryCount { entries: 1, self_loops: (edge.neighbor == own).into() };
+                }
+                push(edge)
+            })?;
             writer.end_list()?;
         }
-        let (segments, times) = writer.finish(files)?;
-        ties.sort_unstable_by_key(|it| (it.slot, it.epoch));
-        let mut file = set.create(Kind::Ties);
-        file.write(ties.as_bytes())?;
-        file.finish(files)?;
         let layout = ShelfLayout {
             number: shelf_of(self.slots.start),
             files: set.name(),
@@ -193,8 +209,7 @@ impl<'a> Sealing<'a> {
                 .old
                 .filter(|_| new.is_none())
                 .map_or(set.name(), |it| it.layout.sealed_by),
-            kept: self.needs.readable.epochs.clone(),
-            segments,
+            segments: writer.finish(files)?,
         };
         Ok(Sealed { layout, times, moved })
     }
@@ -207,18 +222,22 @@ impl<'a> Sealing<'a> {
 
     fn for_each(
         &self,
-        list: &List,
+        (slot, list): (u32, &List),
         Range { start, end }: Range<u64>,
         (edges, data): &mut (EdgeData, Vec<u8>),
         mut each: impl FnMut(Edge) -> Result<(), StoreError>,
     ) -> Result<(), StoreError> {
-        let (stripe, tails) = (list.stripe, list.tail.tails);
+        if start >= end {
+            return Ok(());
+        }
+        let (stripe, tails, mut tie) = (list.stripe, list.tail.tails, self.ties(slot, list, start));
+        let mut each = |edge: Edge| each(Edge { tied_until: tie(edge.known_at), ..edge });
         for at in list.start + start..list.start + end.min(list.in_stripe) {
             let (entry, own) =
                 (stripe.entries.at(at), stripe.late.mark(at).and_then(|it| it.time()));
             let (known_at, data) = (entry.time(), stripe.data(at..at + 1));
             let delay = own.map_or(0, |&own| known_at.abs_diff(Time::from_le_bytes(own)));
-            each(Edge { neighbor: entry.neighbor(), known_at, delay, data })?;
+            each(Edge { neighbor: entry.neighbor(), known_at, delay, tied_until: Epoch(0), data })?;
         }
         for position in start.max(list.in_stripe)..end {
             let address = list.tail.address(position - list.in_stripe);
@@ -230,29 +249,28 @@ impl<'a> Sealing<'a> {
         Ok(())
     }
 
-    /// Adds a tie for each readable epoch whose first missing entry is at one of these positions, and has its clock's time.
-    fn find_ties(&self, slot: u32, list: &List, positions: Range<u64>, ties: &mut Vec<Tie>) {
+    /// Returns a function that takes the time of each of a list's entries from a position on, and gives its
+    /// [`Edge::tied_until`].
+    fn ties(&self, slot: u32, list: &List, from: u64) -> impl FnMut(Time) -> Epoch {
         let ((live, node), kept) = (self.lists.find(slot), &self.needs.readable.epochs);
-        let mut note = |epoch: Epoch, position: u64| {
-            if let Some(time) = positions.contains(&position).then(|| list.time(position))
-                && time == self.needs.clock(epoch)
-            {
-                ties.push(Tie {
-                    slot,
-                    count: (position - list.count_before(time)) as u32,
-                    epoch,
-                    time,
-                });
+        let (settled, mut positions) = (live.list(node, kept.horizon()).len, from..);
+        let mut epochs = live
+            .epochs_after(node, list, kept.horizon())
+            .skip(from.saturating_sub(settled) as usize);
+        let mut pins =
+            kept.pins().iter().map(move |&pin| (pin, live.list(node, pin).len)).peekable();
+        // The last readable epoch that lacks the entry, and its clock.
+        let mut lacking = (Epoch(0), Time::MIN);
+        move |time| {
+            let position = positions.next().unwrap_or_default();
+            let retained =
+                (position >= settled).then(|| epochs.next()).flatten().map(|it| Epoch(it.0 - 1));
+            let pin =
+                std::iter::from_fn(|| pins.next_if(|it| it.1 <= position)).last().map(|it| it.0);
+            if let Some(epoch) = retained.or(pin).filter(|&it| it != lacking.0) {
+                lacking = (epoch, self.needs.clock(epoch));
             }
-        };
-        kept.pins().iter().for_each(|&pin| note(pin, live.list(node, pin).len));
-        let mut last = kept.horizon();
-        for (position, epoch) in
-            (live.list(node, last).len..positions.end).zip(live.epochs_after(node, list, last))
-        {
-            if std::mem::replace(&mut last, epoch) != epoch {
-                note(Epoch(epoch.0 - 1), position);
-            }
+            if lacking.1 == time { lacking.0 } else { Epoch(0) }
         }
     }
 }

@@ -118,7 +118,13 @@ impl Replica {
     pub fn due_merge(&self, is_memory_short: bool) -> Option<Work> {
         self.schedule(|it| {
             let sealing = || self.due_shelf().or_else(|| it.mostly_sealed());
-            it.due().or_else(sealing).or_else(|| it.early().filter(|_| is_memory_short))
+            // Merging and sealing take turns to come first, so that neither starves.
+            let seals_first = self.last_order() % 4 >= 2 && !self.is_merge_overdue();
+            let first = seals_first.then(sealing).flatten();
+            first
+                .or_else(|| it.due())
+                .or_else(sealing)
+                .or_else(|| it.early().filter(|_| is_memory_short))
         })
     }
 

@@ -14,7 +14,7 @@ use crate::lists::sealed::shelf::Shelf;
 use crate::lists::sealing::{Needs, Sealed, Sealing, rule};
 use crate::nodes::life::Readable;
 use crate::state::{ListsState, State};
-use crate::{Damage, Epoch, StoreError, TableId};
+use crate::{Damage, Epoch, StoreError, TableId, Time};
 
 impl Replica {
     /// From now on, sealing neighbor lists may be due. Call it once all replicas can read such files. An order to
@@ -106,7 +106,7 @@ impl Replica {
             return self.commit(saver, manifest);
         };
         let (_room, left) = (self.room(step.bytes(count))?, step.left);
-        let Sealed { layout, times, moved } = sealing.write(step, work, &mut files)?;
+        let sealed @ Sealed { layout, moved, .. } = &sealing.write(step, work, &mut files)?;
         check()?;
 
         let new_names = HashSet::<_>::from_iter(layout.names());
@@ -124,15 +124,16 @@ impl Replica {
         manifest.files.retain(|file| !gone.contains(&file.name));
         manifest.files.extend(files);
         let own = &mut manifest.layout.lists[table];
-        own.expired += moved;
+        own.expired += *moved;
         own.shelves.retain(|it| it.number != number);
-        own.shelves.push(layout);
+        own.shelves.push(layout.clone());
         own.shelves.sort_by_key(|it: &ShelfLayout| it.number);
         let layout = self.commit_layout(saver, manifest)?;
 
         let mut applier = self.applier.lock();
         if let (_, Some(expiry)) = &mut applier.lists[at] {
-            expiry.held = expiry.held.without(times.since(expiry.horizon.max(sealing.through())));
+            let since = if expiry.horizon > sealing.through() { expiry.horizon } else { Time::MIN };
+            expiry.held = expiry.held.without(sealed.count_since(since));
         }
         self.publish(&mut applier, |state| {
             state.layout = layout;

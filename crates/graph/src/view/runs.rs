@@ -9,6 +9,7 @@ use std::ops::Range;
 use super::spans::BLOCK;
 use crate::lists::cuts::Cut;
 use crate::lists::sealed::cache::Wanted;
+use crate::lists::sealed::format::Edge;
 use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::segment::{Reader, Segment};
 use crate::lists::sealed::shelf::{Shelves, Start};
@@ -33,8 +34,8 @@ pub(super) struct Reach<'a> {
     /// Its earliest time, and the time before which it ends.
     since: Time,
     before: Time,
-    /// It has this many entries with that last time too. See [ties](crate::lists::sealed::ties).
-    tied: u32,
+    /// Whether it goes on with the entries of that last time, as far as they are not tied to a later epoch.
+    has_ties: bool,
     /// How many entries of the first run are too early.
     skipped: u64,
     pub len: u64,
@@ -101,7 +102,7 @@ impl<'a> Runs<'a> {
         for &Cutting { ref bracket, reach, is_end, .. } in &self.cuttings {
             let reach = &mut self.found[usize::from(reach)];
             let outside = match is_end {
-                true => reach.run(true).end.saturating_sub(bracket.found() + u64::from(reach.tied)),
+                true => reach.run(true).end - bracket.found(),
                 false => bracket.found() - reach.run(false).start,
             };
             reach.skipped += if is_end { 0 } else { outside };
@@ -137,13 +138,7 @@ impl<'a> Runs<'a> {
             |(at, &slot)| {
                 let Some(shelf) = self.shelves.get(shelf_of(slot)) else { return Reach::default() };
                 let (since, until) = times(at);
-                let is_tied = clock < shelf.layout.through && until >= clock;
                 let (node, until) = (slot - shelf.first_slot, until.min(clock));
-                let (before, tied) =
-                    match is_tied.then(|| shelf.ties.at(slot, epoch, clock)).flatten() {
-                        Some(tied) => (clock, tied),
-                        None => (until.saturating_add(1), 0),
-                    };
                 let within = shelf.between(since, until);
                 let ([starts, ends], segments) =
                     (shelf.runs(node, within.clone()), &shelf.segments[within]);
@@ -157,7 +152,12 @@ impl<'a> Runs<'a> {
                     self.cuts[at] =
                         first.cut(node, shelf.layout.nodes).inspect(|it| prefetch(it.word));
                 }
-                Reach { segments, starts, ends, since, before, tied, ..Reach::default() }
+                let has_ties = until == clock
+                    && segments
+                        .last()
+                        .is_some_and(|it| epoch <= it.format.ties[1] && clock <= it.format.last);
+                let before = until.saturating_add((!has_ties).into());
+                Reach { segments, starts, ends, since, before, has_ties, ..Reach::default() }
             },
         ));
     }
@@ -235,11 +235,28 @@ impl<'a> Runs<'a> {
                 },
             );
         }
-        while !on_disk.is_empty() {
-            self.step_on_disk(on_disk.iter())?;
-            on_disk.retain(|at| self.cuttings[at].bracket.is_open());
+        self.search_pages(on_disk)?;
+        if self.found.iter().any(|it| it.has_ties) { self.settle_ties() } else { Ok(()) }
+    }
+
+    /// Goes on from the first entries with the clock's time, to the first that the epoch lacks.
+    #[inline(never)]
+    fn settle_ties(&mut self) -> Result<(), Damage> {
+        let (mut open, clock) = (Subset::default(), self.when.clock);
+        for (at, Cutting { bracket, segment, reach, is_end, .. }) in
+            self.cuttings.iter_mut().enumerate()
+        {
+            let reach = &self.found[usize::from(*reach)];
+            if *is_end && reach.has_ties {
+                *bracket = Bracket::new(
+                    (clock, segment.format.last + 1),
+                    bracket.found()..reach.run(true).end,
+                    clock + 1,
+                );
+                open.add_if(bracket.is_open(), at);
+            }
         }
-        Ok(())
+        self.search_pages(open)
     }
 
     /// Remembers where the searches found the window to begin. They have just read the entries on both sides.
@@ -276,43 +293,52 @@ impl<'a> Runs<'a> {
         Ok(())
     }
 
-    /// Takes a step of some searches, which looks at a whole page.
+    /// Finishes some searches, with steps that look at a whole page.
     #[inline(never)]
-    fn step_on_disk(&mut self, open: impl Iterator<Item = usize>) -> Result<(), Damage> {
-        for at in open {
-            let Cutting { ref mut bracket, segment, reach, is_end, .. } = self.cuttings[at];
-            let run = self.found[usize::from(reach)].run(is_end);
-            let inmost = if is_end { run.start } else { run.end - 1 } as u32;
-            bracket.aim();
-            let (first, count) = bracket.window();
-            let [page, inmost] =
-                [(first + count / 2) as u32, inmost].map(|it| segment.format.place(it).0);
-            let other = if page.abs_diff(inmost) <= PAGES_AHEAD { inmost } else { page };
-            let wanted = |it| Wanted { segment, page: it, purpose: (it == page).then_some(at) };
-            self.wanted.extend((page.min(other)..=page.max(other)).map(wanted));
-        }
-        self.shelves.cache.read(
-            &mut self.wanted,
-            self.reader,
-            |&Wanted { segment, page, purpose }, bytes| {
-                let Some(Cutting { bracket, .. }) = purpose.map(|at| &mut self.cuttings[at]) else {
-                    return;
-                };
-                let (format, open) = (&segment.format, bracket.open());
-                let start = u64::from(page * format.page_entries);
-                let (first, end) =
-                    (start.max(open.start), open.end.min(start + u64::from(format.page_entries)));
-                let time = |at: u64| {
-                    format.time(&bytes[(first + at - start) as usize * format.stride()..])
-                };
-                let (mut low, mut high) = (0, end - first);
-                while low < high {
-                    let probe = u64::midpoint(low, high);
-                    (low, high) =
-                        if time(probe) < bracket.time { (probe + 1, high) } else { (low, probe) };
+    fn search_pages(&mut self, mut open: Subset<{ 2 * BLOCK }>) -> Result<(), Damage> {
+        while !open.is_empty() {
+            for at in open.iter() {
+                let cutting @ &mut Cutting { segment, reach, is_end, .. } = &mut self.cuttings[at];
+                let run = self.found[usize::from(reach)].run(is_end);
+                cutting.bracket.aim();
+                let (first, count) = cutting.bracket.window();
+                let inmost = if is_end { run.start } else { run.end - 1 };
+                let [page, inmost] =
+                    [first + count / 2, inmost].map(|it| segment.format.place(it as u32).0);
+                if let Some((bytes, _)) = segment.in_memory(page * segment.format.page_entries) {
+                    cutting.step(page, bytes, self.when);
+                    continue;
                 }
-                bracket.narrow(first, end - first, low, time);
-            },
-        )
+                let other = if page.abs_diff(inmost) <= PAGES_AHEAD { inmost } else { page };
+                let wanted = |it| Wanted { segment, page: it, purpose: (it == page).then_some(at) };
+                self.wanted.extend((page.min(other)..=page.max(other)).map(wanted));
+            }
+            self.shelves.cache.read(&mut self.wanted, self.reader, |wanted, bytes| {
+                wanted.purpose.inspect(|&at| self.cuttings[at].step(wanted.page, bytes, self.when));
+            })?;
+            open.retain(|at| self.cuttings[at].bracket.is_open());
+        }
+        Ok(())
+    }
+}
+
+impl Cutting<'_> {
+    /// Takes a step with all that a page has of its range. A reach ends before any entry that the epoch lacks.
+    fn step(&mut self, page: u32, bytes: &[u8], when: &When) {
+        let (format, open) = (&self.segment.format, self.bracket.open());
+        let start = u64::from(page * format.page_entries);
+        let (first, end) =
+            (start.max(open.start), open.end.min(start + u64::from(format.page_entries)));
+        let edge = |at: u64| format.edge(&bytes[(first + at - start) as usize * format.stride()..]);
+        // The answer is often at the start, if that is where an earlier search has ended.
+        let (mut low, mut high, mut probe) = (0, end - first, 0);
+        while low < high {
+            let Edge { known_at, tied_until, .. } = edge(probe);
+            let is_earlier =
+                known_at < self.bracket.time && (tied_until < when.epoch || !self.is_end);
+            (low, high) = if is_earlier { (probe + 1, high) } else { (low, probe) };
+            probe = u64::midpoint(low, high);
+        }
+        self.bracket.narrow(first, end - first, low, |at| edge(at).known_at);
     }
 }

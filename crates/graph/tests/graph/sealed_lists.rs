@@ -106,7 +106,7 @@ fn applying_reads_no_segment_and_the_window_deletes_them_but_for_pins() {
         "{with_pin}, {held}, {left}"
     );
     assert!(files(&pair.replica, "segment").iter().all(|it| !imported.contains(it)));
-    assert_eq!((pair.replica.held_by_pins(), files(&pair.replica, "ties")), (vec![], vec![]));
+    assert_eq!(pair.replica.held_by_pins(), []);
 }
 
 #[test]
@@ -133,7 +133,7 @@ fn a_flipped_bit_is_never_served_loaded_or_sealed_again() {
     (0..3).for_each(|_| drop(pair.write(0, 0, 40)));
     pair.keep_up();
     let open = |pair: &Pair| Replica::open(pair.dir.path()).inspect(|it| it.limit_list_memory(0));
-    for kind in ["segment", "tally", "runs", "ties"] {
+    for kind in ["segment", "tally", "runs"] {
         let mut met = 0;
         for file in files(&pair.replica, kind) {
             let (path, bit) =

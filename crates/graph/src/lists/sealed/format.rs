@@ -2,14 +2,14 @@
 //!
 //! A segment is a series of *pages*. Each has as many whole entries as fit, and ends with a checksum, so a page can
 //! be checked and used by itself. An entry is its neighbor, the distance of its time from the segment's first, how
-//! much earlier its own time is, its id and its attributes. So a pick costs one cache miss or one read. Each of the
-//! first three takes as few bytes as the segment's largest needs, and the first two at least a word together.
+//! much earlier its own time is, its epoch if it is tied, its id and its attributes. So a pick costs one cache miss or one read. Each of the
+//! first four takes as few bytes as the segment's largest needs, and the first two at least a word together.
 
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use super::layout::SegmentLayout;
 use crate::lists::entries::PackedTimes;
-use crate::{EdgeData, Handle, PAGE_BYTES, Schema, Time};
+use crate::{EdgeData, Epoch, Handle, PAGE_BYTES, Schema, Time};
 
 const WORD_BYTES: usize = size_of::<u64>();
 /// A page is longer than [`PAGE_BYTES`] only if that would hold fewer entries than this.
@@ -22,6 +22,8 @@ pub(crate) struct Edge<'a> {
     pub known_at: Time,
     /// How much earlier its own time is.
     pub delay: u64,
+    /// The last epoch that lacks it, although that epoch's clock has reached it. It is zero if none that can be read does.
+    pub tied_until: Epoch,
     /// Its id and then its attributes, as far as the graph has them.
     pub data: &'a [u8],
 }
@@ -39,7 +41,13 @@ impl<'a> Edge<'a> {
         data.clear();
         edges.ids.get(index).inspect(|id| data.extend(id.to_le_bytes()));
         data.extend_from_slice(&edges.attrs[index * width..][..width]);
-        Self { neighbor, known_at, delay: known_at.abs_diff(edges.times[index]), data }
+        Self {
+            neighbor,
+            known_at,
+            delay: known_at.abs_diff(edges.times[index]),
+            tied_until: Epoch(0),
+            data,
+        }
     }
 
     #[inline(always)]
@@ -69,24 +77,27 @@ pub(crate) struct Format {
     pub last: Time,
     /// Multiplying by this, and dropping 64 bits, divides by `page_entries`.
     reciprocal: u64,
-    /// Which bits of a word are the neighbor, the time and the delay.
-    masks: [u64; 3],
+    /// Which bits of a word are the neighbor, the time, the delay and the tie.
+    masks: [u64; 4],
+    /// A tie is stored as its distance from the first of these, and is no later than the second.
+    pub ties: [Epoch; 2],
     pub page_entries: u32,
     page_bytes: u32,
     stride: u32,
-    /// Where in an entry its time, its delay and its data begin.
-    offsets: [u8; 3],
+    /// Where in an entry its time, its delay, its tie and its data begin.
+    offsets: [u8; 4],
 }
 
 impl Format {
     pub fn new(
-        &SegmentLayout { first, last, width, delay_bytes, .. }: &SegmentLayout,
+        &SegmentLayout { first, last, width, delay_bytes, ties, .. }: &SegmentLayout,
         data_bytes: usize,
     ) -> Self {
         let time_bytes = bytes_for(last.abs_diff(first) | 1).max(WORD_BYTES as u8 - width);
-        let widths = [width, time_bytes, delay_bytes];
-        let offsets = [width, width + time_bytes, width + time_bytes + delay_bytes];
-        let stride = usize::from(offsets[2]) + data_bytes;
+        let ties = ties.map_or([Epoch(0); 2], |(least, most)| [Epoch(least.0 - 1), most]);
+        let widths = [width, time_bytes, delay_bytes, bytes_for(ties[1].0 - ties[0].0)];
+        let offsets: [u8; 4] = std::array::from_fn(|at| widths[..=at].iter().sum());
+        let stride = usize::from(offsets[3]) + data_bytes;
         let page_bytes = (LEAST_ENTRIES * stride + WORD_BYTES).next_multiple_of(PAGE_BYTES);
         let page_entries = (page_bytes - WORD_BYTES) / stride;
         Self {
@@ -94,6 +105,7 @@ impl Format {
             last,
             reciprocal: u64::MAX / page_entries as u64 + 1,
             masks: widths.map(|bytes| u64::MAX.unbounded_shr(64 - 8 * u32::from(bytes))),
+            ties,
             page_entries: page_entries as u32,
             page_bytes: page_bytes as u32,
             stride: stride as u32,
@@ -133,7 +145,7 @@ impl Format {
     /// The same for all the entries from there on.
     #[inline(always)]
     pub fn times<'a>(&self, bytes: &'a [u8]) -> PackedTimes<'a> {
-        let [start, end, _] = self.offsets.map(usize::from);
+        let [start, end, ..] = self.offsets.map(usize::from);
         let shift = 8 * (WORD_BYTES + start - end) as u32;
         PackedTimes {
             bytes: &bytes[end - WORD_BYTES..],
@@ -147,11 +159,13 @@ impl Format {
     #[inline(always)]
     pub fn edge<'a>(&self, bytes: &'a [u8]) -> Edge<'a> {
         let packed = Packed { bytes, format: self };
-        let data = &bytes[self.offsets[2].into()..self.stride()];
+        let data = &bytes[self.offsets[3].into()..self.stride()];
+        let tie = word(bytes, self.offsets[2].into()) & self.masks[3];
         Edge {
             neighbor: packed.neighbor(),
             known_at: packed.known_at(),
             delay: packed.delay(),
+            tied_until: Epoch(if tie == 0 { 0 } else { self.ties[0].0.saturating_add(tie) }),
             data,
         }
     }
@@ -160,9 +174,18 @@ impl Format {
     #[inline]
     pub(super) fn put(&self, page: &mut [u8], index: u32, edge: Edge) {
         let bytes = &mut page[index as usize * self.stride()..];
-        let [time, delay, data] = self.offsets.map(usize::from);
-        let numbers = [edge.neighbor.0, edge.known_at.abs_diff(self.first), edge.delay];
-        for (at, number) in [0, time, delay].into_iter().zip(numbers) {
+        let [time, delay, tie, data] = self.offsets.map(usize::from);
+        let numbers = [
+            edge.neighbor.0,
+            edge.known_at.abs_diff(self.first),
+            edge.delay,
+            if edge.tied_until > self.ties[1] {
+                0
+            } else {
+                edge.tied_until.0.saturating_sub(self.ties[0].0)
+            },
+        ];
+        for (at, number) in [0, time, delay, tie].into_iter().zip(numbers) {
             bytes[at..][..WORD_BYTES].copy_from_slice(&number.to_le_bytes());
         }
         bytes[data..self.stride()].copy_from_slice(edge.data);
@@ -184,11 +207,12 @@ impl<'a> Packed<'a> {
             first: 0,
             last: 0,
             reciprocal: 0,
-            masks: [0; 3],
+            masks: [0; 4],
+            ties: [Epoch(0); 2],
             page_entries: 0,
             page_bytes: 0,
             stride: 0,
-            offsets: [0; 3],
+            offsets: [0; 4],
         },
     };
 
@@ -210,7 +234,7 @@ impl<'a> Packed<'a> {
     /// The bytes from its id and attributes on.
     #[inline(always)]
     pub fn data(&self) -> &'a [u8] {
-        &self.bytes[self.format.offsets[2].into()..]
+        &self.bytes[self.format.offsets[3].into()..]
     }
 
     #[inline(always)]
@@ -284,18 +308,20 @@ mod tests {
                 first: numbers.iter().map(|it| it.1).min().unwrap(),
                 last: numbers.iter().map(|it| it.1).max().unwrap(),
                 count: Default::default(),
+                ties: Some((Epoch(1), Epoch(u64::from(position) + 1))),
                 width: bytes_for(numbers.iter().fold(1, |bits, it| bits | it.0)),
                 delay_bytes: bytes_for(numbers.iter().fold(0, |bits, it| bits | it.2)),
             };
             let format = Format::new(&layout, data.len());
             let mut page = vec![0; format.page_bytes()];
             for (index, &(neighbor, known_at, delay)) in (0..).zip(&numbers) {
-                format.put(&mut page, index, Edge { neighbor: Handle(neighbor), known_at, delay, data: &data });
+                format.put(&mut page, index, Edge { neighbor: Handle(neighbor), known_at, delay, tied_until: Epoch(position.into()), data: &data });
             }
             close_page(&mut page, 1, 2);
             prop_assert!(is_intact(&page, 1, 2) && !is_intact(&page, 1, 3) && !is_intact(&page, 2, 2));
             for (index, &expected) in numbers.iter().enumerate() {
                 let edge = format.edge(&page[index * format.stride()..]);
+                prop_assert_eq!(edge.tied_until.0, u64::from(position));
                 prop_assert_eq!(((edge.neighbor.0, edge.known_at, edge.delay), edge.data), (expected, &data[..]));
             }
             prop_assert_eq!(format.place(position), (position / format.page_entries, position % format.page_entries));

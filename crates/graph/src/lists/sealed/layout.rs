@@ -2,10 +2,9 @@
 
 use std::ops::Range;
 
-use crate::Time;
 use crate::disk::folder::{FileSetName, Kind};
 use crate::lists::count::EntryCount;
-use crate::retention::Retention;
+use crate::{Epoch, Time};
 
 /// The widest shelves have `1 << WIDE_BITS` slots. Before those come narrower ones, each eight times as wide as the
 /// last, since an import gives the first slots to the longest lists.
@@ -30,7 +29,7 @@ pub(crate) fn slots_of(shelf: u32, slots: u32) -> Range<u32> {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct ShelfLayout {
     pub number: u32,
-    /// The name of its index and its ties.
+    /// The name of its index.
     pub files: FileSetName,
     /// How many lists its index has.
     pub nodes: u32,
@@ -38,8 +37,6 @@ pub(crate) struct ShelfLayout {
     pub through: Time,
     /// The files of the step that last moved that time. Stripes that were written before them have copies.
     pub sealed_by: FileSetName,
-    /// The epochs that its ties answer for.
-    pub kept: Retention,
     /// In order of time.
     pub segments: Vec<SegmentLayout>,
 }
@@ -55,19 +52,20 @@ pub(crate) struct SegmentLayout {
     pub width: u8,
     /// The bytes that say how late each entry is.
     pub delay_bytes: u8,
+    /// If it has tied entries, the least and the greatest of their epochs.
+    pub ties: Option<(Epoch, Epoch)>,
 }
 
 shoal_wire::message! {
-    ShelfLayout { 1: number, 2: files, 3: nodes, 4: through, 5: sealed_by, 6: kept, 7: segments }
-    SegmentLayout { 1: files, 2: first, 3: last, 4: count, 5: width, 6: delay_bytes }
+    ShelfLayout { 1: number, 2: files, 3: nodes, 4: through, 5: sealed_by, 7: segments }
+    SegmentLayout { 1: files, 2: first, 3: last, 4: count, 5: width, 6: delay_bytes, 7: ties }
 }
 
 impl ShelfLayout {
     /// A shelf of which nothing is sealed.
     pub fn unsealed(number: u32) -> Self {
-        let (files, kept) = (FileSetName::default(), Retention::new(crate::Epoch(0), []));
-        let through = Time::MIN;
-        Self { number, files, nodes: 0, through, sealed_by: files, kept, segments: Vec::new() }
+        let (files, through) = (FileSetName::default(), Time::MIN);
+        Self { number, files, nodes: 0, through, sealed_by: files, segments: Vec::new() }
     }
 
     /// Whether the stripe with these files, or its tails, may have entries that are sealed here.
@@ -80,8 +78,7 @@ impl ShelfLayout {
     pub fn names(&self) -> impl Iterator<Item = String> {
         let of_segment =
             |it: &SegmentLayout| [Kind::Segment, Kind::Tally].map(|kind| it.files.of(kind));
-        let own = Kind::OF_SHELF.map(|kind| self.files.of(kind));
-        self.segments.iter().flat_map(of_segment).chain(own)
+        self.segments.iter().flat_map(of_segment).chain([self.files.of(Kind::Runs)])
     }
 
     /// Whether the numbers agree well enough that nothing computed from them overflows.
@@ -92,9 +89,9 @@ impl ShelfLayout {
                 && (1..=u32::MAX.into()).contains(&it.count.entries)
                 && (1..=8).contains(&it.width)
                 && it.delay_bytes <= 8
+                && it.ties.is_none_or(|(least, most)| (Epoch::IMPORT..=most).contains(&least))
         };
         (1..=slots_of(self.number, slots).len()).contains(&(self.nodes as usize))
-            && self.kept.is_sound()
             && self.segments.iter().all(fits)
             && self.segments.is_sorted_by(|earlier, later| earlier.last < later.first)
     }

@@ -6,6 +6,11 @@
 //! does not change, so neither does any draw. A segment that has left the window is deleted.
 //!
 //! A stripe goes on holding a copy of what was sealed until its next merge, and readers skip that copy.
+//!
+//! An epoch has every entry that is earlier than its clock, and none that is later. So times alone nearly say what a
+//! pin or a retained epoch sees of a segment. The exception is an entry that was written after that epoch, with
+//! exactly its clock's time. Such an entry is *tied*, and carries the last epoch that lacks it.
+//!
 //! `journal/sealed-lists.md` has the reasons for this layout.
 //!
 //! | module | holds |
@@ -18,7 +23,6 @@
 //! | `cache` | single pages of the other segments |
 //! | `segment` | one segment and its file |
 //! | `tally` | counting a segment's entries that are in the window |
-//! | `ties` | which sealed entries an earlier epoch lacks |
 //! | `format` | the bytes of a page |
 //! | `layout` | what the manifest says |
 
@@ -31,5 +35,4 @@ pub(crate) mod segment;
 pub(crate) mod shelf;
 pub(crate) mod spool;
 mod tally;
-pub(crate) mod ties;
 pub(crate) mod writer;

@@ -11,7 +11,7 @@ use super::format::{Edge, bytes_for};
 use super::layout::{SegmentLayout, shelf_of, slots_of};
 use crate::disk::folder::FileSetName;
 use crate::lists::count::EntryCount;
-use crate::{Time, mix};
+use crate::{Epoch, Time, mix};
 
 /// A shelf is sealed once it has this many unsealed entries for each list.
 const LEAST_PER_LIST: u64 = 16;
@@ -59,7 +59,7 @@ impl Rule {
 
     /// A segment ends at about this many entries, however short its span.
     fn most(self, lists: u32) -> u64 {
-        self.stripe_entries().saturating_mul(8).max(COMPLETE * self.for_lists(lists))
+        self.stripe_bytes.max(COMPLETE * self.for_lists(lists))
     }
 
     /// Divides the entries of a survey into segments, which have no names yet and an estimate for a count.
@@ -88,6 +88,7 @@ impl Rule {
                     count: EntryCount { entries: count, self_loops: 0 },
                     width: bytes_for(survey.neighbor_bits).max(4),
                     delay_bytes: bytes_for(survey.delay_bits),
+                    ties: survey.ties.filter(|_| last >= survey.earliest_tied),
                 });
                 (first, begun) = (last + 1, at);
             }
@@ -112,6 +113,7 @@ impl Rule {
                     .window
                     .is_none_or(|window| new.last.abs_diff(it.first) <= window as u64 / 3);
             if fits {
+                new.ties = joined(new.ties, it.ties);
                 (new.first, new.count.entries) = (it.first, new.count.entries + entries);
                 (new.width, new.delay_bytes) =
                     (new.width.max(it.width), new.delay_bytes.max(it.delay_bytes));
@@ -122,6 +124,10 @@ impl Rule {
     }
 }
 
+fn joined(one: Option<(Epoch, Epoch)>, other: Option<(Epoch, Epoch)>) -> Option<(Epoch, Epoch)> {
+    one.into_iter().chain(other).reduce(|a, b| (a.0.min(b.0), a.1.max(b.1)))
+}
+
 /// What must be known of some entries before they are written.
 pub(crate) struct Survey {
     pub entries: u64,
@@ -129,6 +135,8 @@ pub(crate) struct Survey {
     latest: Time,
     neighbor_bits: u64,
     delay_bits: u64,
+    ties: Option<(Epoch, Epoch)>,
+    earliest_tied: Time,
     /// The times of the entries whose number has a hash below `bound`, each with that hash.
     sample: Vec<(u64, Time)>,
     bound: u64,
@@ -143,6 +151,8 @@ impl Default for Survey {
             latest,
             neighbor_bits: 0,
             delay_bits: 0,
+            ties: None,
+            earliest_tied: Time::MAX,
             sample,
             bound: u64::MAX,
         }
@@ -151,11 +161,15 @@ impl Default for Survey {
 
 impl Survey {
     #[inline]
-    pub fn add(&mut self, Edge { neighbor, known_at, delay, .. }: Edge) {
+    pub fn add(&mut self, Edge { neighbor, known_at, delay, tied_until, .. }: Edge) {
         self.entries += 1;
         (self.earliest, self.latest) = (self.earliest.min(known_at), self.latest.max(known_at));
         self.neighbor_bits |= neighbor.0;
         self.delay_bits |= delay;
+        if tied_until > Epoch(0) {
+            self.ties = joined(self.ties, Some((tied_until, tied_until)));
+            self.earliest_tied = self.earliest_tied.min(known_at);
+        }
         if mix(self.entries) <= self.bound {
             self.sample.push((mix(self.entries), known_at));
             if self.sample.len() > SAMPLES {

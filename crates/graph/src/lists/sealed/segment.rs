@@ -76,7 +76,7 @@ impl Segment {
             file: ScatteredFile::new(entry.open(dir)?, dir.join(name)),
             dir: dir.to_owned(),
             count: layout.count,
-            tally: Tally::new(tally.clone()),
+            tally: Tally::new(tally.clone(), layout.count.entries),
             cuts: OnceLock::new(),
             reads: Default::default(),
             heat: Mutex::default(),
@@ -107,7 +107,7 @@ impl Segment {
         match time {
             _ if time <= self.format.first => *count,
             _ if time > self.format.last => EntryCount::default(),
-            _ => count.without(tally.before(time).unwrap_or_else(|nearest| nearest)),
+            _ => count.without(tally.before(time)),
         }
     }
 

@@ -12,7 +12,6 @@ use std::sync::Arc;
 use super::cache::PageCache;
 use super::layout::{SegmentLayout, ShelfLayout, shelf_of, slots_of};
 use super::segment::Segment;
-use super::ties::Ties;
 use crate::disk::folder::{FileEntry, FileSetName, Kind};
 use crate::disk::loaded::Loaded;
 use crate::lists::count::EntryCount;
@@ -25,7 +24,6 @@ pub(crate) type Start = [u8; 4];
 pub(crate) struct Shelf {
     pub layout: ShelfLayout,
     pub segments: Vec<Segment>,
-    pub ties: Ties,
     index: Arc<Loaded>,
     /// The first time of each segment.
     firsts: Vec<Time>,
@@ -33,7 +31,7 @@ pub(crate) struct Shelf {
 }
 
 impl Shelf {
-    /// Reads a shelf's index and ties, which are among `files`. It takes over the segments of `old` that it still has.
+    /// Reads a shelf's index, which is among `files`. It takes over the segments of `old` that it still has.
     pub fn open(
         dir: &Path,
         layout: ShelfLayout,
@@ -49,11 +47,9 @@ impl Shelf {
                 None => Segment::open(dir, segment, data_bytes, find),
             }
         };
-        let load = |kind| Loaded::read(dir, find(&layout.files.of(kind)));
         let shelf = Self {
             segments: layout.segments.iter().map(open).collect::<Result<_, _>>()?,
-            ties: Ties(Arc::new(load(Kind::Ties)?)),
-            index: Arc::new(load(Kind::Runs)?),
+            index: Arc::new(Loaded::read(dir, find(&layout.files.of(Kind::Runs)))?),
             firsts: layout.segments.iter().map(|it| it.first).collect(),
             first_slot: slots_of(layout.number, u32::MAX).start,
             layout,
@@ -105,14 +101,9 @@ impl Shelf {
         }
     }
 
-    /// Its index and its ties, which are always in memory.
-    fn resident(&self) -> [&Arc<Loaded>; 2] {
-        [&self.index, &self.ties.0]
-    }
-
     /// All that it has in memory.
     pub fn in_memory(&self) -> impl Iterator<Item = &Arc<Loaded>> {
-        self.segments.iter().flat_map(|it| &it.memory).chain(self.resident())
+        self.segments.iter().flat_map(|it| &it.memory).chain([&self.index])
     }
 }
 
@@ -137,7 +128,7 @@ impl Shelves {
             all[at] = Some(shelf);
         }
         let firsts = all.iter().flatten().filter_map(|it| it.firsts.first().copied());
-        let resident = all.iter().flatten().flat_map(|it| it.resident());
+        let resident = all.iter().flatten().map(|it| &it.index);
         Self {
             earliest: firsts.min().unwrap_or(Time::MAX),
             resident_bytes: resident.map(|it| it.bytes().len() as u64).sum(),

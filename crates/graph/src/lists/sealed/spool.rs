@@ -12,7 +12,7 @@ use super::layout::{ShelfLayout, shelf_of};
 use super::rule::{Rule, Survey};
 use super::writer::ShelfWriter;
 use crate::disk::folder::{FileEntry, FileSet};
-use crate::{EdgeData, Handle, Schema, Time};
+use crate::{EdgeData, Epoch, Handle, Schema, Time};
 
 /// The spool is written and read in pieces of about this size.
 const PIECE_BYTES: usize = 1 << 20;
@@ -130,6 +130,7 @@ impl Spool {
                     neighbor: Handle(neighbor),
                     known_at,
                     delay,
+                    tied_until: Epoch(0),
                     data: &rest[..rule.data_bytes],
                 };
                 match &mut writer {
@@ -147,7 +148,7 @@ impl Spool {
         }
         drop(self.file);
         let Some((writer, set)) = writer.zip(set) else { return Ok(None) };
-        let (segments, files) = (writer.finish(files)?.0, set.name());
+        let (segments, files) = (writer.finish(files)?, set.name());
         Ok(Some(ShelfLayout { files, nodes, through, segments, ..ShelfLayout::unsealed(number) }))
     }
 }

@@ -3,7 +3,7 @@
 use super::format::{Edge, Format, close_page};
 use super::layout::SegmentLayout;
 use super::shelf::Shelf;
-pub(crate) use super::tally::Times;
+use super::tally::TallyWriter;
 use crate::disk::folder::{FileEntry, FileSet, FileWriter, Kind, drop_from_cache};
 use crate::lists::count::EntryCount;
 use crate::{Handle, StoreError, Time};
@@ -16,7 +16,7 @@ struct Open {
     file: FileWriter,
     page: Vec<u8>,
     entries: u32,
-    self_loops: Vec<Time>,
+    self_loops: Vec<(u32, Time)>,
 }
 
 impl Open {
@@ -25,41 +25,31 @@ impl Open {
         self.file.write(&self.page).map(|()| self.page.fill(0))
     }
 
-    /// The times are read back from the file, so that only one segment's are in memory at once.
-    fn finish(
-        mut self,
-        files: &mut Vec<FileEntry>,
-        times: &mut Times,
-    ) -> Result<SegmentLayout, StoreError> {
-        let (format, entries) = (self.format, self.entries as usize);
+    /// The times are read back from the file, so that only one segment's tally takes memory at once.
+    fn finish(mut self, files: &mut Vec<FileEntry>) -> Result<SegmentLayout, StoreError> {
+        let (format, mut left, mut page) = (self.format, self.entries, Vec::new());
+        let count = EntryCount { entries: left.into(), self_loops: self.self_loops.len() as u64 };
         if format.place(self.entries).1 > 0 {
             self.end_page()?;
         }
         self.file.finish(files)?;
         let (entry, dir) = (files.last().expect("a segment has entries"), &self.set.folder.dir);
-        *times = Times { all: Vec::new(), self_loops: self.self_loops };
-        times.all.reserve_exact(entries);
-        entry.read(dir, &mut {
-            let (all, mut page) = (&mut times.all, Vec::new());
-            move |mut piece| {
-                while let Some(rest) = piece.split_off(..format.page_bytes() - page.len()) {
-                    page.extend_from_slice(rest);
-                    let count = (entries - all.len()).min(format.page_entries as usize);
-                    all.extend((0..count).map(|at| format.time(&page[at * format.stride()..])));
-                    page.clear();
-                }
-                page.extend_from_slice(piece);
-                Ok(())
+        let mut tally = TallyWriter::new(self.set.create(Kind::Tally), self.self_loops);
+        entry.read(dir, &mut |mut piece| {
+            while let Some(rest) = piece.split_off(..format.page_bytes() - page.len()) {
+                page.extend_from_slice(rest);
+                let (times, count) = (format.times(&page), left.min(format.page_entries));
+                (0..count.into()).try_for_each(|at| tally.push(times.get(at)))?;
+                left -= count;
+                page.clear();
             }
+            page.extend_from_slice(piece);
+            Ok(())
         })?;
         if self.set.durable {
             drop_from_cache(&entry.open(dir)?);
         }
-        let mut tally = self.set.create(Kind::Tally);
-        times.write(&mut tally)?;
         tally.finish(files)?;
-        let count =
-            EntryCount { entries: entries as u64, self_loops: times.self_loops.len() as u64 };
         Ok(SegmentLayout { files: self.set.name(), count, ..self.layout })
     }
 }
@@ -102,8 +92,10 @@ impl<'a> ShelfWriter<'a> {
         let open = &mut self.open[self.at];
         let index = open.format.place(open.entries).1;
         open.format.put(&mut open.page, index, edge);
+        if edge.neighbor == own {
+            open.self_loops.push((open.entries, edge.known_at));
+        }
         open.entries += 1;
-        open.self_loops.extend((edge.neighbor == own).then_some(edge.known_at));
         if index + 1 == open.format.page_entries { open.end_page() } else { Ok(()) }
     }
 
@@ -116,15 +108,15 @@ impl<'a> ShelfWriter<'a> {
         self.open.iter().try_for_each(|open| self.index.write(&open.entries.to_le_bytes()))
     }
 
-    /// Completes the files and adds them to `files`. Returns all the shelf's segments, and the times in the last new one.
-    pub fn finish(
-        self,
-        files: &mut Vec<FileEntry>,
-    ) -> Result<(Vec<SegmentLayout>, Times), StoreError> {
+    /// The memory that it takes to finish a segment of so many entries.
+    pub fn bytes(entries: u64) -> u64 {
+        TallyWriter::bytes(entries)
+    }
+
+    /// Completes the files, adds them to `files`, and returns all the shelf's segments.
+    pub fn finish(self, files: &mut Vec<FileEntry>) -> Result<Vec<SegmentLayout>, StoreError> {
         self.index.finish(files)?;
-        let mut times = Times::default();
         let kept = self.kept.iter().map(|&(shelf, at)| Ok(shelf.layout.segments[at]));
-        let new = self.open.into_iter().map(|open| open.finish(files, &mut times));
-        Ok((kept.chain(new).collect::<Result<_, _>>()?, times))
+        kept.chain(self.open.into_iter().map(|open| open.finish(files))).collect()
     }
 }
