@@ -27,6 +27,17 @@ A script that aims at a file's name can pass without testing anything. So we sea
 
 The last two still need a run on an idle machine. Until then it is not known that their bugs have stayed fixed at that size. Their ordinary tests count messages and bytes, and not seconds.
 
+## A second run, on a release build
+
+All 197 were played unchanged on 84c61b27, which has types and readers, at a load of 30 to 230. 186 said that their bug is gone, `greetings_keep_the_catalog_down` and `many_partitions_stall_every_server` among them. We found no bug that has come back.
+
+| scripts | result |
+| --- | --- |
+| six of the first table | As before. `sequence_resent_across_an_upgrade_is_refused` now passes, by the refusal of the old program. |
+| three limits of the importer's memory and size | They have not been worked on. |
+| `example_scorer_fails_on_new_account` | It gives a graph without types to the payments example, which now has them. `test_examples.py::test_the_scorer_takes_payments_of_new_accounts` plays the same case, and checks the score too. |
+| `long_log_keeps_servers_from_starting` | No verdict, twice, and a third run was stopped. It needs 4,200 writes to 2,048 partitions within its time. A copy that stopped writing after 90 s made 1,642, and passed. That is too few to show the bug, so it still needs an idle machine. |
+
 ## CSV as people save it
 
 126 variants of a table of nodes and a table of edges were imported, each differing in one way. 81 gave the same graph, and 40 were refused with the file, the line or column, and the cause, but for the empty table, which
