@@ -1,6 +1,7 @@
 """Turns the nodes and edges of a write into the sections that the client sends."""
 
 from collections.abc import Iterator, Mapping
+from contextlib import suppress
 from typing import Any
 
 import numpy as np
@@ -20,8 +21,8 @@ Columns = Mapping[str, Any]
 class Sections:
     """One write's nodes of each type, and its edges of each relation."""
 
-    def __init__(self, graph: Reader, nodes: Any, edges: Any, deadline: Deadline) -> None:
-        self._graph, self._deadline = graph, deadline
+    def __init__(self, graph: Reader, nodes: Any, edges: Any, has_key: bool, deadline: Deadline) -> None:
+        self._graph, self._has_key, self._deadline = graph, has_key, deadline
         self._nodes = list(_sections("nodes", nodes, NODE_COLUMNS))
         self._edges = list(_sections("edges", edges, EDGE_COLUMNS))
         self.encoded_for: list[int] = []
@@ -76,7 +77,15 @@ class Sections:
                 self.encoded_for.append(groups[0].table)
                 return data
 
-            return graph._with_groups([name], node_type, convert, self._deadline)
+            try:
+                return graph._with_groups([name], node_type, convert, self._deadline)
+            except InvalidArgument:
+                # Only the cluster knows whether this was committed before its group was dropped.
+                for group in graph._schema.node_types[node_type].groups[::-1]:
+                    if self._has_key and group.name == name and group.dropped is not None:
+                        with suppress(InvalidArgument):
+                            return convert([group])
+                raise
 
         return {
             "node_type": node_type,

@@ -236,7 +236,7 @@ class Graph(Reader):
             if src is None:
                 raise InvalidArgument(problem)
             warn(UserWarning(problem))
-        sections = Sections(self, nodes, edges, deadline)
+        sections = Sections(self, nodes, edges, key is not None, deadline)
         try:
             rows, links = sections.nodes(), sections.edges(create_missing)
         except Unavailable as error:

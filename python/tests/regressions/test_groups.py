@@ -213,3 +213,15 @@ def test_the_columns_of_a_written_data_frame_are_matched_by_name(cluster):
     assert batch.x[0].tolist() == batch.edge_attr[0].tolist() == [1, 2]
     with pytest.raises(shoal.InvalidArgument, match="has the columns"):
         graph.write(ids=[2], x=frame.rename(columns={"a": "c"}))
+
+
+def test_a_key_gets_its_ack_from_a_client_that_knows_of_the_drop(cluster):
+    graph, write = cluster.connect(graph=load(cluster)), {"ids": [1], "features": {"v": [[1.0]]}}
+    graph.add_features("v", 1)
+    ack = graph.write(**write, key="first")
+    for change in (lambda: graph.drop_features("v"), lambda: graph.add_features("v", 2, "float16")):
+        change()
+        assert graph.write(**write, key="first") == ack
+        with pytest.raises(shoal.InvalidArgument, match=r"features named .v."):
+            graph.write(**write, key="second")
+    assert read(graph, [1]) == [0]
