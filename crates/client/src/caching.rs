@@ -28,6 +28,8 @@ const ROWS_PER_CACHED_ROW: u64 = 50;
 const MIN_TRAINER_BYTES: u64 = 256 << 20;
 /// By default, the cache of all of a host's trainers takes at most its memory divided by this.
 const HOST_BYTES_PER_CACHE_BYTE: u64 = 4;
+/// A row of this size takes less room in a cache than its bookkeeping does.
+const NARROW_BYTES: usize = 16;
 /// A request of at least this many rows counts towards the hit rate, and justifies committing the
 /// cache's memory.
 const LARGE_REQUEST: usize = 20_000;
@@ -117,12 +119,13 @@ impl Caches {
         let is_dropped = |table| schema.group_of(table).is_some_and(|it| it.dropped.is_some());
         all.retain(|key, _| is_dropped(group) || !is_dropped(key.0));
         all.insert(key, Arc::new(Caching::new(group, 0)));
-        let counts = |it: &Group| it.added.is_none() || all.keys().any(|key| key.0 == it.table);
+        let is_read = |it: &Group| all.keys().any(|key| key.0 == it.table);
+        let counts = |it: &Group| it.added.is_none() || (is_read(it) && !is_narrow(it, schema));
         let sizes = sizes(schema, counts);
         let total = sizes.values().sum();
         let bytes = options.cache_bytes.unwrap_or_else(|| default_bytes(total, options));
         // A read that began with an older schema leaves the newer groups to be opened again.
-        all.retain(|own, _| *own == key || sizes.contains_key(&own.0));
+        all.retain(|own, _| *own == key || schema.group_of(own.0).is_some());
         for (&(table, _), caching) in all.iter_mut() {
             let share = share(bytes, &sizes, table);
             if share != caching.bytes {
@@ -131,6 +134,13 @@ impl Caches {
         }
         all[&key].clone()
     }
+}
+
+/// Whether an added group goes without a cache, since its hits would not repay emptying the other groups' caches.
+fn is_narrow(group: &Group, schema: &Schema) -> bool {
+    let imported = schema.groups().filter(|(_, it)| it.added.is_none());
+    let widest = imported.map(|(_, it)| it.row_bytes()).max().unwrap_or(0);
+    group.row_bytes() <= (widest / 8).max(NARROW_BYTES)
 }
 
 /// The imported size of each group that `counts`.
@@ -263,7 +273,7 @@ mod tests {
     #[test]
     fn groups_stay_within_the_size_and_an_added_one_counts_once_it_is_read() {
         let [x, added] = [TableId::ROWS, TableId(9)];
-        let schema = Schema::plain(GraphId(1), 1, 4, Dtype::Float32).with_node_type(|nodes| {
+        let schema = Schema::plain(GraphId(1), 1, 8, Dtype::Float32).with_node_type(|nodes| {
             nodes.groups.push(Group {
                 table: added,
                 added: Some(Epoch(2)),
