@@ -8,7 +8,7 @@
 
 **Cause.** A write held only a group's name and its bytes, and the gateway compared only their number.
 
-**Fix.** Python and `shoal ingest` say which tables they encoded the rows for. The gateway refuses the write if the name now has another type or other columns, unless its key was committed before. Python then encodes the rows anew. At first it only raised, and a test under faults found a writer that was stuck because a column had got a name. A gRPC or Rust caller is protected only if it sets `encoded_for`.
+**Fix.** Python and `shoal ingest` say which tables they encoded the rows for. The gateway refuses the write if the name now has another type or other columns, unless its key was committed before. Python then encodes the rows anew. At first it only raised, and a test under faults found a writer that was stuck because a column had got a name. A gRPC or Rust caller that does not set `encoded_for` [is refused](feature-groups.md#a-group-that-is-replaced) wherever it could be mistaken.
 
 **Test.** `python/tests/regressions/test_groups.py`: `test_rows_are_never_taken_for_another_type`. It fails without the fix.
 

@@ -28,7 +28,24 @@ Without it, a first row would be visible at once and not from the next step, and
 ## Caches
 
 Each group has a cache of its own, with its own invalidations, so a counter that is rewritten all the time evicts nothing of a wide group. `cli/tests/promises/tables.rs` rewrites 20,000 rows of one group and finds no fewer hits in another.
-The groups divide the size in proportion to their imported bytes. A later group must not shrink the earlier ones, since processes share a cache by its size. So with added groups the total may exceed `cache_bytes`.
+The groups divide the size in proportion to their imported bytes. Processes share a cache by its size, and a cache that changes its size starts empty.
+
+| how an added group gets room | |
+| --- | --- |
+| On top of the others (until aef4c76d) | One as wide as `x` made the total 1.5 times `cache_bytes`, and a dropped group kept its memory. |
+| A reserve, from the start | *Reasoned about.* Every plain job would pay for it. |
+| Divide anew when one is added | *Reasoned about.* Adding a group would empty the cache of every trainer. |
+| Divide anew when a process first reads one (aef4c76d) | We guessed that one refill would not matter. The test above failed, since reading the counter emptied the wide cache. |
+| **The same, but a narrow one gets no cache** | With a fifth of the rows as hits, a group an eighth as wide costs about 3% more bytes. |
+
+## A group that is replaced
+
+A loader named its groups by table, and failed for good once one was dropped and added again. It now looks the name up after a refusal, as `graph.sample` did. It stops if the columns differ, since its model has learned the old ones.
+
+Only Python and `shoal ingest` said which group their bytes were encoded for. A default in the Rust client would have left gRPC writers exposed. So the gateway refuses any write that does not say, if the name has had
+another meaning with rows of the same size.
+
+The test of rolling upgrades found that Python refused a committed write, sent again with its key, once it knew that the group was gone. It now encodes a keyed write for the dropped group, and lets the gateway decide.
 
 ## A new group with its past
 

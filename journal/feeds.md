@@ -41,4 +41,15 @@ which a restore's replay of the log must prevent.
 The model of a partition, the simulated cluster, `shoal check --time` and the audit each have feeds. The audit's scenario had 14,512 edges ahead and 4,312 late under five faults, and no wrong answer.
 In all four no feed goes idle, since a checker cannot know when one did. Idleness and waiting have tests of the catalog and of real servers.
 
-**Left alone.** An export holds no list of feeds, and its import starts the clock at the latest edge. A feed that was behind at the export is late for that stretch.
+## Exports
+
+An export's import at first started the clock at the latest edge. A feed that was behind was then late for that stretch, so the copy's past differed from the original's, and its window lost edges early.
+
+| option | |
+| --- | --- |
+| Wait for an epoch with nothing ahead | *Reasoned about.* Busy feeds never have one. |
+| Import up to the clock, and write the rest | *Reasoned about.* A crash in between leaves a graph whose bookmarks claim edges that it lacks. |
+| **The importer saves the later entries as a run that waits** | Replicas already load such runs. The catalog only needs the last edge's time, from which it measures `--max-jump`. |
+
+The export records that time, and the clock is kept only if the tables still end there. Otherwise an export to which a year of edges was added would keep them all beside the lists.
+It needs format version 12. An export holds no list of feeds, and one that is replayed by `shoal ingest` still takes the clock to its last edge.

@@ -37,4 +37,3 @@ A typed read has more rounds than a plain one: one for each group, and at least 
 ## Not covered
 
 `shoal check --typed` has no string ids, `create_missing`, `--drop-idle` or `import_features`. The simulation covers the middle two, but no feeds or sequences with types.
-The typed variant of the benchmark has been run only on a small graph, so the target of 0.85 of the plain job's nodes a second is unmeasured.

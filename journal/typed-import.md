@@ -68,4 +68,35 @@ The rest need weights, or `time_attr` without `input_time`.
 ## The payments example
 
 With cards and merchants as two types, the model that respects time scores 0.24 and 0.20 in service, where it scored 0.33 and 0.32 with one type. On AMLSim, which still has one type, nothing changed.
-The typed model has weights for each relation and a code that carries no signal, and so more to overfit with. Which of the two costs the score was not measured. The model that sees the future stays at 0.05.
+The typed model has weights for each relation and a code that carries no signal, and so more to overfit with. The model that sees the future stays at 0.05.
+
+We feared a wrong batch. So all 1,649 batches of two runs were compared with pandas: each row as of its time, each edge with its time and amount, and each node's number of neighbors. None was wrong.
+Four models then trained on those same batches.
+
+| in service, seeds 0 and 1 | weights for each relation | shared weights |
+| --- | --- | --- |
+| a code on every node | 0.236, 0.197 | 0.234, 0.199 |
+| no code | 0.288, 0.385 | 0.363, 0.317 |
+| **a code on cards only** | 0.328, 0.372 | |
+
+So the merchants' code cost the score. It was the id modulo 12. Only about twenty merchants launder in the training days, and others do later, so it most likely let the model learn the old ones by heart.
+
+## A default `time_window`
+
+On a graph with a window, a read as of a time needed a `time_window`. So a link loader that was written as for PyG failed on a typed graph with one windowed relation.
+
+| option | |
+| --- | --- |
+| All that the window holds at the batch's epoch | *Reasoned about.* The past would change as old edges leave. |
+| No lower bound, until the first edge has left | *Reasoned about.* It works in a trial, and never on a graph whose window is full. |
+| The longest that the earliest seed allows | *Reasoned about.* It depends on the seeds and on the moment, so ranks, and training and testing, would differ without a word. |
+| **Half the shortest window that is sampled** | It is the same in every process. A seed from the earlier half raises `TimeExpired`, which says to give a shorter one. |
+
+Only loaders on typed graphs have the default. A plain graph keeps its refusal, and so does `graph.sample`.
+
+## Smaller gaps that users found
+
+- `labels=` replaced a group named `y`, and a link loader one named `edge_label`. Both are now refused.
+- A data frame was written by position, so one with the graph's columns in another order swapped two features without a word. It is now matched by name.
+- `model.inference` needed a `Data`, since PyG indexes `x` by `n_id`. Without one it now reads a snapshot, and turns ids into positions.
+- `--assignment` has a column `type`, and each relation's edges have their own hints. An older gateway ignores those, which changes no answer, so they need no format version.

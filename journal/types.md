@@ -23,8 +23,8 @@ The plan was for each relation's section to begin on a chunk's boundary, so that
 In fact a chunk can simply span sections, and carry one body for each. The scheduler still sees one list of nodes for each partition, and did not change at all. A call with one section
 has the bytes that it had, but for a table's number in its head.
 
-Rows take a round for each group. One round for all would need one shared array for all matrices, and chunks of mixed widths. With three groups, a batch of three hops has seven rounds and not five.
-That has not been measured against the alternative.
+Rows at first took a round for each group. One round for all would need one shared array for all matrices, and chunks of mixed widths. With three groups, a batch of three hops had seven rounds and not five.
+Since f71675f1 they take one, which is later than the figures below.
 
 Relations are labelled in order of their names, and not of their declaration as in PyG. The draws would be the same either way, but so an export and a new import give the same bytes too.
 
@@ -58,3 +58,11 @@ was refused in place of acknowledged. Groups are now digested by name, and such 
 ## Induced subgraphs
 
 The client reads the whole list of every node of the batch, and keeps the entries that lead into it. Sending each server the batch's nodes would move fewer bytes for a hub, but more for an ordinary batch, and needs a new kind of call.
+
+## Speed
+
+[benchmarks/types](../benchmarks/types) has the figures. We guessed that the round for each group was the worst gap. But a typed batch of M has 4.4 times the nodes of a plain one in 1.6 times the calls, so calls cost it less for each node.
+A rough profile of `84c61b27`, on a busy machine, showed nothing of types near the top: copying rows (8%), the kernel's allocation of pages (9%), the digest, prefetching and labelling (4% each).
+
+The target of twice PyG is missed, at 1.35. One Python trainer, without writes or a digest, got more batches than sixteen with both. So the next things to measure are those two costs,
+and what 32 batches of 450 MB in flight cost in fresh pages during a run of only 28 s.

@@ -21,7 +21,9 @@ Columns = Mapping[str, Any]
 class Sections:
     """One write's nodes of each type, and its edges of each relation."""
 
-    def __init__(self, graph: Reader, nodes: Any, edges: Any, has_key: bool, deadline: Deadline) -> None:
+    def __init__(
+        self, graph: Reader, nodes: Any, edges: Any, has_key: bool, deadline: Deadline
+    ) -> None:
         self._graph, self._has_key, self._deadline = graph, has_key, deadline
         self._nodes = list(_sections("nodes", nodes, NODE_COLUMNS))
         self._edges = list(_sections("edges", edges, EDGE_COLUMNS))
