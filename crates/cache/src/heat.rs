@@ -89,6 +89,12 @@ impl Score {
         self.0 > other.0 + other.0 / 4 + 1
     }
 
+    /// It [beats](Self::beats) no score that is at least this.
+    #[inline]
+    pub fn safe_from(self) -> u16 {
+        4 * self.0 / 5
+    }
+
     /// Takes this score, which comes from a row's class, and raises it for a row that has been missed
     /// `sightings` times recently. Two misses are mostly chance, and add nothing. Each further one adds
     /// as much as one read in every period.
@@ -110,7 +116,7 @@ impl Score {
 
 /// The degree class of the row with this number.
 #[inline]
-fn class(row: u32) -> usize {
+pub fn class(row: u32) -> usize {
     let rank = u64::from(row) + FIRST_ROW;
     4 * (rank.ilog2() - FIRST_ROW.ilog2()) as usize + (rank >> (rank.ilog2() - 2) & 3) as usize
 }
@@ -126,6 +132,11 @@ impl Forecast {
     #[inline]
     pub fn of(&self, row: u32) -> Score {
         self.0[class(row)]
+    }
+
+    #[inline]
+    pub fn of_class(&self, class: u8) -> Score {
+        self.0[usize::from(class) % CLASSES]
     }
 }
 
@@ -207,15 +218,15 @@ impl<'a> Heat<'a> {
         turn(before)..turn(before + lookups.min(PERIOD * self.capacity))
     }
 
-    /// Counts reads of these rows of a partition.
-    pub fn observe(&self, partition: PartitionId, price: Price, rows: impl Iterator<Item = u32>) {
+    /// Counts a read of each of these classes of a partition's rows.
+    pub fn observe(&self, partition: PartitionId, price: Price, classes: impl Iterator<Item = u8>) {
         let counters = self.counters(partition);
         let before = Price::load(counters.price).0;
         let average = before + Price::GAIN * (price.0 - before);
         counters.price.store(average.to_bits().into(), Relaxed);
 
         let mut by_class = [0; CLASSES];
-        rows.for_each(|row| by_class[class(row)] += 1);
+        classes.for_each(|class| by_class[usize::from(class) % CLASSES] += 1);
         for (counter, reads) in counters.by_class.iter().zip(by_class).filter(|it| it.1 > 0) {
             counter.fetch_add(reads, Relaxed);
         }

@@ -28,7 +28,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 
 use prefetch_index::prefetch_index;
-use shoal_memory::{HUGE_PAGE_BYTES, Segment};
+use shoal_memory::{HUGE_PAGE_BYTES, Segment, fetch_ahead, fetched_ahead};
 use shoal_types::mix;
 use shoal_types::{Dtype, Epoch, Handle, Owners, PartitionId, Schema};
 use strength_reduce::StrengthReducedU32;
@@ -45,6 +45,8 @@ pub use self::versions::{Version, VersionCache};
 const LAYOUT_VERSION: u64 = 5;
 /// How many nodes ahead sets and rows are prefetched.
 const AHEAD: usize = 12;
+/// This many nodes are looked up together, so that their sets stay in the core's first cache.
+const BLOCK: usize = 128;
 /// Usually a cached row is not replaced by one from an earlier epoch. But a reader that is more than
 /// this many epochs behind the cached row is taken to be reading a snapshot, and may replace it.
 const FAR_BEHIND: u64 = 256;
@@ -77,10 +79,19 @@ pub struct Piece<'a> {
 #[derive(Default)]
 pub struct Visit {
     epoch: Epoch,
+    keys: Vec<Key>,
     hits: Vec<Hit>,
     /// Rows that were missed and are worth keeping.
     wanted: Vec<Wanted>,
     reads: Vec<(PartitionId, usize)>,
+}
+
+/// Where a node is looked for, and its degree class.
+#[derive(Clone, Copy)]
+struct Key {
+    set: u32,
+    tag: u32,
+    class: u8,
 }
 
 struct Hit {
@@ -229,8 +240,12 @@ impl Cache {
         let _turn = x.taking();
         let Piece { partition, price, nodes, places } = piece;
         let words = self.words();
-        let rows = nodes.iter().map(|&node| self.row_of(node));
-        words.heat.observe(partition, price, rows);
+        visit.keys.clear();
+        visit.keys.extend(fetched_ahead(nodes).map(|node| {
+            let (tag, set) = self.split(node);
+            Key { set: set as u32, tag, class: heat::class(self.row_of(node)) as u8 }
+        }));
+        words.heat.observe(partition, price, visit.keys.iter().map(|key| key.class));
         visit.reads.push((partition, nodes.len()));
         let forecast = words.heat.forecast(partition);
         let [first, last] = &words.spans[partition.index()];
@@ -243,34 +258,49 @@ impl Cache {
 
         visit.hits.clear();
         let mut missed = 0;
-        for at in 0..nodes.len() {
-            self.prefetch_set(&words, nodes.get(at + 2 * AHEAD));
-            let (node, place) = (nodes[at], places[at]);
-            let (tag, number) = self.split(node);
-            let set = Set(&words.sets[number]);
-            let version = set.version();
-            match set.find(tag) {
-                Some((way, entry)) => {
+        let (keys, mut notable) = (&visit.keys[..], [(0, Handle(0), 0); BLOCK]);
+        let (all_nodes, all_places) = (&mut nodes[..keys.len()], &mut places[..keys.len()]);
+        for first in (0..keys.len()).step_by(BLOCK) {
+            // Most nodes are plain misses, but which ones is unpredictable. So each is written to both sides, and
+            // only one side advances.
+            let mut count = 0;
+            for at in first..keys.len().min(first + BLOCK) {
+                fetch_ahead(all_places, at);
+                if let Some(later) = keys.get(at + 2 * AHEAD) {
+                    prefetch_index(words.sets, later.set as usize);
+                }
+                let (Key { set, tag, class }, node, place) =
+                    (keys[at], all_nodes[at], all_places[at]);
+                let is_plain =
+                    Set(&words.sets[set as usize]).pass_over(tag, forecast.of_class(class), place);
+                (notable[count % BLOCK], all_nodes[missed], all_places[missed]) =
+                    ((at, node, place), node, place);
+                (count, missed) = (count + usize::from(!is_plain), missed + usize::from(is_plain));
+            }
+            for &(at, node, place) in &notable[..count] {
+                let Key { set: number, tag, class } = keys[at];
+                let set = Set(&words.sets[number as usize]);
+                let version = set.version();
+                if let Some((way, entry)) = set.find(tag) {
                     set.count_hit(way);
                     if let Some(version) = version.filter(|_| answers(entry)) {
-                        let slot = (number * WAYS + way) as u32;
+                        let slot = number * WAYS as u32 + way as u32;
                         visit.hits.push(Hit { node, place, slot, version });
                         continue;
                     }
                     if !(epoch.0..epoch.0 + FAR_BEHIND).contains(&entry.epoch().0) {
                         visit.wanted.push(Wanted { node, place, score: Score::default() });
                     }
-                }
-                None => {
-                    let sightings = set.count_miss(tag, place);
-                    let score = forecast.of(self.row_of(node)).given_sightings(sightings);
+                } else {
+                    let score =
+                        forecast.of_class(class).given_sightings(set.count_miss(tag, place));
                     if set.victim(score).is_some() {
                         visit.wanted.push(Wanted { node, place, score });
                     }
                 }
+                (all_nodes[missed], all_places[missed]) = (node, place);
+                missed += 1;
             }
-            (nodes[missed], places[missed]) = (node, place);
-            missed += 1;
         }
         nodes.truncate(missed);
         places.truncate(missed);
@@ -279,6 +309,7 @@ impl Cache {
         for (at, hit) in visit.hits.iter().enumerate() {
             if let Some(ahead) = visit.hits.get(at + AHEAD) {
                 x.prefetch_slot(&rows, ahead.slot as usize);
+                prefetch_index(&*ids, ahead.place as usize);
                 prefetch_index(words.ids, ahead.slot as usize);
                 prefetch_index(words.sets, ahead.slot as usize / WAYS);
             }

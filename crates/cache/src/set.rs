@@ -89,7 +89,35 @@ impl Set<'_> {
 
     #[inline]
     pub fn find(self, tag: u32) -> Option<(usize, Entry)> {
-        (0..WAYS).map(|way| (way, self.entry(way))).find(|(_, entry)| entry.tag() == Some(tag))
+        let way = self.ways_with(tag).trailing_zeros() as usize % WAYS;
+        Some((way, self.entry(way))).filter(|(_, entry)| entry.tag() == Some(tag))
+    }
+
+    /// A bit for each way that has this tag.
+    #[inline]
+    fn ways_with(self, tag: u32) -> u32 {
+        let has = |way| self.entry(way).0 >> Entry::TAG_SHIFT == u64::from(tag) + 1;
+        (0..WAYS).fold(0, |ways, way| ways | u32::from(has(way)) << way)
+    }
+
+    /// If a node is neither cached nor watched, and its `score` would win no way, this counts its miss and returns true.
+    /// It takes no branch, and compares the four lanes of a word at once.
+    #[inline]
+    pub fn pass_over(self, tag: u32, score: Score, chance: u32) -> bool {
+        let all = |lane: u16| u64::from(lane) * 0x0001_0001_0001_0001;
+        // The top bit of each lane says whether it is at least `bound`.
+        let reach = |lanes: u64, bound| (lanes | all(0x8000)) - all(bound);
+        let (missed, mark) = (self.0[MISSED].load(Relaxed), mark(tag));
+        let differences = (missed ^ all(mark)) >> SIGHTING_BITS & all(u16::MAX >> SIGHTING_BITS);
+        let scores = self.0[TALLIES].load(Relaxed) >> HIT_BITS & all(u16::MAX >> HIT_BITS);
+        let is_plain = (reach(differences, 1) & reach(scores, score.safe_from()) & all(0x8000)
+            == all(0x8000))
+            & (self.ways_with(tag) == 0)
+            & (self.entry(WAYS - 1).0 != 0);
+        let watched = missed << u16::BITS | u64::from(mark | 1);
+        let next = select_unpredictable(is_plain & is_chosen(chance, missed), watched, missed);
+        self.0[MISSED].store(next, Relaxed);
+        is_plain
     }
 
     /// Invalidates a node's row, which changed at or before `epoch`.
@@ -165,12 +193,10 @@ impl Set<'_> {
     /// may be any number that varies from miss to miss.
     #[inline]
     pub fn count_miss(self, tag: u32, chance: u32) -> u16 {
-        let mark = (tag as u16).wrapping_add(1) << SIGHTING_BITS;
-        let missed = self.0[MISSED].load(Relaxed);
+        let (missed, mark) = (self.0[MISSED].load(Relaxed), mark(tag));
         let earlier = self.lanes(MISSED).into_iter().find(|&lane| lane & !MAX_SIGHTINGS == mark);
         let sightings = earlier.map_or(1, |lane| ((lane & MAX_SIGHTINGS) + 1).min(MAX_SIGHTINGS));
-        let is_chosen =
-            (chance ^ missed as u32).wrapping_mul(0x9e37_79b9) < u32::MAX / WATCHED_ONE_IN;
+        let is_chosen = is_chosen(chance, missed);
         let watched = missed << u16::BITS | u64::from(mark | sightings);
         let next = select_unpredictable(is_chosen | earlier.is_some(), watched, missed);
         self.0[MISSED].store(next, Relaxed);
@@ -214,4 +240,16 @@ impl Set<'_> {
             lanes.into_iter().rfold(0, |packed, lane| packed << u16::BITS | u64::from(lane));
         self.0[word].store(packed, Relaxed);
     }
+}
+
+/// What a watched node's field holds of its tag.
+#[inline]
+fn mark(tag: u32) -> u16 {
+    (tag as u16).wrapping_add(1) << SIGHTING_BITS
+}
+
+/// Whether a miss begins a watch.
+#[inline]
+fn is_chosen(chance: u32, missed: u64) -> bool {
+    (chance ^ missed as u32).wrapping_mul(0x9e37_79b9) < u32::MAX / WATCHED_ONE_IN
 }

@@ -104,6 +104,19 @@ impl VersionCache {
         prefetch_index(self.segment.words(), first + SET_WORDS / 2);
     }
 
+    /// Starts to bring in a version's row, once its set has been [prefetched](Self::prefetch).
+    pub fn prefetch_row(&self, version: Version, x: &impl Output) {
+        let (number, set) = self.set(version);
+        if let Some(way) = Self::find(set, version) {
+            x.prefetch_slot(&self.segment.matrix(self.row_bytes), number * WAYS + way);
+        }
+    }
+
+    /// Commits all of the memory, on huge pages if the system will. It takes a while.
+    pub fn use_huge_pages(&self) {
+        self.segment.use_huge_pages();
+    }
+
     /// Copies a cached row to `place` in `x`, and returns its node's id. `uses` is how many times
     /// the batch needs the row. After `None`, that place may hold anything. The caller must be [taking](Output::taking).
     pub fn get(&self, version: Version, uses: u32, x: &impl Output, place: usize) -> Option<i64> {

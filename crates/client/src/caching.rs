@@ -11,7 +11,7 @@
 //! leader committed each epoch, and that is how lost epochs are recognized.
 
 use std::collections::BTreeMap;
-use std::sync::atomic::{AtomicBool, AtomicU32, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, Mutex};
 
 use shoal_cache::{Agreement, Cache, Newest, VersionCache};
@@ -44,33 +44,50 @@ struct Opened<C> {
     name: Option<u64>,
     /// Where the system gives no shared memory, reads go on without a cache.
     cache: Option<Arc<C>>,
+    /// Whether all of its memory has been committed.
+    is_committed: bool,
 }
 
 impl<C> Default for Opened<C> {
     fn default() -> Self {
-        Self { name: None, cache: None }
+        Self { name: None, cache: None, is_committed: false }
     }
 }
 
-impl<C> Opened<C> {
+/// How a cache tells its newest epoch, and how it commits its memory.
+type Methods<C> = (fn(&C) -> Newest, fn(&C));
+
+impl<C: Send + Sync + 'static> Opened<C> {
     /// Returns the cache, unless it holds epochs of another history than `lineage`. `open` opens the
     /// cache with a given name.
     fn get(
         &mut self,
         (lineage, epoch): (&Lineage, Epoch),
-        newest: fn(&C) -> Newest,
+        lookups: usize,
+        (newest, commit): Methods<C>,
         mut open: impl FnMut(u64) -> Option<C>,
     ) -> Option<Arc<C>> {
         if self.name.is_none() {
             let name = lineage.history().0;
-            *self = Self { name: Some(name), cache: open(name).map(Arc::new) };
+            *self = Self { name: Some(name), cache: open(name).map(Arc::new), is_committed: false };
         }
         loop {
             let (cache, name) = (self.cache.as_ref()?, lineage.fingerprint());
             match newest(cache).admit(epoch, |epoch| lineage.mark(epoch).branch.nonce) {
-                Agreement::Same => return Some(cache.clone()),
+                Agreement::Same => {
+                    if lookups >= LARGE_REQUEST && !std::mem::replace(&mut self.is_committed, true)
+                    {
+                        let cache = Arc::clone(cache);
+                        std::thread::Builder::new().spawn(move || commit(&cache)).ok();
+                    }
+                    return Some(cache.clone());
+                }
                 Agreement::Different if self.name != Some(name) => {
-                    *self = Self { name: Some(name), cache: open(name).map(Arc::new) };
+                    *self = Self {
+                        name: Some(name),
+                        cache: open(name).map(Arc::new),
+                        is_committed: false,
+                    };
                 }
                 Agreement::Different | Agreement::Unknown => return None,
             }
@@ -163,8 +180,6 @@ pub struct Caching {
     bytes: usize,
     salt: u64,
     opened: Mutex<Opened<Cache>>,
-    /// Whether the memory of that cache has been committed.
-    committed: AtomicBool,
     /// The cache of rows as of a time.
     past_rows: Mutex<Opened<VersionCache>>,
     /// A moving average of large requests' hit rate, in thousandths. It starts high, so that the
@@ -184,18 +199,9 @@ impl Caching {
     }
 
     fn new(group: TableId, bytes: usize) -> Self {
-        let (salt, (opened, committed, past_rows, is_on_device, usual)) =
+        let (salt, (opened, past_rows, is_on_device, usual)) =
             (mix((group.0 ^ TableId::ROWS.0).into()), Default::default());
-        Self {
-            bytes,
-            salt,
-            opened,
-            committed,
-            past_rows,
-            hit_share: 1000.into(),
-            is_on_device,
-            usual,
-        }
+        Self { bytes, salt, opened, past_rows, hit_share: 1000.into(), is_on_device, usual }
     }
 
     /// The cache, if a request for this many rows should look in it.
@@ -211,18 +217,12 @@ impl Caching {
         if lookups == 0 || (useless && fastrand::u32(..TRIED_ONCE_IN) > 0) {
             return None;
         }
-        let cache = lock(&self.opened).get(reading, Cache::newest, |name| {
-            self.committed.store(false, Relaxed);
+        lock(&self.opened).get(reading, lookups, (Cache::newest, Cache::use_huge_pages), |name| {
             if self.is_on_device {
                 return Cache::on_device(schema, self.bytes).ok()?;
             }
             Cache::open(schema, self.bytes, options.share_cache.then_some(name ^ self.salt)).ok()?
-        })?;
-        if large && !self.committed.swap(true, Relaxed) {
-            let cache = Arc::clone(&cache);
-            std::thread::Builder::new().spawn(move || cache.use_huge_pages()).ok();
-        }
-        Some(cache)
+        })
     }
 
     /// The cache for rows that are read as of a time, if there can be one.
@@ -231,6 +231,7 @@ impl Caching {
         schema: &Schema,
         options: &Options,
         reading: (&Lineage, Epoch),
+        lookups: usize,
     ) -> Option<Arc<VersionCache>> {
         // Rows are read as of a time that is rounded down to a multiple of `row_step`. If the graph's
         // window is shorter than that step, a node could be dropped and its handle reused within one
@@ -239,14 +240,23 @@ impl Caching {
         if schema.all_rules().any(|it| it.drop_idle && it.window < longest) {
             return None;
         }
-        lock(&self.past_rows).get(reading, VersionCache::newest, |name| {
-            if self.is_on_device {
-                return VersionCache::on_device(self.bytes, schema.row_bytes()).ok()?;
-            }
-            let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
-            VersionCache::open(options.share_cache.then_some(name), self.bytes, schema.row_bytes())
+        lock(&self.past_rows).get(
+            reading,
+            lookups,
+            (VersionCache::newest, VersionCache::use_huge_pages),
+            |name| {
+                if self.is_on_device {
+                    return VersionCache::on_device(self.bytes, schema.row_bytes()).ok()?;
+                }
+                let name = mix(name ^ self.salt) ^ mix(schema.dtype() as u64);
+                VersionCache::open(
+                    options.share_cache.then_some(name),
+                    self.bytes,
+                    schema.row_bytes(),
+                )
                 .ok()?
-        })
+            },
+        )
     }
 
     /// The cache, if it is open and the next request is likely to look in it.

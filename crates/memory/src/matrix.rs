@@ -5,7 +5,7 @@ use std::marker::PhantomData;
 use crate::copy::{self, CAN_STREAM, LINE_BYTES};
 
 /// Only this much of a row is prefetched. The processor prefetches the rest by itself.
-const PREFETCHED_BYTES: usize = 512;
+const PREFETCHED_BYTES: usize = 1024;
 
 /// Rows of one width, end to end.
 ///
@@ -70,7 +70,7 @@ impl<'a> Matrix<'a> {
     #[inline]
     pub fn prefetch(&self, at: usize) {
         for offset in (0..self.row_bytes.min(PREFETCHED_BYTES)).step_by(LINE_BYTES) {
-            copy::prefetch(self.row(at).wrapping_add(offset));
+            copy::prefetch_far(self.row(at).wrapping_add(offset));
         }
     }
 

@@ -117,7 +117,7 @@ impl Lookout {
         let (newest, past) = match (&caching, want.as_of) {
             (None, _) => (None, None),
             (Some(it), None) => (it.for_request(schema, options, reading, lookups), None),
-            (Some(it), Some(_)) => (None, it.for_past_rows(schema, options, reading)),
+            (Some(it), Some(_)) => (None, it.for_past_rows(schema, options, reading, lookups)),
         };
         Self { caching, partitions, newest, past }
     }

@@ -11,6 +11,7 @@
 use std::collections::hash_map::Entry;
 
 use foldhash::HashMap;
+use prefetch_index::prefetch_index;
 use shoal_cache::{Output, Version, VersionCache};
 use shoal_protocol::Error;
 use shoal_protocol::reads::Work;
@@ -141,7 +142,11 @@ impl PastRows {
                 // A version that starts at the graph's clock or later may yet be replaced by a write,
                 // so it is not cached.
                 if let Some(cache) = cache.filter(|_| row.version.start < clock) {
-                    distinct.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
+                    if let Some([soon, .., later]) = distinct.get(at + AHEAD..at + 2 * AHEAD) {
+                        cache.prefetch(later.version);
+                        cache.prefetch_row(soon.version, x);
+                        prefetch_index(&*ids, soon.place as usize);
+                    }
                     if let Some(id) = cache.get(row.version, row.uses, x, row.place as usize) {
                         ids[row.place as usize] = id;
                         session.stats.rows_from_cache += u64::from(row.uses);
@@ -202,7 +207,10 @@ impl PastRows {
     ) -> Result<(), Error> {
         for (at, &(place, first)) in self.repeats.iter().enumerate() {
             deadline.check_at(at)?;
-            self.repeats.get(at + AHEAD).inspect(|later| x.prefetch_place(later.1 as usize));
+            if let Some(&(place, first)) = self.repeats.get(at + AHEAD) {
+                x.prefetch_place(first as usize);
+                [place, first].into_iter().for_each(|at| prefetch_index(&*ids, at as usize));
+            }
             ids[place as usize] = ids[first as usize];
             x.repeat(place as usize, first as usize);
         }
@@ -210,7 +218,10 @@ impl PastRows {
         let _turn = x.giving();
         for (at, row) in self.fetched.iter().enumerate() {
             deadline.check_at(at)?;
-            self.fetched.get(at + AHEAD).inspect(|later| cache.prefetch(later.version));
+            if let Some(later) = self.fetched.get(at + AHEAD) {
+                cache.prefetch(later.version);
+                x.prefetch_place(later.place as usize);
+            }
             let place = row.place as usize;
             cache.offer(row.version, row.uses, ids[place], x, place);
         }

@@ -14,7 +14,9 @@ mod words;
 pub(crate) use frames::{Frame, Frames, Vacant};
 pub(crate) use mapping::{Mapping, SharedWords};
 pub use shoal_memory::Memory;
-pub(crate) use shoal_memory::{HUGE_PAGE_BYTES, Prefetcher, Subset, prefetch, prefetch_all};
+pub(crate) use shoal_memory::{
+    HUGE_PAGE_BYTES, Prefetcher, Subset, prefetch, prefetch_all, prefetch_far,
+};
 pub(crate) use words::Words;
 
 /// The unit in which memory is fetched.

@@ -3,8 +3,9 @@
 //! A row costs two cache misses in a chain: its node's entry in the index of row versions (its *head*),
 //! and then the row itself. Usually the head leads straight to a row in memory. The rows then go
 //! through a pipeline, a small group at a time. While the reader gets one group, the rows of the next
-//! are being prefetched, and so are the heads of the group after that. Each kind of prefetch has a
-//! short loop of its own, so that its TLB misses overlap.
+//! are being prefetched, and so are the heads of the group after that. The heads have a short loop of
+//! their own, so that their TLB misses overlap. A row is prefetched as each is passed on, so that memory
+//! works while the reader does.
 //!
 //! Rows as of a time need a [search](super::search), and rows that are only on disk are best read together. Those are
 //! all found first, and the pipeline then only prefetches them and passes them on. The rows on disk are
@@ -25,7 +26,7 @@ use super::plan::Plan;
 use super::search::BLOCK;
 use super::version::{Location, Stamp, Version};
 use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
-use crate::machine::{Frame, LINE_BYTES, prefetch, prefetch_all};
+use crate::machine::{Frame, LINE_BYTES, prefetch, prefetch_all, prefetch_far};
 use crate::{Damage, NodeId, ReadError};
 
 /// How many rows go through each stage of the pipeline together.
@@ -56,7 +57,7 @@ pub(crate) struct Gathered<'a> {
     slots: Vec<u32>,
     /// The rows that have been found so far. One that is missing here is the next one in `fetched`.
     found: Vec<(NodeId, Option<&'a [u8]>)>,
-    /// How many have been prefetched, and how many have been handed over.
+    /// How many have entered the pipeline, and how many have been handed over.
     prefetched: usize,
     next: usize,
     misses: Vec<Miss>,
@@ -142,7 +143,7 @@ impl<'a> Gathered<'a> {
         let (end, cell_bytes) = (self.next + count, lease.store.shape.cell_bytes);
         while self.next < end {
             let mut group = self.next..end.min(self.next + GROUP);
-            while self.prefetched < self.slots.len().min(group.end + 1) {
+            while self.prefetched < self.slots.len().min(group.end + GROUP) {
                 self.advance(lease)?;
             }
             if self.first_unread() == Some(group.start) {
@@ -150,7 +151,11 @@ impl<'a> Gathered<'a> {
             }
             group.end = self.first_unread().map_or(group.end, |at| at.min(group.end));
             self.next = group.end;
-            for &(id, row) in &self.found[group] {
+            for at in group {
+                if let Some((_, Some(later))) = self.found.get(at + GROUP) {
+                    prefetch_row(later);
+                }
+                let (id, row) = self.found[at];
                 let row = row.unwrap_or_else(|| {
                     self.next_fetched += cell_bytes;
                     &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
@@ -175,7 +180,7 @@ impl<'a> Gathered<'a> {
         (self.prefetched, self.next, self.next_miss, self.window) = (0, 0, 0, 0..0);
     }
 
-    /// Finds the rows of one more group, if that has not been done, and prefetches them.
+    /// Finds the rows of one more group, if that has not been done. Only the first group is prefetched here.
     #[inline(never)]
     fn advance(&mut self, lease: &'a Lease) -> Result<(), ReadError> {
         let group = self.prefetched..self.slots.len().min(self.prefetched + GROUP);
@@ -197,7 +202,9 @@ impl<'a> Gathered<'a> {
             self.find_rest(lease)?;
         }
         self.prefetched = group.end;
-        prefetch_rows(&self.found[group], lease.store.arena.frames.row_bytes);
+        if group.start == 0 {
+            self.found[group].iter().filter_map(|it| it.1).for_each(prefetch_row);
+        }
         Ok(())
     }
 
@@ -333,18 +340,15 @@ impl<'a> Gathered<'a> {
 }
 
 #[inline(always)]
-fn prefetch_rows(rows: &[(NodeId, Option<&[u8]>)], row_bytes: usize) {
+fn prefetch_row(row: &[u8]) {
     // A row that is not a whole number of cache lines may straddle one more.
-    let lines = row_bytes.min(PREFETCH_BYTES).div_ceil(LINE_BYTES)
-        + usize::from(!row_bytes.is_multiple_of(LINE_BYTES));
-    for (_, row) in rows {
-        let start = row.map_or(std::ptr::null(), <[u8]>::as_ptr);
-        let fetch = |line: usize| prefetch(start.wrapping_add(line * LINE_BYTES));
-        for four in 0..lines / 4 {
-            (0..4).for_each(|line| fetch(4 * four + line));
-        }
-        (lines / 4 * 4..lines).for_each(fetch);
+    let lines = row.len().min(PREFETCH_BYTES).div_ceil(LINE_BYTES)
+        + usize::from(!row.len().is_multiple_of(LINE_BYTES));
+    let fetch = |line: usize| prefetch_far(row.as_ptr().wrapping_add(line * LINE_BYTES));
+    for four in 0..lines / 4 {
+        (0..4).for_each(|line| fetch(4 * four + line));
     }
+    (lines / 4 * 4..lines).for_each(fetch);
 }
 
 impl Lease {

@@ -33,6 +33,8 @@ const STRETCH_TIME: Duration = Duration::from_millis(250);
 /// straight into the client's array, a chunk has only their ids, and the second size applies.
 const FLUSH_BYTES: usize = 28 << 10;
 pub const FLUSH_IN_PLACE_BYTES: usize = 128 << 10;
+/// Packed chunks are gathered while one more would fit in this, which the kernel sends in one piece.
+const FLUSH_PACKED_BYTES: usize = 63 << 10;
 /// A slow call sends what it has this often, so that its client does not take the server for dead.
 const FLUSH_EVERY: Duration = Duration::from_millis(10);
 
@@ -184,7 +186,7 @@ impl Piece<'_> {
             true => Reply::PackedChunk(self.partition),
             false => Reply::Chunk(self.partition),
         };
-        let flush_bytes =
+        let mut flush_bytes =
             if work == Work::RowsInPlace { FLUSH_IN_PLACE_BYTES } else { FLUSH_BYTES };
         while *next < stretch.end {
             // Flushing before a chunk, not after, lets the last one travel with the report.
@@ -203,7 +205,12 @@ impl Piece<'_> {
             let put = |out: &mut _| {
                 self.put_chunk(call.read, (&views, &mut cursor), range.clone(), max_edges, out)
             };
+            let before = out.len();
             let written = frames::try_put(out, &head, put);
+            if matches!(head, Reply::PackedChunk(_)) {
+                flush_bytes =
+                    FLUSH_PACKED_BYTES.saturating_sub(out.len() - before).max(FLUSH_BYTES);
+            }
             call.disk_reads += shoal_graph::take_disk_reads();
             let Err((at, error)) = written else {
                 *next = range.end;
