@@ -4,7 +4,7 @@ import gc
 import os
 import subprocess
 import threading
-from contextlib import ExitStack
+from contextlib import ExitStack, nullcontext
 from types import SimpleNamespace
 from typing import Any
 
@@ -171,6 +171,33 @@ def test_the_cycle_collector_may_drop_a_batch_at_any_moment(address):
                 gc.collect(0)
             gc.set_threshold(0)
     eventually(_gpu._pinned()._dropped.empty)
+
+
+@pytest.mark.usefixtures("mock_cuda")
+@pytest.mark.parametrize("size", [None, 1 << 20])
+def test_a_batch_is_held_until_the_side_stream_has_copied_it(address, monkeypatch, size):
+    is_copied, sent = threading.Event(), []
+    stream = SimpleNamespace(device="cpu", device_index=0, query=bool, wait_stream=id)
+    stream.record_event = lambda: SimpleNamespace(query=is_copied.is_set)
+    for name in ("Stream", "current_stream"):
+        monkeypatch.setattr(torch.cuda, name, lambda *_: stream)
+    for name in ("device", "stream"):
+        monkeypatch.setattr(torch.cuda, name, nullcontext)
+
+    def cuda(tensor, non_blocking):
+        if is_registered(tensor):
+            sent.append(tensor.data_ptr())
+        return tensor.clone()
+
+    monkeypatch.setattr(torch.Tensor, "cuda", cuda)
+    monkeypatch.setattr(torch.Tensor, "record_stream", lambda *_: None)
+    graph = shoal.connect(address, same_host=False, timeout=60)
+    loader = batches_of(graph, device="cuda", device_cache_bytes=size, prefetch=2)
+    for is_reused in (False, True):
+        assert_exact((data.n_id, data.x) for data in loader)
+        assert len(sent) >= len(loader)
+        assert (len(set(sent)) < len(sent)) == is_reused
+        is_copied.set()
 
 
 def test_memory_that_cannot_be_registered_gives_a_warning_and_a_copy(address, mock_cuda):

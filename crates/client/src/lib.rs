@@ -20,6 +20,7 @@
 //! | connections, TLS and host names | `net` |
 //! | how many batches are in flight, and what is refused under load | `admission` |
 //! | when the cache is used, and where a batch's arrays come from | `caching`, `buffer` |
+//! | what rows are packed by | `usual_rows` |
 //! | fetching ahead | `loader` |
 //! | writes, and the server that they go through | `write`, `write_router`, `route`, `control` |
 //! | snapshots and pins, and reading all of an epoch | `snapshot`, `scan` |
