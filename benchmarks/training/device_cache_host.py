@@ -24,7 +24,9 @@ for same_host, percent in itertools.product((True, False), (None, 2, 20, 110)):
     batches = iter(NeighborLoader(graph, [15, 10, 5], ids, prefetch=6, **options))
     next(itertools.islice(batches, WARM_UP, None))
     began, own = time.process_time(), time.thread_time()
-    shares = [it.stats["rows_from_cache"] / it.num_nodes for it in itertools.islice(batches, BATCHES)]
+    shares = [
+        it.stats["rows_from_cache"] / it.num_nodes for it in itertools.islice(batches, BATCHES)
+    ]
     line = {"same_host": same_host, "percent": percent, "hits": round(np.mean(shares), 2)}
     line["client_cpu_ms"] = round((time.process_time() - began) / BATCHES * 1e3, 1)
     line["trainer_thread_ms"] = round((time.thread_time() - own) / BATCHES * 1e3, 1)

@@ -2,6 +2,7 @@
 
 use std::marker::PhantomData;
 
+use crate::LaterRow;
 use crate::copy::{self, CAN_STREAM, LINE_BYTES};
 
 /// Only this much of a row is prefetched. The processor prefetches the rest by itself.
@@ -56,6 +57,22 @@ impl<'a> Matrix<'a> {
         assert_eq!(row.len(), self.row_bytes);
         // SAFETY: `row` is a row long, and as a reference it lies outside this matrix.
         unsafe { self.copy(at, row.as_ptr()) }
+    }
+
+    /// Overwrites a row, and fetches a `later` one of the source meanwhile.
+    #[inline(always)]
+    pub fn put_before(&self, at: usize, row: &[u8], later: LaterRow) {
+        if !self.streams {
+            later.fetch_all(row);
+            return self.put(at, row);
+        }
+        assert_eq!(row.len(), self.row_bytes);
+        let target = self.row(at);
+        for (number, line) in row.as_chunks::<LINE_BYTES>().0.iter().enumerate() {
+            later.fetch(&line[0]);
+            // SAFETY: as in `copy`, for one line of the row.
+            unsafe { copy::stream(line.as_ptr(), target.add(number * LINE_BYTES), LINE_BYTES) };
+        }
     }
 
     /// Overwrites a row with one of another matrix.

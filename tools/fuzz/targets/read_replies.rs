@@ -29,7 +29,7 @@ fn unpack(mut body: &[u8], dim: usize, dtype: Dtype) {
     let (packer, mut packed) = (Packer::new(&usual, dtype), Vec::new());
     let (mut row, mut again) = (usual.clone(), vec![0; usual.len()]);
     if packer.unpack(&mut body, &mut row).is_ok() {
-        packer.pack(&row, &mut packed);
+        packer.pack(&row, Default::default(), &mut packed);
         assert!(packer.unpack(&mut &packed[..], &mut again).is_ok() && row == again);
     }
 }

@@ -4,7 +4,7 @@
 //! and then the row itself. Usually the head leads straight to a row in memory. The rows then go
 //! through a pipeline, a small group at a time. While the reader gets one group, the rows of the next
 //! are being prefetched, and so are the heads of the group after that. The heads have a short loop of
-//! their own, so that their TLB misses overlap. A row is prefetched as each is passed on, so that memory
+//! their own, so that their TLB misses overlap. The reader prefetches the rows, so that memory
 //! works while the reader does.
 //!
 //! Rows as of a time need a [search](super::search), and rows that are only on disk are best read together. Those are
@@ -26,13 +26,11 @@ use super::plan::Plan;
 use super::search::BLOCK;
 use super::version::{Location, Stamp, Version};
 use crate::disk::scattered::{SLOW_GAP_BYTES, is_disk_slow};
-use crate::machine::{Frame, LINE_BYTES, prefetch, prefetch_all, prefetch_far};
+use crate::machine::{Frame, LINE_BYTES, LaterRow, prefetch, prefetch_all};
 use crate::{Damage, NodeId, ReadError};
 
 /// How many rows go through each stage of the pipeline together.
 const GROUP: usize = 16;
-/// Only this much of a row is prefetched. The processor sees the pattern and fetches the rest.
-const PREFETCH_BYTES: usize = 1024;
 /// The most rows that are found at a time, and the most bytes that they may have.
 const MAX_ROWS: usize = 4096;
 const MAX_BYTES: usize = 4 << 20;
@@ -132,13 +130,13 @@ impl<'a> Gathered<'a> {
         Ok(())
     }
 
-    /// Hands over the next `count` rows, which must be left.
+    /// Hands over the next `count` rows, which must be left, each with a later one to prefetch.
     #[inline(always)]
     pub fn for_each(
         &mut self,
         lease: &'a Lease,
         count: usize,
-        each: &mut impl FnMut(NodeId, &[u8]),
+        each: &mut impl FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
         let (end, cell_bytes) = (self.next + count, lease.store.shape.cell_bytes);
         while self.next < end {
@@ -152,15 +150,18 @@ impl<'a> Gathered<'a> {
             group.end = self.first_unread().map_or(group.end, |at| at.min(group.end));
             self.next = group.end;
             for at in group {
-                if let Some((_, Some(later))) = self.found.get(at + GROUP) {
-                    prefetch_row(later);
-                }
                 let (id, row) = self.found[at];
                 let row = row.unwrap_or_else(|| {
                     self.next_fetched += cell_bytes;
                     &self.fetched[self.next_fetched - cell_bytes + 8..self.next_fetched - 8]
                 });
-                each(id, row);
+                let later = self.found.get(at + GROUP).and_then(|it| it.1).unwrap_or(row);
+                let later = LaterRow::new(row, later);
+                // A row that is not a whole number of cache lines may straddle one more.
+                if !row.len().is_multiple_of(LINE_BYTES) {
+                    later.fetch(&row[row.len() - 1]);
+                }
+                each(id, row, later);
             }
         }
         Ok(())
@@ -203,7 +204,8 @@ impl<'a> Gathered<'a> {
         }
         self.prefetched = group.end;
         if group.start == 0 {
-            self.found[group].iter().filter_map(|it| it.1).for_each(prefetch_row);
+            let rows = self.found[group].iter().filter_map(|it| it.1);
+            rows.for_each(|row| LaterRow::default().fetch_all(row));
         }
         Ok(())
     }
@@ -337,18 +339,6 @@ impl<'a> Gathered<'a> {
         self.fetched.resize(count * cell_bytes, 0);
         (self.window, self.next_fetched) = (self.next_miss..self.next_miss + count, 0);
     }
-}
-
-#[inline(always)]
-fn prefetch_row(row: &[u8]) {
-    // A row that is not a whole number of cache lines may straddle one more.
-    let lines = row.len().min(PREFETCH_BYTES).div_ceil(LINE_BYTES)
-        + usize::from(!row.len().is_multiple_of(LINE_BYTES));
-    let fetch = |line: usize| prefetch_far(row.as_ptr().wrapping_add(line * LINE_BYTES));
-    for four in 0..lines / 4 {
-        (0..4).for_each(|line| fetch(4 * four + line));
-    }
-    (lines / 4 * 4..lines).for_each(fetch);
 }
 
 impl Lease {

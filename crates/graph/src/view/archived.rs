@@ -4,6 +4,7 @@
 use shoal_types::names::PADDING;
 
 use super::View;
+use crate::machine::LaterRow;
 use crate::{Damage, Epoch, Handle, NodeId, ReadError, Time};
 
 impl View {
@@ -28,7 +29,7 @@ impl View {
     pub(super) fn rows_with_archive(
         &self,
         nodes: &[Handle],
-        each: &mut dyn FnMut(NodeId, &[u8]),
+        each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
         let schema = &self.state.schema;
         let archived_row = |node: Handle| {
@@ -47,11 +48,11 @@ impl View {
                 Some((id, name)) => {
                     row.clone_from(name);
                     row.resize(schema.row_bytes(), PADDING);
-                    each(*id, &row);
+                    each(*id, &row, LaterRow::default());
                 }
                 None if self.group.is_none() => {
                     let found = self.with_slots(&[node], |slots| {
-                        each(self.nodes().slots.id(slots[0]), &[]);
+                        each(self.nodes().slots.id(slots[0]), &[], LaterRow::default());
                         Ok(())
                     });
                     found.map_err(|error| error.after(place))?

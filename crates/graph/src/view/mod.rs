@@ -178,7 +178,7 @@ impl View {
     /// The id of each node.
     pub fn ids(&self, nodes: &[Handle], ids: &mut Vec<NodeId>) -> Result<(), ReadError> {
         if self.state.archive.nodes > 0 {
-            return self.rows_with_archive(nodes, &mut |id, _| ids.push(id));
+            return self.rows_with_archive(nodes, &mut |id, _, _| ids.push(id));
         }
         let table = &*self.nodes().slots;
         self.with_slots(nodes, |slots| {

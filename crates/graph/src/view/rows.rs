@@ -5,6 +5,7 @@
 use std::ops::{Range, RangeInclusive};
 
 use super::View;
+use crate::machine::LaterRow;
 use crate::rows::{Gathered, Lease, gathering_bytes};
 use crate::{Epoch, Handle, NodeId, ReadError, Time};
 
@@ -45,6 +46,19 @@ impl Rows<'_> {
         count: usize,
         mut each: impl FnMut(NodeId, &[u8]),
     ) -> Result<(), ReadError> {
+        self.for_each_prefetching(count, |id, row, later| {
+            later.fetch_all(row);
+            each(id, row);
+        })
+    }
+
+    /// As [`Rows::for_each`], for a reader that prefetches a later row while it works on each.
+    #[inline(always)]
+    pub fn for_each_prefetching(
+        &mut self,
+        count: usize,
+        mut each: impl FnMut(NodeId, &[u8], LaterRow),
+    ) -> Result<(), ReadError> {
         let view = self.view;
         if view.state.archive.nodes == 0 && !view.is_sparse() {
             return self.for_each_in_slots(count, each);
@@ -67,7 +81,7 @@ impl Rows<'_> {
     pub(super) fn for_each_in_slots(
         &mut self,
         count: usize,
-        mut each: impl FnMut(NodeId, &[u8]),
+        mut each: impl FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
         let mut left = count.min(self.nodes.len() - self.found + self.gathered.left());
         while left > 0 {
@@ -88,18 +102,27 @@ impl Rows<'_> {
     }
 
     #[cold]
-    fn pass_zeros(&mut self, each: &mut dyn FnMut(NodeId, &[u8])) -> Result<(), ReadError> {
+    fn pass_zeros(
+        &mut self,
+        each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
+    ) -> Result<(), ReadError> {
         self.unborn.pop();
-        self.gathered.for_each(self.view.lease(), 1, &mut |id, _| each(id, self.view.zeros()))
+        self.gathered.for_each(self.view.lease(), 1, &mut |id, _, _| {
+            each(id, self.view.zeros(), LaterRow::default())
+        })
     }
 
     /// Appends the next `count` nodes, or all that are left: each one's id, as 8 little-endian bytes,
     /// and its row.
     pub fn append(&mut self, count: usize, out: &mut Vec<u8>) -> Result<(), ReadError> {
-        self.for_each(count, |id, row| {
-            out.extend_from_slice(&id.0.to_le_bytes());
-            out.extend_from_slice(row);
-        })
+        self.for_each_prefetching(
+            count,
+            #[inline(always)]
+            |id, row, later| {
+                out.extend_from_slice(&id.0.to_le_bytes());
+                later.append(row, out);
+            },
+        )
     }
 
     fn find_more(&mut self) -> Result<(), ReadError> {
@@ -151,7 +174,7 @@ impl View {
         nodes: &[Handle],
         as_of: Option<&[Time]>,
         zeros_before_creation: bool,
-        each: &mut dyn FnMut(NodeId, &[u8]),
+        each: &mut dyn FnMut(NodeId, &[u8], LaterRow),
     ) -> Result<(), ReadError> {
         // The ids of the nodes that have no row.
         let mut blanks = Vec::with_capacity(nodes.len());
@@ -171,7 +194,7 @@ impl View {
         let mut rows = Rows { as_of: times.as_deref(), ..self.rows(&stored) };
         for run in blanks.chunk_by(|a, b| a.is_none() && b.is_none()) {
             match run[0] {
-                Some(id) => each(id, self.zeros()),
+                Some(id) => each(id, self.zeros(), LaterRow::default()),
                 None => rows.for_each_in_slots(run.len(), &mut *each)?,
             }
         }

@@ -13,6 +13,7 @@ mod tests;
 #[cfg(target_arch = "x86_64")]
 mod x86;
 
+use shoal_memory::LaterRow;
 use shoal_types::Dtype;
 
 use crate::frames::Malformed;
@@ -43,6 +44,7 @@ struct Packing<'a> {
     usual: &'a [u8],
     /// Where the rest of the mask is in the output.
     mask_at: usize,
+    later: LaterRow,
 }
 
 /// What is left to do of a row that is being unpacked.
@@ -64,14 +66,14 @@ impl<'a> Packer<'a> {
         Self { usual, lane_bytes: lane_bytes(dtype), kernel }
     }
 
-    /// Appends a packed row.
+    /// Appends a packed row, and fetches a `later` one meanwhile.
     #[inline]
-    pub fn pack(&self, row: &[u8], out: &mut Vec<u8>) {
+    pub fn pack(&self, row: &[u8], later: LaterRow, out: &mut Vec<u8>) {
         assert_eq!(row.len(), self.usual.len());
         match self.lane_bytes {
-            1 => self.pack_lanes::<1>(row, out),
-            2 => self.pack_lanes::<2>(row, out),
-            _ => self.pack_lanes::<4>(row, out),
+            1 => self.pack_lanes::<1>(row, later, out),
+            2 => self.pack_lanes::<2>(row, later, out),
+            _ => self.pack_lanes::<4>(row, later, out),
         }
     }
 
@@ -88,14 +90,15 @@ impl<'a> Packer<'a> {
         Ok(())
     }
 
-    fn pack_lanes<const LANE: usize>(&self, row: &[u8], out: &mut Vec<u8>) {
-        let all = Packing { row, usual: self.usual, mask_at: out.len() };
+    fn pack_lanes<const LANE: usize>(&self, row: &[u8], later: LaterRow, out: &mut Vec<u8>) {
+        let all = Packing { row, usual: self.usual, mask_at: out.len(), later };
         out.resize(out.len() + row.len().div_ceil(8 * LANE), 0);
-        let Packing { row, usual, mask_at } = match self.kernel {
+        let Packing { row, usual, mask_at, .. } = match self.kernel {
             #[cfg(target_arch = "x86_64")]
             Kernel::Avx2 | Kernel::Avx512 => x86::pack::<LANE>(self, all, out),
             _ => all,
         };
+        later.fetch_all(row);
         for (at, (lane, usual)) in
             row.as_chunks::<LANE>().0.iter().zip(usual.as_chunks().0).enumerate()
         {

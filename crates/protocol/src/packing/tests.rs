@@ -31,7 +31,7 @@ proptest! {
                 expected.extend(lane);
             }
             let (mut packed, mut got) = (vec![0], vec![0xaa; row.len()]);
-            packer.pack(row, &mut packed);
+            packer.pack(row, LaterRow::default(), &mut packed);
             assert_eq!(packed, expected);
             packed.extend(vec![0xff; after]);
             let mut body = &packed[1..];
@@ -79,7 +79,8 @@ fn speed() {
             let (mut packed, mut row) = (Vec::new(), usual);
             let packing = rate(&mut || {
                 packed.clear();
-                rows.chunks(usual.len()).for_each(|row| packer.pack(row, &mut packed));
+                rows.chunks(usual.len())
+                    .for_each(|row| packer.pack(row, LaterRow::default(), &mut packed));
             });
             let unpacking = rate(&mut || {
                 let mut body = &packed[..];

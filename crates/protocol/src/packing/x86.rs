@@ -171,12 +171,14 @@ fn pack_blocks<'a, const LANE: usize, const BLOCK: usize>(
     out: &mut Vec<u8>,
     compress: impl Fn([u8; BLOCK], [u8; BLOCK]) -> (u64, [u8; BLOCK]),
 ) -> Packing<'a> {
-    let ((blocks, row), (usual_blocks, usual)) = (left.row.as_chunks(), left.usual.as_chunks());
+    let ((blocks, row), (usual_blocks, usual)) =
+        (left.row.as_chunks::<BLOCK>(), left.usual.as_chunks());
     let (mask_bytes, mut mask_at, mut end) = (BLOCK / LANE / 8, left.mask_at, out.len());
     assert!(mask_at + blocks.len() * mask_bytes <= end);
     out.reserve(blocks.len() * BLOCK);
     let start = out.as_mut_ptr();
     for (block, usual) in blocks.iter().zip(usual_blocks) {
+        left.later.fetch(&block[0]);
         let (differs, lanes) = compress(*block, *usual);
         // SAFETY: The mask lies within the vector, as was asserted. A block is reserved for each turn, and no turn
         // moves the end by more.
@@ -189,7 +191,7 @@ fn pack_blocks<'a, const LANE: usize, const BLOCK: usize>(
     }
     // SAFETY: Every byte up to there has been written.
     unsafe { out.set_len(end) };
-    Packing { row, usual, mask_at }
+    Packing { row, usual, mask_at, ..left }
 }
 
 /// `expand` is given the usual block, a mask, and a block that begins with the lanes that differ. So this stops a block

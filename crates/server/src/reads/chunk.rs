@@ -5,7 +5,7 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use shoal_graph::{Draw, EdgeData, ReadError, Rows, Subgraphs, View};
-use shoal_memory::{Destination, fetched_ahead};
+use shoal_memory::{Destination, LaterRow, fetched_ahead};
 use shoal_protocol::handles;
 use shoal_protocol::packing::Packer;
 use shoal_protocol::reads::{self, Refusal, Work};
@@ -147,20 +147,26 @@ impl Answer {
                 view.ids(nodes, ids)?;
                 out.extend(ids.iter().flat_map(|id| id.0.to_le_bytes()));
             }
+            Work::Rows if schema.dtype() == dtype && packer.is_none() => {
+                rows.append(nodes.len(), out)?
+            }
             Work::Rows => {
                 let stored = schema.dtype();
                 converted.resize(schema.row_bytes_as(Some(dtype)), 0);
-                rows.for_each(
+                rows.for_each_prefetching(
                     nodes.len(),
                     #[inline(always)]
-                    |id, row| {
+                    |id, row, later| {
                         out.extend_from_slice(&id.0.to_le_bytes());
                         match &packer {
-                            None => stored.convert_onto(row, dtype, out),
-                            Some(packer) if stored == dtype => packer.pack(row, out),
+                            None => {
+                                stored.convert_with(row, dtype, converted, |it| later.fetch(it));
+                                out.extend_from_slice(converted);
+                            }
+                            Some(packer) if stored == dtype => packer.pack(row, later, out),
                             Some(packer) => {
-                                stored.convert(row, dtype, converted);
-                                packer.pack(converted, out);
+                                stored.convert_with(row, dtype, converted, |it| later.fetch(it));
+                                packer.pack(converted, LaterRow::default(), out);
                             }
                         }
                     },
@@ -169,18 +175,20 @@ impl Answer {
             Work::RowsInPlace => {
                 let Some((array, row_bytes)) = array else { return Ok(0) };
                 let (matrix, mut places) = (array.matrix(row_bytes), fetched_ahead(places));
-                let converts = schema.dtype() != dtype;
+                let (stored, converts) = (schema.dtype(), schema.dtype() != dtype);
                 converted.resize(row_bytes, 0);
-                rows.for_each(
+                rows.for_each_prefetching(
                     nodes.len(),
                     #[inline(always)]
-                    |id, row| {
+                    |id, row, later| {
                         out.extend_from_slice(&id.0.to_le_bytes());
+                        let place = places.next().expect("each node has a place") as usize;
                         if converts {
-                            schema.dtype().convert(row, dtype, converted);
+                            stored.convert_with(row, dtype, converted, |it| later.fetch(it));
+                            matrix.put(place, converted);
+                        } else {
+                            matrix.put_before(place, row, later);
                         }
-                        let row = if converts { &converted[..] } else { row };
-                        matrix.put(places.next().expect("each node has a place") as usize, row);
                     },
                 )?;
             }

@@ -16,23 +16,25 @@ type Wide = [__m256i; 4];
 
 #[inline]
 #[allow(unsafe_code)]
-pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
+pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8], reached: impl Fn(&u8)) {
     // SAFETY: This module is compiled only for processors that have AVX2 and F16C.
-    unsafe { convert_from(stored, row, target, out) }
+    unsafe { convert_from(stored, row, target, out, reached) }
 }
 
 #[target_feature(enable = "avx2,f16c")]
-fn convert_from(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
+fn convert_from(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8], reached: impl Fn(&u8)) {
     let eighths = |block: [u8; 2 * BLOCK]| -> [__m128i; 4] { transmute!(block) };
     match stored {
-        Dtype::Float32 => convert_to(row, target, out, |block: [u8; 4 * BLOCK]| transmute!(block)),
-        Dtype::Float16 => convert_to(row, target, out, |block| {
+        Dtype::Float32 => {
+            convert_to(row, target, out, reached, |block: [u8; 4 * BLOCK]| transmute!(block))
+        }
+        Dtype::Float16 => convert_to(row, target, out, reached, |block| {
             each(eighths(block), |it| _mm256_castps_si256(_mm256_cvtph_ps(it)))
         }),
-        Dtype::Bfloat16 => convert_to(row, target, out, |block| {
+        Dtype::Bfloat16 => convert_to(row, target, out, reached, |block| {
             each(eighths(block), |it| _mm256_slli_epi32::<16>(_mm256_cvtepu16_epi32(it)))
         }),
-        Dtype::Float8 => convert_to(row, target, out, |block| from_float8(block)),
+        Dtype::Float8 => convert_to(row, target, out, reached, |block| from_float8(block)),
         Dtype::Int32 | Dtype::Int64 => unreachable!("{stored} is never converted"),
     }
 }
@@ -43,13 +45,16 @@ fn convert_to<const IN: usize>(
     row: &[u8],
     target: Dtype,
     out: &mut [u8],
+    reached: impl Fn(&u8),
     widen: impl Fn([u8; IN]) -> Wide,
 ) {
     match target {
-        Dtype::Float32 => by_blocks(row, out, |it| -> [u8; 4 * BLOCK] { transmute!(widen(it)) }),
-        Dtype::Float16 => by_blocks(row, out, |it| float16(widen(it))),
-        Dtype::Bfloat16 => by_blocks(row, out, |it| bfloat16(widen(it))),
-        Dtype::Float8 => by_blocks(row, out, |it| float8(widen(it))),
+        Dtype::Float32 => {
+            by_blocks(row, out, reached, |it| -> [u8; 4 * BLOCK] { transmute!(widen(it)) })
+        }
+        Dtype::Float16 => by_blocks(row, out, reached, |it| float16(widen(it))),
+        Dtype::Bfloat16 => by_blocks(row, out, reached, |it| bfloat16(widen(it))),
+        Dtype::Float8 => by_blocks(row, out, reached, |it| float8(widen(it))),
         Dtype::Int32 | Dtype::Int64 => unreachable!("nothing is converted to {target}"),
     }
 }
@@ -59,15 +64,18 @@ fn convert_to<const IN: usize>(
 fn by_blocks<const IN: usize, const OUT: usize>(
     row: &[u8],
     out: &mut [u8],
+    reached: impl Fn(&u8),
     convert: impl Fn([u8; IN]) -> [u8; OUT],
 ) {
-    let (blocks, rest) = row.as_chunks();
+    let (blocks, rest) = row.as_chunks::<IN>();
     for (block, out) in blocks.iter().zip(out.as_chunks_mut().0) {
+        (0..IN.div_ceil(64)).for_each(|line| reached(&block[64 * line]));
         *out = convert(*block);
     }
     if rest.is_empty() {
         return;
     }
+    rest.iter().step_by(64).for_each(reached);
     if let (Some(block), Some(out)) = (row.last_chunk(), out.last_chunk_mut()) {
         *out = convert(*block);
     } else {

@@ -80,11 +80,17 @@ impl Dtype {
     /// If `out` does not hold as many values as `row`, or if integers would have to be converted.
     #[inline]
     pub fn convert(self, row: &[u8], target: Self, out: &mut [u8]) {
+        self.convert_with(row, target, out, |_| ());
+    }
+
+    /// As [`convert`](Self::convert). As it reaches each cache line of `row`, it shows `reached` a byte of that line.
+    #[inline]
+    pub fn convert_with(self, row: &[u8], target: Self, out: &mut [u8], reached: impl Fn(&u8)) {
         assert_eq!(row.len() * target.bytes(), out.len() * self.bytes());
         if self == target {
             out.copy_from_slice(row)
         } else {
-            kernel::convert(self, row, target, out)
+            kernel::convert(self, row, target, out, reached)
         }
     }
 
@@ -156,7 +162,7 @@ mod tests {
         let bytes = row.len() / from.bytes() * to.bytes();
         let (mut got, mut expected) = (vec![0xaa; bytes], vec![0x55; bytes]);
         from.convert(row, to, &mut got);
-        portable::convert(from, row, to, &mut expected);
+        portable::convert(from, row, to, &mut expected, |_| ());
         assert!(got == expected, "{bytes} bytes of {to} from {from}");
     }
 

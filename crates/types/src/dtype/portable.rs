@@ -4,7 +4,8 @@ use half::{bf16, f16};
 
 use super::{Dtype, FLOAT8_LIMIT};
 
-pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8]) {
+pub fn convert(stored: Dtype, row: &[u8], target: Dtype, out: &mut [u8], reached: impl Fn(&u8)) {
+    row.iter().step_by(64).for_each(reached);
     let narrow = || row.as_chunks().0.iter().copied();
     match stored {
         Dtype::Float32 => {
