@@ -69,6 +69,7 @@ in the history, at the commit that its entry names.
 | [cache](cache.md) | Which rows are cached, and how they stay exact. |
 | [communities](communities.md) | Each rank takes seeds from its own host, and on request each batch from one community. |
 | [gpu](gpu.md) | Batches arrive in pinned memory, and go to a GPU on a side stream. |
+| [gpu-cache](gpu-cache.md) | A GPU keeps hot rows, and assembles each batch itself. |
 | [convoys](convoys.md) | On wide clusters a process's batches share their calls, and a lone batch takes its rows on several threads. |
 | [turns](turns.md) | Servers admit whole batches, across processes, and learn how many from their verdicts. |
 | [separate-machines](separate-machines.md) | What 248 machines gave, and why their voters are the limit. |
@@ -87,6 +88,8 @@ in the history, at the commit that its entry names.
 | [read-kernels](read-kernels.md), [read-path](read-path.md) | The inner loops, and where a batch's CPU goes. |
 | [bytes](bytes.md) | Where a batch's bytes go, and why few more can be saved. |
 | [narrow-rows](narrow-rows.md) | The servers convert rows to 16 or 8 bits as they gather them. |
+| [packing](packing.md) | Rows cross the network without the values that are usual in their columns. |
+| [row-path](row-path.md) | Prefetching on the servers, look-ups in the cache, and one round for all groups. |
 | [halos](halos.md), [shared-randomness](shared-randomness.md) | Two ways to save bytes that were built, measured and removed. |
 | [full-size](full-size.md) | What showed only with 64 servers and 200 trainers. |
 

@@ -6,7 +6,7 @@
 in pinned memory. `device=` then copies them on a side stream.
 
 **The result.** This is **untried on a GPU**, because none could be had. The tests in `python/tests/test_gpu.py` and the benchmark
-`benchmarks/training/gpu_idle.py` are written, and need one. Keeping the cache in the GPU's memory was not built.
+`benchmarks/training/gpu_idle.py` are written, and need one. [gpu-cache.md](gpu-cache.md) is about keeping rows in the GPU's memory.
 
 ## Who allocates the pinned memory
 

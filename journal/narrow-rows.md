@@ -32,3 +32,10 @@ that it already has for it. The read then goes to other replicas, or fails with 
 A value beyond 448 is clamped, which could spoil a model silently. Looking for the limit in NumPy would take longer than fetching the batch, and a flag from the
 server would not cover cached rows. So the loader's threads look through each batch until one has such a value. That is one more pass over the matrix.
 The benchmark's rows are random bits, and reach the limit in the first batch, so its Python trainers do not pay for that pass.
+
+## Rows stored in 8 bits
+
+A graph or a group can be stored as `float8_e4m3fn` from format 12 on. That takes a quarter of the memory, and a server's part in a batch of 256 features [falls from 36 to 13 ms](row-path.md).
+
+A read clamps to ±448, but an import refuses such a value, since the original would be gone. Parquet has no such type. A list of `uint8` could have held the bits, as `uint16` does for bfloat16,
+but such lists already mean small integers. So an export writes float16, which holds each value exactly, and which any tool can read.

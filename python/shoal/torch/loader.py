@@ -72,9 +72,9 @@ class NeighborLoader(BaseLoader):
         # if the GPU waits for its batches. See journal/gpu.md.
         pin_memory: bool = False,
         device: torch.device | str | int | None = None,
-        # This spares the host the rows that the device has. It is off because it has run only on
-        # the CPU, and takes memory from the model. Set it if the GPU waits for its batches. See
-        # journal/gpu-cache.md.
+        # With room for a fifth of the benchmark's rows, 54% of a batch's were neither fetched nor
+        # copied. It is off because it has run only on the CPU, and takes memory from the model. Set
+        # it if the GPU waits for its batches. See journal/gpu-cache.md.
         device_cache_bytes: int | None = None,
         # With slow hosts, a job kept 64% and 74% of its free-running rate, and 54% without this. It
         # is off because batches then differ in size, and the loss must be scaled. Turn it on if
