@@ -252,8 +252,7 @@ impl<'a> Session<'a> {
     /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
     pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
         self.read.begin(task.step(&self.schema), Instant::now());
-        if task.times.is_some()
-            && matches!(task.work, Work::Rows | Work::RowsInPlace | Work::Draw { .. })
+        if self.may_read_history(task)
         {
             self.read.round().prefer_keepers();
         }
@@ -267,6 +266,13 @@ impl<'a> Session<'a> {
     pub fn ask(&mut self, work: Work) -> Result<(), Stop> {
         let pieces = vec![Vec::new(); self.cluster.schema.partitions as usize];
         self.run(&Task::new(work, &pieces), &mut |_| Ok(()))
+    }
+
+    fn may_read_history(&self, task: &Task) -> bool {
+        match task.work {
+            Work::Draw { .. } => self.cluster.schema.timed.is_some(),
+            work => task.times.is_some() && matches!(work, Work::Rows | Work::RowsInPlace),
+        }
     }
 
     fn schedule<T>(&mut self, act: impl FnOnce(&mut Read, &mut Context) -> T) -> T {

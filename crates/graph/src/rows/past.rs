@@ -245,7 +245,10 @@ impl RowStore {
         let (capacity, is_short) = (arena.capacity(), self.past.is_short());
         let (mut work, sealed) = (self.past.work.lock(), self.sealed());
         let (last, room) = (work.focus.take(), capacity - 2 * (capacity / SLACK));
-        let focus = is_short.then(|| Focus::next(last.clone(), &sealed, slots, room)).flatten();
+        let next = is_short.then(|| Focus::next(last.clone(), &sealed, slots, room));
+        let (focus, wanted) = next.unwrap_or_default();
+        // Besides the frames that are kept free, this allows for the newest rows taking more than they want.
+        self.past.focus_rows.store(wanted + wanted / 4, std::sync::atomic::Ordering::Relaxed);
         match &focus {
             None => work.ahead.1 = 0,
             Some(focus) if last.is_some_and(|last| last.covers(focus)) => {}

@@ -44,6 +44,8 @@ pub struct RowMemory {
     pub wanted_bytes: u64,
     /// The sealed versions would take this much more, if all of them were in memory.
     pub wanted_past_bytes: u64,
+    /// With this much of that, those of the slice of time that is being read, and of the next, are in memory.
+    pub focus_bytes: u64,
     /// The index of the rows takes this much. No limit applies to it.
     pub index_bytes: u64,
     /// The size of the rows that are not in a checkpoint yet, and so cannot be evicted.
@@ -62,6 +64,7 @@ impl std::iter::Sum for RowMemory {
             all.past_bytes += group.past_bytes;
             all.wanted_bytes += group.wanted_bytes;
             all.wanted_past_bytes += group.wanted_past_bytes;
+            all.focus_bytes += group.focus_bytes;
             all.index_bytes += group.index_bytes;
             all.unsaved_bytes += group.unsaved_bytes;
             all.checksum_bytes += group.checksum_bytes;
@@ -105,6 +108,7 @@ impl RowStore {
             past_bytes: frames[1] * row_bytes,
             wanted_bytes: wanted.max(self.arena.frames.used().into()) * row_bytes,
             wanted_past_bytes: (sealed.versions() * past_row).div_ceil(row) * row_bytes,
+            focus_bytes: (self.past.focus_rows.load(Relaxed) * past_row).div_ceil(row) * row_bytes,
             index_bytes: index + sealed.index_bytes() + all_frames * CHECKSUM_BYTES + table_bytes,
             unsaved_bytes: ledger.unsaved.len() as u64 * self.shape.version_bytes(),
             checksum_bytes: given_back.iter().sum::<u64>() * CHECKSUM_BYTES + table_bytes,

@@ -86,7 +86,7 @@ impl Round {
         self.calls.iter().filter(|call| !call.late).map(|call| call.window_bytes).sum()
     }
 
-    /// Says that the present step reads rows or lists as of a time. If old data does not fit in the servers' memory, each
+    /// Says that the present step may read sealed rows or lists. If old data does not fit in the servers' memory, each
     /// piece then goes to its partition's [keeper](crate::keepers).
     pub fn prefer_keepers(&mut self) {
         self.is_for_old_rows = true;

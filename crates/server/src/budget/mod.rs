@@ -9,6 +9,7 @@
 //! [`headroom`] refuses what would fill the disk or the memory. A message is charged to it by [`intake`].
 //! Large writes for which there is no room together take [`turns`].
 
+mod division;
 pub(crate) mod headroom;
 pub(crate) mod intake;
 mod merging;
@@ -23,11 +24,12 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_graph::{Epoch, Memory, MergeRoom, Replica};
+use shoal_graph::{ListMemory, Epoch, Memory, MergeRoom, Replica};
 use shoal_protocol::Resource;
 use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
 
+use self::division::Wish;
 use self::headroom::{Gauge, Headroom, Need, Promise, Purpose, Shortage};
 use self::merging::Merges;
 use self::small_jobs::SmallJobs;
@@ -74,42 +76,12 @@ pub(crate) fn memory_limit_bytes() -> u64 {
     memory.total_bytes - memory.row_reserve_bytes()
 }
 
-/// Divides `budget` in proportion to what each replica wants, and any surplus equally.
-fn shares(budget: u64, wanted: &[u64]) -> Vec<u64> {
-    let total: u64 = wanted.iter().sum();
-    let share = |&own: &u64| match budget.checked_sub(total) {
-        Some(spare) => own + spare / wanted.len() as u64,
-        None => (u128::from(budget) * u128::from(own) / u128::from(total)) as u64,
-    };
-    wanted.iter().map(share).collect()
-}
-
 // This lets a test reach sealed lists on disk with a graph that fits in memory, and gains nothing else. It is off
 // because it only makes reads slower. Set it only in tests. See journal/sealed-lists.md.
 /// The most memory for each replica's sealed lists, from an environment variable.
 static MOST_LIST_BYTES: std::sync::LazyLock<u64> = std::sync::LazyLock::new(|| {
     std::env::var("SHOAL_MOST_LIST_BYTES").ok().and_then(|it| it.parse().ok()).unwrap_or(u64::MAX)
 });
-
-/// Divides a budget among replicas whose sealed versions want more, and are in some demand. Those get only what
-/// the other rows of all replicas leave. The replicas that are in demand come first, since clients ask only one
-/// replica of a partition for sealed versions that do not fit.
-fn shares_with_past(mut budget: u64, wanted: &[u64], past: &[(u64, f64)]) -> Vec<u64> {
-    let most = past.iter().map(|it| it.1).fold(0.0, f64::max);
-    let wanting = |is_read: bool| {
-        Vec::from_iter(
-            past.iter()
-                .map(|&(bytes, demand)| bytes * u64::from((4.0 * demand >= most) == is_read)),
-        )
-    };
-    let mut given = vec![0; wanted.len()];
-    for (tier, wanted) in [wanted, &wanting(true), &wanting(false)].into_iter().enumerate() {
-        let bytes = if tier == 2 { budget } else { budget.min(wanted.iter().sum()) };
-        given.iter_mut().zip(shares(bytes, wanted)).for_each(|(given, more)| *given += more);
-        budget -= bytes;
-    }
-    given
-}
 
 /// The replicas that share this server's memory and disk, including those that are warming and do not serve yet.
 pub struct Budget {
@@ -268,7 +240,7 @@ impl Budget {
 
     /// The memory that sealed data takes.
     pub(crate) fn history_bytes(&self) -> u64 {
-        self.replicas().iter().map(|it| it.row_memory().past_bytes).sum()
+        self.replicas().iter().map(|it| it.row_memory().past_bytes + it.list_memory().used_bytes).sum()
     }
 
     /// Grants a merge its room and evicts the rows that are in its way, or says why not. Blocks.
@@ -340,17 +312,20 @@ impl Budget {
         let promised = self.headroom.claimed_memory() + self.headroom.promised_memory();
         let copies = self.group.as_ref().map_or(0, Group::copy_bytes);
         let budget = spare.saturating_sub(reserve + promised + copies + merging.pending);
-        let wanted = rows.iter().map(|it| it.with_checksums(it.wanted_bytes));
-        let wanted = Vec::from_iter(wanted.chain(lists.iter().map(|_| 0)));
-        let past = rows.iter().map(|it| it.with_checksums(it.wanted_past_bytes));
-        let demand =
-            replicas.iter().zip(&lists).map(|(it, lists)| it.demand_for_old_rows() + lists.demand);
-        let past =
-            Vec::from_iter(past.chain(lists.iter().map(|it| it.all_bytes)).zip(demand.cycle()));
-        let shares = shares_with_past(budget, &wanted, &past);
-        for (at, (replica, rows)) in replicas.iter().zip(&rows).enumerate() {
-            replica.limit_row_memory(rows.fitting(shares[at]));
-            replica.limit_list_memory(shares[replicas.len() + at].min(*MOST_LIST_BYTES));
+        let wishes = replicas.iter().zip(&rows).zip(&lists).map(|((replica, rows), lists)| {
+            let of_rows = Wish {
+                newest_bytes: rows.with_checksums(rows.wanted_bytes),
+                past_bytes: rows.with_checksums(rows.wanted_past_bytes),
+                focus_bytes: rows.with_checksums(rows.focus_bytes),
+                demand: replica.demand_for_old_rows(),
+            };
+            let ListMemory { newest_bytes, all_bytes, focus_bytes, demand, .. } = *lists;
+            [of_rows, Wish { newest_bytes, past_bytes: all_bytes - newest_bytes, focus_bytes, demand }]
+        });
+        let shares = division::divide(budget, &Vec::from_iter(wishes));
+        for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
+            replica.limit_row_memory(rows.fitting(for_rows));
+            replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));
         }
 
         let sum = |of: fn(&Replica) -> u64| replicas.iter().map(|it| of(it)).sum();
@@ -378,26 +353,10 @@ mod tests {
     use super::*;
 
     #[test]
-    fn memory_goes_to_the_newest_rows_and_then_to_the_sealed_ones_that_are_read() {
-        let past = [(1000, 1.0), (1000, 90.0), (0, 0.0)];
-        let divide = |budget| shares_with_past(budget, &[10, 10, 40], &past);
-        assert_eq!(divide(30), [5, 5, 20]);
-        assert_eq!(divide(560), [10, 510, 40]);
-        assert_eq!(divide(1560), [510, 1010, 40]);
-        assert_eq!(divide(2090), [1020, 1020, 50]);
-    }
-
-    #[test]
     fn what_compaction_will_free_makes_no_write_too_large_for_good() {
         let memory = Memory { total_bytes: 500 << 20, available_bytes: None };
         let most = |fixed: u64, settled: u64| gauge(memory, 0, 0, fixed << 20, settled << 20).most;
         assert_eq!(most(90, 40), most(40, 40));
         assert!(most(90, 90) < most(40, 40));
-    }
-
-    #[test]
-    fn a_shortage_is_shared_in_proportion_and_a_surplus_equally() {
-        assert_eq!(shares(50, &[80, 20, 0]), [40, 10, 0]);
-        assert_eq!(shares(130, &[80, 20, 0]), [90, 30, 10]);
     }
 }

@@ -23,7 +23,8 @@ pub(in crate::rows) struct Focus(RangeInclusive<Time>);
 
 impl Focus {
     /// What follows the `last` focus, given the reads since. It has no more than `room` rows of these `slots`.
-    pub fn next(last: Option<Self>, sealed: &Sealed, slots: u32, room: u32) -> Option<Self> {
+    /// It comes with the room that it should have, which is none if the reads are scattered.
+    pub fn next(last: Option<Self>, sealed: &Sealed, slots: u32, room: u32) -> (Option<Self>, u64) {
         let take = |step: &Arc<SealedStep>| {
             let reads = step.reads.load(Relaxed);
             step.reads.store(reads / 2, Relaxed);
@@ -31,12 +32,14 @@ impl Focus {
         };
         let fits = |focus: &Self| focus.rows(sealed, slots) <= room.into();
         let Some((first, width)) = busiest(&Vec::from_iter(sealed.steps.iter().map(take))) else {
-            return last.filter(fits);
+            let wanted = last.as_ref().map_or(0, |last| last.rows(sealed, slots));
+            return (last.filter(fits), wanted);
         };
         let of_width = |width: usize| {
             Self(sealed.end(first)..=sealed.end((first + width - 1).min(sealed.len() - 1)))
         };
-        [2 * width, width + 1, width].into_iter().map(of_width).find(fits)
+        let wanted = if 4 * width <= sealed.len() { of_width(2 * width).rows(sealed, slots) } else { 0 };
+        ([2 * width, width + 1, width].into_iter().map(of_width).find(fits), wanted)
     }
 
     /// Whether it has all the rows of another.

@@ -23,6 +23,8 @@ pub(in crate::rows) struct Past {
     /// earlier counts as they fade.
     reads: AtomicU64,
     demand: AtomicU64,
+    /// The capacity with which the whole focus would fit.
+    pub focus_rows: AtomicU64,
     /// Only its holder may change the sealed steps or their tables. It is taken before the ledger's lock.
     pub work: Mutex<Work>,
 }
@@ -40,8 +42,8 @@ pub(in crate::rows) struct Work {
 
 impl Past {
     pub fn new(row_bytes: usize) -> Self {
-        let (is_short, reads, demand, work) = Default::default();
-        Self { arena: Arena::new(row_bytes), is_short, reads, demand, work }
+        let (is_short, reads, demand, focus_rows, work) = Default::default();
+        Self { arena: Arena::new(row_bytes), is_short, reads, demand, focus_rows, work }
     }
 
     /// Notes that this many sealed rows are being read, one of them as of this time.
