@@ -252,8 +252,7 @@ impl<'a> Session<'a> {
     /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
     pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
         self.read.begin(task.step(&self.schema), Instant::now());
-        if self.may_read_history(task)
-        {
+        if self.may_read_history(task) {
             self.read.round().prefer_keepers();
         }
         if can_page {

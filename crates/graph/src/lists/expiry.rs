@@ -8,6 +8,7 @@
 use super::Lists;
 use super::count::EntryCount;
 use super::sealed::shelf::Shelves;
+use crate::machine::prefetch_all;
 use crate::nodes::Nodes;
 use crate::record::Record;
 use crate::{Epoch, Schema, Time};
@@ -15,6 +16,11 @@ use crate::{Epoch, Schema, Time};
 const BLOCK_SLOTS: usize = u64::BITS as usize;
 /// A block gets room for this many more times at once.
 const GROWTH: usize = 2;
+/// About this many lists are searched together.
+const GROUP: usize = 128;
+/// A search begins at its list's [cut](super::cuts), since a pin may keep many entries before the window. It leaves
+/// the cut behind by one in this many of the entries, so that readers of slightly older epochs can use it too.
+const CUT_LAG: u64 = 64;
 
 #[derive(Default)]
 pub(crate) struct Expiry {
@@ -35,6 +41,26 @@ struct Block {
     slots: u64,
     /// The time of the oldest such entry, for each of those slots.
     oldest: Vec<Time>,
+}
+
+impl Block {
+    /// The place in the block and the oldest time of each of its lists.
+    fn members(&self) -> impl Iterator<Item = (u32, Time)> {
+        let left =
+            std::iter::successors(Some(self.slots), |left| Some(left & left.wrapping_sub(1)));
+        left.map(u64::trailing_zeros).zip(self.oldest.iter().copied())
+    }
+
+    /// Gives one of its lists another oldest time, or removes the list.
+    fn set(&mut self, place: u32, oldest: Option<Time>) {
+        let at = (self.slots & ((1 << place) - 1)).count_ones() as usize;
+        if let Some(oldest) = oldest {
+            return self.oldest[at] = oldest;
+        }
+        self.slots ^= 1 << place;
+        self.oldest.remove(at);
+        self.oldest.shrink_to(self.oldest.len().next_multiple_of(GROWTH));
+    }
 }
 
 impl Expiry {
@@ -92,29 +118,50 @@ impl Expiry {
         if before == horizon {
             return;
         }
-        let blocks = (0_u32..).step_by(BLOCK_SLOTS).zip(self.due.iter_mut().zip(&mut self.blocks));
-        for (first, (due, block)) in blocks.filter(|(_, (due, _))| **due < horizon) {
-            let mut left = block.slots;
-            block.oldest.retain_mut(|oldest| {
-                let place = left.trailing_zeros();
-                left &= left - 1;
-                if *oldest >= horizon {
-                    return true;
-                }
-                let list = lists.place(first + place).newest();
-                let sealed = shelves.through(first + place);
-                let gone =
-                    list.count_before(before.max(sealed))..list.count_before(horizon.max(sealed));
-                self.held =
-                    self.held.without(list.count(gone.clone(), nodes.handle(first + place)));
-                match gone.end < list.len {
-                    true => *oldest = list.time(gone.end),
-                    false => (block.slots, self.lists) = (block.slots ^ 1 << place, self.lists - 1),
-                }
-                gone.end < list.len
-            });
-            block.oldest.shrink_to(block.oldest.len().next_multiple_of(GROWTH));
-            *due = block.oldest.iter().copied().fold(Time::MAX, Time::min);
+        let mut slots = Vec::new();
+        for at in 0..self.due.len() {
+            if self.due[at] < horizon {
+                let members = self.blocks[at].members().filter(|&(_, oldest)| oldest < horizon);
+                slots.extend(members.map(|(place, _)| (at * BLOCK_SLOTS) as u32 + place));
+            }
+            if slots.len() >= GROUP || at + 1 == self.due.len() {
+                self.expire(&slots, [before, horizon, record.clock], (lists, shelves), nodes);
+                slots.clear();
+            }
+        }
+    }
+
+    /// Moves the start of the window in some lists, from `before` to `horizon`. Their cache misses overlap.
+    fn expire(
+        &mut self,
+        slots: &[u32],
+        [before, horizon, clock]: [Time; 3],
+        (lists, shelves): (&Lists, &Shelves),
+        nodes: &Nodes,
+    ) {
+        let places = Vec::from_iter(slots.iter().map(|&slot| lists.place(slot)));
+        prefetch_all(&places, |place, fetch| place.prefetch(fetch));
+        prefetch_all(&places, |place, fetch| fetch.add(Some(place.record())));
+        let starts = Vec::from_iter(places.iter().zip(slots).map(|(place, &slot)| {
+            let before = before.max(shelves.through(slot));
+            (place.newest(), before, place.cut().map_or(0, |cut| cut.expired(before).0))
+        }));
+        prefetch_all(&starts, |(list, _, from), fetch| list.prefetch_first(*from, fetch));
+        for ((&slot, place), (list, before, from)) in slots.iter().zip(&places).zip(starts) {
+            let first = list.count_from(from, before);
+            let end = list.count_from(first, horizon.max(before));
+            self.held = self.held.without(list.count(first..end, nodes.handle(slot)));
+            let oldest = (end < list.len).then(|| list.time(end));
+            self.blocks[slot as usize / BLOCK_SLOTS].set(slot % BLOCK_SLOTS as u32, oldest);
+            self.lists -= u64::from(oldest.is_none());
+            let behind = first.saturating_sub((list.len - first) / CUT_LAG);
+            if let Some(cut) = place.cut().filter(|_| behind > from) {
+                list.note_expired(cut, behind, clock);
+            }
+        }
+        for run in slots.chunk_by(|a, b| a / BLOCK_SLOTS as u32 == b / BLOCK_SLOTS as u32) {
+            let at = run[0] as usize / BLOCK_SLOTS;
+            self.due[at] = self.blocks[at].oldest.iter().copied().fold(Time::MAX, Time::min);
         }
     }
 

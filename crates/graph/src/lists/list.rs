@@ -218,10 +218,16 @@ impl<'a> List<'a> {
     /// How many entries are earlier than `time`.
     #[inline]
     pub fn count_before(&self, time: Time) -> u64 {
+        self.count_from(0, time)
+    }
+
+    /// The same, if those before the position `from` are known to be.
+    #[inline]
+    pub fn count_from(&self, from: u64, time: Time) -> u64 {
         if time == Time::MIN {
             return 0;
         }
-        let mut search = self.search(0, time);
+        let mut search = self.search(from, time);
         while search.step() {}
         self.finish(&search)
     }

@@ -61,7 +61,8 @@ impl Division<'_> {
         let is_enough = open.iter().map(|it| it.1).sum::<u64>() <= self.left;
         let mut weights: f64 = open.iter().map(|it| it.2).sum();
         for (at, lacking, weight) in open {
-            let part = if is_enough { lacking } else { (self.left as f64 * weight / weights) as u64 };
+            let part =
+                if is_enough { lacking } else { (self.left as f64 * weight / weights) as u64 };
             let more = lacking.min(part).min(self.left);
             self.given[at] += more;
             (self.left, weights) = (self.left - more, weights - weight);
@@ -98,8 +99,14 @@ mod tests {
 
     #[test]
     fn a_slice_comes_after_the_newest_graph_and_before_other_history() {
-        let wish = |newest_bytes, focus_bytes, demand| Wish { newest_bytes, past_bytes: 900, focus_bytes, demand };
-        let wishes = [[wish(10, 20, 900.0), wish(0, 100, 100.0)], [wish(10, 20, 0.0), wish(50, 100, 9.0)]];
+        let wish = |newest_bytes, focus_bytes, demand| Wish {
+            newest_bytes,
+            past_bytes: 900,
+            focus_bytes,
+            demand,
+        };
+        let wishes =
+            [[wish(10, 20, 900.0), wish(0, 100, 100.0)], [wish(10, 20, 0.0), wish(50, 100, 9.0)]];
         assert_eq!(divide(60, &wishes), [[10, 0], [10, 40]]);
         assert_eq!(divide(190, &wishes), [[30, 100], [10, 50]]);
         assert_eq!(divide(290, &wishes), [[120, 110], [10, 50]]);

@@ -24,7 +24,7 @@ use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_graph::{ListMemory, Epoch, Memory, MergeRoom, Replica};
+use shoal_graph::{Epoch, ListMemory, Memory, MergeRoom, Replica};
 use shoal_protocol::Resource;
 use shoal_replication::Group;
 use tokio::time::{Instant, sleep};
@@ -240,7 +240,10 @@ impl Budget {
 
     /// The memory that sealed data takes.
     pub(crate) fn history_bytes(&self) -> u64 {
-        self.replicas().iter().map(|it| it.row_memory().past_bytes + it.list_memory().used_bytes).sum()
+        self.replicas()
+            .iter()
+            .map(|it| it.row_memory().past_bytes + it.list_memory().used_bytes)
+            .sum()
     }
 
     /// Grants a merge its room and evicts the rows that are in its way, or says why not. Blocks.
@@ -320,7 +323,10 @@ impl Budget {
                 demand: replica.demand_for_old_rows(),
             };
             let ListMemory { newest_bytes, all_bytes, focus_bytes, demand, .. } = *lists;
-            [of_rows, Wish { newest_bytes, past_bytes: all_bytes - newest_bytes, focus_bytes, demand }]
+            [
+                of_rows,
+                Wish { newest_bytes, past_bytes: all_bytes - newest_bytes, focus_bytes, demand },
+            ]
         });
         let shares = division::divide(budget, &Vec::from_iter(wishes));
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {

@@ -38,7 +38,8 @@ impl Focus {
         let of_width = |width: usize| {
             Self(sealed.end(first)..=sealed.end((first + width - 1).min(sealed.len() - 1)))
         };
-        let wanted = if 4 * width <= sealed.len() { of_width(2 * width).rows(sealed, slots) } else { 0 };
+        let wanted =
+            if 4 * width <= sealed.len() { of_width(2 * width).rows(sealed, slots) } else { 0 };
         ([2 * width, width + 1, width].into_iter().map(of_width).find(fits), wanted)
     }
 
