@@ -4,11 +4,14 @@ It needs root, and 17 GB of a real disk in FOLDER. Writes go on, and every batch
 """
 
 import argparse
+import contextlib
 import ctypes
 import json
 import mmap
+import multiprocessing
 import os
 import random
+import resource
 import shutil
 import struct
 import subprocess
@@ -68,7 +71,8 @@ class Cluster:
         for process in *self.benches, *self.servers.values():
             process.kill()
             process.wait()
-        shutil.rmtree(self.folder)
+        if not self.options.keep:
+            shutil.rmtree(self.folder)
         for group in self.groups:
             group.path.rmdir()
 
@@ -87,8 +91,15 @@ class Cluster:
                 time.sleep(0.05)
         return round(time.monotonic() - began, 1)
 
-    def files(self, server: int) -> list[Path]:
-        return [path for path in (self.folder / str(server)).rglob("*") if path.is_file()]
+    def sealed_files(self) -> list[int]:
+        """Opens one server's sealed files, each once. The server may be deleting some."""
+        files = {}
+        for folder, _, names in os.walk(self.folder / "0"):
+            for name in (it for it in names if it.startswith(("sealed.", "segment."))):
+                with contextlib.suppress(FileNotFoundError):
+                    if (inode := Path(folder, name).stat().st_ino) not in files:
+                        files[inode] = os.open(Path(folder, name), os.O_RDONLY | os.O_DIRECT)
+        return [it for it in files.values() if os.fstat(it).st_size >= 4096]
 
     def bench(self, label: str, words: str) -> subprocess.Popen[bytes]:
         assert all(it.poll() is None for it in self.servers.values()), "a server has died"
@@ -100,18 +111,16 @@ class Cluster:
         return self.benches[-1]
 
 
-def random_reads(paths: list[Path], depth: int = 128, seconds: float = 3) -> float:
+def random_reads(files: list[int], depth: int = 128, seconds: float = 3) -> float:
     """Random direct reads of 4 KiB a second, with so many under way. The calls are x86-64's."""
     call, context = ctypes.CDLL(None).syscall, ctypes.c_ulong()
-    files = [(os.open(it, os.O_RDONLY | os.O_DIRECT), it.stat().st_size >> 12) for it in paths]
+    pages = {it: os.fstat(it).st_size >> 12 for it in files}
     memory, events = mmap.mmap(-1, depth << 12), ctypes.create_string_buffer(32 * depth)
     start, count = ctypes.addressof(ctypes.c_char.from_buffer(memory)), 1 << 19
     requests = ctypes.create_string_buffer(64 * count)
-    for at in range(count):
-        (file, pages), place = random.choice(files), start + (at % depth << 12)
-        struct.pack_into(
-            "<20xIQQq", requests, 64 * at, file, place, 4096, random.randrange(pages) << 12
-        )
+    for at, file in enumerate(random.choices(files, list(pages.values()), k=count)):
+        place, offset = start + (at % depth << 12), random.randrange(pages[file]) << 12
+        struct.pack_into("<20xIQQq", requests, 64 * at, file, place, 4096, offset)
     first = ctypes.addressof(requests)
     pointers = (ctypes.c_ulong * count)(*range(first, first + 64 * count, 64))
     assert call(206, depth, ctypes.byref(context)) == 0
@@ -124,11 +133,10 @@ def random_reads(paths: list[Path], depth: int = 128, seconds: float = 3) -> flo
     return rate
 
 
-def disk_reads(cluster: Cluster) -> int:
-    """The most reads a second that one, three or six processes get from the sealed files."""
-    paths = [it for it in cluster.files(0) if it.name.startswith(("sealed.", "segment."))]
-    with ProcessPoolExecutor(6) as pool:
-        return round(max(sum(pool.map(random_reads, [paths] * count)) for count in (1, 3, 6)))
+def disk_reads(files: list[int]) -> int:
+    """The most reads a second that one, three or six processes get from the files."""
+    with ProcessPoolExecutor(6, multiprocessing.get_context("fork")) as pool:
+        return round(max(sum(pool.map(random_reads, [files] * count)) for count in (1, 3, 6)))
 
 
 def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
@@ -138,15 +146,19 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
     for server in range(3):
         cluster.wait_until_ready(server)
     words = f"import --cluster {cluster.address} --generate payments {cluster.graph} --partitions 3"
-    subprocess.run(cluster.shoal(f"{words} --with-times=history --row-step=86400000"), check=True)
-    data = sum(path.stat().st_size for path in cluster.files(0))
-    figures: dict[str, float] = {"data over memory": round(data / (options.memory << 20), 1)}
+    words += " --with-times=history --row-step=86400000"
+    if not (cluster.folder / "logs").exists():
+        subprocess.run(cluster.shoal(words), check=True)
+        (cluster.folder / "logs").mkdir()
+    files = cluster.sealed_files()
+    data = sum(os.fstat(it).st_size for it in files)
+    figures: dict[str, float] = {"sealed data over memory": round(data / (options.memory << 20), 1)}
     steps = options.steps.split(",")
     sliced = [days for days in (7, 30) if f"sliced-{days}" in steps]
     for days in sliced:
         cluster.bench(f"sliced-{days}", f"{SLICED} {days}").wait()
     if "shuffled" in steps:
-        figures["reads/s that the disk can do"] = disk_reads(cluster)
+        figures["reads/s that the disk can do"] = disk_reads(files)
         cluster.bench("shuffled", SHUFFLED).wait()
     if "newest" in steps:
         cluster.bench("newest", "--newest").wait()
@@ -183,8 +195,12 @@ def main() -> None:
     parser.add_argument("--warm-up", type=int, default=10, help="seconds before each")
     parser.add_argument("--seed", type=int, default=random.randrange(1 << 30))
     parser.add_argument("--port", type=int, default=7400)
+    # This saves the next run its import. It is off because the folder is large. Turn it on to try
+    # several builds, with one --seed. See journal/disk-reads.md.
+    parser.add_argument("--keep", action="store_true", help="use the folder again")
     options = parser.parse_args()
-    options.folder.mkdir(parents=True)
+    resource.setrlimit(resource.RLIMIT_NOFILE, 2 * resource.getrlimit(resource.RLIMIT_NOFILE)[1:])
+    options.folder.mkdir(parents=True, exist_ok=options.keep)
     options.out.mkdir(parents=True)
     cluster = Cluster(options)
     try:

@@ -57,6 +57,9 @@ pub struct Batch {
 }
 
 impl Batch {
+    /// Seeds that have times share no nodes, so their batch has about this many.
+    pub(crate) const MOST_NODES: f64 = 1024.0 + MOST_EDGES;
+
     pub(crate) fn of(scenario: &Scenario, layout: &Layout) -> Self {
         let Scenario { graph, load, servers, .. } = scenario;
         let curves = if load.home_seeds { HOME } else { SHUFFLED };

@@ -2,7 +2,7 @@
 //!
 //! A [`Scenario`] gives the graph, the load and the machines. `batch` estimates the size of one
 //! batch, `speed` how many batches a second each resource could sustain, and `memory` what a server
-//! must hold. `history` does the same for the old versions of rows. `docs/planning.md` says
+//! must hold. `history` does the same for a history that is on disk. `docs/planning.md` says
 //! how the constants were fitted, and how far to trust them.
 
 mod batch;
@@ -15,7 +15,7 @@ mod speed;
 use serde::Serialize;
 
 pub use self::batch::Batch;
-pub use self::history::{History, Rewrites};
+pub use self::history::{History, Past};
 pub use self::layout::Layout;
 pub use self::memory::Memory;
 pub use self::scenario::{Graph, Load, Machines, Network, Scenario};

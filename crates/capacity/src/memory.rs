@@ -35,7 +35,7 @@ pub struct Memory {
     /// the imported nodes.
     pub longest_window_days: Option<f64>,
     /// The days until the graph no longer fits. It is zero if it never fitted, and `None` if it
-    /// always will.
+    /// always will. A graph with times goes on from there, with its [`History`](crate::History) on disk.
     pub days_until_full: Option<f64>,
 }
 
@@ -116,6 +116,11 @@ impl Memory {
             days_until_full,
         }
     }
+}
+
+/// What an imported node takes, besides its row and its entries.
+pub(crate) fn node_bytes(graph: &Graph) -> f64 {
+    unit_bytes(graph)[0] * (1.0 + UNMERGED)
 }
 
 /// What one more imported node, written node and entry take, besides their rows and their edge data.

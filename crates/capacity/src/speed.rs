@@ -20,7 +20,7 @@ const WRITTEN_EDGE_S: f64 = 3e-6;
 const WRITE_CALLS_PER_S: f64 = 250.0;
 /// The share of the scarcest resource that can be used. It is below one because batches wait for
 /// their slowest server.
-const USABLE: f64 = 0.78;
+pub(crate) const USABLE: f64 = 0.78;
 /// Replaces [`USABLE`] when trainers run on the servers' machines. It is higher because such a core has
 /// other work to do while a batch waits.
 const USABLE_BESIDE: f64 = 0.95;

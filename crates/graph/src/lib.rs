@@ -59,6 +59,7 @@ pub use edge_data::EdgeData;
 pub use error::{
     ApplyError, BrokenInvariant, Damage, DecodeError, ReadError, StoreError, ViewError,
 };
+pub use lists::price::ListHistory;
 pub use machine::Memory;
 pub use part::{ListsPart, NodesPart, Part, RowsPart};
 pub use price::{Cost, Counts, Owed};

@@ -7,7 +7,7 @@ use bytesize::ByteSize;
 use clap::value_parser;
 use indicatif::DecimalBytes;
 use shoal_capacity::{
-    Estimate, Graph, History, Load, Machines, Memory, Network, Resource, Rewrites, Scenario,
+    Estimate, Graph, History, Load, Machines, Memory, Network, Past, Resource, Scenario,
 };
 use shoal_types::Dtype;
 
@@ -81,11 +81,14 @@ pub struct Args {
     #[arg(long, help_heading = "Load")]
     home_seeds: bool,
     /// New edges a second.
-    #[arg(long, default_value_t = 200_000, help_heading = "Load")]
-    edges_per_second: u32,
+    #[arg(long, default_value = "200000", value_parser = rate, help_heading = "Load")]
+    edges_per_second: f64,
     /// New rows a second.
-    #[arg(long, default_value_t = 20_000, help_heading = "Load")]
-    rows_per_second: u32,
+    #[arg(long, default_value = "20000", value_parser = rate, help_heading = "Load")]
+    rows_per_second: f64,
+    /// The loader's `time_window`, such as 30d [default: the whole history].
+    #[arg(long, value_name = "TIME", help_heading = "Load")]
+    time_window: Option<humantime::Duration>,
     /// The number of nodes in a batch of your own graph [default: as in the generated payments graph].
     #[arg(long, value_name = "N", value_parser = positive, help_heading = "Load")]
     batch_nodes: Option<f64>,
@@ -143,6 +146,15 @@ fn positive(text: &str) -> Result<f64, &'static str> {
     number.ok_or("give a number above zero")
 }
 
+fn rate(text: &str) -> Result<f64, &'static str> {
+    let number = text.parse().ok().filter(|number| (0.0..=1e9).contains(number));
+    number.ok_or("give a number from 0 to 1e9")
+}
+
+fn days(time: humantime::Duration) -> f64 {
+    time.as_secs_f64() / 86_400.0
+}
+
 impl Args {
     fn scenario(&self) -> anyhow::Result<Scenario> {
         let Size { nodes, edges, dim, groups, lists } = match (self.nodes, self.edges, self.dim) {
@@ -172,11 +184,11 @@ impl Args {
                 row_bytes,
                 edge_data_bytes: 8.0 * f64::from(numbers) + 4.0 * f64::from(self.edge_attr),
                 timed,
-                window_days: self.window.map(|window| window.as_secs_f64() / 86_400.0),
+                window_days: self.window.map(days),
                 drop_idle: self.drop_idle,
             },
             load: Load {
-                edges_per_s: self.edges_per_second.into(),
+                edges_per_s: self.edges_per_second,
                 row_bytes: self.dtype.map_or(row_bytes, |it| dim * it.bytes() as f64),
                 cache_bytes: self.cache.as_u64() as f64,
                 home_seeds: self.home_seeds,
@@ -201,13 +213,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     anyhow::ensure!(args.window.is_none_or(|time| !time.is_zero()), "--window must not be zero");
     let scenario = args.scenario()?;
     let estimate = scenario.estimate();
-    let rewrites = Rewrites {
-        rows_per_s: args.rows_per_second.into(),
+    let past = Past {
+        rows_per_s: args.rows_per_second,
         step_s: args.row_step.map_or(0.0, |step| step.as_secs_f64()).max(1e-3),
+        time_window_days: args.time_window.map(days),
         disk_reads_per_s: args.disk_reads,
     };
-    let has_history = scenario.graph.timed && args.rows_per_second > 0;
-    let history = has_history.then(|| History::of(&scenario, &estimate.batch, rewrites));
+    let history = scenario.graph.timed.then(|| History::of(&scenario, &estimate, past));
     if args.json {
         let mut all = serde_json::to_value(&estimate)?;
         all["history"] = serde_json::to_value(history)?;
@@ -219,20 +231,20 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 fn describe_history(history: History) -> String {
-    let History { days, versions_per_day, uncached_batches_per_s, .. } = history;
-    let (disk, index) = (size(history.disk_bytes), size(history.index_bytes));
-    let mut lines = vec![
-        format!("{:.1} million versions a day", versions_per_day / 1e6),
+    let History { days, shuffled_reads, shuffled_batches_per_s, .. } = history;
+    let (rows, lists) = (size(history.row_disk_bytes), size(history.list_disk_bytes));
+    let (least, slice) = (size(history.least_memory_bytes), size(history.slice_bytes));
+    let lines = [
+        format!("Once memory is full, history stays on disk. For {days:.0} days of it:"),
+        format!("{:.1} million versions of rows a day", history.versions_per_day / 1e6),
+        format!("{rows} of disk a server for rows, and {lists} for lists"),
+        format!("{least} of memory a server at least"),
+        format!("{slice} more, for time_slice to need no random reads"),
         format!(
-            "{days:.0} days of them take {disk} of disk a server, and {index} of memory beyond the above"
+            "{shuffled_batches_per_s:.1} batches/s with shuffled times, at {shuffled_reads:.0} reads each"
         ),
-        format!("{uncached_batches_per_s:.0} batches/s at most, if their rows come from disk"),
     ];
-    lines.push(format!(
-        "With time_slice, {} more memory spares those reads",
-        size(history.slice_bytes)
-    ));
-    let labels = ["old rows"].into_iter().chain(std::iter::repeat(""));
+    let labels = ["history"].into_iter().chain(std::iter::repeat(""));
     labels.zip(&lines).map(|(label, text)| labelled(label, text)).collect()
 }
 

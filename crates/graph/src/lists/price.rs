@@ -1,9 +1,12 @@
 //! What a table of neighbor lists takes.
 
+use super::sealed::format::bytes_for;
+use super::sealed::rule::Rule;
+use super::sealed::shelf::Start;
 use super::stripe::{NARROW_BYTES, data_bytes, entry_bytes};
 use super::tails::Tails;
 use crate::price::{Cost, Counts, Owed};
-use crate::{Repeats, Schema};
+use crate::{Repeats, Schema, SegmentWriter, Time};
 
 /// A list that has entries takes a link. With a window it also has a cut, and the time of its oldest entry.
 fn list_bytes(schema: &Schema) -> u64 {
@@ -53,4 +56,55 @@ pub(crate) fn owed(schema: &Schema, entries: u64, block_bytes: u64, new_nodes: u
     let seen = if schema.repeats() == Repeats::Merge { 20 * entries } else { 0 };
     let memory = block_bytes + seen + new_nodes * (8 + list_bytes(schema));
     Owed { memory, disk: entries * entry_bytes(schema, NARROW_BYTES) + new_nodes * 8 }
+}
+
+/// The entries with times of one partition, for a plan.
+#[derive(Clone, Copy, Debug)]
+pub struct ListHistory {
+    /// The partition's lists.
+    pub lists: u32,
+    /// The entries of all of them.
+    pub entries: u64,
+    /// The nodes of the whole graph, among which an entry names one.
+    pub neighbors: u64,
+    /// The range of their times.
+    pub span: u64,
+    /// The width of an edge's id and attributes.
+    pub data_bytes: usize,
+}
+
+impl ListHistory {
+    /// About what an entry takes in its segment's tally.
+    const TALLY_BYTES: u64 = 2;
+
+    /// How many segments each shelf has.
+    pub fn segments(self) -> u64 {
+        self.rule().usual_segments(self.lists, self.entries)
+    }
+
+    /// The memory that the segments take if all are loaded.
+    pub fn loaded_bytes(self) -> u64 {
+        let widths = bytes_for(self.neighbors).max(4) + bytes_for(self.span / self.segments());
+        self.entries * (u64::from(widths).max(8) + self.data_bytes as u64)
+    }
+
+    /// The size of their files.
+    pub fn disk_bytes(self) -> u64 {
+        self.loaded_bytes() + self.entries * Self::TALLY_BYTES + self.resting_bytes()
+    }
+
+    /// The memory that they take if no segment is loaded: the index, and the entries that are yet to be sealed.
+    pub fn resting_bytes(self) -> u64 {
+        let unsealed = self.rule().least(self.lists).min(self.entries);
+        u64::from(self.lists) * self.segments() * size_of::<Start>() as u64
+            + unsealed * (usize::from(NARROW_BYTES) + size_of::<Time>() + self.data_bytes) as u64
+    }
+
+    fn rule(self) -> Rule {
+        Rule {
+            stripe_bytes: SegmentWriter::STRIPE_BYTES,
+            data_bytes: self.data_bytes,
+            window: None,
+        }
+    }
 }

@@ -65,7 +65,7 @@ impl<'a> Edge<'a> {
 }
 
 /// The bytes that it takes to store numbers up to this one.
-pub(super) fn bytes_for(largest: u64) -> u8 {
+pub(crate) fn bytes_for(largest: u64) -> u8 {
     (u64::BITS - largest.leading_zeros()).div_ceil(8) as u8
 }
 

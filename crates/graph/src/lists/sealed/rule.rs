@@ -62,6 +62,11 @@ impl Rule {
         self.stripe_bytes.max(COMPLETE * self.for_lists(lists))
     }
 
+    /// About how many segments a long history has, if its `entries` are spread evenly over it.
+    pub fn usual_segments(self, lists: u32, entries: u64) -> u64 {
+        (entries / (COMPLETE * self.for_lists(lists)).max(1)).clamp(LEAST_SEGMENTS, SEGMENTS)
+    }
+
     /// Divides the entries of a survey into segments, which have no names yet and an estimate for a count.
     pub fn divide(self, lists: u32, survey: &Survey, history: u64) -> Vec<SegmentLayout> {
         let mut times = Vec::from_iter(survey.sample.iter().map(|it| it.1));
