@@ -1,6 +1,6 @@
 """Measures H on three servers, each in a control group with an eighth of its data as memory.
 
-It needs root, and 17 GB of a real disk in FOLDER. Writes go on, and every batch is checked.
+It needs root, and 19 GB of a real disk in FOLDER. Writes go on, and every batch is checked.
 """
 
 import argparse
@@ -139,6 +139,14 @@ def disk_reads(files: list[int]) -> int:
         return round(max(sum(pool.map(random_reads, [files] * count)) for count in (1, 3, 6)))
 
 
+def disk_counts(folder: Path) -> tuple[int, int]:
+    """The reads that a folder's device has served, and their bytes, if the kernel tells."""
+    device = folder.stat().st_dev
+    path = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}/stat")
+    counts = path.read_text().split() if path.exists() else "000"
+    return int(counts[0]), 512 * int(counts[2])
+
+
 def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
     cluster.limit(options.memory << 20)
     for server in range(3):
@@ -159,7 +167,14 @@ def measure(cluster: Cluster, options: argparse.Namespace) -> dict[str, float]:
         cluster.bench(f"sliced-{days}", f"{SLICED} {days}").wait()
     if "shuffled" in steps:
         figures["reads/s that the disk can do"] = disk_reads(files)
-        cluster.bench("shuffled", SHUFFLED).wait()
+        load = cluster.bench("shuffled", SHUFFLED)
+        time.sleep(options.warm_up + 2)
+        before = disk_counts(cluster.folder)
+        time.sleep(seconds := options.seconds - 4)
+        reads, size = (b - a for a, b in zip(before, disk_counts(cluster.folder), strict=True))
+        figures["its reads/s when shuffled"] = round(reads / seconds)
+        figures["its MB/s"] = round(size / seconds / 1e6)
+        load.wait()
     if "newest" in steps:
         cluster.bench("newest", "--newest").wait()
         paced = cluster.bench("paced", PACED)
@@ -189,7 +204,7 @@ def main() -> None:
     parser.add_argument("folder", type=Path, help="a new folder for the servers' data")
     parser.add_argument("out", type=Path, help="a new folder for the reports")
     parser.add_argument("--steps", default=",".join(STEPS))
-    parser.add_argument("--memory", type=int, default=660, help="MiB for each server")
+    parser.add_argument("--memory", type=int, default=750, help="MiB for each server")
     parser.add_argument("--divisor", type=int, default=1, help="of the nodes and edges")
     parser.add_argument("--seconds", type=int, default=30, help="for each figure")
     parser.add_argument("--warm-up", type=int, default=10, help="seconds before each")

@@ -100,6 +100,8 @@ pub struct Health {
     usual_byte_s: Option<f32>,
     /// How many calls for old data in a row have needed no read of a disk.
     calls_from_memory: u32,
+    /// About the longest silence of the recent calls that waited for a disk.
+    pub(crate) disk_silence: Duration,
     pub(crate) hosts: Hosts,
     pub(crate) window: Window,
     /// Decides which of many replicas this client keeps to. It is the seed of its first read.
@@ -160,6 +162,7 @@ impl Default for Health {
             roll_call,
             usual_byte_s: None,
             calls_from_memory: 0,
+            disk_silence: Duration::ZERO,
             hosts,
             window,
             taste: None,
@@ -306,8 +309,13 @@ impl Health {
             if reads == 0 { self.calls_from_memory.saturating_add(1) } else { 0 };
     }
 
+    /// Records the longest silence of a call that waited for a disk, and has then been heard from.
+    pub(crate) fn observe_disk_silence(&mut self, silence: Duration) {
+        self.disk_silence = silence.max(self.disk_silence * 63 / 64);
+    }
+
     /// Whether this client's next call for old data will probably wait for a server's disk.
-    pub(crate) fn expects_disk(&self, server: ServerId) -> bool {
+    pub fn expects_disk(&self, server: ServerId) -> bool {
         const CALLS_THAT_SHOW: u32 = 256;
         self.has_old_rows_on_disk(server) && self.calls_from_memory < CALLS_THAT_SHOW
     }

@@ -82,3 +82,9 @@ fn another_replica_takes_over_from_a_silent_or_crawling_keeper() {
     assert_eq!(read([SILENT, 100, 100], 10), (3 * NODES, true));
     assert!(matches!(read([900, 100, 100], 6), (..=32, true)));
 }
+
+#[test]
+fn disks_that_are_all_silent_for_seconds_are_waited_for() {
+    assert_eq!(read([2000, 2500, 3000], 90), (3 * NODES, true));
+    assert_eq!(read([SILENT, 2000, 2000], 120), (3 * NODES, true));
+}

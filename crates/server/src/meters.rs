@@ -20,6 +20,7 @@ type Labelled = Family<[(&'static str, &'static str); 1], Counter>;
 pub(crate) struct Meters {
     pub read_calls: Counter,
     pub sent_bytes: Counter,
+    pub disk_reads: Counter,
     pub damaged_replicas: Counter,
     read_seconds: Histogram,
     read_refusals: Labelled,
@@ -44,6 +45,7 @@ impl Meters {
         Self {
             read_calls: Counter::default(),
             sent_bytes: Counter::default(),
+            disk_reads: Counter::default(),
             damaged_replicas: Counter::default(),
             read_seconds: seconds(),
             read_refusals: labelled("reason", &["overloaded", "behind", "not_serving", "invalid"]),
@@ -108,6 +110,7 @@ impl Meters {
         page.register("read_calls", "Readers' calls answered", self.read_calls.clone());
         page.register("read_seconds", "How long they took", self.read_seconds.clone());
         page.register("read_refusals", "Pieces of them refused", self.read_refusals.clone());
+        page.register("disk_reads", "Made for readers' calls", self.disk_reads.clone());
         page.register("sent_bytes", "Sent to readers over sockets", self.sent_bytes.clone());
         page.register("writes", "Writes answered as their gateway", self.writes.clone());
         page.register("write_seconds", "Time to acknowledge", self.write_seconds.clone());

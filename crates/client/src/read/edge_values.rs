@@ -54,6 +54,16 @@ impl EdgeCollector {
         Ok(())
     }
 
+    /// The columns that it has from a partition, each with the width of a value.
+    pub fn columns(
+        &mut self,
+        schema: &Schema,
+        partition: usize,
+    ) -> impl Iterator<Item = (&mut Vec<u8>, usize)> {
+        let columns = self.0.get_mut(partition).into_iter().flatten();
+        columns.zip(edge_data::widths(schema)).filter(|it| it.1 > 0)
+    }
+
     /// Appends the values of one edge that `other` has from a partition.
     pub fn push_from(&mut self, other: &Self, schema: &Schema, partition: usize, edge: usize) {
         let Some((to, from)) = self.0.get_mut(partition).zip(other.0.get(partition)) else {

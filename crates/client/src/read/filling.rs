@@ -80,7 +80,9 @@ pub fn deal(
         pieces.deal(session.schema.partitions, nodes, deadline)?;
         // A server reads its disk for only a few hundred rows at a time. In this order, rows that lie
         // close together are among the same few hundred, and one read fetches them all.
-        if want.work == Work::Rows && session.is_any_server_short_of_memory() {
+        if want.work == Work::Rows
+            && (session.is_any_server_short_of_memory() || session.expects_disk())
+        {
             pieces.sort(deadline)?;
         }
         if let Some(as_of) = want.as_of {

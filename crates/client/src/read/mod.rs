@@ -23,6 +23,7 @@ mod convoy;
 mod crew;
 mod depot;
 mod device;
+mod disk_order;
 mod draws;
 mod edge_values;
 mod edges;

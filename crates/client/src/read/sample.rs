@@ -8,6 +8,7 @@ use shoal_protocol::limits::MAX_BATCH_NODES;
 use shoal_protocol::reads::Work;
 use shoal_types::{Handle, NodeId, Time, subgraph_seed};
 
+use super::disk_order::DiskOrder;
 use super::filling::{AsOf, Want};
 use super::invalidations::Invalidations;
 use super::labels::Labels;
@@ -212,6 +213,10 @@ impl Steps<'_> {
             salts.push(relation.salt);
         }
         let Some(first) = sections.first() else { return Ok(()) };
+        let order = session
+            .expects_disk()
+            .then(|| DiskOrder::sort(pieces, &sections, &deadline))
+            .transpose()?;
         let mut task =
             Task { invalidations, sections: &sections, ..Task::new(first.work, &pieces.nodes) };
         if let Some(disjoint) = hop.disjoint {
@@ -229,7 +234,8 @@ impl Steps<'_> {
             }
             task.time_rules = disjoint.time_rules;
         }
-        draws::fetch(session, task, earlier, &mut outputs)
+        draws::fetch(session, task, earlier, &mut outputs)?;
+        Ok(order.map_or(Ok(()), |it| it.undo(&sections, &mut outputs, &deadline))?)
     }
 
     /// Labels the neighbors that a hop has drawn, and appends how many they are to each relation's `counts`.

@@ -249,6 +249,14 @@ impl<'a> Session<'a> {
         self.map.servers.keys().any(|&server| health.is_short_of_memory(server))
     }
 
+    /// Whether this client's reads of history have lately needed the servers' disks.
+    pub fn expects_disk(&self) -> bool {
+        self.cluster.schema.timed.is_some() && {
+            let health = lock(&self.process.health);
+            self.map.servers.keys().any(|&server| health.expects_disk(server))
+        }
+    }
+
     /// Runs a single round. A caller that `can_page` has another way to an answer that fits no server's memory.
     pub fn one_round(&mut self, task: &Task, can_page: bool, sink: &mut Sink) -> Result<(), Stop> {
         self.read.begin(task.step(&self.schema), Instant::now());

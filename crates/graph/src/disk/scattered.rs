@@ -18,7 +18,7 @@ use crate::{Damage, StoreError};
 /// Pieces with at most this much between them are fetched by one direct read, of at most the second size.
 /// A disk limits the number of its reads as well as their bytes.
 #[cfg(target_os = "linux")]
-const MAX_GAP_BYTES: u64 = 16 << 10;
+const MAX_GAP_BYTES: u64 = 8 << 10;
 pub(crate) const MAX_RUN_BYTES: u64 = 256 << 10;
 /// The largest gap on a disk that [is slow](is_disk_slow). Such a disk is usually one with a quota, to which
 /// one read costs about as much as this many bytes.

@@ -22,7 +22,7 @@ use std::os::unix::fs::OpenOptionsExt;
 use std::path::Path;
 use std::sync::LazyLock;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU64, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::mpsc::{SyncSender, sync_channel};
 use std::time::{Duration, Instant};
 
@@ -47,8 +47,9 @@ const MOST_SHARES: usize = 8;
 /// because a disk with a quota of reads is fast at the start of each period.
 const READS_PER_STEP: usize = 256;
 
-/// The disk counts as slow while the depth is below this.
+/// The disk counts as slow while the depth is below this, unless it has ever served so many reads in a second.
 const SLOW_DEPTH: usize = 16;
+const FAST_READS: usize = 20_000;
 
 /// How many reads a wave may have for each share. It is halved by each late wave that had others beside it.
 ///
@@ -60,14 +61,17 @@ struct Depth {
     /// How many waves are under way.
     waves: AtomicUsize,
     patience_us: AtomicU64,
+    /// When the present second began, and the reads that have been served in it.
+    second: Mutex<Option<(Instant, usize)>>,
+    has_been_fast: AtomicBool,
 }
 
 /// A server has one disk, so all its replicas share this.
 static DISK: Depth = Depth::new();
 
-/// Whether readers have lately had to wait for each other at the disk.
+/// Whether readers have lately had to wait for each other, at a disk that does few reads.
 pub(crate) fn is_slow() -> bool {
-    DISK.wave(0) < SLOW_DEPTH
+    DISK.wave(0) < SLOW_DEPTH && !DISK.has_been_fast.load(Relaxed)
 }
 
 impl Depth {
@@ -76,6 +80,8 @@ impl Depth {
             credit: AtomicUsize::new(DEPTH * READS_PER_STEP),
             waves: AtomicUsize::new(0),
             patience_us: AtomicU64::new(PATIENCE_US.start),
+            second: Mutex::new(None),
+            has_been_fast: AtomicBool::new(false),
         }
     }
 
@@ -102,6 +108,14 @@ impl Depth {
     fn note_served(&self, took: Duration) {
         let most = (took * MOST_DELAY).as_micros() as u64;
         self.patience_us.fetch_min(most.max(PATIENCE_US.start), Relaxed);
+    }
+
+    fn count(&self, reads: usize, began: Instant) {
+        let second = &mut *self.second.lock();
+        second.take_if(|it| it.0.elapsed() > Duration::from_secs(1));
+        let (_, served) = second.get_or_insert((began, 0));
+        *served += reads;
+        self.has_been_fast.fetch_or(*served >= FAST_READS, Relaxed);
     }
 
     fn change(&self, new: impl Fn(usize) -> usize) {
@@ -273,6 +287,7 @@ impl Queue {
         DISK.waves.fetch_sub(1, Relaxed);
         if !is_empty {
             DISK.note_served(began.elapsed());
+            DISK.count(requests.len(), began);
         }
         outcome
     }

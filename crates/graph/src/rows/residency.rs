@@ -94,7 +94,10 @@ impl RowStore {
     pub fn memory(&self) -> RowMemory {
         let (ledger, row_bytes) = (self.ledger.lock(), self.arena.frames.row_bytes as u64);
         let recent = u64::from(ledger.nodes) + ledger.replaced.len() as u64;
-        let wanted = if self.step.is_some() { ledger.versions } else { recent };
+        let used = u64::from(self.arena.frames.used());
+        let unsealed = used.max(if self.step.is_some() { ledger.versions } else { recent });
+        // History will take all that is left, so the newest rows ask for room to grow.
+        let wanted = if self.is_past_short() { used.max(recent) * 9 / 8 } else { unsealed };
         let frames = [&self.arena, &self.past.arena].map(|it| u64::from(it.frames.last()));
         let (all_frames, sealed) = (frames.iter().sum::<u64>(), self.sealed());
         let (index, table_bytes) = (
@@ -106,8 +109,10 @@ impl RowStore {
         RowMemory {
             used_bytes: all_frames * row_bytes,
             past_bytes: frames[1] * row_bytes,
-            wanted_bytes: wanted.max(self.arena.frames.used().into()) * row_bytes,
-            wanted_past_bytes: (sealed.versions() * past_row).div_ceil(row) * row_bytes,
+            wanted_bytes: wanted * row_bytes,
+            wanted_past_bytes: ((sealed.versions() * past_row).div_ceil(row)
+                + unsealed.saturating_sub(wanted))
+                * row_bytes,
             focus_bytes: (self.past.focus_rows.load(Relaxed) * past_row).div_ceil(row) * row_bytes,
             index_bytes: index + sealed.index_bytes() + all_frames * CHECKSUM_BYTES + table_bytes,
             unsaved_bytes: ledger.unsaved.len() as u64 * self.shape.version_bytes(),
@@ -186,11 +191,11 @@ impl RowStore {
             let Some(block) = self.cold.take_next() else { break };
             let keys = block.file.keys(block.locations.clone())?;
             let lease = Lease::for_upkeep(self);
+            let takes_old = block.is_for_old_versions && !self.is_past_short();
             let is_wanted = |key: &Key| {
                 let history = self.index.history(key.slot);
                 history.find(key.stamp).is_some_and(|(at, version)| {
-                    version.frame.is_none()
-                        && (block.is_for_old_versions || at + 1 == history.len())
+                    version.frame.is_none() && (takes_old || at + 1 == history.len())
                 })
             };
             let wanted: Vec<_> = keys.iter().map(is_wanted).collect();
@@ -246,10 +251,11 @@ impl RowStore {
     }
 
     /// Evicts one group of the versions that had been replaced by the epoch `in_use`, apart from those
-    /// that a pin or a read as of a time may use. Returns whether there may be more.
+    /// that a pin may use, or a read as of a time while all history fits. Returns whether there may be more.
     pub(super) fn evict_replaced(&self, in_use: Epoch, wanted: &Retention) -> bool {
         let ledger = &mut *self.ledger.lock();
-        let (until, step) = (in_use.min(ledger.saved), self.step());
+        let (until, step) =
+            (in_use.min(ledger.saved), self.step().filter(|_| !self.is_past_short()));
         let due = ledger.replaced.iter().take(GROUP).take_while(|it| it.2 <= until);
         self.index.prefetch_histories(due.map(|it| it.0));
         for _ in 0..GROUP {

@@ -51,9 +51,9 @@ const PACE_SHOWS_AFTER: f32 = 1.0 / 3.0;
 /// If no better replica is left, a call may be silent this many times longer than otherwise before it
 /// is late. That never extends the wait beyond the duration given here.
 const LAST_RESORT: (u32, Duration) = (16, Duration::from_secs(1));
-/// A call that waits for a disk may be silent for at least this long. Another replica has less of the data in
-/// memory, and its disk is probably as busy.
-const DISK_PATIENCE: Duration = Duration::from_secs(1);
+/// A call that waits for a disk may be silent for at least this long, and this many times as long as recent ones
+/// were. Another replica has less of the data in memory, and its disk is probably as busy.
+const DISK_PATIENCE: (Duration, u32) = (Duration::from_secs(1), 4);
 /// A round that is waiting for room in the window looks for it this often.
 const YIELDING_TICK: Duration = Duration::from_millis(3);
 /// A read is a *batch* if it has this many seeds, or if a later step has this many nodes. The seeds are the nodes
@@ -168,7 +168,8 @@ impl Terms {
             return self.limits.timeout;
         }
         let usual = cx.health.hedge_delay();
-        let usual = if call.is_at_disk { usual.max(DISK_PATIENCE) } else { usual };
+        let at_disk = DISK_PATIENCE.0.max(DISK_PATIENCE.1 * cx.health.disk_silence);
+        let usual = if call.is_at_disk { usual.max(at_disk) } else { usual };
         let patience = match is_last_resort(call, cx) {
             true => (usual * LAST_RESORT.0).min(LAST_RESORT.1).max(usual),
             false => usual,
@@ -428,6 +429,12 @@ impl Round {
         let best =
             self.calls.iter().filter(|it| it.is_at_disk).map(Call::progress).fold(0.0, f32::max);
         let is_alone = self.calls.len() == 1;
+        // If all the disks are silent, that is how long disks take.
+        let silences =
+            self.calls.iter().filter(|it| it.is_at_disk).map(|it| it.longest_silence(idle));
+        if self.calls_finished == 0 && silences.clone().count() > 1 {
+            cx.health.disk_silence = cx.health.disk_silence.max(silences.min().unwrap_or_default());
+        }
         for call in self.calls.iter_mut().filter(|call| !call.late) {
             let hedge_delay = self.terms.patience(call, cx);
             let crawls =

@@ -172,6 +172,9 @@ impl Round {
         if self.is_for_old_rows && call.asks.iter().any(|ask| !ask.nodes.is_empty()) {
             cx.health.note_disk_reads(report.disk_reads);
         }
+        if call.is_at_disk {
+            cx.health.observe_disk_silence(call.longest_silence(self.terms.waited));
+        }
         cx.health.note_memory(server, report.is_short_of_memory);
         cx.health.hosts.observe(server, report.host_pace, cx.now);
         if call.is_roll_call {

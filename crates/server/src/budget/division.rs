@@ -5,7 +5,7 @@
 //! history that does not fit, so the replicas that are being read come before the others.
 
 /// A replica is being read if it has one in this many of the reads that the busiest has.
-const READ_SHARE: f64 = 4.0;
+const READ_SHARE: f64 = 2.0;
 
 /// What one replica's rows, or its sealed lists, could use.
 #[derive(Clone, Copy, Debug, Default)]

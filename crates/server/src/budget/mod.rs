@@ -328,7 +328,8 @@ impl Budget {
                 Wish { newest_bytes, past_bytes: all_bytes - newest_bytes, focus_bytes, demand },
             ]
         });
-        let shares = division::divide(budget, &Vec::from_iter(wishes));
+        let wishes = Vec::from_iter(wishes);
+        let shares = division::divide(budget, &wishes);
         for ((replica, rows), [for_rows, for_lists]) in replicas.iter().zip(&rows).zip(shares) {
             replica.limit_row_memory(rows.fitting(for_rows));
             replica.limit_list_memory(for_lists.min(*MOST_LIST_BYTES));

@@ -39,6 +39,9 @@ const ENCODED_EDGE_BYTES: usize = 12;
 const DRAWN_EDGE_BYTES: usize = 2 * (size_of::<Handle>() + ENCODED_EDGE_BYTES);
 /// A chunk with more neighbors than this needs a reservation of its own.
 const SMALL_DRAW_EDGES: usize = 1 << 17;
+/// The exception is a chunk of edges with data whose fanout bounds it to this many. Usual fanouts would otherwise be
+/// sampled twice, and read from the disk twice.
+const BOUNDED_DRAW_EDGES: usize = 3 * SMALL_DRAW_EDGES;
 
 /// The budgets are computed from at least this much memory, so that a tiny server can still answer.
 const MIN_MEMORY_BYTES: u64 = 128 << 20;
@@ -309,9 +312,12 @@ pub fn chunk_edges(sections: &[Section], nodes: usize) -> usize {
             Work::Scan { limit, .. } | Work::Lists { limit, .. } => limit,
             _ => 0,
         };
-        nodes.min(work.chunk_nodes(0)) * each as usize * edge_weight(schema)
+        match nodes.min(work.chunk_nodes(0)) * each as usize * edge_weight(schema) {
+            most @ ..=BOUNDED_DRAW_EDGES if schema.has_edge_data() => most,
+            most => most.min(SMALL_DRAW_EDGES),
+        }
     };
-    sections.iter().map(edges).max().unwrap_or(0).min(SMALL_DRAW_EDGES)
+    sections.iter().map(edges).max().unwrap_or(0)
 }
 
 /// The memory of one sampled edge that has `more_bytes` of time, attributes and id, as a multiple of

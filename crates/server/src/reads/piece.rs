@@ -211,7 +211,10 @@ impl Piece<'_> {
                 flush_bytes =
                     FLUSH_PACKED_BYTES.saturating_sub(out.len() - before).max(FLUSH_BYTES);
             }
-            call.disk_reads += shoal_graph::take_disk_reads();
+            if let reads @ 1.. = shoal_graph::take_disk_reads() {
+                call.disk_reads += reads;
+                crate::meters::METERS.disk_reads.inc_by(reads);
+            }
             let Err((at, error)) = written else {
                 *next = range.end;
                 continue;

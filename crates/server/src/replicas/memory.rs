@@ -84,8 +84,9 @@ impl Replicas {
         while is_cold(replica) && Instant::now() < until {
             self.budget.measure(&self.ports.disk).await;
             let rows = replica.row_memory();
-            let threads = ((rows.wanted_bytes + rows.wanted_past_bytes) / WARMING_BYTES)
-                .clamp(1, WARMING_THREADS);
+            let bytes =
+                rows.wanted_bytes + rows.wanted_past_bytes + replica.list_memory().all_bytes;
+            let threads = (bytes / WARMING_BYTES).clamp(1, WARMING_THREADS);
             let load = |_| {
                 let replica = replica.clone();
                 self.ports.disk.run(move || {

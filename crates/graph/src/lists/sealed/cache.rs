@@ -17,7 +17,7 @@ use crate::{Damage, mix};
 
 const SHARDS: usize = 16;
 /// A caller holds at most this many pages that it has just read.
-const READ_TOGETHER: usize = 1024;
+const READ_TOGETHER: usize = 256;
 /// The hand passes at most this many pages to find room for one.
 const MOST_PASSED: usize = 16;
 /// A page belongs to the newest graph for this many calls of [`PageCache::trim`], which is about a minute.
@@ -95,9 +95,14 @@ impl PageCache {
             (page.is_used, page.newest_until) = (true, page.newest_until.max(newest_until));
             group.iter().for_each(|it| each(it, &page.bytes));
         }
+        // The pages that are evicted or not kept take the next reads, so that a full cache allocates little.
+        let mut spare: Vec<Box<[u8]>> = Vec::new();
         for groups in missing.chunks(READ_TOGETHER) {
-            let blank = |group: &&[Wanted<T>]| vec![0; group[0].segment.format.page_bytes()].into();
-            let mut pages: Vec<Box<[u8]>> = groups.iter().map(blank).collect();
+            let blank = |group: &&[Wanted<T>]| {
+                let bytes = group[0].segment.format.page_bytes();
+                spare.pop().filter(|it| it.len() == bytes).unwrap_or_else(|| vec![0; bytes].into())
+            };
+            let mut pages = Vec::from_iter(groups.iter().map(blank));
             let reads = groups.iter().zip(&mut pages).map(|(group, bytes)| {
                 let Wanted { segment, page, .. } = group[0];
                 (&segment.stored.file, u64::from(page) * bytes.len() as u64, &mut bytes[..])
@@ -109,7 +114,7 @@ impl PageCache {
                 group.iter().for_each(|it| each(it, &bytes));
                 let page =
                     Page { key, salt: stored.entry.salt, bytes, is_used: false, newest_until };
-                self.shard(key).lock().keep(page, limit, spared_after);
+                spare.extend(self.shard(key).lock().keep(page, limit, spared_after));
             }
         }
         wanted.clear();
@@ -127,7 +132,7 @@ impl PageCache {
         self.shard_limit.store(limit, Relaxed);
         for mut shard in self.shards.iter().map(Mutex::lock) {
             while shard.bytes > limit {
-                let _ = shard.evict(tick) || shard.evict(u32::MAX);
+                shard.evict(tick).or_else(|| shard.evict(u32::MAX));
             }
             let room = 2 * shard.pages.len();
             if shard.pages.capacity() > 2 * room {
@@ -163,38 +168,41 @@ impl PageCache {
 }
 
 impl Shard {
-    fn keep(&mut self, page: Page, limit: u64, spared_after: u32) {
-        let bytes = page.bytes.len() as u64 + OVERHEAD_BYTES;
+    /// Returns the memory of a page that it has evicted, or of this one if it has not kept it.
+    fn keep(&mut self, page: Page, limit: u64, spared_after: u32) -> Option<Box<[u8]>> {
+        let (bytes, mut freed) = (page.bytes.len() as u64 + OVERHEAD_BYTES, None);
         if self.places.contains_key(&page.key) {
-            return;
+            return Some(page.bytes);
         }
         while self.bytes + bytes > limit {
-            if !self.evict(spared_after) {
-                return;
+            freed = self.evict(spared_after);
+            if freed.is_none() {
+                return Some(page.bytes);
             }
         }
         self.places.insert(page.key, self.pages.len());
         self.pages.push(page);
         self.bytes += bytes;
+        freed
     }
 
-    /// Frees a page that does not belong to the newest graph after this tick, and says whether it found one.
-    fn evict(&mut self, spared_after: u32) -> bool {
+    /// Takes out a page that does not belong to the newest graph after this tick, if it finds one.
+    fn evict(&mut self, spared_after: u32) -> Option<Box<[u8]>> {
         for _ in 0..MOST_PASSED.min(2 * self.pages.len()) {
             self.hand = (self.hand + 1) % self.pages.len();
             let page = &mut self.pages[self.hand];
             if page.newest_until <= spared_after && !std::mem::take(&mut page.is_used) {
-                self.remove(self.hand);
-                return true;
+                return Some(self.remove(self.hand));
             }
         }
-        false
+        None
     }
 
-    fn remove(&mut self, at: usize) {
+    fn remove(&mut self, at: usize) -> Box<[u8]> {
         let page = self.pages.swap_remove(at);
         self.places.remove(&page.key);
         self.places.extend(self.pages.get(at).map(|moved| (moved.key, at)));
         self.bytes -= page.bytes.len() as u64 + OVERHEAD_BYTES;
+        page.bytes
     }
 }
