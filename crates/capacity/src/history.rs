@@ -17,8 +17,8 @@ const COMPANIONS: f64 = 1.025;
 /// For each node of a batch whose seeds have shuffled times, the distinct rows and the distinct pages of lists.
 const ROWS_A_NODE: f64 = 1.0;
 const PAGES_A_NODE: f64 = 0.8;
-/// Memory for a share `c` of the history spares a share `c.powf(HIT_EXPONENT)` of the reads of such a batch.
-const HIT_EXPONENT: f64 = 0.38;
+/// A row or a page shares the read of another that begins within about this many bytes.
+const NEAR_BYTES: f64 = 12e3;
 /// A server's CPU time for one small read.
 const DISK_READ_S: f64 = 6e-6;
 
@@ -96,9 +96,10 @@ impl History {
 
         let all_bytes = (rows.versions * rows.cached_row_bytes() + lists.loaded_bytes()) as f64;
         let free_bytes = server_memory_bytes - estimate.memory.trainers_bytes - least_memory_bytes;
-        let hits = (free_bytes / all_bytes).clamp(0.0, 1.0).powf(HIT_EXPONENT);
+        let hits = (free_bytes / all_bytes).clamp(0.0, 1.0);
         let sampled = load.batch_nodes.unwrap_or(Batch::MOST_NODES);
-        let reads = sampled * (ROWS_A_NODE + PAGES_A_NODE) * (1.0 - hits);
+        let misses = sampled * (ROWS_A_NODE + PAGES_A_NODE) * (1.0 - hits);
+        let reads = misses / (1.0 + misses * NEAR_BYTES / (servers * all_bytes));
         let reads_per_s = past.disk_reads_per_s.min(scenario.servers.cores / DISK_READ_S);
         Self {
             versions_per_day: per_s * DAY_S,

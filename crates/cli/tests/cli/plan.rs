@@ -140,3 +140,17 @@ fn it_counts_the_lists_and_the_features_of_each_type() {
     );
     assert!(two > one + 18e6 * 4.0, "each account has two more lists");
 }
+
+#[test]
+fn it_expects_the_disk_and_the_reads_of_half_of_h() {
+    let arguments = "--nodes 50e3 --edges 52.2e6 --dim 256 --edge-attr 2 --row-step 1d --servers 3 \
+                     --edges-per-second 3.36 --rows-per-second 0.087 --trainers 4 \
+                     --server-memory 500MiB --batch-nodes 118500";
+    let history = &plan(arguments)["history"];
+    for (key, measured) in
+        [("list_disk_bytes", 2.0e9), ("row_disk_bytes", 1.05e9), ("shuffled_reads", 89_800.0)]
+    {
+        let ratio = number(&history[key]) / measured;
+        assert!((0.75..1.25).contains(&ratio), "{key}: {ratio}");
+    }
+}

@@ -33,10 +33,12 @@ pub(crate) fn watch(budget: &Arc<Budget>) -> io::Result<()> {
 /// Evicts rows if other programs are growing into the reserve, and says how soon to look again. `theirs` is
 /// the least that those have held since memory was last plentiful, or rows last gave way.
 fn look(budget: &Budget, theirs: &mut u64) -> Option<Duration> {
-    let (memory, (_, own)) = (Memory::now(), resident_bytes()?);
+    let ((_, before), memory, (_, after)) = (resident_bytes()?, Memory::now(), resident_bytes()?);
     let (available, reserve) = (memory.available_bytes?, memory.row_reserve_bytes());
     let pause = Duration::from_micros(available / FASTEST_BYTES_PER_US);
-    let held = memory.total_bytes.saturating_sub(available + own);
+    // What this server loads or frees meanwhile must not look like a change of theirs.
+    let [surely_held, held] = [before.max(after), before.min(after)]
+        .map(|own| memory.total_bytes.saturating_sub(available + own));
     *theirs = held.min(*theirs);
     let mut rows = budget.replicas().into_iter().map(|it| it.row_memory().used_bytes);
     if available < 2 * reserve && !rows.any(|bytes| bytes > LEAST_EVICTION_BYTES) {
@@ -44,7 +46,7 @@ fn look(budget: &Budget, theirs: &mut u64) -> Option<Duration> {
     }
     if available >= 2 * reserve {
         *theirs = held;
-    } else if available < reserve && held - *theirs > reserve / 8 {
+    } else if available < reserve && surely_held > *theirs + reserve / 8 {
         *theirs = held;
         // Eviction takes time, in which the others go on growing.
         budget.headroom.note_wanted(2 * reserve);
