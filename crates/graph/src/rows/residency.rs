@@ -191,11 +191,17 @@ impl RowStore {
             let Some(block) = self.cold.take_next() else { break };
             let keys = block.file.keys(block.locations.clone())?;
             let lease = Lease::for_upkeep(self);
-            let takes_old = block.is_for_old_versions && !self.is_past_short();
+            let step = self.step().filter(|_| self.is_past_short());
             let is_wanted = |key: &Key| {
                 let history = self.index.history(key.slot);
                 history.find(key.stamp).is_some_and(|(at, version)| {
-                    version.frame.is_none() && (takes_old || at + 1 == history.len())
+                    // While history does not fit, none of it makes way for what only an old epoch shows.
+                    let is_useful = || {
+                        step.as_ref()
+                            .is_none_or(|it| it.shows(&version, &history.get(at + 1), i64::MIN))
+                    };
+                    version.frame.is_none()
+                        && (at + 1 == history.len() || (block.is_for_old_versions && is_useful()))
                 })
             };
             let wanted: Vec<_> = keys.iter().map(is_wanted).collect();
