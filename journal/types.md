@@ -66,3 +66,10 @@ A rough profile of `84c61b27`, on a busy machine, showed nothing of types near t
 
 The target of twice PyG is missed, at 1.35. One Python trainer, without writes or a digest, got more batches than sixteen with both. So the next things to measure are those two costs,
 and what 32 batches of 450 MB in flight cost in fresh pages during a run of only 28 s.
+
+## Where a typed batch's time goes
+
+On 8 busy cores, typed M made 12.0 batches a second in its first ten seconds and 18.4 after fourteen. A trainer has a gigabyte of arrays to move to huge pages, and each server must then fault them in. So a short warm-up undercounts the typed job.
+Each of a batch's three arrays could also take half of the time that was left for that, or seven eighths in all, which is the likely cause of four failed reads at a cold start. They now share one half.
+
+Of the 430 ms that a warm batch took, 14 were three masked loads of the subgraphs' seeds. A batch without subgraphs has none, and a masked load at an empty slice's address traps into microcode.

@@ -94,15 +94,14 @@ impl Fetcher {
         let Self { buffers, spaces } = self;
         let mut sections = filling::deal(session, wants, spaces)?;
         let remote = if rules.just_before { Vec::new() } else { session.remote_partitions() };
-        let (mut lookouts, mut fetched) = (Vec::new(), Vec::new());
+        let (mut lookouts, mut fetched, halftime) = (Vec::new(), Vec::new(), session.halftime());
         for (want, section, Workspace { pieces, .. }) in izip!(wants, &mut sections, &*spaces) {
             let caching = || session.caching_of(section.table, section.schema.dtype());
             let lookout = Lookout::new(session, (want, section, pieces), remote.clone(), caching);
             section.usual = lookout.caching.as_ref().and_then(|it| it.usual.get());
             let count = want.nodes.len();
             let any_local = want.work == Work::Rows && pieces.count(&lookout.partitions) < count;
-            let writers =
-                if any_local { Writers::Servers(session.halftime()) } else { Writers::Client };
+            let writers = if any_local { Writers::Servers(halftime) } else { Writers::Client };
             let rows: Buffer<u8> = buffers.take(count * section.row_bytes(), writers)?;
             fetched.push((buffers.take(count, Writers::Client)?, rows));
             lookouts.push(lookout);

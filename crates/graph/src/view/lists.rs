@@ -231,7 +231,10 @@ impl Choice<'_> {
     #[inline(always)]
     fn pick<L, P: Picker<L>>(&self, first: usize, block: &[L], picks: &mut P) {
         let counts = &self.counts[self.counts.len() - block.len()..];
-        let seed_of = |at| self.seeds.get(first + at).copied().unwrap_or(self.seed);
+        // The compiler reads these with masked loads, which trap at an empty slice's address.
+        let seeds =
+            if self.seeds.is_empty() { std::slice::from_ref(&self.seed) } else { self.seeds };
+        let seed_of = |at| seeds.get(first + at).copied().unwrap_or(self.seed);
         if self.last {
             pick_last(block, counts, picks)
         } else {
