@@ -1,6 +1,6 @@
 # Large writes to full servers are refused late
 
-**Status:** fixed, but for the wait behind writes that commit
+**Status:** open, for the wait behind writes that commit
 
 **Found by.** An independent audit of the promises.
 
@@ -64,5 +64,5 @@ So a refusal takes at most two turns, however many writers there are. Sixteen wr
 A later write of the same size did commit. To refuse the first within three seconds, a server would have to refuse writes that will fit and whose callers gave them thirty. The script therefore still says `BUG` wherever three commits take over about two seconds,
 and [memory.md](../docs/memory.md#large-writes-and-many-at-once) now says that such a write waits. In the same run with this change, every write that began after the first refusal and was refused got that in 1.1 to 2.5 s.
 
-**Test.** Both scripts are gone, since they timed the machine. `a_queue_of_writes_that_do_not_fit_is_not_refused_one_by_one` in `turns.rs` holds sixteen writers to 2.5 s of simulated time, and
+**Test.** Both scripts were deleted, since they time the machine, and a review brought them back unchanged as expected failures. `a_queue_of_writes_that_do_not_fit_is_not_refused_one_by_one` in `turns.rs` holds sixteen writers to 2.5 s of simulated time, and
 `test_a_write_like_one_that_full_replicas_have_refused_does_not_wait_for_its_turn` shows the shared refusal on real servers.

@@ -7,6 +7,7 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 
 | bug | what happened | reviewed |
 | --- | --- | --- |
+| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers are refused late if they wait behind writes that commit | no |
 
 ## Shown impossible
 
@@ -169,7 +170,6 @@ Each bug that has been worked on has a file, which says how it showed, what caus
 | [killed_export_blocks_the_next](bug-killed_export_blocks_the_next.md) | A killed export blocked the next | yes |
 | [killed_ingests_leave_bookmarks](bug-killed_ingests_leave_bookmarks.md) | Killed ingests left bookmarks that nothing deleted | yes |
 | [labels_follow_the_callers_array](bug-labels_follow_the_callers_array.md) | A loader copied its seeds but not their labels | yes |
-| [large_write_is_refused_late](bug-large_write_is_refused_late.md) | Large writes to full servers were refused one by one | no |
 | [large_writes_stay_in_doubt](bug-large_writes_stay_in_doubt.md) | Several large writes to small servers stay in doubt, and end late | yes |
 | [largest_cache_bytes_segfaults](bug-largest_cache_bytes_segfaults.md) | The largest `cache_bytes` crashed the trainer | yes |
 | [last_founder_cannot_be_replaced_as_documented](bug-last_founder_cannot_be_replaced_as_documented.md) | The documented steps could not replace the last founder | no |

@@ -1,6 +1,7 @@
 """A pipeline in any language can write, with nothing but the .proto file."""
 
 import importlib
+import re
 import sys
 
 import grpc
@@ -48,3 +49,20 @@ def test_a_write_by_plain_grpc(cluster, graph, reference, new_ids, generated):
     trailer = dict(caught.value.trailing_metadata())["grpc-status-details-bin"]
     failure = messages.Failure.FromString(trailer)
     assert (failure.kind, failure.ids) == (messages.Failure.KIND_UNKNOWN_NODE, [absent])
+
+
+def test_rows_that_may_be_of_a_groups_earlier_type_are_refused(start_cluster, generated):
+    (messages, services), cluster = generated, start_cluster(1)
+    graph = shoal.import_graph(cluster.address, edges={"src": [1], "dst": [2]})
+    graph.add_features("code", dim=2, dtype="float32")
+    graph.drop_features("code")
+    graph.add_features("code", dim=1, dtype="int64")
+    code = messages.Features(name="code", rows=(7).to_bytes(8, "little"))
+    request = messages.WriteRequest(key="code", nodes=[messages.Nodes(ids=[1], features=[code])])
+    with grpc.insecure_channel(cluster.servers[0]["address"]) as channel:
+        write = services.GraphStub(channel).Write
+        with pytest.raises(grpc.RpcError, match="encoded_for") as caught:
+            write(request, timeout=PATIENCE)
+        request.encoded_for.append(int(re.search(r"table (\d+)", caught.value.details())[1]))
+        snapshot = graph.snapshot(write(request, timeout=PATIENCE).epoch)
+    assert snapshot.features([1], features=["code"]).features["code"].tolist() == [[7]]

@@ -14,6 +14,8 @@ import pytest
 HERE = Path(__file__).parent
 ROOT = HERE.parents[2]
 LIMIT_S = 420
+# These show a late answer, which in some runs comes just in time.
+SOMETIMES_IN_TIME = {"large_write_is_refused_late", "large_write_of_new_nodes_is_refused_late"}
 IN_OWN_NETWORK = ["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
 
 
@@ -51,9 +53,14 @@ def can_play():
     return has_tools and not subprocess.run([*IN_OWN_NETWORK, "true"]).returncode
 
 
+def expected_to_fail(script: Path) -> object:
+    is_strict = script.stem not in SOMETIMES_IN_TIME
+    mark = pytest.mark.xfail(raises=StillBrokenError, reason="an open bug", strict=is_strict)
+    return pytest.param(script, marks=mark, id=script.stem)
+
+
 @pytest.mark.skipif(not can_play(), reason="needs root, iproute2, nftables and e2fsprogs")
-@pytest.mark.xfail(raises=StillBrokenError, reason="an open bug", strict=True)
-@pytest.mark.parametrize("script", sorted(HERE.glob("[0-9]*/*.py")), ids=lambda it: it.stem)
+@pytest.mark.parametrize("script", list(map(expected_to_fail, sorted(HERE.glob("[0-9]*/*.py")))))
 def test_the_bug_is_gone(script):
     lines = play(script)
     verdicts = [line for line in lines if line.startswith(("BUG: ", "ok: "))]

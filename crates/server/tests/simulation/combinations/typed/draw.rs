@@ -83,6 +83,7 @@ pub fn write(dice: &mut Dice, graph: &Typed, key: String) -> WriteRequest {
     let (schema, mut nodes, mut edges) = (&graph.base.schema, Vec::new(), Vec::new());
     let mut ends: Vec<(TableId, i64)> = graph.nodes.keys().copied().collect();
     let has_row_times = schema.timed.is_some() && dice.chance(50);
+    let mut encoded_for = Vec::new();
     for own in schema.node_types.iter() {
         let mut ids = Vec::from_iter(0..IDS);
         ids.shuffle(&mut dice.0);
@@ -93,6 +94,12 @@ pub fn write(dice: &mut Dice, graph: &Typed, key: String) -> WriteRequest {
         for group in &own.groups {
             let is_shadowed = own.group_named(&group.name).is_ok_and(|it| it.table != group.table);
             if !is_shadowed && dice.chance(if group.dropped.is_some() { 2 } else { 60 }) {
+                let differs = |it: &shoal_types::Group| {
+                    (it.dtype, &it.columns) != (group.dtype, &group.columns)
+                };
+                if own.groups.iter().any(|it| it.name == group.name && differs(it)) {
+                    encoded_for.push(group.table.0);
+                }
                 features.push(Features {
                     name: group.name.clone(),
                     rows: dice.bytes(ids.len() * group.row_bytes()).into(),
@@ -137,5 +144,13 @@ pub fn write(dice: &mut Dice, graph: &Typed, key: String) -> WriteRequest {
         });
     }
     let (create_missing, keep_rows) = (dice.chance(50), dice.chance(20));
-    WriteRequest { key, nodes, edges, create_missing, keep_rows, ..WriteRequest::default() }
+    WriteRequest {
+        key,
+        nodes,
+        edges,
+        create_missing,
+        keep_rows,
+        encoded_for,
+        ..WriteRequest::default()
+    }
 }
