@@ -168,12 +168,13 @@ impl Member {
             let round = async {
                 match (&status.role, &status.leader) {
                     (Role::Leader, _) => Some((self.confirm().await.ok()?, asked)),
-                    (_, leader) => self.follow_round(&peers, leader.as_ref()?).await,
+                    (_, Some(leader)) => self.follow_round(&peers, leader).await,
+                    (_, None) => std::future::pending().await,
                 }
             };
             let round = tokio::select! {
                 round = timeout(ROUND_TIMEOUT, round) => round.ok().flatten(),
-                _ = statuses.wait_for(|new| new.leader != status.leader) => continue,
+                _ = statuses.wait_for(|new| (&new.leader, &new.role) != (&status.leader, &status.role)) => continue,
             };
             // A follower needs no timer, since the leader answers only after its next round.
             let follows = round.is_some() && status.role != Role::Leader;

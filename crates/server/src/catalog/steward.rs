@@ -87,6 +87,7 @@ impl Steward {
                 return (status.term, self.member.state().root.clone());
             }
             sleep(ROUND / 10).await;
+            drop(self.member.group().watch().wait_for(|it| it.role == Role::Leader).await);
         }
     }
 

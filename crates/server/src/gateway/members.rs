@@ -24,6 +24,8 @@ use crate::replicas::Replicas;
 use crate::shortage::Shortage;
 
 const ASK_EVERY: Duration = Duration::from_millis(100);
+/// Until this many nodes have been listed since the members were asked, they are asked this many times less often.
+const FEW_NODES: (usize, u32) = (1000, 5);
 /// The memory that each member of the catalog takes to settle one node of a write.
 const SETTLING_BYTES: u64 = 128;
 /// The members are not asked about less than this, which their reserves cover.
@@ -33,6 +35,8 @@ const LEAST_SETTLING_BYTES: u64 = 16 << 20;
 #[derive(Default)]
 pub(super) struct Members {
     asked: Option<Instant>,
+    /// The nodes that have been listed since.
+    listed: usize,
     /// A member whose last answer was that it is short.
     short: Option<ServerId>,
 }
@@ -56,8 +60,9 @@ impl Gateway {
             self.members.lock().short.take_if(|it| *it == member);
         }
         let mut members = self.members.lock();
-        if members.asked.is_none_or(|asked| asked.elapsed() >= ASK_EVERY) {
-            members.asked = Some(Instant::now());
+        let rest = ASK_EVERY * if members.listed < FEW_NODES.0 { FEW_NODES.1 } else { 1 };
+        if members.asked.is_none_or(|asked| asked.elapsed() >= rest) {
+            (members.asked, members.listed) = (Some(Instant::now()), 0);
             for member in running(&self.replicas, &state) {
                 let (replicas, heard) = (self.replicas.clone(), self.members.clone());
                 let question = question();
@@ -83,6 +88,7 @@ impl Gateway {
     ) -> Result<(), Error> {
         let (graph, deadline) = (job.schema.graph, job.call.deadline);
         if nodes > 0 {
+            self.members.lock().listed += nodes;
             self.check_members(graph, deadline).await?;
         }
         let question = Reserve { write: attempt.write, bytes: nodes as u64 * SETTLING_BYTES };

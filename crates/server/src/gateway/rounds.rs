@@ -24,7 +24,7 @@ use parking_lot::Mutex;
 use shoal_protocol::ServerId;
 use shoal_types::GraphId;
 use tokio::sync::oneshot;
-use tokio::time::{Instant, sleep_until};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::relays::{MOST_DIRECT, Parcel, Relays};
 use crate::peers::messages::{
@@ -47,6 +47,8 @@ const URGENCY: Duration = Duration::from_millis(200);
 /// Writes that were woken by the same answer are ready for their next step within about this time
 /// of each other.
 const STRAGGLERS: Duration = Duration::from_millis(1);
+/// While no write is urgent, a round waits for stragglers again and again for as long as they come, up to this often.
+const MOST_WAITS: usize = 8;
 /// Only questions up to this size wait for a round. A larger one would gain nothing.
 const SMALL_BYTES: usize = 64 << 10;
 /// A question is encoded, and then copied to its connection.
@@ -58,6 +60,8 @@ const FULL_BYTES: usize = 4 << 20;
 pub(super) trait Shared: Question + Send + Sized + 'static {
     /// How many rounds of this kind of question may be sent in the time of one [`Gap`].
     const ROUNDS_A_GAP: u32;
+    /// Whether the writes of one earlier round ask it one after another, as each has been worked on.
+    const COMES_IN_WAVES: bool = false;
     /// Roughly how large it is.
     fn bytes(&self) -> usize;
     /// Adds another question to this one, and returns how many items of the answer will be that one's.
@@ -105,6 +109,7 @@ impl Shared for Store {
     // Storing parts may have rounds twice as often as looking up nodes, so that it can catch up after a
     // slow round.
     const ROUNDS_A_GAP: u32 = 2;
+    const COMES_IN_WAVES: bool = true;
 
     fn bytes(&self) -> usize {
         self.parts.iter().map(|(_, part)| part.bytes().len()).sum()
@@ -309,6 +314,17 @@ impl<Q: Shared<Answer: Send>> Rounds<Q> {
 
     async fn send(self: Arc<Self>, departure: Instant) {
         sleep_until(departure).await;
+        let waiting = || self.next.lock().questions.values().map(Vec::len).sum::<usize>();
+        for _ in 0..if Q::COMES_IN_WAVES { MOST_WAITS } else { 0 } {
+            if self.is_alone() || self.traffic.is_urgent() {
+                break;
+            }
+            let before = waiting();
+            sleep(STRAGGLERS).await;
+            if waiting() == before {
+                break;
+            }
+        }
         let round = {
             let mut next = self.next.lock();
             let gap = self.traffic.gap(next.questions.len() as u32) / Q::ROUNDS_A_GAP;

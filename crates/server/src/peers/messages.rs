@@ -313,7 +313,14 @@ shoal_wire::message! { Addressed { 1: graph, 2: to, 3: request } }
 
 impl Addressed {
     pub fn encode(&self) -> Bytes {
-        encode(self)
+        // A buffer that grows by doubling would copy the parts again.
+        let room = |(_, part): &(_, SealedPart)| part.bytes().len() + 128;
+        let mut bytes = Vec::with_capacity(match &self.request {
+            Request::Store(Store { parts }) => parts.iter().map(room).sum(),
+            _ => 0,
+        });
+        shoal_wire::encode_into(self, &mut bytes);
+        bytes.into()
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, String> {
