@@ -73,6 +73,8 @@ class Checker:
         self.service()
         self.squeezes()
         self.new_nodes()
+        for event in self.of["reach"]:
+            self.counts[event["what"]] += event["count"]
         for event in self.of["problem"]:
             (self.wrong if event["safety"] else self.late)[event["what"]].append(event["detail"])
         return self
@@ -156,7 +158,7 @@ class Checker:
             if want != read["got"]:
                 what = "1 the final graph" if read.get("final") else "2 an answer"
                 self.note(self.wrong, f"{what} is not what its epoch held", read, f"want {want}")
-            self.counts["answers"] += 1
+            self.count_answer(read)
             self.counts["answers over 256 KiB"] += read["bytes"] > 256 << 10
             self.counts["answers over 20 MB"] += read["bytes"] > 20e6
             if read.get("young"):
@@ -170,6 +172,14 @@ class Checker:
                     self.counts[name] += value
             if read.get("final") and applied < len(self.order):
                 self.note(self.wrong, "1 the final graph lacks acknowledged writes", read)
+
+    def count_answer(self, read: dict) -> None:
+        stats = read.get("stats", {})
+        self.counts["answers"] += 1
+        self.counts["answers from disk"] += stats.get("disk_reads", 0) > 0
+        # This client has no cache and reads over sockets, so only packing can save it bytes.
+        if read["client"] == "bare" and stats:
+            self.counts["packed answers"] += stats["bytes_received"] < 0.8 * read["bytes"]
 
     def ends(self):
         """Checks that a committed edge's ends existed, and that no refused write appears."""

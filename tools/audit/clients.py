@@ -178,7 +178,9 @@ class Client:
     def parts(self, write, altered):
         parts = {"src": write["src"], "dst": write["dst"]} if write["src"] else {}
         if write["ids"]:
-            x = self.spec.rows(write["tag"] + altered, len(write["ids"]))
+            x = self.spec.rows(write["tag"], len(write["ids"])).copy()
+            # An altered write differs in a single bit.
+            x.view("u1").flat[write["tag"] % x.nbytes] ^= altered
             parts.update(ids=write["ids"], x=x)
         return parts
 
@@ -283,6 +285,25 @@ class Client:
 
     def reader(self):
         self.repeat(self.read, 0.08)
+
+    def batcher(self) -> None:
+        """Reads batches that are large enough to be confirmed by tellers, often as a new client."""
+        first = self.name
+
+        def step() -> None:
+            rng, source, tags = self.rng, None, {}
+            if rng.random() < 0.05:
+                name, self.name = self.name, f"{first}-{next(self.serial)}"
+                if not self.connect():
+                    self.name = name
+            if self.epochs and rng.random() < 0.2:
+                tags["at"] = rng.choice(self.epochs[-20:])
+                if not (source := self.snapshot(tags["at"], **tags)):
+                    return
+            ids = rng.sample(self.ids[:600], rng.choice([128, 200, 520]))
+            self.sample(ids, rng.choice([[], [], [2]]), source, rng.random() < 0.8, **tags)
+
+        self.repeat(step, 0.03)
 
     def victim(self):
         """Reads without rest, so that a kill or a freeze is likely to hit it inside a call."""

@@ -13,6 +13,7 @@ from contextlib import contextmanager
 from pathlib import Path
 
 import timed_model
+from model import FLOAT8
 
 SHOAL = str(Path(sys.executable).parent / "shoal")
 # How the injector names the clients' end of a link. A server's end is named by its id.
@@ -50,8 +51,18 @@ class Injector:
 
 class Cluster:
     def __init__(
-        self, folder, size, routed=False, retention=20, replace_after=28800, tmpfs=False, zones=0
+        self,
+        folder,
+        size,
+        routed=False,
+        retention=20,
+        replace_after=28800,
+        tmpfs=False,
+        zones=0,
+        release=None,
     ):
+        # The program of the servers and commands, and the servers that run this release instead.
+        self.program, self.upgraded = f"{release}/bin/shoal" if release else SHOAL, set()
         self.zones = zones
         self.folder, self.ids = folder, list(range(size))
         self.inject = Injector()
@@ -80,7 +91,8 @@ class Cluster:
 
     def start(self, *servers):
         for n in servers:
-            command = [SHOAL, "serve", "--listen", self.addresses[n], "--data", self.data(n)]
+            program = SHOAL if n in self.upgraded else self.program
+            command = [program, "serve", "--listen", self.addresses[n], "--data", self.data(n)]
             command += ["--cluster", self.address, *self.options]
             if self.zones:
                 command += ["--zone", f"zone{n % self.zones}"]
@@ -195,7 +207,7 @@ class Cluster:
         self.inject("allow_calls", server=n)
 
     def command(self, *arguments, **options):
-        return run(SHOAL, *arguments, "--cluster", self.address, **options)
+        return run(self.program, *arguments, "--cluster", self.address, **options)
 
     def status(self):
         result = self.command("status", "--json")
@@ -223,6 +235,7 @@ class Cluster:
             "merge" if spec.merge else "keep",
         ]
         options += ["--directed"] * spec.directed + ["--scratch", self.folder]
+        options += ["--dtype", FLOAT8] * (spec.dtype == FLOAT8)
         options += ["--nodes", self.folder / "nodes.parquet"]
         result = self.command("import", *options, "--edges", self.folder / "edges.parquet")
         if result.returncode:

@@ -8,6 +8,13 @@ import pyarrow as pa
 import pyarrow.parquet as pq
 
 MASK, GOLDEN = 2**64 - 1, 0x9E3779B97F4A7C15
+FLOAT8 = "float8_e4m3fn"
+
+
+def float8_values() -> np.ndarray:
+    """The value of each float8_e4m3fn that has no sign and is not NaN."""
+    codes = np.arange(127)
+    return np.where(codes < 8, codes * 2.0**-9, (8 + codes % 8) * 2.0 ** (codes // 8 - 10))
 
 
 def mix(x):
@@ -53,6 +60,8 @@ class Spec:
     idle: bool = False
     # How many feeds are declared. None is ever idle.
     feeds: int = 0
+    # Whether each column mostly holds a usual value, so that rows are packed when they are sent.
+    usual: bool = False
 
     def ids(self):
         ids = np.random.default_rng(self.seed).integers(2**40, 2**63 - 1, self.nodes)
@@ -67,12 +76,28 @@ class Spec:
 
     def rows(self, tag, count):
         """The rows of the write with this `tag`. They are random bits, so they include all NaNs."""
-        size = count * self.dim * np.dtype(self.dtype).itemsize
-        raw = np.random.default_rng([self.seed, 2, tag]).bytes(size)
-        return np.frombuffer(raw, self.dtype).reshape(count, self.dim)
+        dtype = np.dtype("uint8" if self.dtype == FLOAT8 else self.dtype)
+        rng, bits = np.random.default_rng([self.seed, 2, tag]), f"u{dtype.itemsize}"
+        size = self.dim * dtype.itemsize
+        x = np.frombuffer(rng.bytes(count * size), bits).reshape(count, self.dim)
+        if self.usual:
+            usual = np.frombuffer(np.random.default_rng([self.seed, 4]).bytes(size), bits).copy()
+            usual[::3] = 0
+            # Some rows have only usual values and some have none. Half of the other values differ
+            # from the usual one in a single bit, as -0.0 does from 0.0.
+            x = np.where(x & 64, x, usual ^ np.ones_like(x) << x % (8 * dtype.itemsize))
+            shares = rng.choice([0, 0.5, 0.9, 0.9, 0.99, 1], (count, 1))
+            x = np.where(rng.random(x.shape, np.float32) < shares, usual, x)
+        # An import takes 8-bit rows as float16, which does not say which bits a NaN gets.
+        if self.dtype == FLOAT8 and not tag:
+            x = x - (x & 127 == 127)
+        return x.view(dtype)
 
     def save(self, folder):
-        x = pa.FixedSizeListArray.from_arrays(self.rows(0, self.nodes).ravel(), self.dim)
+        x = self.rows(0, self.nodes).ravel()
+        if self.dtype == FLOAT8:
+            x = (float8_values()[x & 127] * np.where(x & 128, -1, 1)).astype(np.float16)
+        x = pa.FixedSizeListArray.from_arrays(x, self.dim)
         pq.write_table(pa.table({"id": self.ids(), "x": x}), folder / "nodes.parquet")
         src, dst = self.pairs()
         pq.write_table(pa.table({"src": src, "dst": dst}), folder / "edges.parquet")

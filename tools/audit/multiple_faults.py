@@ -8,6 +8,8 @@ from contextlib import ExitStack, contextmanager, suppress
 
 from exhaustion import Exhaustion
 
+from cluster import CLIENTS
+
 
 class Scenario(Exhaustion):
     """A scenario that can play every kind of fault."""
@@ -28,13 +30,46 @@ class Scenario(Exhaustion):
         }[how]
         harm(a, b)
         with self.window("outage", lost := self.lost([a, b])):
-            self.write_to(set(self.replicas()) - set(lost))
+            if others := set(self.replicas()) - set(lost):
+                self.write_to(others)
             time.sleep(11)
         undo(a)
         if how == "cut":
             cluster.isolate(b)
         self.write_to([partition])
         undo(b)
+
+    def blinks(self, how: str) -> None:
+        """Loses two voters briefly, many times. What they said must confirm no later read."""
+        cluster, me = self.cluster, self.me
+        for _ in range(12):
+            a, b, _ = self.trio()[1]
+            (cluster.pause if how == "pause" else cluster.isolate)(a, b)
+            read = threading.Thread(target=me.sample, args=[me.ids[:200], []])
+            with self.window("outage", self.lost([a, b])):
+                read.start()
+                time.sleep(0.3 + self.rng.random())
+            cluster.resume(a, b) if how == "pause" else cluster.reconnect()
+            read.join()
+            time.sleep(0.5)
+
+    def hide_voters(self, whom: str) -> None:
+        """Cuts the voters off from the "clients", or from the other "servers".
+
+        In the first case only tellers can confirm a batch, and in the second only its client can.
+        """
+        self.single, cluster, me = False, self.cluster, self.me
+        self.heal(lambda status: not status["unfinished_readers"])
+        voters = sorted({n for servers in self.replicas().values() for n in servers})
+        others = [n for n in cluster.ids if n not in voters]
+        me.sample(me.ids[:200], [2])
+        cluster.cut(voters, [CLIENTS] if whom == "clients" else others)
+        deadline, answers = time.monotonic() + 8, 0
+        while time.monotonic() < deadline:
+            answers += "error" not in me.sample(me.ids[:200], [2])[1]
+            time.sleep(0.1)
+        cluster.reconnect()
+        self.reach(f"batches with the voters cut off from the {whom}", answers)
 
     def outlive(self, how):
         """Loses two voters of a partition for long enough that one is replaced.
@@ -118,7 +153,10 @@ class Scenario(Exhaustion):
         def ask():
             while not over.wait(0.1):
                 client = self.client(self.folder, f"crowd{next(self.serial)}")
-                client.rows([client.rng.choice(nodes)])
+                if self.plan.get("tellers"):
+                    client.sample(client.rng.sample(nodes, 128), [])
+                else:
+                    client.rows([client.rng.choice(nodes)])
                 os.close(client.file)
 
         threads = [threading.Thread(target=ask, daemon=True) for _ in range(12)]

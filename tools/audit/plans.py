@@ -1,5 +1,8 @@
 """What each scenario consists of: its cluster, its clients and its faults."""
 
+import os
+from pathlib import Path
+
 RETENTION = 15
 CAST = [
     ("writer0", "writer", "shared"),
@@ -418,8 +421,110 @@ RELAYS = {
         "wipe stutter rollback:image storm restart_all",
     },
 }
-SCENARIOS.update(LATER | LAST | RACES | CONSUMERS | READERS | RELAYS)
-SHIFTS = [{}, LATER, LAST, RACES, CONSUMERS, READERS, RELAYS]
+BATCHERS = [
+    *CAST[:2],
+    ("rewriter", "rewriter", "bare"),
+    *(
+        (f"batch-{settings}", "batcher", settings)
+        for settings in ("bare", "cache", "roomy", "local")
+    ),
+]
+TOLD = {"tellers": True, "cluster": {"routed": True}, "cast": BATCHERS, "spec": {"dim": 32}}
+BATCHES = {
+    "tellers": {
+        **TOLD,
+        "size": 9,
+        "partitions": 3,
+        "faults": "hide_voters:clients blinks:pause two_gone:cut trap:image hide_voters:servers "
+        "trap:wipe two_gone:kill pause:reader restart_all",
+    },
+    "tellers-one": {
+        **TOLD,
+        "size": 9,
+        "partitions": 1,
+        "cluster": {"routed": True, "replace_after": 300},
+        "faults": "hide_voters:clients outlive:pause trap:image outlive:servers "
+        "rollback:image:reader outlive:kill trap:copy storm",
+    },
+    "tellers-tree": {
+        **TOLD,
+        "size": 36,
+        "partitions": 3,
+        "faults": "hide_voters:clients blinks:cut two_gone:pause trap:image blinks:pause storm",
+    },
+    "packed": {
+        "partitions": 4,
+        "spec": {"nodes": 15_000, "edges": 60_000, "dim": 301, "usual": True},
+        "cluster": {"routed": True},
+        "cast": GLUTTONS,
+        "faults": "kill:leader flap stutter cut:outbound two_gone:pause wipe short_memory "
+        "flip:running restart_all storm",
+    },
+    "eight-bits": {
+        "keys": True,
+        "partitions": 3,
+        "spec": {"nodes": 15_000, "dim": 523, "dtype": "float8_e4m3fn", "usual": True},
+        "cast": GLUTTONS,
+        "faults": "kill:leader stutter rollback:image short_memory flip:stopped two_gone:kill "
+        "restart_all wipe",
+    },
+}
+LISTER, SEALER = ("lister", "lister", "bare"), ("sealer", "sealer", "bare")
+GOVERNOR, FORERUNNER = ("governor", "governor", "bare"), ("forerunner", "forerunner", "roomy")
+LONG = {
+    "lists": {
+        "kind": "timed",
+        "partitions": 2,
+        "spec": {"step": 1, "window": 4000, "dim": 128, "edges": 300_000},
+        "cast": [*TIMED, LISTER, SEALER],
+        "faults": "on_disk:pause sealed:running:segment wipe restart_all on_disk:kill "
+        "rollback:image sealed:stopped on_disk:sealed:running:segment broken_copy "
+        "sealed:stopped:segment rolling sealed_anew:segment sealed_anew:sealed-ends",
+    },
+    "rules": {
+        "kind": "timed",
+        "partitions": 1,
+        "spec": {"step": 7, "window": 1500, "dim": 128, "edges": 150_000, "usual": True},
+        "cluster": {"routed": True},
+        "cast": [*TIMED, GOVERNOR, LISTER, SEALER],
+        "faults": "kill:leader cut:servers on_disk:pause:leader wipe restart_all trap:image "
+        "absent rolling storm sealed_anew:sealed",
+    },
+    "rules-feeds": {
+        "kind": "timed",
+        "partitions": 3,
+        "spec": {"step": 1, "window": 600, "idle": True, "dim": 64, "feeds": 3},
+        "cast": [*TIMED, GOVERNOR, FORERUNNER],
+        "faults": "rest kill:leader wipe restart_all pause:leader rollback:image absent",
+    },
+    "unborn": {
+        "kind": "timed",
+        "partitions": 3,
+        "spec": {"step": 1, "dim": 128, "feeds": 3, "usual": True},
+        "cast": [*TIMED, FORERUNNER, ("forerunner1", "forerunner", "local"), SEALER],
+        "faults": "rest kill:leader wipe short_memory restart_all sealed:running rolling "
+        "sealed_anew:sealed-ends",
+    },
+}
+# This needs the previous release, with its `bin/shoal` and its `python/shoal`.
+if "SHOAL_OLD_RELEASES" in os.environ:
+    LONG["upgrade"] = {
+        "kind": "timed",
+        "partitions": 2,
+        "spec": {"step": 1, "window": 6000, "dim": 64, "edges": 150_000, "usual": True},
+        "cluster": {"release": Path(os.environ["SHOAL_OLD_RELEASES"], "84c61b27").resolve()},
+        "cast": [
+            *TIMED[1:],
+            *((f"old-{name}", *rest) for name, *rest in CAST[:7:3]),
+            LISTER,
+            SEALER,
+        ],
+        "faults": "switch:new:2 upgrade wipe kill:leader switch:new:2 upgrade switch:old:3 "
+        "rollback:image switch:new:4 upgrade rest wipe restart_all rest on_disk:pause "
+        "sealed_anew:segment sealed_anew:sealed-ends",
+    }
+SCENARIOS.update(LATER | LAST | RACES | CONSUMERS | READERS | RELAYS | BATCHES | LONG)
+SHIFTS = [{}, LATER, LAST, RACES, CONSUMERS, READERS, RELAYS, BATCHES, LONG]
 
 
 def shift_of(name):

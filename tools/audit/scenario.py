@@ -67,7 +67,10 @@ class BaseScenario:
     def spawn(self, name, role, settings):
         script = Path(__file__).with_name("client.py")
         command = [sys.executable, script, self.client.__module__, self.client.__name__]
-        process = subprocess.Popen([*command, self.folder, name, role, settings])
+        environment = dict(os.environ)
+        if name.startswith("old-"):
+            environment["PYTHONPATH"] = f"{self.plan['cluster']['release']}/python"
+        process = subprocess.Popen([*command, self.folder, name, role, settings], env=environment)
         process.record = self.folder / f"{name}.jsonl"
         return process
 
@@ -81,6 +84,12 @@ class BaseScenario:
     def problem(self, what, detail, safety=False):
         detail = f"[load {os.getloadavg()[0]:.0f}] {detail}"
         self.me.log(op="problem", what=what, detail=detail, safety=safety)
+
+    def reach(self, what: str, count: int) -> None:
+        """Records how often a fault reached what it is meant to test."""
+        self.me.log(op="reach", what=what, count=count)
+        if not count:
+            self.problem("a fault was left out", f"there were no {what}")
 
     def heal(self, also=lambda _: True):
         self.status = self.cluster.await_health(also=also)

@@ -4,7 +4,7 @@ import signal
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+from contextlib import ExitStack, contextmanager, suppress
 
 import numpy as np
 from checker import MEMORY_FULL
@@ -12,7 +12,7 @@ from clients import PIN
 from scenario import BaseScenario
 
 import shoal
-from cluster import CLIENTS
+from cluster import CLIENTS, SHOAL, run
 
 # At 64 bytes each, this many nodes take 18 MiB.
 BALLAST_NODES = 300_000
@@ -174,12 +174,12 @@ class SingleFaults(BaseScenario):
         """The files of neighbor lists. A new one shows a compaction, here called a fold."""
         return set(self.folder.glob("disk*/data/graphs/*/replicas/*/*/neighbors.*"))
 
-    def sealed(self, when):
-        """Waits for sealed rows, and flips bits in one server's files of them."""
+    def sealed(self, when, kind="sealed"):
+        """Waits for sealed rows or lists, and flips bits in one server's files of them."""
         deadline, data = time.monotonic() + 60, self.cluster.data(self.rotten)
-        while not (files := list(data.glob("graphs/*/replicas/*/*/sealed*"))):
+        while not (files := list(data.glob(f"graphs/*/replicas/*/*/{kind}*"))):
             if time.monotonic() > deadline:
-                return self.problem("a fault was left out", "no sealed rows were seen")
+                return self.problem("a fault was left out", f"no {kind} files were seen")
             time.sleep(0.5)
 
         def damage():
@@ -190,6 +190,27 @@ class SingleFaults(BaseScenario):
         else:
             self.bounce(self.rotten, damage)
         return time.sleep(6)
+
+    def sealed_anew(self, kind: str) -> None:
+        """Counts the files of this kind that were sealed from writes, and not by the import."""
+        files = self.folder.glob(f"disk*/data/graphs/*/replicas/*/*/{kind}.*")
+        self.reach(f"new {kind} files", sum(int(path.name.split(".")[1]) > 1 for path in files))
+
+    def on_disk(self, *fault: str) -> None:
+        """Plays a fault while no server has the memory for its sealed lists."""
+        began, reads, graph = time.monotonic(), 0, self.me.graph
+        with ExitStack() as stack:
+            for n in self.cluster.ids:
+                stack.enter_context(self.cluster.limit(n, "resident", 96 << 20))
+            for _ in range(8):
+                time.sleep(1)
+                with suppress(shoal.Unavailable):
+                    batch = graph.sample(self.me.ids[:300], [5, 2], features=False)
+                    reads += batch.stats["disk_reads"]
+            getattr(self, fault[0])(*fault[1:])
+        ended = time.monotonic()
+        self.me.log(op="shortage", t0=began, unmounted=ended, t1=ended + 1)
+        self.reach("reads of lists from disk", reads)
 
     def flood(self):
         """Writes edges until a compaction has written a new file, and then restarts a server."""
@@ -278,6 +299,27 @@ class SingleFaults(BaseScenario):
             self.bounce(n, self.look_over, gently=self.rng.choice([False, True]))
             self.look_over()
             self.heal()
+
+    def switch(self, release: str, count: str) -> None:
+        """Restarts so many servers, one at a time, with the "new" release or the "old" one."""
+        cluster = self.cluster
+        others = [n for n in cluster.ids if (n in cluster.upgraded) == (release == "old")]
+        for n in self.rng.sample(others, int(count)):
+            cluster.upgraded ^= {n}
+            self.bounce(n, self.look_over, gently=self.rng.choice([False, True]))
+            self.heal()
+            time.sleep(1)
+
+    def upgrade(self) -> None:
+        """Runs `shoal upgrade`, which must work if and only if no server has the old release."""
+        cluster, before = self.cluster, self.status["format_version"]
+        if is_due := cluster.upgraded == set(cluster.ids):
+            cluster.program = SHOAL
+        result = run(SHOAL, "upgrade", "--cluster", cluster.address)
+        time.sleep(2)
+        self.heal()
+        if {result.returncode == 0, self.status["format_version"] > before} != {is_due}:
+            self.problem("an upgrade did not do as documented", str(result), True)
 
     def broken_copy(self):
         """Kills an empty server again and again while it copies its replicas."""

@@ -3,7 +3,8 @@
 from bisect import bisect_right
 from collections import defaultdict
 from contextlib import suppress
-from functools import cached_property
+from functools import cached_property, partial
+from time import sleep
 from typing import Any
 
 from checker import Checker, Highest
@@ -131,7 +132,7 @@ class TimedClient(Client):
             self.sample(ids, [], snapshot, **tags)
 
     def read(self, source=None, **tags):
-        rng, kind, window = self.rng, self.rng.random(), self.spec.window
+        rng, kind, window = self.rng, self.rng.random(), self.graph.window
         if source is None and rng.random() < 0.3 and (source := self.snapshot(None)):
             tags["at"] = source.epoch
         clock = source and self.facts(source, self.pick(5), **tags)
@@ -174,6 +175,46 @@ class TimedClient(Client):
 
         self.repeat(step, 0.5)
 
+    def lister(self) -> None:
+        """Writes so many edges that the neighbor lists are sealed again and again."""
+
+        def step() -> None:
+            ends = [self.rng.choices(pool, k=2500) for pool in (self.ids, self.ids[:900])]
+            self.send(self.compose([], *ends))
+
+        self.repeat(step, 0.4)
+
+    def forerunner(self) -> None:
+        """Gives new nodes an edge that is earlier than their first row, and reads around both."""
+
+        def step() -> None:
+            rng, node, hub = self.rng, self.rng.randrange(2**36, 2**40), self.pick(1)[0]
+            born = self.clock + rng.choice([10, 40, 100])
+            self.send(self.intend([node], [], [], time=[], e_id=[], row_time=[born]))
+            self.send(self.compose([], [node], [hub]))
+            for times in [born - 1, born, rng.randint(born - 50, born)], [born, born - 1] * 100:
+                options = {"input_time": times, "time_window": 100, "temporal_strategy": "last"}
+                self.sample([hub] * len(times), [3, 1], options=options)
+
+        self.repeat(step, 0.2)
+
+    def governor(self) -> None:
+        """Keeps changing the window and the row step. Each change is sent until it succeeds."""
+        lengths = {"window": {450, 600, 900, 1500, 4000}, "row_step": {1, 2, 7, 50, 200}}
+        now = {"window": self.spec.window, "row_step": self.spec.step}
+
+        def step() -> None:
+            rule, serial = self.rng.choice(sorted(now)), next(self.serial)
+            now[rule] = length = self.rng.choice(sorted(lengths[rule] - {now[rule]}))
+            change = partial(self.graph.set_window, length, force=True)
+            if rule == "row_step":
+                change = partial(self.graph.set_row_step, length)
+            sent = {"rule": rule, "length": length, "serial": serial}
+            while "error" in self.call("change", change, lambda at: {"epoch": at}, **sent)[1]:
+                sleep(0.1)
+
+        self.repeat(step, 3)
+
     def founder(self):
         """Creates so many nodes that compaction reuses the slots of idle ones for new ones."""
         pool = range(2**37, 2**37 + 30_000)
@@ -204,10 +245,33 @@ class TimedClient(Client):
 
 class TimedChecker(Checker):
     @cached_property
+    def commits(self) -> list[dict[str, Any]]:
+        """The acknowledged writes and the changes of rules, in the order of their epochs.
+
+        A change returns some epoch that has it. Its own is the first that follows all earlier
+        acknowledgements and has no write.
+        """
+        taken, began, changes = {e["epoch"] for e in self.order}, {}, []
+        acked = Highest((e["t1"], e["epoch"]) for e in self.order)
+        for call in self.of["change"]:
+            t0 = began.setdefault(call["serial"], call["t0"])
+            if "error" in call:
+                continue
+            free = set(range(acked.before(t0) + 1, call["epoch"] + 1)) - taken
+            if not free:
+                self.note(self.wrong, "6 a change of rules has no epoch of its own", call)
+            changes.append({**call, "t0": t0, "epoch": min(free, default=call["epoch"])})
+            taken |= free
+        return sorted(self.order + changes, key=lambda e: e["epoch"])
+
+    @cached_property
     def births(self):
         """For each node, the epochs in which a write created it, in ascending order."""
         model, births = TimedModel(self.spec), defaultdict(list)
-        for write in self.order:
+        for write in self.commits:
+            if "rule" in write:
+                model.change(write["rule"], write["length"])
+                continue
             intent = self.intents[write["key"]]
             for node in {*intent["ids"], *intent["src"], *intent["dst"]}:
                 if not model.exists(node):
@@ -269,7 +333,7 @@ class TimedChecker(Checker):
             self.note(self.wrong, f"{what} is not what its epoch held", read, f"want {want}")
         if read.get("final") and read["epoch"] < self.order[-1]["epoch"]:
             self.note(self.wrong, "1 the final graph lacks acknowledged writes", read)
-        self.counts["answers"] += 1
+        self.count_answer(read)
         self.counts["answers as of a time"] += bool(times)
         narrow = options.get("dtype") == "float8_e4m3fn"
         self.counts["answers in 16 bits"] += "dtype" in options and not narrow
@@ -298,7 +362,7 @@ class TimedChecker(Checker):
 
     def refusals(self):
         """Yields each UnknownNode or TimeExpired error, with the epochs that it may be from."""
-        begun = Highest((e["t0"], e["epoch"]) for e in self.order)
+        begun = Highest((e["t0"], e["epoch"]) for e in self.commits)
         acked = Highest((e["t1"], e["epoch"]) for e in self.order)
         for call in self.calls:
             if call.get("error") in ("UnknownNode", "TimeExpired"):
@@ -313,7 +377,7 @@ class TimedChecker(Checker):
         reads = sorted(self.answers + facts + self.of["copy"], key=lambda e: -e["epoch"])
         waiting, pending = sorted(self.refusals(), key=lambda r: -r[0]), []
         creators = {}
-        for write in [*self.order, {"epoch": NEVER}]:
+        for write in [*self.commits, {"epoch": NEVER}]:
             while reads and reads[-1]["epoch"] < write["epoch"]:
                 judge = {"facts": "fact", "copy": "copy"}.get(reads[-1]["op"], "answer")
                 getattr(self, judge)(model, reads.pop())
@@ -323,6 +387,9 @@ class TimedChecker(Checker):
             pending = [
                 r for r in pending if r[1] >= write["epoch"] and id(r[2]) not in self.justified
             ]
+            if "rule" in write:
+                model.change(write["rule"], write["length"])
+                self.counts[f"changes of {write['rule']}"] += 1
             if "key" in write:
                 if write["clock"] != model.clock:
                     self.note(self.wrong, "10 an ack has the wrong clock", write, model.clock)
@@ -347,6 +414,7 @@ class TimedChecker(Checker):
                 if write["superseded"] != model.superseded:
                     what = "10 an ack counts the superseded wrongly"
                     self.note(self.wrong, what, write, model.superseded)
+        self.counts["neighbors before their first row"] += model.unborn
         self.counts["windows turned over"] += (
             self.spec.window and model.clock // self.spec.window - 1
         )

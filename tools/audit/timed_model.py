@@ -1,4 +1,4 @@
-"""A graph with times, from docs/time.md, docs/clock.md and docs/draw.md alone."""
+"""A graph with times, from docs/time.md, docs/clock.md, docs/window.md and docs/draw.md alone."""
 
 from bisect import bisect_left, bisect_right, insort
 from itertools import accumulate
@@ -7,7 +7,7 @@ from operator import itemgetter
 import numpy as np
 import pyarrow as pa
 import pyarrow.parquet as pq
-from model import GOLDEN, MASK, digest, mix, positions
+from model import GOLDEN, MASK, digest, float8_values, mix, positions
 
 PAST = 1000  # the imported times are below this
 NEVER = 2**63 - 1
@@ -51,8 +51,7 @@ def save(spec, folder):
 
 def eight_bits(x):
     """Rounds to the nearest float8_e4m3fn, with ties to even, and clamps to ±448."""
-    codes = np.arange(127)
-    values = np.where(codes < 8, codes * 2.0**-9, (8 + codes % 8) * 2.0 ** (codes // 8 - 10))
+    values = float8_values()
     middles, size = ((values[1:] + values[:-1]) / 2).astype(np.float32), np.abs(x)
     down, up = (np.searchsorted(middles, size, side) for side in ("left", "right"))
     code = np.where(np.isnan(x), 0x7F, np.where(down % 2, up, down))
@@ -95,6 +94,12 @@ class TimedModel:
         self.given, self.reached = {}, [-NEVER] * spec.feeds
         # The nodes that this epoch has created without a `row_time`, with the times of their rows.
         self.epoch, self.undated, self.superseded = None, {}, 0
+        # The window, and the horizon when that last changed.
+        self.window, self.floor = spec.window, -NEVER
+        # Each row step with the time from which it holds, and the latest time that was written.
+        self.steps, self.latest = [(-NEVER, spec.step)], -NEVER
+        # How often a batch has reached a node before its first row.
+        self.unborn = 0
         versions, edges = imported(spec)
         for (node, time), row in zip(versions, spec.rows(0, len(versions)), strict=True):
             self.version(node, time, row.tobytes())
@@ -107,7 +112,20 @@ class TimedModel:
 
     @property
     def horizon(self):
-        return self.clock - self.spec.window if self.spec.window else -NEVER
+        return max(self.clock - self.window, self.floor) if self.window else -NEVER
+
+    def change(self, rule: str, length: int) -> None:
+        if rule == "window":
+            self.floor, self.window = self.horizon, length
+            return
+        self.steps = [step for step in self.steps if step[0] <= self.latest]
+        old = self.steps[-1][1]
+        self.steps.append(((self.latest // old + 1) * old, length))
+
+    def start(self, time: int) -> int:
+        """The start of the row step that holds a time."""
+        since, length = self.steps[bisect_right(self.steps, time, key=TIME) - 1]
+        return max(since, time // length * length)
 
     def exists(self, node, time=NEVER):
         if node not in self.rows or self.rows[node][0][0] > time:
@@ -119,6 +137,7 @@ class TimedModel:
         versions.append((max(time, versions[-1][0]) if versions else time, row))
         self.undated.get(node, []).append(time)
         self.lists.setdefault(node, [])
+        self.latest = max(self.latest, time)
         self.active[node] = max(self.active.get(node, time), time)
 
     def edge(self, src, dst, time, e_id, own_time):
@@ -126,6 +145,7 @@ class TimedModel:
         insort(self.lists.setdefault(dst, []), (time, src, e_id, own_time), key=TIME)
         if not self.spec.directed and src != dst:
             insort(self.lists.setdefault(src, []), (time, dst, e_id, own_time), key=TIME)
+        self.latest = max(self.latest, time)
         for node in src, dst:
             self.active[node] = max(self.active.get(node, time), time)
 
@@ -184,7 +204,8 @@ class TimedModel:
             versions = self.rows.get(node) or zeros
             if times and at >= seeds and times[at] < versions[0][0]:
                 versions = zeros
-            start = times[at] // self.spec.step * self.spec.step if times else NEVER
+                self.unborn += 1
+            start = self.start(times[at]) if times else NEVER
             found.append(versions[max(bisect_right(versions, start, key=TIME) - 1, 0)][1])
         x = np.frombuffer(b"".join(found), np.float32)
         return row_digest(rounded(x, dtype) if dtype else x, dtype)
