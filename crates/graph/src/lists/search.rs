@@ -12,7 +12,7 @@ use std::ops::Range;
 
 use super::entries::{Entries, WINDOW};
 use crate::Time;
-use crate::machine::prefetch;
+use crate::machine::prefetch_far;
 
 /// A search interpolates for this many steps. After that, every second step halves the range.
 const GUESSES: u32 = 4;
@@ -184,8 +184,8 @@ impl<'a> Search<'a> {
     pub fn aim(&mut self) {
         self.bracket.aim();
         let ((first, count), entry_at) = (self.bracket.window(), self.entries.finder());
-        prefetch(entry_at(first).first_byte());
-        prefetch(entry_at(first + count - 1).last_byte());
+        prefetch_far(entry_at(first).first_byte());
+        prefetch_far(entry_at(first + count - 1).last_byte());
     }
 
     /// The second half, which says whether another step is left.

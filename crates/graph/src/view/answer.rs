@@ -11,7 +11,7 @@ use super::picks::{CAPACITY, Picker, Picks};
 use super::wholes::{Whole, Wholes};
 use crate::lists::sealed::cache::Wanted;
 use crate::lists::sealed::format::Packed;
-use crate::machine::prefetch;
+use crate::machine::prefetch_far;
 use crate::{Damage, EdgeData, Handle, NodeId, Schema};
 
 /// One list in this many adds its picks to the heat of their segments.
@@ -220,8 +220,8 @@ impl Picker<Whole> for WholePicks<'_, '_> {
                 }
                 let (segment, position) = locate(entry);
                 if let Some((bytes, _)) = segment.in_memory(position) {
-                    prefetch(bytes.as_ptr());
-                    prefetch(bytes.as_ptr().wrapping_add(segment.format.stride() - 1));
+                    prefetch_far(bytes.as_ptr());
+                    prefetch_far(bytes.as_ptr().wrapping_add(segment.format.stride() - 1));
                     waiting.push(Packed { bytes, format: &segment.format });
                 } else {
                     let (page, index) = segment.format.place(position);

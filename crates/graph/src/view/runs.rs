@@ -14,7 +14,7 @@ use crate::lists::sealed::layout::shelf_of;
 use crate::lists::sealed::segment::{Reader, Segment};
 use crate::lists::sealed::shelf::{Shelves, Start};
 use crate::lists::search::Bracket;
-use crate::machine::{Subset, prefetch};
+use crate::machine::{Subset, prefetch_far};
 use crate::nodes::When;
 use crate::{Damage, Time};
 
@@ -143,14 +143,14 @@ impl<'a> Runs<'a> {
                 let ([starts, ends], segments) =
                     (shelf.runs(node, within.clone()), &shelf.segments[within]);
                 for Range { start, end } in [starts, ends].map(<[_]>::as_ptr_range) {
-                    prefetch(start);
-                    prefetch(end.wrapping_sub(1));
+                    prefetch_far(start);
+                    prefetch_far(end.wrapping_sub(1));
                 }
                 if let Some((horizon, first)) = self.newest_horizon.zip(segments.first())
                     && (first.format.first..=first.format.last).contains(&horizon)
                 {
                     self.cuts[at] =
-                        first.cut(node, shelf.layout.nodes).inspect(|it| prefetch(it.word));
+                        first.cut(node, shelf.layout.nodes).inspect(|it| prefetch_far(it.word));
                 }
                 let has_ties = until == clock
                     && segments
@@ -219,7 +219,7 @@ impl<'a> Runs<'a> {
                     (usize::from(*count) - 1) * segment.format.stride() + size_of::<u64>() - 1;
                 [0, last / 2, last]
                     .into_iter()
-                    .for_each(|at| prefetch(found.as_ptr().wrapping_add(at)));
+                    .for_each(|at| prefetch_far(found.as_ptr().wrapping_add(at)));
             }
             open.retain(
                 #[inline(always)]

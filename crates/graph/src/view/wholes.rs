@@ -11,7 +11,7 @@ use super::runs::Runs;
 use super::spans::{BLOCK, Spans};
 use crate::ahead::Waiting;
 use crate::lists::sealed::segment::Reader;
-use crate::machine::prefetch;
+use crate::machine::prefetch_far;
 use crate::state::ListsState;
 use crate::{Damage, NodeId, ReadError, Time};
 
@@ -70,7 +70,7 @@ impl<'a> Wholes<'a> {
         let Self { runs, spans, found, unsealed: (unsealed, bounds), .. } = self;
         let (until, ids) = (self.until.get(first..).unwrap_or_default(), &*self.view.nodes().slots);
         runs.find(slots, |at| {
-            prefetch(ids.id_word(slots[at]));
+            prefetch_far(ids.id_word(slots[at]));
             until.get(at).map_or((spans.horizon, Time::MAX), |&it| (spans.since(it), it))
         })?;
 

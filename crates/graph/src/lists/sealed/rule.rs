@@ -52,7 +52,7 @@ impl Rule {
 
     /// Whether a segment with so many `entries`, over this `span` of a `history`, should take no more.
     fn is_complete(self, lists: u32, entries: u64, span: u64, history: u64) -> bool {
-        let is_large = entries >= (self.stripe_entries() / 2).max(COMPLETE * self.for_lists(lists));
+        let is_large = entries >= (self.stripe_entries() / 8).max(COMPLETE * self.for_lists(lists));
         let is_long = self.window.is_some_and(|window| span >= window as u64 / LEAST_SEGMENTS);
         (is_large && span >= history / SEGMENTS) || (is_long && entries >= self.least(lists))
     }

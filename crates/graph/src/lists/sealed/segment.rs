@@ -12,7 +12,7 @@ use super::layout::SegmentLayout;
 use super::tally::Tally;
 use crate::disk::folder::{FileEntry, Kind};
 use crate::disk::loaded::Loaded;
-use crate::disk::scattered::{self, ScatteredFile};
+use crate::disk::scattered::ScatteredFile;
 use crate::lists::count::EntryCount;
 use crate::lists::cuts::{Cut, Ticks};
 use crate::machine::SharedWords;
@@ -166,7 +166,7 @@ impl<'a> Scan<'a> {
         if within == 0 {
             let offset = u64::from(page) * size as u64;
             self.pages.resize((SCAN_PAGES * size).min((stored.entry.bytes - offset) as usize), 0);
-            scattered::read(vec![(&stored.file, offset, &mut self.pages[..])], true, 1)?;
+            stored.file.read_at(&mut self.pages, offset)?;
             self.pages.chunks(size).zip(page..).try_for_each(|(it, at)| stored.check(it, at))?;
         }
         self.position += 1;
