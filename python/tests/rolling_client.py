@@ -34,7 +34,7 @@ def connect(name: str = "default") -> shoal.Graph:
 def day_of(day: int) -> tuple[Any, Any, dict[str, Any]]:
     """The nodes of `sealed` that change on a day, their rows, and the day's edges."""
     rng, ids = np.random.default_rng(day), np.arange(day % 2, NODES, 2 if day else 1)
-    src, dst = (NODES * rng.random((2, 20 * NODES)) ** 2).astype(int)
+    src, dst = (NODES * rng.random((2, 100 * NODES)) ** 2).astype(int)
     edges = {"src": src, "dst": dst, "time": day * DAY + rng.integers(DAY, size=len(src))}
     return ids, rng.random((len(ids), DIM), np.float32), edges
 

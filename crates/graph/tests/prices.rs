@@ -6,6 +6,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use shoal_graph::*;
 
@@ -25,7 +26,9 @@ fn resident() -> [u64; 2] {
         1024 * words.nth(1).unwrap().parse::<u64>().unwrap()
     });
     fs::write("/proc/self/clear_refs", "5").unwrap();
-    [now, peak - code]
+    // The peak includes the pages of code that the kernel has evicted since the last call.
+    static CODE: AtomicU64 = AtomicU64::new(0);
+    [now, peak.saturating_sub(code.max(CODE.swap(code, Ordering::Relaxed)))]
 }
 
 fn edges(schema: &Schema, times: impl Iterator<Item = Time>) -> EdgeData {

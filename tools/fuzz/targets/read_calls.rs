@@ -80,7 +80,7 @@ impl Holdings for OneReplica {
         false
     }
 
-    fn damaged(&self, _: PartitionId, damage: &str) {
+    fn damaged(&self, _: PartitionId, damage: &shoal_graph::Damage) {
         panic!("a request made a sound replica look damaged: {damage}");
     }
 }

@@ -129,6 +129,12 @@ impl Manifest {
         self.files.iter().map(|file| file.bytes).sum()
     }
 
+    /// Whether its sealed files take as much as 512 stripes, which is 16 GiB.
+    pub fn has_long_history(&self) -> bool {
+        let sealed = self.files.iter().filter(|file| file.is_sealed()).map(|file| file.bytes);
+        sealed.sum::<u64>() / self.layout.stripe_bytes >= 512
+    }
+
     /// How many places for nodes the partition has ever used, for the types of its schema.
     pub fn slots(&self) -> u32 {
         let slots = self.schema.node_types.iter().map(|it| self.layout.nodes[it.table].slots);

@@ -61,5 +61,5 @@ pub trait Holdings: Send + Sync + 'static {
     /// Whether some replica's sealed rows do not fit in memory.
     fn has_old_rows_on_disk(&self) -> bool;
     /// Reports that a read met bytes that fail their checksum.
-    fn damaged(&self, partition: PartitionId, damage: &str);
+    fn damaged(&self, partition: PartitionId, damage: &shoal_graph::Damage);
 }

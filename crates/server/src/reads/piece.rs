@@ -226,7 +226,7 @@ impl Piece<'_> {
                 }
                 ReadError::TimeExpired => End::Refused(Refusal::Expired),
                 ReadError::Damaged(damage) => {
-                    self.holdings.damaged(self.partition, &damage.to_string());
+                    self.holdings.damaged(self.partition, &damage);
                     End::Refused(Refusal::NotServing)
                 }
             });

@@ -196,7 +196,16 @@ impl<'a> Follower<'a> {
             Err(ApplyError::Disk(error @ StoreError::Io { .. })) => {
                 self.slot.note(Some(error.to_string()));
             }
-            Err(ApplyError::Disk(damage)) => self.slot.condemn(&self.replica, &damage),
+            Err(ApplyError::Disk(StoreError::Damaged(damage))) => {
+                self.slot.condemn(&self.replica, &damage)
+            }
+            Err(ApplyError::Disk(error)) => {
+                let path = self.replica.checkpoint().dir().to_owned();
+                self.slot.condemn(
+                    &self.replica,
+                    &shoal_graph::Damage { path, problem: error.to_string() },
+                );
+            }
             Err(ApplyError::Bug(broken)) => {
                 self.replicas.halt(self.slot, &self.replica, broken).await
             }

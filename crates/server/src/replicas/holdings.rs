@@ -75,7 +75,7 @@ impl Holdings for Held {
         slots.values().any(|slot| slot.serving().is_some_and(|replica| replica.has_evicted_rows()))
     }
 
-    fn damaged(&self, partition: PartitionId, damage: &str) {
-        self.replicas.condemn(partition, damage);
+    fn damaged(&self, partition: PartitionId, damage: &shoal_graph::Damage) {
+        self.replicas.condemn_for(partition, damage);
     }
 }

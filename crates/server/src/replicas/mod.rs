@@ -54,6 +54,7 @@ use std::time::Duration;
 
 use parking_lot::{Mutex, RwLock};
 use shoal_catalog::{Sources, State};
+use shoal_graph::Damage;
 use shoal_graph::Replica;
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, PartitionId};
@@ -169,12 +170,16 @@ impl Replicas {
         self.slot(partition)?.serving()
     }
 
-    /// Stops using a partition's replica, in which a read has met damage, and has it repaired.
-    pub fn condemn(&self, partition: PartitionId, damage: &str) {
+    /// Stops using a partition's replica, which may be damaged anywhere, and has it repaired.
+    pub fn condemn(&self, partition: PartitionId, problem: &str) {
+        self.condemn_for(partition, &Damage { path: "a file".into(), problem: problem.into() });
+    }
+
+    fn condemn_for(&self, partition: PartitionId, damage: &Damage) {
         if let Some(slot) = self.slot(partition)
             && let Some(replica) = slot.replica()
         {
-            slot.condemn(&replica, &damage);
+            slot.condemn(&replica, damage);
         }
     }
 

@@ -1,13 +1,14 @@
 //! A [`Slot`] holds this server's current replica of one partition, and knows whether it may answer. It
 //! stays while replicas are replaced, and has nothing to do with a node's slot inside a replica.
 
+use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use shoal_graph::{BrokenInvariant, Checkpoint, FileEntry, Replica, SaveMark};
+use shoal_graph::{BrokenInvariant, Checkpoint, Damage, FileEntry, Replica, SaveMark};
 use shoal_protocol::ServerId;
 use shoal_types::{Epoch, GraphId, PartitionId};
 use tokio::sync::{Notify, watch};
@@ -82,6 +83,8 @@ pub(super) struct Slot {
     pub has_finished_copy: AtomicBool,
     /// While there is no replica, the checkpoint that is being repaired. Peers may need its sound files.
     pub in_repair: Mutex<Option<Checkpoint>>,
+    /// The file for which that was condemned, until the first attempt to mend it.
+    pub damaged_file: Mutex<Option<PathBuf>>,
     trouble: Mutex<Option<String>>,
     /// While a copy is under way, the share of its bytes that has arrived.
     pub copied: Mutex<Option<f64>>,
@@ -110,6 +113,7 @@ impl Slot {
             lent_at: Mutex::default(),
             has_finished_copy: AtomicBool::new(false),
             in_repair,
+            damaged_file: Mutex::default(),
             trouble,
             copied,
             given_up: Mutex::default(),
@@ -224,11 +228,12 @@ impl Slot {
     }
 
     /// Stops using a damaged replica at once and has it repaired, unless it has been replaced already.
-    pub fn condemn(&self, replica: &Arc<Replica>, problem: &dyn std::fmt::Display) {
+    pub fn condemn(&self, replica: &Arc<Replica>, problem: &Damage) {
         if self.tenant.lock().take_if(|tenant| Arc::ptr_eq(&tenant.replica, replica)).is_some() {
             tracing::error!(partition = %self.partition, %problem, "repairing a damaged replica");
             METERS.damaged_replicas.inc();
             *self.in_repair.lock() = Some(replica.checkpoint());
+            *self.damaged_file.lock() = Some(problem.path.clone());
             self.loans.lock().clear();
             self.vacated.notify_one();
             self.wake_readers();
@@ -354,7 +359,10 @@ mod tests {
             if has_moved {
                 slot.close();
             }
-            slot.condemn(&replica, &"a file is missing");
+            slot.condemn(
+                &replica,
+                &Damage { path: PathBuf::new(), problem: "it is missing".into() },
+            );
             assert_eq!(METERS.damaged_replicas.get(), damaged);
         }
     }

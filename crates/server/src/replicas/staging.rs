@@ -3,7 +3,8 @@
 //! The folder remembers which manifest it is being filled for, and each file's length says where to
 //! resume. Nothing in it is trusted until [`Staging::install`] has checked every byte. The exception is
 //! the sealed files of a replica that is in use, and has only fallen behind. They may be terabytes, and reading them
-//! would take so long that the new copy fell behind too.
+//! would take so long that the new copy fell behind too. For the same reason, the first attempt to mend a long history
+//! reads only the sealed file that was found damaged.
 //!
 //! A file here may be a hard link to the only copy of a replica's file. So none is ever truncated or
 //! overwritten: bytes are only appended, and a wrong file is unlinked.
@@ -42,6 +43,27 @@ pub(super) fn distinct<'a>(
 }
 
 /// A folder that is being filled. All its methods that touch the disk block.
+/// A checkpoint whose sealed files are taken without being read. Reads and the scrub go on checking them.
+pub(super) struct Trust {
+    pub checkpoint: Checkpoint,
+    pub but: Option<PathBuf>,
+}
+
+impl Trust {
+    /// The trust in a checkpoint that has a damaged file. Unless it has a long history, all of it is worth reading.
+    pub fn despite(checkpoint: Checkpoint, damaged: PathBuf) -> Option<Self> {
+        let is_known = checkpoint.manifest().files.iter().any(|it| checkpoint.path(it) == damaged);
+        (is_known && checkpoint.manifest().has_long_history())
+            .then_some(Self { checkpoint, but: Some(damaged) })
+    }
+
+    fn covers(&self, file: &FileEntry) -> bool {
+        file.is_sealed()
+            && self.but != Some(self.checkpoint.path(file))
+            && self.checkpoint.manifest().files.contains(file)
+    }
+}
+
 pub(super) struct Staging {
     dir: PathBuf,
     pub manifest: Manifest,
@@ -51,12 +73,11 @@ pub(super) struct Staging {
 impl Staging {
     /// Starts to fill `dir`. It keeps what an earlier attempt fetched of the same files, and hard-links
     /// the files that are intact in one of the folders `donors`. So a repair fetches only the damaged file.
-    /// It takes on trust the sealed files of a checkpoint that is `in_use`.
     pub fn begin(
         dir: PathBuf,
         manifest: Manifest,
         donors: &[PathBuf],
-        in_use: Option<&Checkpoint>,
+        trust: Option<&Trust>,
     ) -> io::Result<Self> {
         dir.parent().map_or(Ok(()), dirs::create)?;
         dirs::create(&dir)?;
@@ -72,8 +93,7 @@ impl Staging {
         fs::write(dir.join(EXPECTED), manifest.encode())?;
         let mut this = Self { dir, manifest, trusted: Vec::new() };
         for (file, _) in this.lacking()? {
-            if let Some(own) =
-                in_use.filter(|it| file.is_sealed() && it.manifest().files.contains(&file))
+            if let Some(own) = trust.filter(|it| it.covers(&file)).map(|it| &it.checkpoint)
                 && fs::hard_link(own.path(&file), this.dir.join(&file.name)).is_ok()
             {
                 file.link_companions(own.dir(), &this.dir);

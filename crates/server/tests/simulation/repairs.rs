@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 use shoal_graph::FileEntry;
-use shoal_types::PartitionId;
+use shoal_types::{PartitionId, Schema, Timed};
 use tokio::time::{Instant, sleep};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -574,4 +574,35 @@ fn the_only_checkpoint_of_a_write_is_kept_while_its_folder_cannot_be_listed() {
             world.stop_failing();
         });
     }
+}
+
+#[test]
+fn two_bad_pages_of_a_long_history_are_mended_though_the_first_repair_trusts_one() {
+    let timed = Some(Timed { first_clock: 0, ..Timed::default() });
+    simulate(0, 3, Schema { timed, ..schema(1) }, async |world| {
+        world.import(None).await;
+        let replica = || world.serving(A, ONLY).unwrap();
+        for _ in 0..30 {
+            world.write(A, &world.compose(&[(1, 2); 10], &[])).await.unwrap();
+            sleep(4 * SECOND).await;
+        }
+        world.settle().await;
+        let old = replica().checkpoint();
+        assert!(old.manifest().has_long_history());
+        let first =
+            |kind| old.manifest().files.iter().find(|it| it.name.starts_with(kind)).unwrap();
+        let damaged = ["segment.", "tally."].map(first);
+        for path in damaged.map(|file| old.path(file)) {
+            world.flip_in(A, &path, 0);
+            world.remove_parity(A, &path);
+        }
+        let is_new = || world.serving(A, ONLY).is_some_and(|it| it.checkpoint().dir() != old.dir());
+        world.until("the replica is replaced", is_new).await;
+        assert_eq!(
+            damaged.map(|it| it.verify(replica().checkpoint().dir()).is_ok()),
+            [true, false]
+        );
+        world.mended().await;
+        world.heal().await;
+    });
 }

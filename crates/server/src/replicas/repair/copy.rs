@@ -38,7 +38,7 @@ use crate::replicas::follow::Follower;
 use crate::replicas::generation::Generation;
 use crate::replicas::memory::WARM_UP;
 use crate::replicas::slot::Slot;
-use crate::replicas::staging::{Staging, import_digest};
+use crate::replicas::staging::{Staging, Trust, import_digest};
 
 /// After a failed attempt the server rests for half as long as the attempt took, within these bounds.
 const LEAST_REST: Duration = Duration::from_millis(250);
@@ -389,9 +389,14 @@ impl Copier<'_> {
         donors: &[PathBuf],
     ) -> Result<Staged, String> {
         let (bytes, donors) = (manifest.bytes(), donors.to_vec());
-        let in_use = self.slot.replica().map(|replica| replica.checkpoint());
+        let (damaged, condemned) =
+            (self.slot.damaged_file.lock().take(), self.slot.in_repair.lock().clone());
+        let trust = match self.slot.replica() {
+            Some(replica) => Some(Trust { checkpoint: replica.checkpoint(), but: None }),
+            None => condemned.and_then(|checkpoint| Trust::despite(checkpoint, damaged?)),
+        };
         let job = move || {
-            let staging = Arc::new(Staging::begin(dir, manifest, &donors, in_use.as_ref())?);
+            let staging = Arc::new(Staging::begin(dir, manifest, &donors, trust.as_ref())?);
             io::Result::Ok(Staged { lacking: staging.lacking()?, staging })
         };
         let job = self.turn.admit(job).await;
