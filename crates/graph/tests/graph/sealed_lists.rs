@@ -112,7 +112,7 @@ fn applying_reads_no_segment_and_the_window_deletes_them_but_for_pins() {
 #[test]
 fn the_count_of_edges_is_exact_wherever_the_window_begins_in_a_long_segment() {
     let mut pair =
-        Pair::sealing(1 << 21, timed_schema(Some(200_000), false), &[0; 4], SEALED_IMPORT);
+        Pair::sealing(1 << 23, timed_schema(Some(200_000), false), &[0; 4], SEALED_IMPORT);
     let mut part = pair.model.part(&mut pair.random, 0, 0, 20_000);
     let edges = &mut part.lists[TableId::LISTS].edges;
     (edges.times, edges.known_at) =
