@@ -39,6 +39,8 @@ pub(super) struct Reach<'a> {
     /// How many entries of the first run are too early.
     skipped: u64,
     pub len: u64,
+    /// Whether the read's times end before the unsealed entries begin.
+    pub is_all: bool,
 }
 
 /// The search for one end of a [`Reach`].
@@ -136,8 +138,9 @@ impl<'a> Runs<'a> {
         self.found.extend(slots.iter().enumerate().map(
             #[inline(always)]
             |(at, &slot)| {
-                let Some(shelf) = self.shelves.get(shelf_of(slot)) else { return Reach::default() };
                 let (since, until) = times(at);
+                let Some(shelf) = self.shelves.get(shelf_of(slot)) else { return Reach::default() };
+                let is_all = until < shelf.layout.through;
                 let (node, until) = (slot - shelf.first_slot, until.min(clock));
                 let within = shelf.between(since, until);
                 let ([starts, ends], segments) =
@@ -157,7 +160,16 @@ impl<'a> Runs<'a> {
                         .last()
                         .is_some_and(|it| epoch <= it.format.ties[1] && clock <= it.format.last);
                 let before = until.saturating_add((!has_ties).into());
-                Reach { segments, starts, ends, since, before, has_ties, ..Reach::default() }
+                Reach {
+                    segments,
+                    starts,
+                    ends,
+                    since,
+                    before,
+                    has_ties,
+                    is_all,
+                    ..Reach::default()
+                }
             },
         ));
     }

@@ -80,8 +80,7 @@ impl<'a> Wholes<'a> {
         found.clear();
         found.extend(slots.iter().zip(&runs.found).enumerate().map(|(at, (&slot, reach))| {
             (unsealed[count], bounds[count]) = (slot, until.get(at).copied().unwrap_or(Time::MAX));
-            let has_span =
-                self.waiting.is_some() | (bounds[count] >= self.lists.shelves.through(slot));
+            let has_span = self.waiting.is_some() | !reach.is_all;
             let span = select_unpredictable(has_span, count, usize::MAX);
             count += usize::from(has_span);
             Whole { id: NodeId(ids.id_word(slot).load(Acquire) as i64), len: reach.len, span }
