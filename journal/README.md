@@ -48,6 +48,7 @@ in the history, at the commit that its entry names.
 | [races](races.md) | The commit settles whether a write's nodes exist, so that a large write need not win a race. |
 | [storage-layout](storage-layout.md), [compaction](compaction.md) | The first design: one base and one delta, read without locks and folded whole. |
 | [row-store](row-store.md) | Rows lie in memory that the server manages, and are checked once. |
+| [sealed-lists](sealed-lists.md), [sealed-draws](sealed-draws.md) | Old entries of lists lie in segments by time, which each range of nodes cuts for itself. |
 | [sealed-rows](sealed-rows.md) | Old versions of rows lie in files for the step in which they ended, and are found by bitmaps. |
 | [time-slices](time-slices.md) | Servers load the next slice of time ahead, one replica keeps each old row, and how lists could go to disk. |
 | [rule-changes](rule-changes.md) | A new window holds from an epoch, and a new row step from a time. |

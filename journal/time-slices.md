@@ -35,9 +35,9 @@ A server that was killed after it was healthy again in 2 s. The limit was half o
 | Each replica keeps a third of the slots | *Reasoned about.* Every piece becomes three. Whole partitions divide the bytes as well, if there are as many as servers. |
 | Evicting in the order of the hash table | *Reasoned about.* Entries crowd just ahead of the hand, which ruins linear probing. It goes by a stride. |
 
-## Lists on disk: probed, and not begun
+## Lists on disk: the first probe
 
-Neighbor lists must still fit in memory. This simulation has the degrees of H's graph, 180 days of Poisson arrivals, and 16 bytes an entry: 3.3 GB. It gives the share of that which a slice and the next day need in memory.
+[sealed-lists.md](sealed-lists.md) has what was built. This simulation has the degrees of H's graph, 180 days of Poisson arrivals, and 16 bytes an entry: 3.3 GB. It gives the share of that which a slice and the next day need in memory.
 
 | layout | window of 7 days | 30 days | to move on a day | pieces that a draw spans, at 7 and 30 days |
 | --- | --- | --- | --- | --- |

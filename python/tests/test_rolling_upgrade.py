@@ -85,7 +85,10 @@ def test_the_folders_of_killed_servers_open_with_the_same_replays(rounds: Rounds
     rounds.upgrade.start(NEW, *ALL)
     rounds.upgrade.await_health(NEW)
     rounds.check()
+    segments = "*/graphs/*/replicas/*/*/segment.*"
+    assert not any(rounds.upgrade.folder.glob(segments))
     run(NEW, "upgrade", "--cluster", rounds.upgrade.cluster)
+    eventually(lambda: any(rounds.upgrade.folder.glob(segments)))
     rounds.await_saves()
     rounds.restart(NEW, *ALL)
     rounds.check()
