@@ -100,8 +100,7 @@ pressure: build .venv/.test ## Fill servers of 500 MiB, 1 GiB and 4 GiB with ran
 planted: ## Plant ten bugs, one at a time, and demand that `shoal check` catches each
 	tools/check/planted/run
 
-SOAK ?= --history
-soak: ## Turn H's window over for an hour under faults, or M's with SOAK=. Needs 32 cores, 70 GB of memory and 80 GB under target/
+soak: ## Turn M's window over for an hour under faults, or H's with SOAK=--history. Needs 32 cores, 70 GB of memory and 80 GB under target/
 	cargo build --release --package shoal-cli --package shoal-check --bins --example soak
 	target/release/examples/soak run target/release/shoal target/soak target/soak-results $(SOAK)
 

@@ -1,6 +1,9 @@
 """Changing the window and the row step of a live graph."""
 
 import datetime
+import os
+import re
+import resource
 
 import numpy as np
 import pytest
@@ -75,7 +78,7 @@ def test_a_new_row_step_changes_no_earlier_time(cluster, same_host, tmp_path) ->
         assert rows[:, 0].tolist() == starts[np.searchsorted(starts, times, "right") - 1].tolist()
     assert reader.row_step == 50
     export = ["export", "--cluster", cluster.address, "--graph", name, "--out", tmp_path / "out"]
-    assert "--row-step 3" in run(BIN / "shoal", *export).replace("=", " ")
+    assert re.findall(r"--row-step.(\d+)", run(BIN / "shoal", *export)) in ([], ["1"])
 
 
 def test_each_relation_has_its_own_window_and_wrong_ones_are_refused(cluster) -> None:
@@ -104,3 +107,16 @@ def test_the_default_step_is_sealed_too(cluster) -> None:
     graph.write(src=[0], dst=[1], time=3001)
     eventually(lambda: any(cluster.folder.rglob("sealed-ends*")))
     assert (graph.features(ids, input_time=times).x == x).all()
+
+
+def test_sealed_files_are_closed_when_the_limit_on_open_files_falls(tmp_path) -> None:
+    days, ids = np.divmod(np.arange(300 * 64), 64)
+    x = np.repeat(days[:, None], 2048, axis=1).astype(np.float32)
+    nodes, edges = {"id": ids, "t": days, "x": x}, {"src": [0], "dst": [1], "t": [300]}
+    with Cluster(tmp_path, 1) as cluster:
+        shoal.import_graph(cluster.address, nodes, edges, time="t", partitions=1)
+        pid = cluster.servers[0]["pid"]
+        eventually(lambda: len(os.listdir(f"/proc/{pid}/fd")) > 256)
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (256, 256))
+        rows = cluster.connect().features(ids[::64], input_time=days[::64]).x
+        assert rows[:, 0].tolist() == list(range(300))

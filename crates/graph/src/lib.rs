@@ -52,7 +52,7 @@ mod state;
 mod view;
 
 pub use ahead::NewEntries;
-pub use disk::descriptor::Permit;
+pub use disk::descriptor::{Permit, fit_descriptors};
 pub use disk::scattered::{observe_disk_waits, take_disk_reads};
 pub use disk::{FileEntry, Manifest, PAGE_BYTES, Pages, SaveMark, Span};
 pub use edge_data::EdgeData;

@@ -79,7 +79,8 @@ async fn accept(
         let stream = match listener.accept().await {
             Ok((stream, _)) => stream,
             Err(error) => {
-                tracing::warn!(%error, "cannot accept a connection; is the limit on open files too low?");
+                let limit = crate::rooms::max_descriptors();
+                tracing::warn!(%error, limit, "cannot accept a connection; is the limit on open files too low?");
                 sleep(PAUSE).await;
                 continue;
             }

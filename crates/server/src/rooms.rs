@@ -57,9 +57,12 @@ pub(crate) enum Kind {
     Trusted,
 }
 
-/// How many files and sockets this process may have open. An operator can change it at any time.
+/// How many files and sockets this process may have open. An operator can change it at any time, so this first
+/// brings the files within their share.
 pub(crate) fn max_descriptors() -> u64 {
-    getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX)
+    let limit = getrlimit(Resource::Nofile).current.unwrap_or(u64::MAX);
+    shoal_graph::fit_descriptors(limit);
+    limit
 }
 
 pub(crate) struct Room {

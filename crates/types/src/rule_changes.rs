@@ -31,8 +31,9 @@ pub struct FormerRules {
     epoch: Epoch,
     clock: Time,
     /// The first time that has the next `--row-step`.
-    step_end: Time,
-    timed: Timed,
+    pub step_end: Time,
+    /// The rules of the whole graph.
+    pub timed: Timed,
     /// Each relation's own window, in the schema's order.
     windows: Vec<Option<i64>>,
 }
@@ -63,10 +64,13 @@ impl RowSteps {
         self.since
     }
 
-    /// The length of the shortest steps from a time on.
-    pub fn shortest_from(&self, time: Time) -> i64 {
-        let later = self.earlier.iter().filter(|run| run.0 > time).map(|run| run.1);
-        later.fold(self.length.min(self.run_of(time).1), i64::min)
+    /// The longest step whose multiples include every start of a step from a time on.
+    pub fn common_divisor_from(&self, time: Time) -> i64 {
+        fn divisor(a: i64, b: i64) -> i64 {
+            if b % a == 0 { a } else { divisor(b.rem_euclid(a), a) }
+        }
+        let runs = self.earlier.iter().copied().chain([(self.since, self.length)]);
+        runs.filter(|run| run.0 > time).flat_map(<[_; 2]>::from).fold(self.run_of(time).1, divisor)
     }
 
     /// Whether all steps are equally long.
@@ -262,7 +266,7 @@ impl Timed {
         let default = |window| Self::default_max_jump(self.unit, window);
         if Some(limit) == default(before) {
             default(Some(after)).unwrap_or(limit)
-        } else if before.is_none_or(|before| limit <= Self::max_jump_within(before)) {
+        } else if limit <= Self::max_jump_within(before.unwrap_or(i64::MAX)) {
             limit.min(Self::max_jump_within(after))
         } else {
             limit
@@ -301,6 +305,7 @@ mod tests {
             .map(|(epoch, clock)| long.horizon(Epoch(epoch), clock));
         assert_eq!(horizons, [Time::MIN, 80, 90, 90, 90, 95]);
         assert_eq!([&short, &long].map(|it| it.timed.unwrap().max_jump), [Some(10), Some(15)]);
+        assert_eq!(Timed::default().max_jump_after(i64::MAX, None, 20), i64::MAX);
         assert_eq!(changed(&long, 12, 125, window(TableId::LISTS, 30)), long);
     }
 
@@ -313,6 +318,8 @@ mod tests {
             assert_eq!(Some(&steps.floor(time)), starts.iter().rfind(|&&it| it <= time));
             assert_eq!(Some(&steps.ceiling(time)), starts.iter().find(|&&it| it >= time));
         }
+        assert_eq!([0, 21, 27].map(|time| steps.common_divisor_from(time)), [1, 1, 100]);
+        assert_eq!(changed(&plain(), 5, 13, step(15)).row_steps().common_divisor_from(0), 5);
     }
 
     #[test]

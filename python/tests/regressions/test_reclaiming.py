@@ -19,6 +19,8 @@ from cluster import BIN, PATIENCE, eventually
 from hazards import small_disks
 
 MIB = 1 << 20
+# The lists of so many nodes are too short to be sealed, so they stay in memory.
+UNSEALED_NODES = 140_000
 
 
 def held_mib(cluster):
@@ -37,10 +39,10 @@ def test_the_memory_of_expired_versions_goes_back_to_the_kernel(servers):
     eventually(lambda: held_mib(cluster) < before + 100)
 
 
-def windowed(cluster, name=np.asarray, **more):
+def windowed(cluster, name=np.asarray, nodes=1000, **more):
     """A graph of a million edges at the time 10, with a window of 1000."""
-    count, names = 1_000_000, name(np.arange(1000))
-    src, dst = names[np.random.default_rng(0).integers(1000, size=(2, count))]
+    count, names = 1_000_000, name(np.arange(nodes))
+    src, dst = names[np.random.default_rng(0).integers(nodes, size=(2, count))]
     edges = {"src": src, "dst": dst, "t": np.full(count, 10), "a": np.zeros((count, 8), np.float32)}
     rules = {"time": "t", "edge_attr": "a", "window": 1000, "scratch": cluster.folder}
     shoal.import_graph(cluster.up().address, edges=edges, **rules, **more)
@@ -61,7 +63,7 @@ def send(graph, at, ends, timeout):
 def test_the_clock_follows_writes_whose_times_no_server_has_read(servers, write):
     name = (lambda ids: ids.astype(str)) if write == "new strings" else np.asarray
     cluster = servers(1)
-    graph = windowed(cluster, name)
+    graph = windowed(cluster, name, UNSEALED_NODES)
     resource.prlimit(cluster.processes[0].pid, resource.RLIMIT_RSS, (140 * MIB, 140 * MIB))
     eventually(lambda: "nearly full" in send(graph, 10, name(np.arange(1)), 10))
 
@@ -79,7 +81,7 @@ def test_the_clock_follows_writes_whose_times_no_server_has_read(servers, write)
 @pytest.mark.parametrize("form", ["lines", "files"])
 def test_the_clock_follows_an_ingest_of_new_strings(servers, form, tmp_path):
     cluster = servers(1)
-    graph = windowed(cluster, lambda ids: ids.astype(str), max_jump=2000)
+    graph = windowed(cluster, lambda ids: ids.astype(str), UNSEALED_NODES, max_jump=2000)
     pid = cluster.processes[0].pid
     edges = [("old", 15), ("after-the-gap", 1500), ("later", 1600)]
 

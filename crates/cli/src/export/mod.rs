@@ -332,13 +332,13 @@ fn write(
     Ok([nodes, edges])
 }
 
-/// An import has one `--row-step`, and must lose no version. So an export names the shortest in its window.
+/// An import has one `--row-step`, and must lose no version. So an export names one that divides all those in its window.
 fn with_one_row_step(mut schema: Schema, snapshot: &Snapshot) -> Result<Schema> {
     let steps = schema.row_steps();
     if !steps.is_uniform() {
         let clock = Source::Snapshot(snapshot.clone()).clock(&Call::default())?;
-        let shortest = steps.shortest_from(schema.next_horizon(clock));
-        schema.timed.iter_mut().for_each(|timed| timed.row_step = shortest);
+        let step = steps.common_divisor_from(schema.next_horizon(clock));
+        schema.timed.iter_mut().for_each(|timed| timed.row_step = step);
     }
     Ok(schema)
 }

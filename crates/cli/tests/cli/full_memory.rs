@@ -35,6 +35,10 @@ struct SmallServers {
 
 impl SmallServers {
     fn start() -> Self {
+        Self::with_nodes(NODES)
+    }
+
+    fn with_nodes(nodes: i64) -> Self {
         let dir = TempDir::new().unwrap();
         let mut plan = Plan::new(SHOAL, dir.path().join("cluster"), 3);
         plan.settings = vec!["--retention".into(), "1s".into()];
@@ -42,7 +46,7 @@ impl SmallServers {
 
         let (edges, attributes) = (dir.path().join("edges.csv"), ",0".repeat(ATTRIBUTES));
         let names = String::from_iter((0..ATTRIBUTES).map(|column| format!(",a{column}")));
-        let lines = String::from_iter((1..NODES).map(|id| format!("0,{id},0{attributes}\n")));
+        let lines = String::from_iter((1..nodes).map(|id| format!("0,{id},0{attributes}\n")));
         std::fs::write(&edges, format!("src,dst,t{names}\n{lines}")).unwrap();
         let (edges, window) = (edges.to_str().unwrap(), WINDOW.to_string());
         let columns = ["--edges", edges, "--time", "t", "--edge-attr", "a*", "--window", &window];
@@ -171,7 +175,8 @@ fn writes_are_refused_before_memory_is_full_and_go_on_once_edges_expire() {
 
 #[test]
 fn a_paused_server_that_was_not_sent_the_write_leaves_no_doubt_about_its_refusal() {
-    let mut servers = SmallServers::start();
+    // Sealed lists leave memory. These nodes do not, and take more than what is never refused.
+    let mut servers = SmallServers::with_nodes(200_000);
     servers.fill_memory();
     servers.take_all_room();
     // A new client's first small write always goes to the same server. Only a pause of that one leaves doubt.

@@ -1,21 +1,61 @@
 //! Limits how many files of rows stay open.
 //!
 //! Each replica has several such files, and a server may have thousands of replicas. So together they keep
-//! only a share of the process's descriptors. A file that finds the share used up is opened for each read.
+//! only a share of the process's descriptors. A file that finds the share used up is opened for each read. So are
+//! those that lose their place when the limit is lowered.
 
+use std::any::Any;
+use std::collections::BTreeMap;
 use std::fs::File;
 use std::io;
 use std::path::Path;
-use std::sync::OnceLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, OnceLock, Weak};
 
+use parking_lot::Mutex;
 use rustix::process::{Resource, getrlimit};
 
 /// Files of rows, and the server's files of parts, may keep one in this many of the descriptors.
 const SHARE: u64 = 8;
 
 static HELD: AtomicU64 = AtomicU64::new(0);
+/// What each [`Kept`] refers to, by its address.
+static KEPT: Mutex<BTreeMap<usize, (Permit, AnyFile)>> = Mutex::new(BTreeMap::new());
+
+type AnyFile = Arc<dyn Any + Send + Sync>;
+
+/// Closes files until they are within their share of a `limit` on descriptors.
+pub fn fit_descriptors(limit: u64) {
+    while HELD.load(Relaxed) > limit / SHARE && KEPT.lock().pop_last().is_some() {}
+}
+
+/// An open file that has a permit, unless [`fit_descriptors`] has closed it.
+pub(crate) struct Kept<T>(Weak<T>);
+
+impl<T: Any + Send + Sync> Kept<T> {
+    /// Keeps what `open` gives, if the share allows.
+    pub fn new(open: impl FnOnce() -> Option<T>) -> Self {
+        let Some((permit, file)) = Permit::new().and_then(|it| Some((it, Arc::new(open()?))))
+        else {
+            return Self(Weak::new());
+        };
+        let kept = Arc::downgrade(&file);
+        KEPT.lock().insert(kept.as_ptr().addr(), (permit, file));
+        Self(kept)
+    }
+
+    pub fn get(&self) -> Option<Arc<T>> {
+        self.0.upgrade()
+    }
+}
+
+impl<T> Drop for Kept<T> {
+    fn drop(&mut self) {
+        // Closing a deleted file may be slow, so it is done without the lock.
+        let _file = KEPT.lock().remove(&self.0.as_ptr().addr());
+    }
+}
 
 /// The right to keep one file descriptor open, out of a share that the whole process has.
 pub struct Permit(());
@@ -37,40 +77,37 @@ impl Drop for Permit {
 
 /// A file of rows, which is open if it has a permit or is about to lose its name.
 pub(crate) struct Descriptor {
-    file: OnceLock<File>,
-    _permit: Option<Permit>,
+    kept: Kept<File>,
+    for_good: OnceLock<Arc<File>>,
 }
 
 impl Descriptor {
     /// Keeps the file open if the share allows.
     pub fn new(file: File) -> Self {
-        let permit = Permit::new();
-        let file = if permit.is_some() { for_rows(file).into() } else { OnceLock::new() };
-        Self { file, _permit: permit }
+        Self { kept: Kept::new(|| Some(for_rows(file))), for_good: OnceLock::new() }
     }
 
     /// The file, if it is being kept open.
-    pub fn kept(&self) -> Option<&File> {
-        self.file.get()
+    pub fn kept(&self) -> Option<Arc<File>> {
+        self.kept.get().or_else(|| self.for_good.get().cloned())
     }
 
     /// Calls `read` with the file, which lies at `path` unless it is being kept open.
     pub fn with(&self, path: &Path, read: impl FnOnce(&File) -> io::Result<()>) -> io::Result<()> {
         if let Some(file) = self.kept() {
-            return read(file);
+            return read(&file);
         }
         match File::open(path) {
             Ok(file) => read(&for_rows(file)),
             // It may have been given a descriptor and been deleted just now.
-            Err(error) => read(self.kept().ok_or(error)?),
+            Err(error) => read(&*self.kept().ok_or(error)?),
         }
     }
 
     /// Opens the file for good, so that its readers can go on after it has been deleted.
     pub fn keep_open(&self, path: &Path) -> io::Result<()> {
-        if self.kept().is_none() {
-            let _ = self.file.set(for_rows(File::open(path)?));
-        }
+        let open = || File::open(path).map(for_rows).map(Arc::new);
+        let _ = self.for_good.set(self.kept().map_or_else(open, Ok)?);
         Ok(())
     }
 }

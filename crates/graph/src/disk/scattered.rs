@@ -10,7 +10,7 @@ use std::path::PathBuf;
 
 use super::descriptor::Descriptor;
 #[cfg(target_os = "linux")]
-use super::descriptor::Permit;
+use super::descriptor::Kept;
 #[cfg(target_os = "linux")]
 use crate::machine::direct;
 use crate::{Damage, StoreError};
@@ -66,7 +66,7 @@ pub(crate) struct ScatteredFile {
     file: Descriptor,
     /// The same file, opened for direct I/O when that is first asked for.
     #[cfg(target_os = "linux")]
-    direct: std::sync::OnceLock<Option<(Permit, direct::DirectFile)>>,
+    direct: std::sync::OnceLock<Kept<direct::DirectFile>>,
     path: PathBuf,
 }
 
@@ -103,20 +103,19 @@ impl ScatteredFile {
             use rustix::io::{ReadWriteFlags, preadv2};
             let count = bytes.len();
             let buffers = &mut [std::io::IoSliceMut::new(bytes)];
-            if preadv2(file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(count) {
+            if preadv2(&file, buffers, offset, ReadWriteFlags::NOWAIT) == Ok(count) {
                 return true;
             }
             let count = std::num::NonZeroU64::new(count as u64);
-            let _ = rustix::fs::fadvise(file, offset, count, rustix::fs::Advice::WillNeed);
+            let _ = rustix::fs::fadvise(&file, offset, count, rustix::fs::Advice::WillNeed);
         }
         let _ = (bytes, offset);
         false
     }
 
     #[cfg(target_os = "linux")]
-    fn direct(&self) -> Option<&direct::DirectFile> {
-        let open = || Some((Permit::new()?, direct::DirectFile::open(&self.path)?));
-        self.direct.get_or_init(open).as_ref().map(|(_, file)| file)
+    fn direct(&self) -> Option<std::sync::Arc<direct::DirectFile>> {
+        self.direct.get_or_init(|| Kept::new(|| direct::DirectFile::open(&self.path))).get()
     }
 }
 
@@ -152,8 +151,11 @@ fn read_directly(pieces: &mut Vec<Piece>, needed: usize) -> usize {
     // Each read is for a run of the pieces, whose indices are in `runs`.
     let (mut reads, mut runs) =
         (Vec::<(&_, std::ops::Range<u64>)>::new(), Vec::<[usize; 2]>::new());
-    for (at, &(file, start, ref bytes)) in pieces.iter().enumerate() {
-        let Some(direct) = file.direct() else { continue };
+    let files = pieces.chunk_by(|a, b| std::ptr::eq(a.0, b.0));
+    let files = Vec::from_iter(files.map(|own| (own[0].0.direct(), own.len())));
+    let files = files.iter().flat_map(|(file, count)| std::iter::repeat_n(file.as_deref(), *count));
+    for (at, (&(_, start, ref bytes), direct)) in pieces.iter().zip(files).enumerate() {
+        let Some(direct) = direct else { continue };
         let end = start + bytes.len() as u64;
         match reads.last_mut().zip(runs.last_mut()) {
             Some(((last, read), run))

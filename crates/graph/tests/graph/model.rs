@@ -368,7 +368,7 @@ impl Model {
         assert!(packed == expected, "epoch {epoch}");
 
         if self.schema.timed.is_some() {
-            self.check_past_rows(view, &present, &self.schema.row_steps())?;
+            self.check_past_rows(view, &present, &Steps::of(&self.schema))?;
         }
         self.check_lists(view, &present)?;
         if self.schema.has_edge_data() {
@@ -394,7 +394,7 @@ impl Model {
         &self,
         view: &View,
         nodes: &[Handle],
-        steps: &RowSteps,
+        steps: &Steps,
     ) -> Result<(), ReadError> {
         let (epoch, horizon, mut random) = (view.epoch(), view.horizon(), Random(view.epoch().0));
         let floor = |time: Time| steps.floor(time);
@@ -646,4 +646,33 @@ pub fn copy(checkpoint: &Checkpoint) -> TempDir {
     }
     manifest.install(dir.path()).unwrap();
     dir
+}
+
+/// The first time and the length of each run of steps, worked out without the product's arithmetic.
+struct Steps(Vec<(Time, i64)>);
+
+impl Steps {
+    fn of(schema: &Schema) -> Self {
+        let starts =
+            [Time::MIN].into_iter().chain(schema.former_rules.iter().map(|it| it.step_end));
+        let rules = schema.former_rules.iter().map(|it| it.timed).chain(schema.timed);
+        let mut runs = Vec::from_iter(starts.zip(rules.map(|it| it.row_step)));
+        runs.dedup_by_key(|run| run.1);
+        Self(runs)
+    }
+
+    fn floor(&self, time: Time) -> Time {
+        let &(start, step) = self.0.iter().rfind(|run| run.0 <= time).unwrap();
+        time.saturating_sub(time.rem_euclid(step)).max(start)
+    }
+
+    fn ceiling(&self, time: Time) -> Time {
+        let is_start = |it: &Time| match *it {
+            Time::MIN => it.rem_euclid(self.0[0].1) == 0,
+            it => self.floor(it) == it,
+        };
+        let next =
+            |&(start, step): &(Time, i64)| [start, time + (step - time.rem_euclid(step)) % step];
+        self.0.iter().flat_map(next).filter(|it| *it >= time && is_start(it)).min().unwrap()
+    }
 }

@@ -44,6 +44,8 @@ const UNSAVED_BYTES: Range<u64> = 4 << 20..256 << 20;
 const GRANTED_BYTES: u64 = 16 << 20;
 /// About what a server holds with no graph, and what its smallest requests need.
 pub(crate) const PROCESS_BYTES: u64 = 32 << 20;
+/// However small a server is, its buffers may take this much without a promise.
+const UNPROMISED_BYTES: u64 = 48 << 20;
 /// Evicting fewer rows than this gives nothing back to the kernel.
 const LEAST_EVICTION_BYTES: u64 = 8 << 20;
 /// How soon room is asked for again, while other requests or rows have it.
@@ -341,7 +343,8 @@ impl Budget {
         // While there are rows to evict, a part of their reserve is kept for what nobody asks a promise
         // for, such as the buffers of connections.
         let at_hand = match used > LEAST_EVICTION_BYTES {
-            true => available_bytes.saturating_sub(reserve / 3 + merging.pending),
+            true => available_bytes
+                .saturating_sub((reserve / 3).max(UNPROMISED_BYTES.min(reserve)) + merging.pending),
             false => u64::MAX,
         };
         let fixed = u64::saturating_sub(sum(Replica::fixed_bytes), checksums);

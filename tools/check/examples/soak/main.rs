@@ -206,7 +206,8 @@ impl Run {
             // doubled here.
             let paced = |rate: f64| format!("--phases waits --throughput {}", 2.0 * rate);
             let phases = self.batches_per_second.map_or("--phases throughput".to_owned(), paced);
-            let size = if self.timetable.history { "H --time-window 7" } else { "M" };
+            let size =
+                if self.timetable.history { "H --time-window 7 --sockets-only" } else { "M" };
             let writers = self.timetable.servers();
             let mut command = self.bench(&format!(
                 "conductor --listen {conductor} --cluster {address} --size {size} --nodes {nodes} --edges {edges} --window {edges} --drop-idle \
